@@ -1,0 +1,140 @@
+//! What a driver gives the coordinator, and what it does for it.
+
+use std::time::Duration;
+
+use selex_types::{
+    Block, ClusterId, Digest, Height, Membership, Parameters, PeerMessage, ReplicaId, ReplicaSet,
+    Request, RequestId, SecretKey, ServerMessage, StableCheckpoint, WorkerCommand, WorkerEvent,
+    WorkerId, WorkerInfo,
+};
+
+use super::VerifiedRequest;
+
+/// How often the driver gives [`Input::Tick`].
+pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorConfig {
+    pub cluster: ClusterId,
+    pub replica: ReplicaId,
+    pub key: SecretKey,
+    pub parameters: Parameters,
+    /// The newest membership that the replica knows, from its configuration or from an earlier
+    /// [`Action::SetMembership`].
+    pub membership: Membership,
+    /// Buckets are assigned once this many workers have joined, or after a grace period.
+    pub expected_worker_count: usize,
+    /// The shortest wait for an executor's receipt. It grows with the cluster's observed latency.
+    pub receipt_timeout: Duration,
+}
+
+impl CoordinatorConfig {
+    pub const DEFAULT_RECEIPT_TIMEOUT: Duration = Duration::from_millis(80);
+}
+
+/// One client connection. The driver never reuses an identifier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Debug)]
+pub enum Input {
+    Tick,
+    Submit {
+        connection: ConnectionId,
+        request: VerifiedRequest,
+    },
+    Poll {
+        connection: ConnectionId,
+        id: RequestId,
+        request_digest: Digest,
+    },
+    Peer {
+        sender: ReplicaId,
+        message: PeerMessage,
+    },
+    /// A final block. Blocks come in order, after the stable checkpoint that the coordinator
+    /// started from or after the latest [`AgreementCommand::SkipTo`]; others are ignored.
+    Block(Block),
+    /// Whether agreement has caught up and votes.
+    Voting(bool),
+    /// A worker without tasks, cache or hold jobs has connected.
+    WorkerJoined(WorkerInfo),
+    WorkerLeft(WorkerId),
+    Worker {
+        worker: WorkerId,
+        event: WorkerEvent,
+    },
+    JobFinished(JobOutput),
+    /// [`Action::SaveCheckpoint`] for this height is durable.
+    CheckpointSaved(Height),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// A message that is not urgent may wait about [`TICK_INTERVAL`] for other traffic to the peer.
+    SendToPeers {
+        recipients: ReplicaSet,
+        message: PeerMessage,
+        is_urgent: bool,
+    },
+    /// Send what is waiting for these peers now.
+    FlushPeers(ReplicaSet),
+    SendToClient {
+        connection: ConnectionId,
+        message: ServerMessage,
+    },
+    SendToWorker {
+        worker: WorkerId,
+        command: WorkerCommand,
+    },
+    Agreement(AgreementCommand),
+    /// Connect to these members from now on, accept no other keys, and store the membership.
+    SetMembership(Membership),
+    /// Run the job off the protocol thread, then give [`Input::JobFinished`].
+    RunJob(Job),
+    /// Make the checkpoint durable, then give [`Input::CheckpointSaved`]. One runs at a time.
+    SaveCheckpoint(StableCheckpoint),
+    /// The replica's own results contradict certified ones. Stop the process with this message; a
+    /// restart discards everything after the stable checkpoint.
+    Halt(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AgreementCommand {
+    /// The pool may have something to propose.
+    NotifyWork,
+    SetBlockInterval(Duration),
+    AvoidLeaders(ReplicaSet),
+    /// Blocks up to this height may be discarded.
+    Prune(Height),
+    /// Deliver blocks from `height + 1` on.
+    SkipTo {
+        height: Height,
+        block_digest: Digest,
+    },
+    ScheduleMembership(Membership),
+}
+
+/// Whether to vote for a proposed block.
+#[derive(Debug)]
+pub enum BlockVerdict {
+    /// Valid if [`super::are_requests_signed`] holds for `unverified`, which were not in the pool.
+    Valid { unverified: Vec<Request> },
+    /// Every correct replica finds the block invalid.
+    Invalid(String),
+    /// This replica has too much unfinished work to vote for the block now.
+    Abstain,
+}
+
+/// CPU work on checkpoint tables.
+#[derive(Debug)]
+pub struct Job(());
+
+#[derive(Debug)]
+pub struct JobOutput(());
+
+impl Job {
+    pub fn run(self) -> JobOutput {
+        JobOutput(self.0)
+    }
+}

@@ -1,0 +1,7 @@
+//! The coordinator.
+
+mod interface;
+mod verification;
+
+pub use interface::*;
+pub use verification::*;

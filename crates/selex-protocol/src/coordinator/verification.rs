@@ -1,0 +1,76 @@
+//! The checks on a request that need no replicated state, so that any thread can run them.
+
+use selex_service::{Service, plan_request};
+use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
+use selex_types::{
+    Answer, ClusterId, Command, Digest, Plan, Request, ServerMessage, get_encoded_length,
+    verify_batch,
+};
+
+/// A well-formed request with its digest and plan. Its signature is unchecked.
+#[derive(Clone, Debug)]
+pub(crate) struct PlannedRequest {
+    pub request: Request,
+    pub digest: Digest,
+    pub plan: Plan,
+    pub byte_count: usize,
+}
+
+impl PlannedRequest {
+    pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
+        let digest = request.compute_digest();
+        let byte_count = get_encoded_length(&request);
+        let plan = match &request.body.command {
+            Command::Service(payload) => plan_request(service, payload),
+            Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(
+                "the request has {byte_count} bytes; the limit is {MAX_CLIENT_MESSAGE_BYTES}"
+            )),
+            Command::Admin(_) => Ok(Plan { accesses: Vec::new(), cost_us: 0, max_reply_bytes: 0 }),
+        };
+        match plan {
+            Ok(plan) => Ok(Self { request, digest, plan, byte_count }),
+            Err(reason) => Err(InvalidRequest { digest, reason }),
+        }
+    }
+}
+
+/// A well-formed request that is signed by the key that it names.
+#[derive(Clone, Debug)]
+pub struct VerifiedRequest(pub(crate) PlannedRequest);
+
+/// A request that no correct replica ever orders.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("request {digest:?} is invalid: {reason}")]
+pub struct InvalidRequest {
+    pub digest: Digest,
+    pub reason: String,
+}
+
+impl InvalidRequest {
+    pub fn into_reply(self) -> ServerMessage {
+        ServerMessage::Reply { request_digest: self.digest, answer: Answer::Invalid(self.reason) }
+    }
+}
+
+/// Returns one result per request, in order. A larger batch costs less per request.
+pub fn verify_requests(
+    cluster: ClusterId,
+    service: &dyn Service,
+    requests: Vec<Request>,
+) -> Vec<Result<VerifiedRequest, InvalidRequest>> {
+    let are_all_signed = are_requests_signed(cluster, &requests);
+    let verify_request = |request: Request| {
+        if !are_all_signed && !request.is_signed_by(cluster, request.body.key) {
+            let reason = format!("the signature is not valid for its key in cluster {cluster}");
+            return Err(InvalidRequest { digest: request.compute_digest(), reason });
+        }
+        PlannedRequest::new(service, request).map(VerifiedRequest)
+    };
+    requests.into_iter().map(verify_request).collect()
+}
+
+/// Returns whether every request is signed by the key that it names.
+pub fn are_requests_signed(cluster: ClusterId, requests: &[Request]) -> bool {
+    requests.is_empty()
+        || verify_batch(cluster, requests.iter().map(|request| (request, request.body.key)))
+}

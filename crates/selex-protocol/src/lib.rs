@@ -1,0 +1,9 @@
+//! The state machines of a replica: one [`coordinator`] and its workers.
+//!
+//! Nothing here does I/O, reads a clock or starts a thread. Time is an argument and effects are
+//! return values, so the production driver and the seeded simulation run the same code.
+
+pub mod coordinator;
+
+/// Hash tables with a fixed seed, so that a simulation's seed reproduces its run.
+pub(crate) type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,0 +1,137 @@
+//! A service's copy-on-write view of one object.
+
+use std::collections::BTreeMap;
+
+use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+use selex_types::{Access, Digest, Object, ObjectId, Page};
+
+/// One object during one execution.
+///
+/// Like slice indexing, a method panics on a range past the end, on a size past the limit, and on a
+/// write to an object that the plan only reads. The panic fails the request and nothing else.
+pub struct ObjectView {
+    access: Access,
+    input: Object,
+    byte_count: usize,
+    /// Every page whose bytes or length may differ from the input's.
+    written_pages: BTreeMap<usize, Vec<u8>>,
+}
+
+impl ObjectView {
+    pub fn new(access: Access, input: Object) -> Self {
+        Self { access, byte_count: input.len(), input, written_pages: BTreeMap::new() }
+    }
+
+    pub fn id(&self) -> ObjectId {
+        self.access.object
+    }
+
+    /// Returns the digest of the object as it was before this execution.
+    pub fn input_digest(&self) -> Digest {
+        self.input.digest()
+    }
+
+    pub fn len(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.byte_count == 0
+    }
+
+    /// Iterates over the contents without copying. All pages but the last have `PAGE_BYTES` bytes.
+    pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        (0..self.byte_count.div_ceil(PAGE_BYTES)).map(|index| self.get_page(index))
+    }
+
+    /// Fills `buffer` with the bytes at `offset`.
+    pub fn read_at(&self, offset: usize, buffer: &mut [u8]) {
+        for (index, in_page, in_buffer) in self.split_range(offset, buffer.len()) {
+            buffer[in_buffer].copy_from_slice(&self.get_page(index)[in_page]);
+        }
+    }
+
+    /// Overwrites existing bytes at `offset`.
+    pub fn write_at(&mut self, offset: usize, bytes: &[u8]) {
+        for (index, in_page, in_bytes) in self.split_range(offset, bytes.len()) {
+            self.get_page_mut(index)[in_page].copy_from_slice(&bytes[in_bytes]);
+        }
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) {
+        let offset = self.byte_count;
+        self.resize(offset + bytes.len());
+        self.write_at(offset, bytes);
+    }
+
+    /// Truncates the object, or extends it with zeros.
+    pub fn resize(&mut self, byte_count: usize) {
+        self.assert_writable();
+        assert!(
+            byte_count <= MAX_OBJECT_BYTES,
+            "object {} would have {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}",
+            self.id()
+        );
+        let page_count = byte_count.div_ceil(PAGE_BYTES);
+        self.written_pages.split_off(&page_count);
+        for index in self.byte_count.min(byte_count) / PAGE_BYTES..page_count {
+            let page_length = PAGE_BYTES.min(byte_count - index * PAGE_BYTES);
+            self.get_page_mut(index).resize(page_length, 0);
+        }
+        self.byte_count = byte_count;
+    }
+
+    /// Returns the object with all writes applied.
+    pub fn into_object(mut self) -> Object {
+        if self.written_pages.is_empty() && self.byte_count == self.input.len() {
+            return self.input;
+        }
+        let pages = (0..self.byte_count.div_ceil(PAGE_BYTES)).map(|index| {
+            match self.written_pages.remove(&index) {
+                Some(bytes) => Page::new(bytes.into_boxed_slice().into()),
+                None => self.input.pages()[index].clone(),
+            }
+        });
+        Object::from_pages(pages.collect()).expect("resize keeps page lengths and the size valid")
+    }
+
+    fn get_page(&self, index: usize) -> &[u8] {
+        match self.written_pages.get(&index) {
+            Some(bytes) => bytes,
+            None => self.input.pages()[index].bytes(),
+        }
+    }
+
+    fn get_page_mut(&mut self, index: usize) -> &mut Vec<u8> {
+        self.assert_writable();
+        // A page past the current end starts empty, even if the input had one there.
+        let exists = index * PAGE_BYTES < self.byte_count;
+        self.written_pages.entry(index).or_insert_with(|| {
+            if exists { self.input.pages()[index].bytes().to_vec() } else { Vec::new() }
+        })
+    }
+
+    fn assert_writable(&self) {
+        assert!(self.access.is_write(), "the plan declares object {} as read-only", self.id());
+    }
+
+    /// Splits a byte range into its page indexes, ranges within those pages, and ranges within it.
+    fn split_range(
+        &self,
+        offset: usize,
+        length: usize,
+    ) -> impl Iterator<Item = (usize, std::ops::Range<usize>, std::ops::Range<usize>)> + use<> {
+        let end = offset.saturating_add(length);
+        assert!(
+            end <= self.byte_count,
+            "range {offset}..{end} is past the {} bytes of object {}",
+            self.byte_count,
+            self.id()
+        );
+        (offset / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |index| {
+            let page_start = index * PAGE_BYTES;
+            let (first, last) = (offset.max(page_start), end.min(page_start + PAGE_BYTES));
+            (index, first - page_start..last - page_start, first - offset..last - offset)
+        })
+    }
+}

@@ -1,0 +1,61 @@
+//! The unit of ordering.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{DecodeError, Digest, Height, ReplicaId, Request, Signable, Signed, Timestamp};
+
+/// A block as agreement presents it. `payload` is an encoded [`BlockPayload`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    pub height: Height,
+    /// Strictly increasing, and near the clock of each correct voter.
+    pub time: Timestamp,
+    pub digest: Digest,
+    pub payload: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockPayload {
+    pub reports: Vec<Signed<Report>>,
+    pub requests: Vec<Request>,
+}
+
+impl BlockPayload {
+    /// Encodes a payload without entries as no bytes.
+    pub fn encode(&self) -> Bytes {
+        if *self == Self::default() { Bytes::new() } else { crate::encode(self) }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.is_empty() { Ok(Self::default()) } else { crate::decode(bytes) }
+    }
+}
+
+/// One replica's judgement of another. f + 1 ordered reports demote or restore the subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub reporter: ReplicaId,
+    pub subject: ReplicaId,
+    /// `None` endorses a demoted subject.
+    pub fault: Option<FaultKind>,
+    /// The time of the reporter's latest block. Reports expire, so they cannot be replayed.
+    pub time: Timestamp,
+}
+
+impl Signable for Report {
+    const DOMAIN: &'static str = "selex report";
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Silent,
+    LateReceipts,
+    WrongOutcome,
+    WrongBytes,
+    MissingCheckpointVotes,
+}

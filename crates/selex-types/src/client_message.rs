@@ -1,0 +1,102 @@
+//! Messages between a client and a replica's coordinator.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Digest, Height, HistoryRecord, Membership, ReplicaStatus, Request, RequestId, RequestResult,
+    Sequence, SyncRequest, SyncResponse, WorkerInfo,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ClientMessage {
+    /// Sent to all replicas. The request's executors reply.
+    Submit(Request),
+    /// Asks for the reply to a submitted request. Any replica answers once it believes the outcome.
+    Poll {
+        id: RequestId,
+        request_digest: Digest,
+    },
+    Query {
+        query_id: u64,
+        query: Query,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ServerMessage {
+    /// A client accepts `answer` once f + 1 distinct replicas have sent it.
+    Reply {
+        request_digest: Digest,
+        answer: Answer,
+    },
+    /// One replica's refusal. It says nothing about whether the request takes effect.
+    Refusal {
+        request_digest: Digest,
+        reason: Refusal,
+    },
+    QueryResponse {
+        query_id: u64,
+        response: QueryResponse,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// The request took effect once, at `sequence`.
+    Ordered { sequence: Sequence, result: RequestResult },
+    /// The request is malformed, oversized or wrongly signed, and never takes effect.
+    Invalid(String),
+    /// Another request has this number, so this one never takes effect.
+    NumberReused,
+    /// The client acknowledged this number. The request no longer executes, but may have earlier.
+    Acknowledged,
+    /// The session was evicted. The request no longer executes, but may have earlier.
+    SessionExpired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    /// Send the same request again later.
+    Overloaded,
+    /// The replica is catching up. Send the same request again later.
+    NotReady,
+    /// A poll named a request that the replica does not have. Send the request again.
+    UnknownRequest,
+    /// The client is unregistered or revoked, or the key is not its current one.
+    Unauthorized,
+}
+
+/// A question to one replica. Nothing is ordered, so the asker verifies or compares responses.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    Status,
+    Membership,
+    /// This and the following queries need a connection authenticated with an administrator's key.
+    Sync(SyncRequest),
+    /// Keeps the object versions of the stable checkpoint at this height on disk for a minute.
+    /// Repeat it to renew the lease.
+    LeaseObjects(Height),
+    /// Asks where the replica's objects can be fetched.
+    Workers,
+    /// Asks for records from `first` on, up to the stable checkpoint.
+    History {
+        first: Sequence,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum QueryResponse {
+    Status(Box<ReplicaStatus>),
+    Membership(Membership),
+    Sync(SyncResponse),
+    LeaseObjects {
+        is_granted: bool,
+    },
+    Workers(Vec<WorkerInfo>),
+    /// Consecutive records. `oldest_retained` is past the requested one if that was discarded.
+    History {
+        oldest_retained: Sequence,
+        records: Vec<HistoryRecord>,
+    },
+    Unauthorized,
+}

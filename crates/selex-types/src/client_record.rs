@@ -1,0 +1,83 @@
+//! The replicated state of one client: its registration and its sessions.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, PublicKey, RequestNumber, RequestResult, Sequence, SessionId, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientProfile {
+    pub name: String,
+    pub key: PublicKey,
+    /// Bits whose meaning the service defines.
+    pub roles: u32,
+    /// May change the registry and the membership, and read the whole state and history.
+    pub is_administrator: bool,
+    /// The client's share under overload, and the scale of its quotas. At least 1.
+    pub weight: u16,
+    /// How many objects the client may create.
+    pub object_quota: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClientRecord {
+    pub profile: ClientProfile,
+    pub is_revoked: bool,
+    pub created_object_count: u64,
+    /// No session with a lower identifier may be opened, so an evicted one never executes again.
+    pub session_floor: SessionId,
+    pub sessions: BTreeMap<SessionId, Session>,
+}
+
+impl ClientRecord {
+    pub fn new(profile: ClientProfile) -> Self {
+        Self {
+            profile,
+            is_revoked: false,
+            created_object_count: 0,
+            session_floor: SessionId(0),
+            sessions: BTreeMap::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Session {
+    pub last_used: Timestamp,
+    pub acknowledged: RequestNumber,
+    /// The sum of [`RetainedReply::reserved_bytes`].
+    pub reserved_bytes: u64,
+    pub replies: BTreeMap<RequestNumber, RetainedReply>,
+}
+
+/// What a duplicate of an ordered request is answered with.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RetainedReply {
+    pub request_digest: Digest,
+    pub sequence: Sequence,
+    pub reserved_bytes: u32,
+    pub result: ResultSlot,
+}
+
+/// A result that becomes known after its request was ordered. Clones share the slot, so a
+/// checkpoint's copy of a session is completed along with the live one.
+#[derive(Clone, Debug, Default)]
+pub struct ResultSlot(pub Arc<OnceLock<RequestResult>>);
+
+impl BorshSerialize for ResultSlot {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let result = self.0.get().expect("a session is encoded only once its results are known");
+        result.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ResultSlot {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self(Arc::new(RequestResult::deserialize_reader(reader)?.into())))
+    }
+}

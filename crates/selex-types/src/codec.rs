@@ -1,0 +1,31 @@
+//! The canonical encoding of messages and stored state. Callers bound the input's size.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed {type_name} of {byte_count} bytes: {cause}")]
+pub struct DecodeError {
+    pub type_name: &'static str,
+    pub byte_count: usize,
+    pub cause: String,
+}
+
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Bytes {
+    let mut bytes = Vec::with_capacity(get_encoded_length(value));
+    value.serialize(&mut bytes).expect("encoding to memory cannot fail");
+    bytes.into()
+}
+
+pub fn get_encoded_length<T: BorshSerialize + ?Sized>(value: &T) -> usize {
+    borsh::object_length(value).expect("counting encoded bytes cannot fail")
+}
+
+/// Decodes one value that fills `bytes` exactly.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    borsh::from_slice(bytes).map_err(|error| DecodeError {
+        type_name: std::any::type_name::<T>(),
+        byte_count: bytes.len(),
+        cause: error.to_string(),
+    })
+}

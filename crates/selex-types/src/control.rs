@@ -1,0 +1,98 @@
+//! The replicated state that is neither an object nor a client.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{FaultKind, Height, Membership, Placement, ReplicaId, ReplicaSet, Timestamp};
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ExecutionMode {
+    /// Exactly f + 1 replicas execute, and stale inputs are fetched.
+    #[default]
+    Selective,
+    /// Reference mode: every replica maintains and executes everything.
+    Full,
+    /// Reference mode: all maintainers of every named object execute, and an input that is newer
+    /// than the stable checkpoint is rebuilt from stored requests.
+    Replay,
+}
+
+/// Settings that are fixed when the cluster is created.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parameters {
+    pub execution: ExecutionMode,
+    /// From 2 to [`crate::limits::MAX_BUCKET_COUNT`].
+    pub bucket_count: u16,
+    pub checkpoint_interval_ms: u32,
+    /// The service's own settings.
+    pub service: Bytes,
+}
+
+impl Parameters {
+    /// Returns the defaults for a state of about `object_count` objects.
+    pub fn new(execution: ExecutionMode, object_count: u64, service: Bytes) -> Self {
+        let bucket_count = (object_count / 256).next_power_of_two().clamp(64, 4096) as u16;
+        Self { execution, bucket_count, checkpoint_interval_ms: 1000, service }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ControlState {
+    pub parameters: Parameters,
+    pub membership: Membership,
+    /// An ordered change whose first height has not been reached.
+    pub next_membership: Option<Membership>,
+    /// One entry per replica.
+    pub standings: Vec<Standing>,
+}
+
+/// The replicated view of one replica's health and load.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    pub demotion: Option<FaultKind>,
+    /// When the replica was last demoted or restored.
+    pub changed_at: Timestamp,
+    /// Recent demotions. Each doubles the wait before endorsements count.
+    pub demotion_count: u8,
+    /// The time of each replica's latest report that would change this standing.
+    pub reports: BTreeMap<ReplicaId, Timestamp>,
+    /// The estimated cost assigned to this replica beyond that of the least loaded one.
+    pub excess_load_us: u64,
+}
+
+impl ControlState {
+    pub fn new(parameters: Parameters, membership: Membership) -> Self {
+        let standings = vec![Standing::default(); membership.members.len()];
+        Self { parameters, membership, next_membership: None, standings }
+    }
+
+    pub fn get_demoted(&self) -> ReplicaSet {
+        let replicas = self.membership.quorums().all().iter();
+        replicas.filter(|replica| self.standings[replica.index()].demotion.is_some()).collect()
+    }
+
+    /// Returns the membership that orders the block at `height`.
+    pub fn get_membership_at(&self, height: Height) -> &Membership {
+        let next = self.next_membership.as_ref();
+        next.filter(|next| next.first_height <= height).unwrap_or(&self.membership)
+    }
+
+    pub fn create_placement(&self) -> Placement {
+        Placement::new(&self.parameters, self.membership.quorums())
+    }
+}

@@ -1,0 +1,146 @@
+//! BLAKE3 digests and Ed25519 signatures.
+//!
+//! Signatures follow ZIP 215, under which single and batch verification accept the same set.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use rand_core::{OsRng, RngCore};
+use serde::{Deserialize, Serialize};
+
+use crate::encode;
+
+macro_rules! define_byte_arrays {
+    ($($(#[$documentation:meta])* $name:ident($length:literal);)*) => {$(
+        $(#[$documentation])*
+        #[derive(
+            Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash,
+            BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(formatter, "{self:.12}")
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+    )*};
+}
+
+define_byte_arrays! {
+    Digest(32);
+    PublicKey(32);
+    Signature(64);
+    /// Random per cluster. Every signature covers it, so none can be replayed in another cluster.
+    ClusterId(16);
+}
+
+impl Digest {
+    pub const ZERO: Self = Self([0; 32]);
+
+    pub fn of_bytes(bytes: &[u8]) -> Self {
+        Self(*blake3::hash(bytes).as_bytes())
+    }
+
+    /// Hashes the encoding of `value`. `domain` separates the digests of different types.
+    pub fn of_value(domain: &str, value: &impl BorshSerialize) -> Self {
+        Self::of_bytes(&encode(&(domain, value)))
+    }
+}
+
+impl ClusterId {
+    pub fn generate() -> Self {
+        Self(generate_random_bytes())
+    }
+}
+
+fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    OsRng.fill_bytes(&mut bytes);
+    bytes
+}
+
+/// An Ed25519 private key.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    pub fn generate() -> Self {
+        Self::from_seed(generate_random_bytes())
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from(seed))
+    }
+
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.into()
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(VerificationKeyBytes::from(&self.0).into())
+    }
+
+    pub fn sign<T: Signable>(&self, cluster: ClusterId, body: T) -> Signed<T> {
+        let signature = Signature(self.0.sign(&body.compute_signed_digest(cluster).0).to_bytes());
+        Signed { body, signature }
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "SecretKey(for {:?})", self.public_key())
+    }
+}
+
+/// A type that can be signed. `DOMAIN` is unique among such types.
+pub trait Signable: BorshSerialize + Sized {
+    const DOMAIN: &'static str;
+
+    fn compute_signed_digest(&self, cluster: ClusterId) -> Digest {
+        Digest::of_value(Self::DOMAIN, &(cluster, self))
+    }
+}
+
+/// A value with a signature that has not necessarily been verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signed<T> {
+    pub body: T,
+    pub signature: Signature,
+}
+
+impl<T: Signable> Signed<T> {
+    pub fn is_signed_by(&self, cluster: ClusterId, key: PublicKey) -> bool {
+        let digest = self.body.compute_signed_digest(cluster);
+        VerificationKey::try_from(key.0)
+            .and_then(|key| key.verify(&self.signature.0.into(), &digest.0))
+            .is_ok()
+    }
+}
+
+/// Returns whether every value is signed by its key, at about half the cost of single checks.
+pub fn verify_batch<'a, T: Signable + 'a>(
+    cluster: ClusterId,
+    items: impl IntoIterator<Item = (&'a Signed<T>, PublicKey)>,
+) -> bool {
+    let mut verifier = batch::Verifier::new();
+    for (signed, key) in items {
+        let digest = signed.body.compute_signed_digest(cluster);
+        verifier.queue((key.0.into(), signed.signature.0.into(), &digest.0));
+    }
+    verifier.verify(OsRng).is_ok()
+}

@@ -1,0 +1,133 @@
+//! A newtype for each identifier and counter.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_identifiers {
+    ($($(#[$documentation:meta])* $name:ident($integer:ty);)*) => {$(
+        $(#[$documentation])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash,
+            BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(pub $integer);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = std::num::ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                text.parse().map(Self)
+            }
+        }
+    )*};
+}
+
+define_identifiers! {
+    /// A replica's slot in the membership, from 0 to n - 1.
+    ReplicaId(u8);
+    /// A worker within one replica.
+    WorkerId(u16);
+    /// A registered client.
+    ClientId(u32);
+    /// A client's session: the time of its creation in microseconds, made unique by the client.
+    SessionId(u64);
+    /// The position of a request within its session, from 0.
+    RequestNumber(u64);
+    /// An object. Identifiers with the top bit set name shared objects.
+    ObjectId(u64);
+    /// A group of objects that have the same maintainers.
+    BucketId(u16);
+    /// The position of a request in the total order, from 1. Initial objects have version 0.
+    Sequence(u64);
+    /// The position of a block in the order, from 1. The initial state has height 0.
+    Height(u64);
+    /// Microseconds since the Unix epoch.
+    Timestamp(u64);
+}
+
+impl ReplicaId {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl BucketId {
+    /// The bucket of all shared objects. Every replica maintains it.
+    pub const SHARED: Self = Self(0);
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl ObjectId {
+    const SHARED_BIT: u64 = 1 << 63;
+
+    /// Returns the identifier of shared object number `index`.
+    pub const fn shared(index: u32) -> Self {
+        Self(Self::SHARED_BIT | index as u64)
+    }
+
+    pub const fn is_shared(self) -> bool {
+        self.0 & Self::SHARED_BIT != 0
+    }
+}
+
+impl Sequence {
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl Height {
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl Timestamp {
+    /// Reads the system clock. State machines take the time as an argument instead.
+    pub fn now() -> Self {
+        Self(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+
+    /// Returns the time since `earlier`, or zero if `earlier` is later.
+    pub fn duration_since(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl std::ops::Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration.as_micros() as u64))
+    }
+}
+
+/// One immutable version of an object: `version` is the last request that declared a write to it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ObjectVersion {
+    pub object: ObjectId,
+    pub version: Sequence,
+}
+
+/// One worker of one replica.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct WorkerAddress {
+    pub replica: ReplicaId,
+    pub worker: WorkerId,
+}

@@ -1,0 +1,39 @@
+//! Limits and format versions. They are part of the protocol: all replicas must agree on them.
+
+/// Version of every message on client, replica and worker links.
+pub const WIRE_VERSION: u16 = 1;
+/// Version of the replicated state inside a checkpoint.
+pub const STATE_VERSION: u16 = 1;
+
+pub const MAX_REPLICA_COUNT: usize = 64;
+pub const MAX_WORKER_COUNT: usize = 256;
+pub const MAX_BUCKET_COUNT: u16 = 16_384;
+pub const MAX_CLIENT_COUNT: usize = 100_000;
+pub const MAX_CLIENT_WEIGHT: u16 = 1024;
+/// Longest client name, host address or error message.
+pub const MAX_TEXT_BYTES: usize = 512;
+
+pub const PAGE_BYTES: usize = 8 << 10;
+pub const MAX_OBJECT_BYTES: usize = 8 << 20;
+pub const MAX_PAYLOAD_BYTES: usize = 64 << 10;
+pub const MAX_REPLY_BYTES: usize = 64 << 10;
+pub const MAX_ACCESS_COUNT: usize = 32;
+pub const MAX_REQUEST_COST_US: u32 = 100_000;
+pub const MAX_BLOCK_BYTES: usize = 4 << 20;
+
+/// Largest message that a client may send.
+pub const MAX_CLIENT_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
+/// Largest message that a replica or worker may send.
+pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_OBJECT_BYTES + (1 << 20);
+/// Largest part of a checkpoint partition or of the history in one response.
+pub const SYNC_CHUNK_BYTES: usize = 1 << 20;
+
+/// A session's request numbers must be less than this far past its acknowledged number.
+pub const SESSION_WINDOW: u64 = 16_384;
+/// Open sessions per client. One more evicts the client's least recently used session.
+pub const MAX_SESSION_COUNT: usize = 64;
+/// Bytes of unacknowledged replies that a client may retain, per unit of its weight.
+pub const RETAINED_REPLY_BYTES_PER_WEIGHT: u64 = 4 << 20;
+
+/// Blocks between ordering a membership change and its first block.
+pub const MEMBERSHIP_ACTIVATION_DELAY: u64 = 64;

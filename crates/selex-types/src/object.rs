@@ -1,0 +1,144 @@
+//! Immutable, paged object contents.
+//!
+//! An object's digest covers the digests of its pages, so a small write rehashes little, and
+//! versions share their unchanged pages in memory, on disk and on the wire.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::Digest;
+use crate::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ObjectError {
+    #[error("object has {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}")]
+    TooLarge { byte_count: usize },
+    #[error("page {index} has {byte_count} bytes; only the last may have fewer than {PAGE_BYTES}")]
+    InvalidPageLength { index: usize, byte_count: usize },
+    #[error("delta refers to page {index}, which its base does not have")]
+    MissingBasePage { index: usize },
+}
+
+/// Up to [`PAGE_BYTES`] bytes with their digest, which is always computed from the bytes.
+#[derive(Clone, Debug)]
+pub struct Page {
+    bytes: Bytes,
+    digest: Digest,
+}
+
+impl Page {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { digest: Digest::of_bytes(&bytes), bytes }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+}
+
+/// The contents of one object version. Cloning is cheap.
+#[derive(Clone)]
+pub struct Object {
+    pages: Arc<[Page]>,
+    digest: Digest,
+}
+
+/// An object as the pages that differ from a base. `None` is the base's page at the same index.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ObjectDelta {
+    pub pages: Vec<Option<Bytes>>,
+}
+
+impl Object {
+    pub fn from_pages(pages: Vec<Page>) -> Result<Self, ObjectError> {
+        let mut byte_count = 0;
+        for (index, page) in pages.iter().enumerate() {
+            let minimum = if index + 1 == pages.len() { 1 } else { PAGE_BYTES };
+            if !(minimum..=PAGE_BYTES).contains(&page.bytes.len()) {
+                return Err(ObjectError::InvalidPageLength { index, byte_count: page.bytes.len() });
+            }
+            byte_count += page.bytes.len();
+        }
+        if byte_count > MAX_OBJECT_BYTES {
+            return Err(ObjectError::TooLarge { byte_count });
+        }
+        let page_digests: Vec<Digest> = pages.iter().map(Page::digest).collect();
+        Ok(Self { pages: pages.into(), digest: Digest::of_value("selex object", &page_digests) })
+    }
+
+    /// Splits `bytes` into pages without copying them.
+    pub fn from_bytes(bytes: Bytes) -> Result<Self, ObjectError> {
+        let pages = bytes.chunks(PAGE_BYTES).map(|chunk| Page::new(bytes.slice_ref(chunk)));
+        Self::from_pages(pages.collect())
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn pages(&self) -> &[Page] {
+        &self.pages
+    }
+
+    pub fn len(&self) -> usize {
+        self.pages.last().map_or(0, |last| (self.pages.len() - 1) * PAGE_BYTES + last.bytes.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    pub fn to_vec(&self) -> Vec<u8> {
+        self.pages.iter().map(|page| &page.bytes[..]).collect::<Vec<_>>().concat()
+    }
+
+    pub fn get_page_digests(&self) -> Vec<Digest> {
+        self.pages.iter().map(Page::digest).collect()
+    }
+
+    /// Returns this object relative to a base whose pages have the digests `base`.
+    pub fn compute_delta(&self, base: &[Digest]) -> ObjectDelta {
+        let pages = self.pages.iter().enumerate().map(|(index, page)| {
+            (base.get(index) != Some(&page.digest)).then(|| page.bytes.clone())
+        });
+        ObjectDelta { pages: pages.collect() }
+    }
+
+    /// Applies `delta` to this base. The caller compares the result's digest with a trusted one.
+    pub fn apply_delta(&self, delta: ObjectDelta) -> Result<Self, ObjectError> {
+        if delta.pages.len() > MAX_OBJECT_BYTES / PAGE_BYTES {
+            return Err(ObjectError::TooLarge { byte_count: delta.pages.len() * PAGE_BYTES });
+        }
+        let pages = delta.pages.into_iter().enumerate().map(|(index, bytes)| match bytes {
+            Some(bytes) => Ok(Page::new(bytes)),
+            None => self.pages.get(index).cloned().ok_or(ObjectError::MissingBasePage { index }),
+        });
+        Self::from_pages(pages.collect::<Result<_, _>>()?)
+    }
+}
+
+impl Default for Object {
+    fn default() -> Self {
+        Self::from_pages(Vec::new()).expect("the empty object is valid")
+    }
+}
+
+impl PartialEq for Object {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for Object {}
+
+impl std::fmt::Debug for Object {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Object({:?}, {} bytes)", self.digest, self.len())
+    }
+}

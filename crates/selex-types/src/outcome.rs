@@ -1,0 +1,47 @@
+//! What an ordered request produced.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{Caller, Digest, ObjectId, Request, Sequence, Timestamp};
+
+/// Why an ordered request changed no object's bytes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Failure {
+    /// The service returned this error, panicked, or exceeded a limit.
+    #[error("{0}")]
+    Service(String),
+    #[error("object {0} does not exist")]
+    UnknownObject(ObjectId),
+    #[error("the client has created its quota of {quota} objects")]
+    ObjectQuotaExceeded { quota: u64 },
+    #[error("administrative command refused: {0}")]
+    Admin(String),
+}
+
+pub type RequestResult = Result<Bytes, Failure>;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outcome {
+    pub result: RequestResult,
+    /// The digest of each declared write, changed or not, in the order of the plan's accesses.
+    /// Empty if the order alone decided the result, without execution.
+    pub write_digests: Vec<Digest>,
+}
+
+/// One position of the order with its outcome: enough to execute the request again.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryRecord {
+    pub sequence: Sequence,
+    pub time: Timestamp,
+    pub caller: Caller,
+    pub request: Request,
+    pub outcome: Outcome,
+}
+
+impl HistoryRecord {
+    /// Extends the running hash that [`crate::Manifest::history_digest`] certifies.
+    pub fn extend_digest(&self, history_digest: Digest) -> Digest {
+        Digest::of_value("selex history", &(history_digest, self))
+    }
+}

@@ -1,0 +1,74 @@
+//! Messages between the coordinators of different replicas, apart from agreement's own.
+//! Links are authenticated and may lose messages.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    Certificate, CheckpointVote, Digest, Height, Manifest, Membership, Outcome, Report, Sequence,
+    Signed, WorkerId, WorkerInfo,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    Heartbeat(Heartbeat),
+    Receipts(Vec<Receipt>),
+    /// Asks for a receipt for each of these requests whose outcome the recipient believes.
+    ReceiptQuery(Vec<Sequence>),
+    CheckpointVote(Signed<CheckpointVote>),
+    Report(Signed<Report>),
+    /// The sender's current membership and live workers.
+    Announcement {
+        membership: Membership,
+        workers: Vec<WorkerInfo>,
+    },
+    SyncRequest(SyncRequest),
+    SyncResponse(SyncResponse),
+}
+
+/// A replica's unverified claim about its progress.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    pub applied_height: Height,
+    pub stable_height: Height,
+    pub is_ready: bool,
+}
+
+/// The sender's statement of one request's outcome. f + 1 matching receipts certify it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub sequence: Sequence,
+    pub request_digest: Digest,
+    pub outcome: Outcome,
+    /// The sender's worker that executed the request and has its outputs, if any did.
+    pub worker: Option<WorkerId>,
+}
+
+/// A request for checkpoint state. Naming a checkpoint leases it for a bounded time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SyncRequest {
+    /// Asks for the latest stable checkpoint.
+    Checkpoint,
+    /// Asks for up to [`crate::limits::SYNC_CHUNK_BYTES`] of a partition.
+    Chunk(ChunkId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ChunkId {
+    pub height: Height,
+    pub partition: u32,
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SyncResponse {
+    Checkpoint {
+        certificate: Certificate,
+        manifest: Box<Manifest>,
+    },
+    /// `bytes` is `None` if the sender does not have that checkpoint.
+    Chunk {
+        id: ChunkId,
+        bytes: Option<Bytes>,
+    },
+}

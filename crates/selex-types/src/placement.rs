@@ -1,0 +1,90 @@
+//! Which replicas maintain an object, and which of a replica's workers owns it.
+//!
+//! Placement decides who does work, never what is true.
+
+use crate::{
+    BucketId, Digest, ExecutionMode, ObjectId, Parameters, Quorums, ReplicaId, ReplicaSet,
+    WorkerId, WorkerInfo,
+};
+
+/// Returns the bucket of `object` among `bucket_count` buckets.
+pub fn get_bucket(object: ObjectId, bucket_count: u16) -> BucketId {
+    if object.is_shared() {
+        return BucketId::SHARED;
+    }
+    // Fibonacci hashing spreads consecutive identifiers evenly.
+    let fraction = object.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+    BucketId(1 + ((fraction * u64::from(bucket_count - 1)) >> 32) as u16)
+}
+
+/// Each bucket's fixed ranking of all replicas.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    quorums: Quorums,
+    execution: ExecutionMode,
+    rankings: Vec<Vec<ReplicaId>>,
+}
+
+impl Placement {
+    pub fn new(parameters: &Parameters, quorums: Quorums) -> Self {
+        // Each group of n buckets uses the n rotations of one permutation, so that every replica
+        // holds every rank equally often.
+        let rank_replicas = |bucket: usize| {
+            let group = (bucket / quorums.replica_count) as u64;
+            let mut ranking: Vec<ReplicaId> = quorums.all().iter().collect();
+            ranking
+                .sort_by_cached_key(|&replica| Digest::of_value("selex rank", &(group, replica)));
+            ranking.rotate_left(bucket % quorums.replica_count);
+            ranking
+        };
+        let rankings = (0..parameters.bucket_count.into()).map(rank_replicas).collect();
+        Self { quorums, execution: parameters.execution, rankings }
+    }
+
+    pub fn quorums(&self) -> Quorums {
+        self.quorums
+    }
+
+    pub fn bucket_count(&self) -> u16 {
+        self.rankings.len() as u16
+    }
+
+    pub fn iter_buckets(&self) -> impl Iterator<Item = BucketId> + use<> {
+        (0..self.bucket_count()).map(BucketId)
+    }
+
+    pub fn get_bucket(&self, object: ObjectId) -> BucketId {
+        get_bucket(object, self.bucket_count())
+    }
+
+    /// Returns all replicas in the bucket's rank order, with those in `last` moved to the end.
+    pub fn rank_replicas(
+        &self,
+        bucket: BucketId,
+        last: ReplicaSet,
+    ) -> impl Iterator<Item = ReplicaId> + Clone + '_ {
+        let ranking = self.rankings[bucket.index()].iter().copied();
+        let preferred = ranking.clone().filter(move |&replica| !last.contains(replica));
+        preferred.chain(ranking.filter(move |&replica| last.contains(replica)))
+    }
+
+    /// Returns the replicas that keep the bucket on disk while `demoted` are demoted.
+    pub fn get_maintainers(&self, bucket: BucketId, demoted: ReplicaSet) -> ReplicaSet {
+        if bucket == BucketId::SHARED || self.execution == ExecutionMode::Full {
+            return self.quorums.all();
+        }
+        self.rank_replicas(bucket, demoted).take(self.quorums.weak()).collect()
+    }
+}
+
+/// Returns the owner of `bucket` among `workers`, by rendezvous hashing weighted by thread count.
+/// Adding or removing a worker moves only the buckets that it gains or loses.
+pub fn find_bucket_owner(bucket: BucketId, workers: &[WorkerInfo]) -> Option<WorkerId> {
+    let compute_score = |worker: &WorkerInfo| {
+        let [a, b, c, d, ..] = Digest::of_value("selex owner", &(bucket, worker.id)).0;
+        let uniform = (f64::from(u32::from_le_bytes([a, b, c, d])) + 0.5) / 2f64.powi(32);
+        -f64::from(worker.thread_count) / uniform.ln()
+    };
+    let scores = workers.iter().map(|worker| (compute_score(worker), worker.id));
+    scores.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, worker)| worker)
+}

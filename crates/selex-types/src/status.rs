@@ -1,0 +1,121 @@
+//! A replica's report on itself. A faulty replica may lie, so readers compare reports.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, FaultKind, Height, ReplicaId, ReplicaSet, Sequence, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub replica: ReplicaId,
+    /// When this process started. Counters restart with it.
+    pub started_at: Timestamp,
+    pub epoch: u64,
+    pub is_voting: bool,
+    /// The replica has caught up and answers clients.
+    pub is_ready: bool,
+    pub applied_height: Height,
+    pub applied_sequence: Sequence,
+    pub stable_height: Height,
+    pub stable_sequence: Sequence,
+    pub stable_root: Digest,
+    pub stable_time: Timestamp,
+    pub demoted: Vec<(ReplicaId, FaultKind)>,
+    pub suspected: ReplicaSet,
+    /// Buckets that the replica must repair before it holds all its objects.
+    pub incomplete_bucket_count: u32,
+    /// Replicas whose checkpoint votes do not show all their buckets as complete.
+    pub repairing: ReplicaSet,
+    /// Ordered requests that no stable checkpoint covers.
+    pub stored_request_count: u64,
+    pub uncertified_request_count: u64,
+    pub pooled_request_count: u64,
+    pub worker_count: u16,
+    pub counters: CoordinatorCounters,
+    /// The sum over the replica's workers.
+    pub worker_counters: WorkerCounters,
+}
+
+macro_rules! define_counters {
+    ($(#[$documentation:meta])* $name:ident { $(#[doc = $help:literal] $field:ident,)* }) => {
+        $(#[$documentation])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq,
+            BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+        )]
+        pub struct $name {
+            $(#[doc = $help] pub $field: u64,)*
+        }
+
+        impl $name {
+            /// Returns each counter's name, description and value.
+            pub fn list_counters(&self) -> Vec<(&'static str, &'static str, u64)> {
+                vec![$((stringify!($field), $help.trim(), self.$field),)*]
+            }
+        }
+
+        impl std::ops::AddAssign for $name {
+            fn add_assign(&mut self, other: Self) {
+                $(self.$field = self.$field.saturating_add(other.$field);)*
+            }
+        }
+    };
+}
+
+define_counters! {
+    /// Totals since the coordinator started.
+    CoordinatorCounters {
+        /// Requests that were given a sequence number.
+        ordered_request_count,
+        /// Ordered requests whose objects have different maintainers.
+        cross_object_request_count,
+        /// Ordered requests that write a shared object.
+        shared_write_count,
+        /// Executions on this replica, except those of shared writes.
+        execution_count,
+        /// CPU time of those executions.
+        execution_cpu_us,
+        /// Executions started as a substitute for another executor.
+        escalated_request_count,
+        /// Executions started only to rebuild an input.
+        replayed_request_count,
+        /// Requests whose outcome was certified.
+        certified_request_count,
+        /// Total time from ordering to certification.
+        certification_wait_us,
+        /// Receipts that contradicted a certified outcome.
+        wrong_receipt_count,
+        /// Requests refused because of overload or catch-up.
+        refused_request_count,
+        /// Demotions of any replica.
+        demotion_count,
+        /// Checkpoints that became stable.
+        stable_checkpoint_count,
+        /// Checkpoints that were adopted from peers.
+        state_sync_count,
+        /// Bytes that the coordinator sent on all links.
+        network_sent_bytes,
+        /// Bytes written to the agreement log and the checkpoint store.
+        disk_written_bytes,
+    }
+}
+
+define_counters! {
+    /// Totals since a worker started.
+    WorkerCounters {
+        /// Object versions fetched from other workers.
+        fetch_count,
+        /// Page bytes fetched from other workers.
+        fetched_bytes,
+        /// Object versions found in memory.
+        cache_hit_count,
+        /// Object versions read from disk.
+        disk_read_count,
+        /// Stored object versions that were found damaged.
+        damaged_object_count,
+        /// Bytes sent to other workers.
+        network_sent_bytes,
+        /// Bytes written to the object store.
+        disk_written_bytes,
+    }
+}

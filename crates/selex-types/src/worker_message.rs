@@ -1,0 +1,136 @@
+//! Messages between a coordinator and its workers, and between the workers of all replicas.
+//!
+//! A coordinator's link to a worker is reliable and ordered; when it breaks, the worker has left.
+//! Links between workers may lose messages.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    BucketId, Caller, Digest, Membership, ObjectDelta, ObjectEntry, ObjectId, ObjectVersion,
+    Outcome, Parameters, Plan, PublicKey, ReplicaId, ReplicaSet, Sequence, Timestamp,
+    WorkerAddress, WorkerCounters, WorkerId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WorkerInfo {
+    pub id: WorkerId,
+    /// The key with which the worker authenticates its links.
+    pub key: PublicKey,
+    /// `host:port` at which the worker serves fetches.
+    pub address: String,
+    pub thread_count: u16,
+}
+
+/// Whom a worker fetches from and serves.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Directory {
+    pub parameters: Parameters,
+    pub membership: Membership,
+    /// The live workers of each replica, as that replica announced them.
+    pub workers: Vec<Vec<WorkerInfo>>,
+    /// Administrators' keys, which may fetch any object.
+    pub administrator_keys: Vec<PublicKey>,
+    pub demoted: ReplicaSet,
+    pub suspected: ReplicaSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WorkerCommand {
+    /// The first command on a link, and sent again when anything in it changes.
+    Directory(Box<Directory>),
+    /// Execute once every input is available, oldest task first, shared writes before others.
+    /// A task for a sequence that is still pending is ignored.
+    Execute(Task),
+    /// The digest of a version that a task was given without a location is now believed.
+    Resolve {
+        key: ObjectVersion,
+        location: Location,
+    },
+    /// Drop the task unless it is already running.
+    Cancel(Sequence),
+    Hold(HoldJob),
+    /// A checkpoint through `sequence` is stable and on disk. Tasks up to it are dropped, and
+    /// outputs up to it need not stay in memory once no hold job needs them. `changes` has the
+    /// checkpoint's versions that are newer than the previous stable checkpoint (possibly spread
+    /// over several commands): hold jobs no longer need older versions of those objects.
+    Stabilize {
+        sequence: Sequence,
+        changes: Vec<ObjectVersion>,
+    },
+    /// Delete from disk every older version of each of these objects.
+    Prune(Vec<ObjectVersion>),
+    /// Delete from disk every version up to `sequence` of every object in `bucket`.
+    Release {
+        bucket: BucketId,
+        sequence: Sequence,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Task {
+    pub sequence: Sequence,
+    pub time: Timestamp,
+    pub caller: Caller,
+    pub payload: Bytes,
+    pub plan: Plan,
+    /// One per access of `plan`.
+    pub inputs: Vec<TaskInput>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TaskInput {
+    /// The request creates the object, which starts empty.
+    Absent,
+    /// Without a `location`, the version comes from this worker's own execution of the request
+    /// `version`, past or future, or after a [`WorkerCommand::Resolve`], whichever is first.
+    Version { version: Sequence, location: Option<Location> },
+}
+
+/// The believed digest of a version, and workers that claim to have produced it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    pub digest: Digest,
+    pub producers: Vec<WorkerAddress>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct HoldJobId(pub u64);
+
+/// Put these versions durably on disk, fetching them if need be, then report [`WorkerEvent::Held`].
+/// A version that a stable checkpoint has superseded counts as held. A job never fails: it is
+/// tried until it completes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HoldJob {
+    pub id: HoldJobId,
+    /// Repair runs rate-limited and behind the jobs that a checkpoint waits for.
+    pub is_repair: bool,
+    /// Each version with its [`Location::producers`].
+    pub entries: Vec<(ObjectEntry, Vec<WorkerAddress>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WorkerEvent {
+    Executed {
+        sequence: Sequence,
+        outcome: Outcome,
+        cpu_us: u32,
+    },
+    /// No source delivered this version. The worker keeps trying, and also takes the output of a
+    /// later execution of the version's request.
+    Unavailable(ObjectVersion),
+    Held(Vec<HoldJobId>),
+    /// A stored version of this object was damaged and has been removed.
+    Damaged(ObjectId),
+    /// A worker of this replica served bytes that do not match their digest.
+    WrongBytes(ReplicaId),
+    Counters(WorkerCounters),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FetchMessage {
+    /// `base` has the page digests of the asker's older version, if any.
+    Request { fetch_id: u64, key: ObjectVersion, base: Vec<Digest> },
+    /// `delta` is `None` if the sender does not have the version, or is too busy.
+    Response { fetch_id: u64, delta: Option<ObjectDelta> },
+}

@@ -1,0 +1,60 @@
+//! Configuration of one replica's agreement.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_types::{ClusterId, Digest, Height, Membership, ReplicaId, SecretKey, Timestamp};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub cluster: ClusterId,
+    pub replica: ReplicaId,
+    /// The replica follows without voting in an epoch whose membership has another key in its slot.
+    pub key: SecretKey,
+    /// Holds the log. Created if absent.
+    pub directory: PathBuf,
+    /// The last block that the application's stable checkpoint covers. Delivery starts after it.
+    pub start: BlockId,
+    /// The membership in force after `start`, and any later one that is known.
+    pub memberships: Vec<Membership>,
+    pub timeouts: Timeouts,
+}
+
+/// Names a block. At height 0, any digest and time that all replicas share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockId {
+    pub height: Height,
+    pub digest: Digest,
+    pub time: Timestamp,
+}
+
+/// Local timing policy. Only liveness depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timeouts {
+    /// How long a view may last beyond the block interval, before any backoff.
+    pub view: Duration,
+    /// The limit of the view timeout's backoff.
+    pub max_view: Duration,
+    /// The time between the empty blocks of an idle cluster.
+    pub idle_block_interval: Duration,
+    /// A replica whose votes or proposals are this late on average is skipped as a leader.
+    pub slow_leader: Duration,
+    /// How long ordering must be stuck before a restarted replica votes in the view that it found.
+    pub rejoin: Duration,
+    /// The largest accepted difference between a block's time and the local clock.
+    pub max_clock_skew: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            view: Duration::from_millis(80),
+            max_view: Duration::from_secs(2),
+            idle_block_interval: Duration::from_millis(200),
+            slow_leader: Duration::from_millis(8),
+            rejoin: Duration::from_secs(1),
+            max_clock_skew: Duration::from_secs(2),
+        }
+    }
+}

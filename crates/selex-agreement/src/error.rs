@@ -1,0 +1,33 @@
+//! The reasons for which agreement stops.
+
+use std::io;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "cannot {operation} the agreement log at {}: {source}; \
+         check the disk's free space and permissions, then restart the replica",
+        path.display()
+    )]
+    Disk { operation: &'static str, path: PathBuf, source: io::Error },
+    #[error(
+        "another process uses the agreement log at {}; stop it, or choose another directory",
+        path.display()
+    )]
+    DirectoryLocked { path: PathBuf },
+    #[error(
+        "the agreement log has format version {found}, but this program reads version \
+         {supported}; run the version of selex that wrote it"
+    )]
+    UnsupportedLogVersion { found: u16, supported: u16 },
+    #[error(
+        "the agreement log belongs to another cluster, slot or key; \
+         start this replica with its own directory or an empty one"
+    )]
+    ForeignLog,
+    #[error("the membership of epoch {epoch} is invalid: {reason}")]
+    InvalidMembership { epoch: u64, reason: String },
+    #[error("the configuration has no membership; supply the one in force after the start block")]
+    MissingMembership,
+}

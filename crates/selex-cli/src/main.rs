@@ -1,0 +1,39 @@
+//! The `selex` command.
+
+mod commands;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A Byzantine fault-tolerant margin service in which f + 1 of 3f + 1 replicas execute a request.
+#[derive(Parser)]
+#[command(name = "selex", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+    /// Log filter, such as `debug` or `warn,selex_protocol=debug`
+    #[arg(long, global = true, env = "SELEX_LOG", default_value = "warn,selex=info")]
+    log: String,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(&arguments.log))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+    match arguments.command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

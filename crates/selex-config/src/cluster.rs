@@ -1,0 +1,78 @@
+//! The public cluster file.
+
+use std::collections::BTreeSet;
+
+use selex_types::limits::{MAX_BUCKET_COUNT, MAX_REPLICA_COUNT};
+use selex_types::{ClusterId, ExecutionMode, Member, Membership, Parameters};
+use serde::{Deserialize, Serialize};
+
+use crate::file::{ConfigFile, check_address, check_range};
+
+/// The contents of `cluster.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub id: ClusterId,
+    #[serde(with = "ParametersTable")]
+    pub parameters: Parameters,
+    /// A trusted starting point. Clients and replicas learn later memberships from the cluster.
+    pub membership: Membership,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Parameters", deny_unknown_fields)]
+struct ParametersTable {
+    execution: ExecutionMode,
+    bucket_count: u16,
+    checkpoint_interval_ms: u32,
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "deserialize_hex")]
+    service: bytes::Bytes,
+}
+
+fn deserialize_hex<'de, D: serde::Deserializer<'de>>(input: D) -> Result<bytes::Bytes, D::Error> {
+    hex::deserialize::<_, Vec<u8>>(input).map(Into::into)
+}
+
+impl ConfigFile for ClusterConfig {
+    fn validate(&self) -> Result<(), String> {
+        let Parameters { bucket_count, checkpoint_interval_ms, .. } = self.parameters;
+        check_range("bucket_count", bucket_count, 2, MAX_BUCKET_COUNT)?;
+        check_range("checkpoint_interval_ms", checkpoint_interval_ms, 10, 60_000)?;
+        self.membership.validate()
+    }
+}
+
+impl ConfigFile for Membership {
+    fn validate(&self) -> Result<(), String> {
+        check_replica_count(self.members.len())?;
+        let mut keys = BTreeSet::new();
+        let mut addresses = BTreeSet::new();
+        for member in &self.members {
+            check_member(member)?;
+            if !keys.insert(member.key) {
+                return Err(format!("two members have the key {}", member.key));
+            }
+            for address in [&member.peer_address, &member.client_address] {
+                if !addresses.insert(address) {
+                    return Err(format!("the address {address} is used twice"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn check_member(member: &Member) -> Result<(), String> {
+    check_address("peer_address", &member.peer_address)?;
+    check_address("client_address", &member.client_address)
+}
+
+pub fn check_replica_count(replica_count: usize) -> Result<(), String> {
+    if replica_count % 3 == 1 && (4..=MAX_REPLICA_COUNT).contains(&replica_count) {
+        return Ok(());
+    }
+    Err(format!(
+        "the replica count is {replica_count}; expected 3f + 1 with f of at least 1 \
+         (4, 7, 10, ... {MAX_REPLICA_COUNT})"
+    ))
+}

@@ -1,0 +1,213 @@
+//! The paths within a cluster directory, and loading and saving its files.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use selex_types::{Membership, ReplicaId, SecretKey, WorkerId};
+
+use crate::file::{ConfigFile, Durability};
+use crate::{
+    ClientKey, ClusterConfig, ConfigError, ReplicaSettings, WorkerSettings, load_secret_key,
+    save_secret_key,
+};
+
+/// The name of the client that `init` registers as the first administrator.
+pub const ADMINISTRATOR_NAME: &str = "administrator";
+
+/// One operating-system process of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProcessId {
+    pub replica: ReplicaId,
+    /// `None` for the coordinator's process.
+    pub worker: Option<WorkerId>,
+}
+
+impl ProcessId {
+    pub fn coordinator(replica: ReplicaId) -> Self {
+        Self { replica, worker: None }
+    }
+
+    pub fn worker(replica: ReplicaId, worker: WorkerId) -> Self {
+        Self { replica, worker: Some(worker) }
+    }
+}
+
+/// Formats the name of the process's directory.
+impl fmt::Display for ProcessId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "replica-{}", self.replica)?;
+        self.worker.map_or(Ok(()), |worker| write!(formatter, "-worker-{worker}"))
+    }
+}
+
+/// A cluster directory, which may hold only some of the cluster's files.
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory(PathBuf);
+
+impl ClusterDirectory {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn get_cluster_path(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    pub fn get_process_path(&self, process: ProcessId) -> PathBuf {
+        self.0.join(process.to_string())
+    }
+
+    pub fn get_settings_path(&self, process: ProcessId) -> PathBuf {
+        let file_name = if process.worker.is_some() { "worker.toml" } else { "replica.toml" };
+        self.get_process_path(process).join(file_name)
+    }
+
+    pub fn get_key_path(&self, process: ProcessId) -> PathBuf {
+        self.get_process_path(process).join("private.key")
+    }
+
+    pub fn get_client_key_path(&self, name: &str) -> PathBuf {
+        self.0.join("clients").join(format!("{name}.key"))
+    }
+
+    fn get_membership_path(&self, replica: ReplicaId) -> PathBuf {
+        self.get_process_path(ProcessId::coordinator(replica)).join("membership.toml")
+    }
+
+    /// Resolves a path from the settings of `process`.
+    pub fn resolve_path(&self, process: ProcessId, path: &Path) -> PathBuf {
+        self.get_process_path(process).join(path)
+    }
+
+    pub fn load_cluster(&self) -> Result<ClusterConfig, ConfigError> {
+        let path = self.get_cluster_path();
+        if matches!(path.try_exists(), Ok(false)) {
+            return Err(ConfigError::NotACluster(self.0.clone()));
+        }
+        ClusterConfig::read_file(&path)
+    }
+
+    pub fn save_cluster(&self, cluster: &ClusterConfig) -> Result<(), ConfigError> {
+        cluster.write_file(&self.get_cluster_path(), Durability::Synced)
+    }
+
+    /// Loads the cluster file, with the membership that `replica` stored if that is newer.
+    pub fn load_cluster_for_replica(
+        &self,
+        replica: ReplicaId,
+    ) -> Result<ClusterConfig, ConfigError> {
+        let mut cluster = self.load_cluster()?;
+        let path = self.get_membership_path(replica);
+        if path.exists() {
+            let stored = Membership::read_file(&path)?;
+            if stored.epoch > cluster.membership.epoch {
+                cluster.membership = stored;
+            }
+        }
+        Ok(cluster)
+    }
+
+    pub fn save_membership(
+        &self,
+        replica: ReplicaId,
+        membership: &Membership,
+    ) -> Result<(), ConfigError> {
+        membership.write_file(&self.get_membership_path(replica), Durability::Synced)
+    }
+
+    pub fn load_replica(&self, replica: ReplicaId) -> Result<ReplicaSettings, ConfigError> {
+        ReplicaSettings::read_file(&self.get_settings_path(ProcessId::coordinator(replica)))
+    }
+
+    pub fn save_replica(
+        &self,
+        replica: ReplicaId,
+        settings: &ReplicaSettings,
+    ) -> Result<(), ConfigError> {
+        let path = self.get_settings_path(ProcessId::coordinator(replica));
+        settings.write_file(&path, Durability::Synced)
+    }
+
+    pub fn load_worker(
+        &self,
+        replica: ReplicaId,
+        worker: WorkerId,
+    ) -> Result<WorkerSettings, ConfigError> {
+        WorkerSettings::read_file(&self.get_settings_path(ProcessId::worker(replica, worker)))
+    }
+
+    pub fn save_worker(
+        &self,
+        replica: ReplicaId,
+        worker: WorkerId,
+        settings: &WorkerSettings,
+    ) -> Result<(), ConfigError> {
+        let path = self.get_settings_path(ProcessId::worker(replica, worker));
+        settings.write_file(&path, Durability::Synced)
+    }
+
+    /// Lists the coordinator and the separate workers of `replica`.
+    pub fn list_processes(&self, replica: ReplicaId) -> Result<Vec<ProcessId>, ConfigError> {
+        let workers = self.load_replica(replica)?.workers.into_iter();
+        let workers = workers.map(|worker| ProcessId::worker(replica, worker.id));
+        Ok([ProcessId::coordinator(replica)].into_iter().chain(workers).collect())
+    }
+
+    pub fn load_metrics_address(&self, process: ProcessId) -> Result<Option<String>, ConfigError> {
+        Ok(match process.worker {
+            Some(worker) => self.load_worker(process.replica, worker)?.metrics_address,
+            None => self.load_replica(process.replica)?.metrics_address,
+        })
+    }
+
+    /// Lists the distinct data directories of `process`.
+    pub fn list_data_directories(&self, process: ProcessId) -> Result<Vec<PathBuf>, ConfigError> {
+        let mut paths = match process.worker {
+            Some(worker) => vec![self.load_worker(process.replica, worker)?.data_directory],
+            None => {
+                let settings = self.load_replica(process.replica)?;
+                let embedded = settings.embedded_worker.map(|worker| worker.data_directory);
+                [settings.data_directory].into_iter().chain(embedded).collect()
+            }
+        };
+        paths.dedup();
+        Ok(paths.iter().map(|path| self.resolve_path(process, path)).collect())
+    }
+
+    pub fn load_process_key(&self, process: ProcessId) -> Result<SecretKey, ConfigError> {
+        load_secret_key(&self.get_key_path(process))
+    }
+
+    pub fn save_process_key(&self, process: ProcessId, key: &SecretKey) -> Result<(), ConfigError> {
+        save_secret_key(&self.get_key_path(process), key)
+    }
+
+    /// Loads the key of the client whose profile has this `name`.
+    pub fn load_client_key(&self, name: &str) -> Result<ClientKey, ConfigError> {
+        ClientKey::load(&self.get_client_key_path(name))
+    }
+
+    /// Writes one key file per name. The files are durable after the next file system sync.
+    pub fn write_client_keys<'a>(
+        &self,
+        keys: impl IntoIterator<Item = (&'a str, &'a ClientKey)>,
+    ) -> Result<(), ConfigError> {
+        keys.into_iter().try_for_each(|(name, key)| {
+            check_client_name(name).map_err(|cause| ConfigError::invalid(&self.0, cause))?;
+            key.write_file(&self.get_client_key_path(name), Durability::Deferred)
+        })
+    }
+}
+
+/// Checks that `name` is usable as the name of a key file.
+pub fn check_client_name(name: &str) -> Result<(), String> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    if (1..=128).contains(&name.len()) && name.bytes().all(is_allowed) {
+        return Ok(());
+    }
+    Err(format!("the client name is {name:?}; expected 1 to 128 letters, digits, `-` or `_`"))
+}

@@ -1,0 +1,120 @@
+//! Reads and atomically writes versioned TOML files.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The `version` of every file in a cluster directory.
+pub const FORMAT_VERSION: i64 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot {operation} {}: {cause}", path.display())]
+    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error("{} is invalid: {cause}", path.display())]
+    Invalid { path: PathBuf, cause: String },
+    #[error(
+        "{} has no cluster.toml; check --cluster, or create a cluster with `selex init`",
+        .0.display()
+    )]
+    NotACluster(PathBuf),
+}
+
+impl ConfigError {
+    pub(crate) fn from_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { operation, path: path.into(), cause }
+    }
+
+    pub(crate) fn invalid(path: &Path, cause: impl ToString) -> Self {
+        Self::Invalid { path: path.into(), cause: cause.to_string().trim_end().into() }
+    }
+}
+
+/// Reads a TOML file that has no `version` key.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))?;
+    toml::from_str(&text).map_err(|error| ConfigError::invalid(path, error))
+}
+
+/// The contents of one kind of file.
+pub(crate) trait ConfigFile: Serialize + DeserializeOwned {
+    const MODE: u32 = 0o644;
+
+    /// Checks what the types do not. The error names the key and its value.
+    fn validate(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn read_file(path: &Path) -> Result<Self, ConfigError> {
+        let mut table: toml::Table = read_toml(path)?;
+        let version = table.remove("version").and_then(|version| version.as_integer());
+        if version != Some(FORMAT_VERSION) {
+            let version = version.map_or("missing".into(), |version| version.to_string());
+            let cause = format!("version is {version}; this release reads {FORMAT_VERSION}");
+            return Err(ConfigError::invalid(path, cause));
+        }
+        let contents: Self = table.try_into().map_err(|error| ConfigError::invalid(path, error))?;
+        contents.validate().map_err(|cause| ConfigError::invalid(path, cause))?;
+        Ok(contents)
+    }
+
+    /// Replaces the file atomically, creating its directory if needed.
+    fn write_file(&self, path: &Path, durability: Durability) -> Result<(), ConfigError> {
+        self.validate().map_err(|cause| ConfigError::invalid(path, cause))?;
+        let body = toml::to_string(self).map_err(|error| ConfigError::invalid(path, error))?;
+        let text = format!("version = {FORMAT_VERSION}\n{body}");
+        replace_file(path, &text, Self::MODE, durability)
+            .map_err(ConfigError::from_io("write", path))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Durability {
+    Synced,
+    /// The caller syncs the file system after it has written many files.
+    Deferred,
+}
+
+fn replace_file(path: &Path, text: &str, mode: u32, durability: Durability) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    let parent = parent.unwrap_or(Path::new("."));
+    std::fs::create_dir_all(parent)?;
+    let mut builder = tempfile::Builder::new();
+    let mut file = builder.permissions(Permissions::from_mode(mode)).tempfile_in(parent)?;
+    file.write_all(text.as_bytes())?;
+    if durability == Durability::Synced {
+        file.as_file().sync_all()?;
+    }
+    file.persist(path)?;
+    if durability == Durability::Synced {
+        File::open(parent)?.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Checks that `address` has the form `host:port`.
+pub(crate) fn check_address(key: &str, address: &str) -> Result<(), String> {
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
+    });
+    if is_valid && address.len() <= selex_types::limits::MAX_TEXT_BYTES {
+        return Ok(());
+    }
+    Err(format!("{key} is {address:?}; expected host:port with a port from 1 to 65535"))
+}
+
+pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
+    key: &str,
+    value: T,
+    minimum: T,
+    maximum: T,
+) -> Result<(), String> {
+    if value < minimum || value > maximum {
+        return Err(format!("{key} is {value}; expected {minimum} to {maximum}"));
+    }
+    Ok(())
+}

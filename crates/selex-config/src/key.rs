@@ -1,0 +1,70 @@
+//! Private key files. They are written with mode 0600, and refused if others can read them.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use selex_types::{ClientId, SecretKey};
+use serde::{Deserialize, Serialize};
+
+use crate::ConfigError;
+use crate::file::{ConfigFile, Durability};
+
+/// What a client signs its requests with.
+#[derive(Clone, Debug)]
+pub struct ClientKey {
+    pub client: ClientId,
+    pub key: SecretKey,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    client: Option<ClientId>,
+    #[serde(with = "hex")]
+    seed: [u8; 32],
+}
+
+impl ConfigFile for KeyFile {
+    const MODE: u32 = 0o600;
+}
+
+impl KeyFile {
+    fn read_private(path: &Path) -> Result<Self, ConfigError> {
+        let metadata = path.metadata().map_err(ConfigError::from_io("read", path))?;
+        let mode = metadata.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            let cause = format!("its mode {mode:o} lets other users access the key; chmod it 600");
+            return Err(ConfigError::invalid(path, cause));
+        }
+        Self::read_file(path)
+    }
+}
+
+impl ClientKey {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let KeyFile { client, seed } = KeyFile::read_private(path)?;
+        let client = client.ok_or_else(|| ConfigError::invalid(path, "`client` is missing"))?;
+        Ok(Self { client, key: SecretKey::from_seed(seed) })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        self.write_file(path, Durability::Synced)
+    }
+
+    pub(crate) fn write_file(
+        &self,
+        path: &Path,
+        durability: Durability,
+    ) -> Result<(), ConfigError> {
+        KeyFile { client: Some(self.client), seed: self.key.to_seed() }.write_file(path, durability)
+    }
+}
+
+/// Reads the key of a replica or worker.
+pub fn load_secret_key(path: &Path) -> Result<SecretKey, ConfigError> {
+    KeyFile::read_private(path).map(|file| SecretKey::from_seed(file.seed))
+}
+
+pub fn save_secret_key(path: &Path, key: &SecretKey) -> Result<(), ConfigError> {
+    KeyFile { client: None, seed: key.to_seed() }.write_file(path, Durability::Synced)
+}

@@ -1,0 +1,26 @@
+//! The files of a cluster directory.
+//!
+//! ```text
+//! cluster.toml               public: all that a client needs besides its key
+//! clients/NAME.key           one client's identifier and private key
+//! replica-R/replica.toml     settings of replica R's coordinator and embedded worker
+//! replica-R/private.key
+//! replica-R/membership.toml  the newest membership that the replica has learned
+//! replica-R/data/
+//! replica-R-worker-W/        worker.toml, private.key and data/ of a separate worker process
+//! ```
+//!
+//! A machine needs `cluster.toml` and the directories of its own processes. A `data` directory
+//! holds no key or setting, so it may be wiped.
+
+mod cluster;
+mod directory;
+mod file;
+mod key;
+mod settings;
+
+pub use cluster::*;
+pub use directory::*;
+pub use file::{ConfigError, FORMAT_VERSION, read_toml};
+pub use key::*;
+pub use settings::*;

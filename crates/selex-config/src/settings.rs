@@ -1,0 +1,145 @@
+//! The settings of one process. Relative paths start at the directory of the settings file.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use selex_types::limits::MAX_WORKER_COUNT;
+use selex_types::{PublicKey, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use crate::file::{ConfigFile, check_address, check_range};
+
+/// The worker that runs inside its coordinator's process, under the replica's key.
+pub const EMBEDDED_WORKER: WorkerId = WorkerId(0);
+
+const MAX_THREAD_COUNT: u16 = 1024;
+
+/// The contents of `replica.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicaSettings {
+    pub data_directory: PathBuf,
+    /// Defaults to the member's `peer_address`.
+    pub peer_listen_address: Option<String>,
+    /// Defaults to the member's `client_address`.
+    pub client_listen_address: Option<String>,
+    /// Serves `/metrics`, `/livez` and `/readyz`.
+    pub metrics_address: Option<String>,
+    /// Threads for agreement, networking and signature checks. Defaults to 1 with an embedded
+    /// worker and up to 8 cores, and to the core count without an embedded worker.
+    pub protocol_thread_count: Option<u16>,
+    /// The shortest wait for an executor's receipt before a substitute executes.
+    pub receipt_timeout_ms: u32,
+    /// A separate worker that is silent for this long has left.
+    pub worker_timeout_ms: u32,
+    pub max_client_connection_count: u32,
+    /// Absent on a dedicated coordinator.
+    pub embedded_worker: Option<WorkerSettings>,
+    /// The separate worker processes that may connect. A running coordinator rereads this list.
+    pub workers: Vec<AuthorizedWorker>,
+}
+
+impl Default for ReplicaSettings {
+    fn default() -> Self {
+        Self {
+            data_directory: "data".into(),
+            peer_listen_address: None,
+            client_listen_address: None,
+            metrics_address: None,
+            protocol_thread_count: None,
+            receipt_timeout_ms: 80,
+            worker_timeout_ms: 300,
+            max_client_connection_count: 8192,
+            embedded_worker: None,
+            workers: Vec::new(),
+        }
+    }
+}
+
+impl ReplicaSettings {
+    /// Lists the embedded worker, if any, and the separate ones.
+    pub fn list_worker_ids(&self) -> Vec<WorkerId> {
+        let embedded = self.embedded_worker.as_ref().map(|_| EMBEDDED_WORKER);
+        embedded.into_iter().chain(self.workers.iter().map(|worker| worker.id)).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuthorizedWorker {
+    pub id: WorkerId,
+    pub key: PublicKey,
+}
+
+/// The contents of `worker.toml`, and of the `embedded_worker` table of `replica.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WorkerSettings {
+    /// `host:port` at which other workers fetch objects from this one.
+    pub address: String,
+    /// Defaults to `address`.
+    pub listen_address: Option<String>,
+    /// Serves `/metrics`, `/livez` and `/readyz`. An embedded worker uses its coordinator's.
+    pub metrics_address: Option<String>,
+    pub data_directory: PathBuf,
+    /// Defaults to the number of cores that the process may use.
+    pub execution_thread_count: Option<u16>,
+    /// Memory for object versions that are also on disk.
+    pub cache_bytes: u64,
+    /// Runs execution threads under `SCHED_IDLE`, so that they never delay protocol threads.
+    pub use_idle_priority: bool,
+}
+
+impl Default for WorkerSettings {
+    fn default() -> Self {
+        Self {
+            address: String::new(),
+            listen_address: None,
+            metrics_address: None,
+            data_directory: "data".into(),
+            execution_thread_count: None,
+            cache_bytes: 2 << 30,
+            use_idle_priority: true,
+        }
+    }
+}
+
+fn check_optional_address(key: &str, address: &Option<String>) -> Result<(), String> {
+    address.as_ref().map_or(Ok(()), |address| check_address(key, address))
+}
+
+fn check_thread_count(key: &str, thread_count: Option<u16>) -> Result<(), String> {
+    thread_count.map_or(Ok(()), |count| check_range(key, count, 1, MAX_THREAD_COUNT))
+}
+
+impl ConfigFile for ReplicaSettings {
+    fn validate(&self) -> Result<(), String> {
+        check_optional_address("peer_listen_address", &self.peer_listen_address)?;
+        check_optional_address("client_listen_address", &self.client_listen_address)?;
+        check_optional_address("metrics_address", &self.metrics_address)?;
+        check_thread_count("protocol_thread_count", self.protocol_thread_count)?;
+        check_range("receipt_timeout_ms", self.receipt_timeout_ms, 10, 60_000)?;
+        check_range("worker_timeout_ms", self.worker_timeout_ms, 100, 60_000)?;
+        check_range("max_client_connection_count", self.max_client_connection_count, 1, 1 << 20)?;
+        let worker_count = self.list_worker_ids().len();
+        check_range("the count of embedded_worker and workers", worker_count, 1, MAX_WORKER_COUNT)?;
+        let (mut ids, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        for AuthorizedWorker { id, key } in &self.workers {
+            check_range("workers.id", usize::from(id.0), 1, MAX_WORKER_COUNT - 1)?;
+            if !ids.insert(id) || !keys.insert(key) {
+                return Err(format!("worker {id} repeats the id or key of another worker"));
+            }
+        }
+        self.embedded_worker.as_ref().map_or(Ok(()), ConfigFile::validate)
+    }
+}
+
+impl ConfigFile for WorkerSettings {
+    fn validate(&self) -> Result<(), String> {
+        check_address("address", &self.address)?;
+        check_optional_address("listen_address", &self.listen_address)?;
+        check_optional_address("metrics_address", &self.metrics_address)?;
+        check_thread_count("execution_thread_count", self.execution_thread_count)?;
+        check_range("cache_bytes", self.cache_bytes, 1 << 20, 1 << 50)
+    }
+}

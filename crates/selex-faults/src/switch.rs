@@ -1,0 +1,63 @@
+//! Which faults a process shows at the moment.
+
+use std::sync::{Arc, PoisonError, RwLock};
+use std::time::Duration;
+
+use selex_types::ReplicaSet;
+use serde::{Deserialize, Serialize};
+
+/// How long a slow replica delays each message.
+pub const SLOW_MESSAGE_DELAY: Duration = Duration::from_millis(20);
+/// How many times longer a slow replica's executions take.
+pub const SLOW_EXECUTION_FACTOR: u32 = 5;
+
+/// A set of faults. The default is a correct replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Nothing is sent to these replicas or accepted from them.
+    pub unreachable: ReplicaSet,
+    /// Applies [`SLOW_EXECUTION_FACTOR`] and [`SLOW_MESSAGE_DELAY`].
+    pub slow: bool,
+    /// Replies, receipts and checkpoint votes are wrong, identically on all such replicas.
+    pub wrong_result: bool,
+    /// Object bytes and state-sync data served to peers are wrong, or trickle.
+    pub wrong_object: bool,
+    /// Withholds a changing mix of replies, receipts, objects and checkpoint votes from a changing
+    /// subset of peers, and votes in agreement as usual.
+    pub withhold: bool,
+    /// Sends conflicting proposals, votes, receipts and replies to different peers.
+    pub equivocate: bool,
+}
+
+impl Faults {
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+}
+
+/// The faults of one process, shared by its threads. The default switch is disabled.
+#[derive(Clone, Debug, Default)]
+pub struct FaultSwitch(Option<Arc<RwLock<Faults>>>);
+
+impl FaultSwitch {
+    pub fn new(is_enabled: bool) -> Self {
+        Self(is_enabled.then(Arc::default))
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn get_faults(&self) -> Faults {
+        let Some(faults) = &self.0 else { return Faults::default() };
+        *faults.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Has no effect on a disabled switch.
+    pub fn set_faults(&self, faults: Faults) {
+        if let Some(current) = &self.0 {
+            *current.write().unwrap_or_else(PoisonError::into_inner) = faults;
+        }
+    }
+}

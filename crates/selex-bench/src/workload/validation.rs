@@ -1,0 +1,129 @@
+//! The valid range of each workload key.
+
+use std::fmt::Debug;
+use std::ops::RangeInclusive;
+
+use selex_types::limits::{MAX_CLIENT_COUNT, MAX_REQUEST_COST_US};
+
+use super::{Fault, Phase, State, Workload, WorkloadError};
+
+const MAX_DURATION_S: f64 = 86_400.0;
+const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
+/// Registry entries that are left for clients other than firms.
+const RESERVED_CLIENT_COUNT: u32 = 1000;
+
+/// A table of the workload file, by its dotted path.
+pub(super) struct Section(pub String);
+
+impl Section {
+    pub(super) fn require(
+        &self,
+        is_valid: bool,
+        key: &str,
+        value: impl Debug,
+        expected: impl Into<String>,
+    ) -> Result<(), WorkloadError> {
+        if is_valid {
+            return Ok(());
+        }
+        Err(WorkloadError::Value {
+            key: format!("{}.{key}", self.0).trim_start_matches('.').into(),
+            value: format!("{value:?}"),
+            expected: expected.into(),
+        })
+    }
+
+    fn require_range<T: PartialOrd + Debug>(
+        &self,
+        key: &str,
+        value: T,
+        range: RangeInclusive<T>,
+    ) -> Result<(), WorkloadError> {
+        let expected = format!("a value from {:?} to {:?}", range.start(), range.end());
+        self.require(range.contains(&value), key, value, expected)
+    }
+}
+
+pub(super) fn validate_workload(workload: &Workload) -> Result<(), WorkloadError> {
+    validate_state(&workload.state)?;
+    let root = Section(String::new());
+    let (cost, max_cost_ms) = (workload.cost, f64::from(MAX_REQUEST_COST_US) / 1000.0);
+    root.require_range("cost.min_ms", cost.min_ms, 0.0..=max_cost_ms)?;
+    root.require_range("cost.max_ms", cost.max_ms, cost.min_ms..=max_cost_ms)?;
+    root.require(!workload.phases.is_empty(), "phase", &workload.phases, "at least one phase")?;
+    for (index, phase) in workload.phases.iter().enumerate() {
+        let section = Section(format!("phase.{index}"));
+        validate_arrivals(&section, phase, cost.get_mean_ms())?;
+        validate_requests(&section, phase, workload.state.portfolio_count)?;
+    }
+    let duration_s = workload.get_duration_s();
+    for (index, fault) in workload.faults.iter().enumerate() {
+        validate_fault(&Section(format!("fault.{index}")), fault, duration_s)?;
+    }
+    if let Some(random) = workload.random_faults {
+        root.require_range("random_faults.period_s", random.period_s, 1.0..=duration_s)?;
+        root.require_range("random_faults.duration_s", random.duration_s, 0.0..=random.period_s)?;
+    }
+    Ok(())
+}
+
+fn validate_state(state: &State) -> Result<(), WorkloadError> {
+    let section = Section("state".into());
+    let max_firm_count = MAX_CLIENT_COUNT as u32 - RESERVED_CLIENT_COUNT;
+    section.require_range("firm_count", state.firm_count, 1..=max_firm_count)?;
+    section.require_range("portfolio_count", state.portfolio_count, 1..=u32::MAX.into())?;
+    section.require_range("instrument_count", state.instrument_count, 1..=1_000_000)?;
+    let mean_bytes = state.portfolio_bytes_mean;
+    section.require_range("portfolio_bytes_mean", mean_bytes, 1..=MAX_PORTFOLIO_BYTES)?;
+    section.require_range("portfolio_bytes_sigma", state.portfolio_bytes_sigma, 0.0..=4.0)
+}
+
+fn validate_arrivals(section: &Section, phase: &Phase, cost_ms: f64) -> Result<(), WorkloadError> {
+    section.require_range("duration_s", phase.duration_s, 0.001..=MAX_DURATION_S)?;
+    match (phase.load, phase.rate) {
+        (Some(load), None) => {
+            section.require_range("load", load, 0.0..=100.0)?;
+            section.require(cost_ms > 0.0, "load", load, "rate instead, since the cost is 0")?;
+        }
+        (None, Some(rate)) => section.require_range("rate", rate, 0.0..=1e7)?,
+        values => section.require(false, "(load, rate)", values, "exactly one of the two")?,
+    }
+    section.require_range("burst_factor", phase.burst_factor, 0.0..=1000.0)?;
+    section.require_range("burst_period_ms", phase.burst_period_ms, 1.0..=MAX_DURATION_S * 1e3)?;
+    section.require_range("burst_ms", phase.burst_ms, 0.0..=phase.burst_period_ms)?;
+    section.require_range("price_updates_per_s", phase.price_updates_per_s, 0.0..=10_000.0)
+}
+
+fn validate_requests(
+    section: &Section,
+    phase: &Phase,
+    portfolio_count: u64,
+) -> Result<(), WorkloadError> {
+    section.require_range("zipf_exponent", phase.zipf_exponent, 0.0..=10.0)?;
+    let period_s = phase.popularity_period_s;
+    section.require_range("popularity_period_s", period_s, 0.0..=MAX_DURATION_S)?;
+    section.require_range("hot_share", phase.hot_share, 0.0..=1.0)?;
+    let hot_counts = u64::from(phase.hot_share > 0.0)..=portfolio_count;
+    section.require_range("hot_portfolio_count", phase.hot_portfolio_count, hot_counts)?;
+    section.require_range("duplicate_share", phase.duplicate_share, 0.0..=1.0)?;
+    let mix = phase.mix;
+    let group_sizes = if mix.get_group_margin > 0.0 { 2..=16 } else { 0..=16 };
+    section.require_range("group_size_max", phase.group_size_max, group_sizes)?;
+    for (name, weight) in mix.list_weights() {
+        section.require_range(&format!("mix.{name}"), weight, 0.0..=1e6)?;
+    }
+    let has_operation = mix.list_weights().iter().any(|&(_, weight)| weight > 0.0);
+    section.require(has_operation, "mix", mix, "at least one value above 0")?;
+    let is_feasible = portfolio_count > 1 || mix.transfer_position + mix.get_group_margin == 0.0;
+    section.require(is_feasible, "mix", mix, "no transfers or groups, since portfolio_count is 1")
+}
+
+fn validate_fault(section: &Section, fault: &Fault, duration_s: f64) -> Result<(), WorkloadError> {
+    section.require_range("at_s", fault.at_s, 0.0..=duration_s)?;
+    section.require_range("duration_s", fault.duration_s, 0.0..=MAX_DURATION_S)?;
+    let replicas: Vec<u8> = fault.replicas.iter().map(|replica| replica.0).collect();
+    let is_distinct =
+        (1..replicas.len()).all(|index| !replicas[..index].contains(&replicas[index]));
+    let is_valid = !replicas.is_empty() && is_distinct;
+    section.require(is_valid, "replicas", replicas, "one or more distinct replicas")
+}

@@ -1,0 +1,79 @@
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use selex_types::*;
+
+use crate::certificate::{create_certificate, create_vote};
+use crate::snapshot::create_snapshot;
+use crate::{CLUSTER, create_config, create_key, create_membership};
+
+/// Overwrites some bytes of an encoding, and maybe truncates it.
+#[derive(Clone, Debug)]
+struct Mutation {
+    writes: Vec<(Index, u8)>,
+    length: Option<Index>,
+}
+
+fn generate_mutation() -> impl Strategy<Value = Mutation> {
+    let byte = prop_oneof![0..4u8, Just(255), any::<u8>()];
+    (vec((any::<Index>(), byte), 0..4), proptest::option::weighted(0.2, any::<Index>()))
+        .prop_map(|(writes, length)| Mutation { writes, length })
+}
+
+/// Checks that `value` survives encoding, and that its mutated encoding is rejected or canonical.
+fn check_decoder<T: BorshSerialize + BorshDeserialize>(value: &T, mutation: &Mutation) {
+    let mut bytes = encode(value).to_vec();
+    assert_eq!(encode(&decode::<T>(&bytes).unwrap()), bytes);
+    assert!(decode::<T>(&[&bytes[..], &[0]].concat()).is_err(), "a trailing byte was accepted");
+    for (index, byte) in &mutation.writes {
+        *index.get_mut(&mut bytes) = *byte;
+    }
+    bytes.truncate(mutation.length.map_or(usize::MAX, |length| length.index(bytes.len())));
+    if let Ok(decoded) = decode::<T>(&bytes) {
+        assert_eq!(encode(&decoded), bytes);
+    }
+}
+
+fn create_request() -> Request {
+    let key = create_key(0);
+    let id = RequestId { client: ClientId(1), session: SessionId(2), number: RequestNumber(3) };
+    let command = Command::Service(Bytes::from_static(b"payload"));
+    let body = RequestBody { id, key: key.public_key(), acknowledged: RequestNumber(1), command };
+    key.sign(CLUSTER, body)
+}
+
+proptest! {
+    #![proptest_config(create_config())]
+
+    #[test]
+    fn client_link_encodings_are_canonical(mutation in generate_mutation()) {
+        check_decoder(&ClientMessage::Submit(create_request()), &mutation);
+        let answer = Answer::Ordered { sequence: Sequence(4), result: Err(Failure::Service("no".into())) };
+        check_decoder(&ServerMessage::Reply { request_digest: Digest::ZERO, answer }, &mutation);
+    }
+
+    #[test]
+    fn replica_link_encodings_are_canonical(mutation in generate_mutation()) {
+        let outcome = Outcome { result: Ok(Bytes::from_static(b"ok")), write_digests: vec![Digest::ZERO] };
+        let receipt = Receipt { sequence: Sequence(1), request_digest: Digest::ZERO, outcome, worker: None };
+        let certificate = create_certificate(vec![create_vote(0, &[true])]);
+        let manifest = Box::new(create_snapshot([]).manifest().clone());
+        for message in [
+            PeerMessage::Receipts(vec![receipt]),
+            PeerMessage::CheckpointVote(create_vote(1, &[true, false, true])),
+            PeerMessage::Announcement { membership: create_membership(4), workers: Vec::new() },
+            PeerMessage::SyncResponse(SyncResponse::Checkpoint { certificate, manifest }),
+        ] {
+            check_decoder(&message, &mutation);
+        }
+        check_decoder(&BlockPayload { reports: Vec::new(), requests: vec![create_request(); 2] }, &mutation);
+    }
+
+    #[test]
+    fn fetch_encodings_are_canonical(mutation in generate_mutation()) {
+        let delta = Some(ObjectDelta { pages: vec![None, Some(Bytes::from_static(b"page"))] });
+        check_decoder(&FetchMessage::Response { fetch_id: 1, delta }, &mutation);
+    }
+}

@@ -1,0 +1,67 @@
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use selex_types::limits::PAGE_BYTES;
+use selex_types::{Object, ObjectDelta};
+
+use crate::create_config;
+
+/// Contents built from few distinct pages, so that two objects often share some.
+fn generate_contents() -> impl Strategy<Value = Vec<u8>> {
+    (vec(0..3u8, 0..5), generate_page()).prop_map(|(fills, tail)| {
+        fills
+            .into_iter()
+            .flat_map(|fill| [fill; PAGE_BYTES])
+            .chain(tail)
+            .take(5 * PAGE_BYTES)
+            .collect()
+    })
+}
+
+/// Pages whose lengths lie at and around the limits.
+fn generate_page() -> impl Strategy<Value = Vec<u8>> {
+    let length = prop_oneof![0..3usize, PAGE_BYTES - 1..=PAGE_BYTES + 1];
+    (0..3u8, length).prop_map(|(fill, length)| vec![fill; length])
+}
+
+fn create_object(contents: &[u8]) -> Object {
+    Object::from_bytes(Bytes::copy_from_slice(contents)).unwrap()
+}
+
+proptest! {
+    #![proptest_config(create_config())]
+
+    #[test]
+    fn object_keeps_its_bytes(contents in generate_contents()) {
+        let object = create_object(&contents);
+        prop_assert_eq!(object.len(), contents.len());
+        prop_assert!(object.to_vec() == contents);
+    }
+
+    #[test]
+    fn digests_are_equal_only_for_equal_bytes(left in generate_contents(), right in generate_contents()) {
+        prop_assert_eq!(create_object(&left).digest() == create_object(&right).digest(), left == right);
+    }
+
+    #[test]
+    fn delta_has_only_changed_pages_and_rebuilds_the_target(
+        base in generate_contents(),
+        target in generate_contents(),
+    ) {
+        let delta = create_object(&target).compute_delta(&create_object(&base).get_page_digests());
+        for (index, (page, expected)) in delta.pages.iter().zip(target.chunks(PAGE_BYTES)).enumerate() {
+            prop_assert_eq!(page.is_none(), base.chunks(PAGE_BYTES).nth(index) == Some(expected));
+        }
+        prop_assert!(create_object(&base).apply_delta(delta).unwrap().to_vec() == target);
+    }
+
+    #[test]
+    fn arbitrary_delta_is_rejected_or_has_the_digest_of_its_bytes(
+        base in generate_contents(),
+        pages in vec(proptest::option::of(generate_page().prop_map(Bytes::from)), 0..6),
+    ) {
+        if let Ok(object) = create_object(&base).apply_delta(ObjectDelta { pages }) {
+            prop_assert_eq!(object.digest(), create_object(&object.to_vec()).digest());
+        }
+    }
+}

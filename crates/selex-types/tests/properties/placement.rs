@@ -1,0 +1,59 @@
+use bytes::Bytes;
+use proptest::collection::{btree_set, vec};
+use proptest::prelude::*;
+use selex_types::{
+    BucketId, ExecutionMode, ObjectId, Parameters, Placement, PublicKey, Quorums, ReplicaId,
+    ReplicaSet, WorkerId, WorkerInfo, find_bucket_owner, get_bucket,
+};
+
+use crate::create_config;
+
+proptest! {
+    #![proptest_config(create_config())]
+
+    #[test]
+    fn only_shared_objects_are_in_the_shared_bucket(object: u64, bucket_count in 2..=16_384u16) {
+        let bucket = get_bucket(ObjectId(object), bucket_count);
+        prop_assert!(bucket.0 < bucket_count);
+        prop_assert_eq!(bucket == BucketId::SHARED, ObjectId(object).is_shared());
+    }
+
+    #[test]
+    fn bucket_has_f_plus_1_maintainers_that_are_not_demoted(
+        max_faults in 1..4usize,
+        demoted in vec(0..10u8, 3),
+    ) {
+        let demoted: ReplicaSet = demoted[..max_faults].iter().copied().map(ReplicaId).collect();
+        let parameters = Parameters::new(ExecutionMode::Selective, 0, Bytes::new());
+        let placement = Placement::new(&parameters, Quorums { replica_count: 3 * max_faults + 1 });
+        for bucket in placement.iter_buckets().filter(|&bucket| bucket != BucketId::SHARED) {
+            let maintainers = placement.get_maintainers(bucket, demoted);
+            prop_assert_eq!(maintainers.len(), max_faults + 1);
+            prop_assert!(maintainers.intersection(demoted).is_empty());
+            let displaced = placement.get_maintainers(bucket, ReplicaSet::EMPTY).difference(maintainers);
+            prop_assert!(displaced.difference(demoted).is_empty());
+        }
+    }
+
+    #[test]
+    fn removing_a_worker_moves_only_its_buckets(ids in btree_set(any::<u16>(), 2..6), bucket: u16) {
+        let create_worker = |id: u16| WorkerInfo {
+            id: WorkerId(id),
+            key: PublicKey([0; 32]),
+            address: String::new(),
+            thread_count: id % 8 + 1,
+        };
+        let workers: Vec<_> = ids.into_iter().map(create_worker).collect();
+        let owner = find_bucket_owner(BucketId(bucket), &workers);
+        let successor = find_bucket_owner(BucketId(bucket), &workers[1..]);
+        prop_assert!(owner == successor || owner == Some(workers[0].id));
+    }
+
+    #[test]
+    fn replica_set_matches_an_ordered_set(replicas in vec(any::<u8>(), 0..40)) {
+        let set: ReplicaSet = replicas.iter().copied().map(ReplicaId).collect();
+        let expected = (0..64).filter(|replica| replicas.contains(replica)).map(ReplicaId);
+        prop_assert_eq!(set.len(), expected.clone().count());
+        prop_assert!(set.iter().eq(expected));
+    }
+}

@@ -4,6 +4,7 @@
 //! return values, so the production driver and the seeded simulation run the same code.
 
 pub mod coordinator;
+pub mod worker;
 
 /// Hash tables with a fixed seed, so that a simulation's seed reproduces its run.
 pub(crate) type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

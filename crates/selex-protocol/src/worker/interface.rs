@@ -1,0 +1,140 @@
+//! What a driver gives the worker, and what it does for it.
+
+use selex_service::{Context, Service, run_request};
+use selex_types::{
+    BucketId, FetchMessage, Object, ObjectEntry, ObjectVersion, Outcome, Sequence, Task,
+    WorkerAddress, WorkerCommand, WorkerEvent,
+};
+
+#[derive(Clone, Debug)]
+pub struct WorkerConfig {
+    pub address: WorkerAddress,
+    /// The number of executions that the driver runs at once.
+    pub thread_count: usize,
+    /// The capacity of the cache of object versions.
+    pub cache_bytes: u64,
+    /// The highest rate at which repair fetches objects.
+    pub repair_bytes_per_second: u64,
+}
+
+impl WorkerConfig {
+    pub const DEFAULT_REPAIR_BYTES_PER_SECOND: u64 = 200_000_000;
+}
+
+/// The other end of a [`FetchMessage`]. The worker sends requests only to [`Peer::Worker`], and
+/// answers a request to the peer that sent it. The driver authenticates peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    Worker(WorkerAddress),
+    /// A connection that the driver accepted from a worker or an administrator.
+    Connection(u64),
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Command(WorkerCommand),
+    Message {
+        sender: Peer,
+        message: FetchMessage,
+    },
+    /// The link to this worker failed, so its pending requests need not time out. Optional.
+    Unreachable(WorkerAddress),
+    Executed {
+        output: ExecutionOutput,
+        cpu_us: u32,
+    },
+    Loaded {
+        id: LoadId,
+        result: LoadResult,
+    },
+    /// The oldest unanswered [`Action::Store`] has finished.
+    Stored(StoreResult),
+    /// The scrubber found this stored version damaged.
+    Damaged(ObjectVersion),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Send the event to the coordinator. The driver adds [`WorkerEvent::Counters`] itself.
+    Report(WorkerEvent),
+    Send {
+        recipient: Peer,
+        message: FetchMessage,
+    },
+    /// Queue the execution for the next free thread, then give [`Input::Executed`].
+    Execute(Execution),
+    /// Read the newest stored version of `key.object` that is at most `key.version`, then give
+    /// [`Input::Loaded`]. Loads may run in any order, also relative to [`Action::Store`].
+    Load {
+        id: LoadId,
+        key: ObjectVersion,
+        is_urgent: bool,
+    },
+    /// Run the operation after all earlier ones, then give [`Input::Stored`].
+    Store(StoreOperation),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LoadId(pub u64);
+
+#[derive(Debug)]
+pub enum LoadResult {
+    Absent,
+    /// The worker verifies `object` before it executes on it.
+    Found { version: Sequence, object: Object },
+    /// The stored `version` failed the store's own checks.
+    Damaged { version: Sequence },
+}
+
+#[derive(Debug)]
+pub enum StoreOperation {
+    /// Answer [`StoreResult::Presence`].
+    CheckPresence(Vec<ObjectEntry>),
+    /// Store each version, unless it is already stored.
+    Write(Vec<(ObjectVersion, Object)>),
+    /// Make all stored versions durable.
+    Sync,
+    /// Delete exactly this version.
+    Remove(ObjectVersion),
+    /// [`WorkerCommand::Prune`].
+    Prune(Vec<ObjectVersion>),
+    /// [`WorkerCommand::Release`].
+    Release { bucket: BucketId, sequence: Sequence },
+}
+
+#[derive(Debug)]
+pub enum StoreResult {
+    /// For each entry of [`StoreOperation::CheckPresence`], whether it is stored.
+    Presence(Vec<bool>),
+    /// The result of every other operation.
+    Done,
+}
+
+/// A task with its verified inputs.
+#[derive(Debug)]
+pub struct Execution {
+    pub(super) task: Task,
+    pub(super) inputs: Vec<Object>,
+}
+
+/// What [`Execution::run`] produced.
+#[derive(Debug)]
+pub struct ExecutionOutput {
+    pub(super) sequence: Sequence,
+    pub(super) outcome: Outcome,
+    pub(super) versions: Vec<(ObjectVersion, Object)>,
+}
+
+impl Execution {
+    pub fn task(&self) -> &Task {
+        &self.task
+    }
+
+    pub fn run(&self, service: &dyn Service) -> ExecutionOutput {
+        let Task { sequence, time, caller, ref payload, ref plan, .. } = self.task;
+        let context = Context { sequence, time, caller };
+        let (outcome, outputs) = run_request(service, &context, payload, plan, &self.inputs);
+        let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
+        ExecutionOutput { sequence, outcome, versions: keys.zip(outputs).collect() }
+    }
+}

@@ -1,0 +1,83 @@
+//! The service's roles, and the clients that a new cluster registers.
+
+use selex_types::{Caller, ClientId, ClientProfile, PublicKey};
+
+/// May open portfolios for itself and access those that it owns.
+pub const ROLE_FIRM: u32 = 1;
+/// May access every portfolio, and open one for any owner.
+pub const ROLE_CLEARING_HOUSE: u32 = 2;
+/// May update prices.
+pub const ROLE_PRICES: u32 = 4;
+/// Each role's name and bit.
+pub const ROLES: [(&str, u32); 3] =
+    [("firm", ROLE_FIRM), ("clearing_house", ROLE_CLEARING_HOUSE), ("prices", ROLE_PRICES)];
+
+pub const ADMINISTRATOR_CLIENT: ClientId = ClientId(0);
+pub const PRICE_PUBLISHER_CLIENT: ClientId = ClientId(1);
+pub const CLEARING_HOUSE_COUNT: u32 = 16;
+const FIRST_CLEARING_HOUSE_CLIENT: u32 = 2;
+/// Lower identifiers are reserved for the clearing house's own clients.
+pub const FIRST_FIRM_CLIENT: ClientId = ClientId(100);
+
+/// The 16 clearing-house identities together outweigh 3,000 firms of weight 1.
+const HIGH_WEIGHT: u16 = 256;
+const FIRM_PORTFOLIO_QUOTA: u64 = 10_000;
+const CLEARING_HOUSE_PORTFOLIO_QUOTA: u64 = 10_000_000;
+
+/// Returns the clearing-house identity number `index`, modulo [`CLEARING_HOUSE_COUNT`].
+pub fn get_clearing_house_client(index: u32) -> ClientId {
+    ClientId(FIRST_CLEARING_HOUSE_CLIENT + index % CLEARING_HOUSE_COUNT)
+}
+
+/// Returns the identity of firm number `index`, from 0.
+pub fn get_firm_client(index: u32) -> ClientId {
+    ClientId(FIRST_FIRM_CLIENT.0.saturating_add(index))
+}
+
+/// A client's registration, except its key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StandardClient {
+    pub id: ClientId,
+    /// `administrator`, `prices`, `clearing-house-INDEX` or `firm-CLIENT_ID`.
+    pub name: String,
+    pub roles: u32,
+    pub is_administrator: bool,
+    pub weight: u16,
+    pub object_quota: u64,
+}
+
+impl StandardClient {
+    pub fn for_firm(id: ClientId) -> Self {
+        let name = format!("firm-{id}");
+        Self { weight: 1, ..Self::new(id, name, ROLE_FIRM, FIRM_PORTFOLIO_QUOTA) }
+    }
+
+    fn new(id: ClientId, name: String, roles: u32, object_quota: u64) -> Self {
+        let is_administrator = id == ADMINISTRATOR_CLIENT;
+        Self { id, name, roles, is_administrator, weight: HIGH_WEIGHT, object_quota }
+    }
+
+    pub fn to_caller(&self) -> Caller {
+        Caller { client: self.id, roles: self.roles }
+    }
+
+    pub fn into_profile(self, key: PublicKey) -> ClientProfile {
+        let Self { id: _, name, roles, is_administrator, weight, object_quota } = self;
+        ClientProfile { name, key, roles, is_administrator, weight, object_quota }
+    }
+}
+
+/// Returns the administrator, the price publisher, the clearing-house identities and `firm_count`
+/// firms, in the order of their identifiers.
+pub fn list_standard_clients(firm_count: u32) -> Vec<StandardClient> {
+    let mut clients = vec![
+        StandardClient::new(ADMINISTRATOR_CLIENT, "administrator".into(), 0, 0),
+        StandardClient::new(PRICE_PUBLISHER_CLIENT, "prices".into(), ROLE_PRICES, 0),
+    ];
+    clients.extend((0..CLEARING_HOUSE_COUNT).map(|index| {
+        let (id, name) = (get_clearing_house_client(index), format!("clearing-house-{index}"));
+        StandardClient::new(id, name, ROLE_CLEARING_HOUSE, CLEARING_HOUSE_PORTFOLIO_QUOTA)
+    }));
+    clients.extend((0..firm_count).map(get_firm_client).map(StandardClient::for_firm));
+    clients
+}

@@ -1,0 +1,185 @@
+//! Generated market data and portfolios.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use selex_service::{ClientId, Object, ObjectId};
+use selex_types::limits::MAX_CLIENT_COUNT;
+use serde::{Deserialize, Serialize};
+
+use super::random::{Random, Stream};
+use crate::error::check_range;
+use crate::limits::{MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
+use crate::portfolio::RECORD_BYTES;
+use crate::risk::Exposure;
+use crate::{
+    FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError, MarketData, Portfolio,
+    PortfolioSummary, get_firm_client,
+};
+
+const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
+const MAX_PORTFOLIO_COUNT: u64 = u32::MAX as u64;
+/// Collateral beyond the proportional cushion, so that small portfolios can trade too.
+const BASE_COLLATERAL: i64 = 100_000_000;
+/// This share of portfolios starts with no excess, so that small trades are rejected too.
+const UNCUSHIONED_PERCENT: u64 = 2;
+
+/// Determines a generated state: portfolios 0 to `portfolio_count - 1`, and the market data.
+#[derive(
+    Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct StateDescription {
+    pub seed: u64,
+    pub firm_count: u32,
+    pub portfolio_count: u64,
+    pub instrument_count: u32,
+    /// The arithmetic mean of the sizes, before they are capped at 4 MiB.
+    pub portfolio_bytes_mean: u64,
+    /// The shape of the log-normal sizes. 0 gives equal sizes.
+    pub portfolio_bytes_sigma: f64,
+}
+
+impl StateDescription {
+    pub fn validate(&self) -> Result<(), MarginError> {
+        let max_firm_count = MAX_CLIENT_COUNT as u32 - FIRST_FIRM_CLIENT.0;
+        check_range("firm_count", self.firm_count, 1..=max_firm_count)?;
+        check_range("portfolio_count", self.portfolio_count, 0..=MAX_PORTFOLIO_COUNT)?;
+        check_range("instrument_count", self.instrument_count, 1..=MAX_INSTRUMENT_COUNT)?;
+        check_range("portfolio_bytes_mean", self.portfolio_bytes_mean, 1..=MAX_PORTFOLIO_BYTES)?;
+        check_range("portfolio_bytes_sigma", self.portfolio_bytes_sigma, 0.0..=10.0)
+    }
+
+    /// Returns the firm that owns generated `portfolio`.
+    pub fn get_owner(&self, portfolio: u64) -> ClientId {
+        get_firm_client((portfolio % u64::from(self.firm_count)) as u32)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct StateGenerator {
+    description: StateDescription,
+    market: MarketData,
+}
+
+impl StateGenerator {
+    pub fn new(description: StateDescription) -> Result<Self, MarginError> {
+        description.validate()?;
+        Ok(Self { description, market: generate_market(&description) })
+    }
+
+    pub fn description(&self) -> &StateDescription {
+        &self.description
+    }
+
+    pub fn market(&self) -> &MarketData {
+        &self.market
+    }
+
+    /// Iterates over the market-data object and all portfolios.
+    pub fn iter_object_ids(&self) -> impl Iterator<Item = ObjectId> + Send + use<> {
+        [MARKET_OBJECT].into_iter().chain((0..self.description.portfolio_count).map(ObjectId))
+    }
+
+    pub fn contains_object(&self, object: ObjectId) -> bool {
+        object == MARKET_OBJECT || object.0 < self.description.portfolio_count
+    }
+
+    /// Returns the initial contents of `object`, or `None` if the state does not have it.
+    pub fn generate_object(&self, object: ObjectId) -> Option<Object> {
+        let bytes = self.contains_object(object).then(|| self.generate_bytes(object))?;
+        Some(Object::from_bytes(bytes).expect("generated objects are within the size limit"))
+    }
+
+    fn generate_bytes(&self, object: ObjectId) -> Bytes {
+        match object {
+            MARKET_OBJECT => self.market.encode().expect("generated market data is valid"),
+            _ => self.generate_portfolio(object.0).encode(),
+        }
+    }
+
+    /// Returns the size of `portfolio`'s object without generating it.
+    pub fn get_portfolio_bytes(&self, portfolio: u64) -> u64 {
+        (self.get_lot_count(portfolio) + 1) * RECORD_BYTES as u64
+    }
+
+    pub fn generate_portfolio(&self, portfolio: u64) -> Portfolio {
+        let lots_random = self.create_random(Stream::Lots, portfolio);
+        let indexes = 0..self.get_lot_count(portfolio);
+        let lots: Vec<Lot> = indexes.map(|index| self.generate_lot(lots_random, index)).collect();
+        let mut exposure = Exposure::new();
+        for lot in &lots {
+            exposure.add_position(self.get_instrument(lot.instrument), lot.quantity);
+        }
+        let requirement = exposure.compute_requirement(&self.market.shocks);
+        let mut collateral = requirement.expect("generated quantities and prices are small");
+        let mut random = self.create_random(Stream::Collateral, portfolio);
+        if !random.draw_chance(UNCUSHIONED_PERCENT) {
+            collateral += collateral * random.draw_in(25..=100) / 100 + BASE_COLLATERAL;
+        }
+        let owner = self.description.get_owner(portfolio);
+        Portfolio { summary: PortfolioSummary { owner, collateral }, lots }
+    }
+
+    pub(super) fn get_lot_count(&self, portfolio: u64) -> u64 {
+        let sigma = self.description.portfolio_bytes_sigma;
+        let normal = self.create_random(Stream::Size, portfolio).draw_normal();
+        let factor = libm::exp(sigma * normal - sigma * sigma / 2.0);
+        let byte_count = self.description.portfolio_bytes_mean as f64 * factor;
+        let record_count = libm::round(byte_count / RECORD_BYTES as f64) as u64;
+        record_count.clamp(2, MAX_PORTFOLIO_BYTES / RECORD_BYTES as u64) - 1
+    }
+
+    /// All of a portfolio's lots in one instrument have the same sign, so any one of them shows a
+    /// position that can be transferred.
+    #[inline]
+    pub(super) fn generate_lot(&self, lots_random: Random, index: u64) -> Lot {
+        let mut random = lots_random.derive_child(index);
+        let instrument = self.draw_instrument(&mut random);
+        let sign = lots_random.derive_child(!u64::from(instrument)).draw_sign();
+        let quantity = sign * random.draw_in(1_000..=10_000);
+        Lot {
+            instrument,
+            quantity,
+            price: self.draw_price(&mut random, instrument),
+            trade_id: None,
+        }
+    }
+
+    pub(super) fn create_random(&self, stream: Stream, index: u64) -> Random {
+        Random::new(self.description.seed, stream, index)
+    }
+
+    #[inline]
+    pub(super) fn draw_instrument(&self, random: &mut Random) -> u32 {
+        random.draw_index(self.description.instrument_count.into()) as u32
+    }
+
+    /// Returns a price within 2% of the instrument's initial one.
+    #[inline]
+    pub(super) fn draw_price(&self, random: &mut Random, instrument: u32) -> i64 {
+        self.get_instrument(instrument).price * random.draw_in(980..=1020) / 1000
+    }
+
+    #[inline]
+    fn get_instrument(&self, instrument: u32) -> Instrument {
+        self.market.instruments[instrument as usize]
+    }
+}
+
+/// Scenarios come in opposite pairs, so that both long and short positions have a loss.
+fn generate_market(description: &StateDescription) -> MarketData {
+    let mut random = Random::new(description.seed, Stream::Market, 0);
+    let mut shocks = [[0; SCENARIO_COUNT]; RISK_CLASS_COUNT];
+    for class_shocks in &mut shocks {
+        let range = random.draw_in(500..=2_000);
+        for pair in class_shocks.as_chunks_mut().0 {
+            let shock = random.draw_in(-range..=range) as i16;
+            *pair = [shock, -shock];
+        }
+    }
+    let instruments = (0..description.instrument_count).map(|_| Instrument {
+        price: random.draw_in(1_000..=50_000),
+        risk_class: random.draw_index(RISK_CLASS_COUNT as u64) as u8,
+    });
+    MarketData { price_version: 0, shocks, instruments: instruments.collect() }
+}

@@ -1,3 +1,8 @@
 //! Runs the coordinator and workers of a replica with real sockets, disks and threads.
 
+mod creation;
+mod supervisor;
+
+pub use creation::*;
 pub use selex_faults::{FaultSwitch, Faults};
+pub use supervisor::*;

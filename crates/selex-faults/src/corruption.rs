@@ -1,0 +1,44 @@
+//! Makes values wrong but well-formed. The same `variant` gives the same wrong value everywhere.
+
+use bytes::Bytes;
+use selex_types::{Digest, ObjectDelta, Outcome, RequestResult, SyncResponse};
+
+pub(crate) fn corrupt_digest(digest: Digest, variant: u64) -> Digest {
+    Digest::of_value("selex corruption", &(digest, variant))
+}
+
+/// Changes the last byte, which keeps most encodings decodable.
+fn corrupt_bytes(bytes: &[u8], variant: u64) -> Bytes {
+    let mut bytes = if bytes.is_empty() { vec![0] } else { bytes.to_vec() };
+    *bytes.last_mut().expect("bytes is not empty") ^= 1 + (variant % 255) as u8;
+    bytes.into()
+}
+
+pub(crate) fn corrupt_result(result: &mut RequestResult, variant: u64) {
+    *result = Ok(corrupt_bytes(result.as_deref().unwrap_or_default(), variant));
+}
+
+pub(crate) fn corrupt_outcome(outcome: &mut Outcome, variant: u64) {
+    corrupt_result(&mut outcome.result, variant);
+    for digest in &mut outcome.write_digests {
+        *digest = corrupt_digest(*digest, variant);
+    }
+}
+
+pub(crate) fn corrupt_delta(delta: &mut ObjectDelta) {
+    match delta.pages.iter_mut().flatten().next() {
+        Some(page) => *page = corrupt_bytes(page, 0),
+        None => delta.pages = vec![Some(corrupt_bytes(&[], 0))],
+    }
+}
+
+pub(crate) fn corrupt_sync_response(response: &mut SyncResponse) {
+    match response {
+        SyncResponse::Checkpoint { manifest, .. } => {
+            manifest.history_digest = corrupt_digest(manifest.history_digest, 0);
+        }
+        SyncResponse::Chunk { bytes, .. } => {
+            *bytes = Some(corrupt_bytes(bytes.as_deref().unwrap_or_default(), 0));
+        }
+    }
+}

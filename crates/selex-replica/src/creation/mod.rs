@@ -1,0 +1,5 @@
+//! Creates cluster directories.
+
+mod topology;
+
+pub use topology::*;

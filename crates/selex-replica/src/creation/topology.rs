@@ -1,0 +1,257 @@
+//! The processes of a new cluster, with their addresses and settings.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use selex_config::{
+    AuthorizedWorker, ClusterDirectory, ProcessId, ReplicaSettings, WorkerSettings,
+    check_replica_count, read_toml,
+};
+use selex_types::limits::MAX_WORKER_COUNT;
+use selex_types::{Height, Member, Membership, PublicKey, ReplicaId, SecretKey, WorkerId};
+use serde::Deserialize;
+
+/// The ports of one process: peer, client, fetch and metrics, from its first port on.
+const PORT_COUNT_PER_PROCESS: u16 = 4;
+const DEFAULT_FIRST_PORT: u16 = 7400;
+/// Below the ephemeral range, so that no outgoing connection takes a stopped process's port.
+const LOCAL_PORT_RANGE: Range<u16> = 10_000..32_000;
+
+#[derive(Clone, Debug)]
+pub struct Topology {
+    pub replicas: Vec<ReplicaTopology>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ReplicaTopology {
+    pub peer_address: String,
+    pub client_address: String,
+    /// The public key of a private key that the machine already has. `None` generates a key.
+    pub key: Option<PublicKey>,
+    /// `settings.workers` is derived from `workers`.
+    pub settings: ReplicaSettings,
+    /// The separate worker processes, with identifiers from 1.
+    pub workers: Vec<WorkerTopology>,
+}
+
+#[derive(Clone, Debug)]
+pub struct WorkerTopology {
+    /// As in [`ReplicaTopology::key`].
+    pub key: Option<PublicKey>,
+    pub settings: WorkerSettings,
+}
+
+/// A host list file.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HostList {
+    /// The defaults of every host.
+    #[serde(default)]
+    defaults: HostDefaults,
+    replicas: Vec<ReplicaHosts>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct HostDefaults {
+    first_port: Option<u16>,
+    /// Listen on this address instead of the one that the host's name resolves to.
+    listen_host: Option<String>,
+    /// Each process stores its data in a subdirectory of this one.
+    data_directory: Option<PathBuf>,
+    cache_bytes: Option<u64>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ReplicaHosts {
+    coordinator: String,
+    /// Without workers, the coordinator's process embeds one.
+    #[serde(default)]
+    workers: Vec<String>,
+    /// Public keys from `selex keygen`: the coordinator's, then each worker's.
+    #[serde(default)]
+    keys: Vec<PublicKey>,
+}
+
+impl Topology {
+    /// Places all processes on loopback, from `first_port` on or on ports that are free now.
+    /// With `worker_count` 0, each replica is one process that embeds its worker.
+    pub fn create_local(
+        replica_count: usize,
+        worker_count: usize,
+        first_port: Option<u16>,
+    ) -> anyhow::Result<Self> {
+        check_counts(replica_count, worker_count)?;
+        let port_count = replica_count * (1 + worker_count) * usize::from(PORT_COUNT_PER_PROCESS);
+        let first_port = first_port.map_or_else(|| find_free_ports(port_count), Ok)?;
+        let host = Ipv4Addr::LOCALHOST.to_string();
+        let create_hosts = |_| ReplicaHosts {
+            coordinator: host.clone(),
+            workers: vec![host.clone(); worker_count],
+            keys: Vec::new(),
+        };
+        Self::from_host_list(HostList {
+            defaults: HostDefaults { first_port: Some(first_port), ..HostDefaults::default() },
+            replicas: (0..replica_count).map(create_hosts).collect(),
+        })
+    }
+
+    /// Reads a host list. Processes on the same host get consecutive ports.
+    pub fn load_host_list(path: &Path) -> anyhow::Result<Self> {
+        Self::from_host_list(read_toml(path)?)
+            .with_context(|| format!("{} is invalid", path.display()))
+    }
+
+    fn from_host_list(HostList { defaults, replicas }: HostList) -> anyhow::Result<Self> {
+        let worker_count = replicas.iter().map(|hosts| hosts.workers.len()).max();
+        check_counts(replicas.len(), worker_count.unwrap_or(0))?;
+        let mut allocator = AddressAllocator { defaults, next_ports: BTreeMap::new() };
+        let replicas = replicas.iter().enumerate();
+        let replicas =
+            replicas.map(|(index, hosts)| allocator.create_replica(ReplicaId(index as u8), hosts));
+        Ok(Self { replicas: replicas.collect::<anyhow::Result<_>>()? })
+    }
+
+    /// Iterates over the settings of all embedded and separate workers.
+    pub fn iter_worker_settings(&mut self) -> impl Iterator<Item = &mut WorkerSettings> {
+        self.replicas.iter_mut().flat_map(|replica| {
+            let separate = replica.workers.iter_mut().map(|worker| &mut worker.settings);
+            replica.settings.embedded_worker.iter_mut().chain(separate)
+        })
+    }
+
+    /// Writes every process's settings and key, and returns the first membership.
+    pub(super) fn write_processes(
+        &self,
+        directory: &ClusterDirectory,
+    ) -> anyhow::Result<Membership> {
+        let replicas = self.replicas.iter().enumerate();
+        let members =
+            replicas.map(|(index, replica)| replica.save(directory, ReplicaId(index as u8)));
+        let members = members.collect::<anyhow::Result<_>>()?;
+        Ok(Membership { epoch: 0, first_height: Height(1), members })
+    }
+}
+
+impl ReplicaTopology {
+    /// Writes the settings and keys of the replica's processes, and returns it as a member.
+    pub fn save(&self, directory: &ClusterDirectory, replica: ReplicaId) -> anyhow::Result<Member> {
+        let provide_key = |process: ProcessId, key: Option<PublicKey>| match key {
+            Some(key) => Ok(key),
+            None => {
+                let key = SecretKey::generate();
+                directory.save_process_key(process, &key).map(|()| key.public_key())
+            }
+        };
+        let mut settings = ReplicaSettings { workers: Vec::new(), ..self.settings.clone() };
+        for (id, worker) in (1..).map(WorkerId).zip(&self.workers) {
+            let key = provide_key(ProcessId::worker(replica, id), worker.key)?;
+            directory.save_worker(replica, id, &worker.settings)?;
+            settings.workers.push(AuthorizedWorker { id, key });
+        }
+        directory.save_replica(replica, &settings)?;
+        Ok(Member {
+            key: provide_key(ProcessId::coordinator(replica), self.key)?,
+            peer_address: self.peer_address.clone(),
+            client_address: self.client_address.clone(),
+        })
+    }
+}
+
+fn check_counts(replica_count: usize, worker_count: usize) -> anyhow::Result<()> {
+    check_replica_count(replica_count).map_err(anyhow::Error::msg)?;
+    let limit = MAX_WORKER_COUNT - 1;
+    ensure!(worker_count <= limit, "a replica has {worker_count} workers; the limit is {limit}");
+    Ok(())
+}
+
+struct AddressAllocator {
+    defaults: HostDefaults,
+    next_ports: BTreeMap<String, u16>,
+}
+
+/// One port of one host.
+struct Endpoint {
+    address: String,
+    listen_address: Option<String>,
+}
+
+impl AddressAllocator {
+    fn allocate_endpoints(
+        &mut self,
+        host: &str,
+    ) -> anyhow::Result<[Endpoint; PORT_COUNT_PER_PROCESS as usize]> {
+        let first_port = self.defaults.first_port.unwrap_or(DEFAULT_FIRST_PORT);
+        let next_port = self.next_ports.entry(host.into()).or_insert(first_port);
+        let port = *next_port;
+        *next_port = (port.checked_add(PORT_COUNT_PER_PROCESS))
+            .with_context(|| format!("the ports of {host} from {first_port} on exceed 65535"))?;
+        Ok(std::array::from_fn(|offset| {
+            let format_address = |host: &str| format!("{host}:{}", port + offset as u16);
+            let listen_address = self.defaults.listen_host.as_deref().map(format_address);
+            Endpoint { address: format_address(host), listen_address }
+        }))
+    }
+
+    fn create_worker_settings(&self, process: ProcessId, fetch: Endpoint) -> WorkerSettings {
+        let defaults = WorkerSettings::default();
+        let parent = self.defaults.data_directory.as_ref();
+        WorkerSettings {
+            address: fetch.address,
+            listen_address: fetch.listen_address,
+            data_directory: parent
+                .map_or(defaults.data_directory.clone(), |path| path.join(process.to_string())),
+            cache_bytes: self.defaults.cache_bytes.unwrap_or(defaults.cache_bytes),
+            ..defaults
+        }
+    }
+
+    fn create_replica(
+        &mut self,
+        replica: ReplicaId,
+        hosts: &ReplicaHosts,
+    ) -> anyhow::Result<ReplicaTopology> {
+        let (key_count, process_count) = (hosts.keys.len(), 1 + hosts.workers.len());
+        ensure!(
+            key_count == 0 || key_count == process_count,
+            "replica {replica} has {key_count} keys; expected none or {process_count}"
+        );
+        let [peer, client, fetch, metrics] = self.allocate_endpoints(&hosts.coordinator)?;
+        let embedded_worker = self.create_worker_settings(ProcessId::coordinator(replica), fetch);
+        let settings = ReplicaSettings {
+            data_directory: embedded_worker.data_directory.clone(),
+            peer_listen_address: peer.listen_address,
+            client_listen_address: client.listen_address,
+            metrics_address: Some(metrics.address),
+            embedded_worker: hosts.workers.is_empty().then_some(embedded_worker),
+            ..ReplicaSettings::default()
+        };
+        let mut workers = Vec::new();
+        for (id, host) in (1..).map(WorkerId).zip(&hosts.workers) {
+            let [_, _, fetch, metrics] = self.allocate_endpoints(host)?;
+            let mut settings = self.create_worker_settings(ProcessId::worker(replica, id), fetch);
+            settings.metrics_address = Some(metrics.address);
+            let key = hosts.keys.get(usize::from(id.0)).copied();
+            workers.push(WorkerTopology { key, settings });
+        }
+        let (peer_address, client_address) = (peer.address, client.address);
+        let key = hosts.keys.first().copied();
+        Ok(ReplicaTopology { peer_address, client_address, key, settings, workers })
+    }
+}
+
+/// Returns the first of `port_count` consecutive loopback ports that are free now.
+pub fn find_free_ports(port_count: usize) -> anyhow::Result<u16> {
+    const ATTEMPT_COUNT: usize = 100;
+    let Range { start, end } = LOCAL_PORT_RANGE;
+    let error = || format!("no {port_count} consecutive ports from {start} to {end} are free");
+    ensure!(port_count < LOCAL_PORT_RANGE.len(), error());
+    let port_count = port_count as u16;
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    let mut candidates = (0..ATTEMPT_COUNT).map(|_| rand::random_range(start..end - port_count));
+    candidates.find(|&first| (first..first + port_count).all(is_free)).with_context(error)
+}

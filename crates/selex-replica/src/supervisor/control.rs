@@ -1,0 +1,48 @@
+//! Calls the HTTP endpoints of a process, on this machine or another.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use selex_config::ClusterDirectory;
+use selex_faults::Faults;
+use selex_types::ReplicaId;
+use ureq::http::Response;
+use ureq::{Agent, Body};
+
+const HTTP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Fails with the reasons unless `/readyz` succeeds at `metrics_address`.
+pub fn check_readiness(metrics_address: &str) -> anyhow::Result<()> {
+    check_response(create_agent().get(format!("http://{metrics_address}/readyz")).call())
+}
+
+/// Replaces the faults of every process of `replica`, which must run with
+/// `--enable-fault-injection`. Returns the first error after trying all processes.
+pub fn set_faults(
+    directory: &ClusterDirectory,
+    replica: ReplicaId,
+    faults: Faults,
+) -> anyhow::Result<()> {
+    let body = serde_json::to_string(&faults)?;
+    let send_faults = |process| {
+        let address = directory.load_metrics_address(process)?;
+        let address = address.with_context(|| format!("{process} has no metrics_address"))?;
+        let request = create_agent().put(format!("http://{address}/faults"));
+        check_response(request.content_type("application/json").send(&body))
+            .with_context(|| format!("cannot set the faults of {process} at {address}"))
+    };
+    let processes = directory.list_processes(replica)?;
+    processes.into_iter().map(send_faults).collect::<Vec<_>>().into_iter().collect()
+}
+
+fn create_agent() -> Agent {
+    let config = Agent::config_builder().timeout_global(Some(HTTP_TIMEOUT));
+    config.proxy(None).http_status_as_error(false).build().into()
+}
+
+fn check_response(response: Result<Response<Body>, ureq::Error>) -> anyhow::Result<()> {
+    let mut response = response?;
+    let text = response.body_mut().read_to_string()?;
+    ensure!(response.status().is_success(), "{}", text.trim_end());
+    Ok(())
+}

@@ -1,0 +1,248 @@
+//! Runs a cluster's processes on this machine.
+//!
+//! Each process appends its output to `process.log` in its directory. All processes are killed
+//! when the [`LocalCluster`] is dropped, and by the kernel if its process dies.
+
+mod control;
+mod spawner;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use rustix::process::{Pid, Signal, kill_process};
+use selex_config::{ClusterDirectory, ProcessId};
+use selex_types::ReplicaId;
+
+pub use control::{check_readiness, set_faults};
+use spawner::Spawner;
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const LOG_TAIL_BYTES: u64 = 1024;
+
+#[derive(Clone, Debug, Default)]
+pub struct LocalClusterOptions {
+    /// A program whose `replica` and `worker` commands take [`crate::ReplicaArguments`] and
+    /// [`crate::WorkerArguments`]. Defaults to the current executable.
+    pub program: Option<PathBuf>,
+    pub enable_fault_injection: bool,
+    /// The cores of each replica's processes. A replica without an entry is not pinned.
+    pub cores: Vec<Vec<usize>>,
+    /// Additional environment variables of every process.
+    pub environment: Vec<(String, String)>,
+}
+
+/// What an operation applies to: one process, or all processes of a replica.
+pub trait ProcessSelection: Copy {
+    fn contains(self, process: ProcessId) -> bool;
+}
+
+impl ProcessSelection for ProcessId {
+    fn contains(self, process: ProcessId) -> bool {
+        self == process
+    }
+}
+
+impl ProcessSelection for ReplicaId {
+    fn contains(self, process: ProcessId) -> bool {
+        self == process.replica
+    }
+}
+
+/// The processes of one cluster directory. All methods block.
+pub struct LocalCluster {
+    directory: ClusterDirectory,
+    options: LocalClusterOptions,
+    /// `None` while a process is killed.
+    children: BTreeMap<ProcessId, Option<Child>>,
+    spawner: Spawner,
+}
+
+impl LocalCluster {
+    /// Starts every process of the cluster, without waiting until it is ready.
+    pub fn start(
+        directory: ClusterDirectory,
+        options: LocalClusterOptions,
+    ) -> anyhow::Result<Self> {
+        let replicas = directory.load_cluster()?.membership.quorums().all();
+        let mut cluster =
+            Self { directory, options, children: BTreeMap::new(), spawner: Spawner::start()? };
+        for replica in replicas.iter() {
+            for process in cluster.directory.list_processes(replica)? {
+                cluster.start_process(process)?;
+            }
+        }
+        Ok(cluster)
+    }
+
+    pub fn directory(&self) -> &ClusterDirectory {
+        &self.directory
+    }
+
+    /// Starts `process` unless it runs. It may have been added to the directory after the start.
+    pub fn start_process(&mut self, process: ProcessId) -> anyhow::Result<()> {
+        if self.get_process_id(process).is_none() {
+            let cores = self.options.cores.get(process.replica.index()).cloned();
+            let command = self.create_command(process)?;
+            let child = self.spawner.spawn_process(command, cores.unwrap_or_default());
+            let child = child.with_context(|| format!("cannot start {process}"))?;
+            self.children.insert(process, Some(child));
+        }
+        Ok(())
+    }
+
+    fn create_command(&self, process: ProcessId) -> anyhow::Result<Command> {
+        let program = self.options.program.clone().map_or_else(std::env::current_exe, Ok)?;
+        let log_path = self.get_log_path(process);
+        let log = File::options().create(true).append(true).open(&log_path);
+        let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
+        let mut command = Command::new(program);
+        match process.worker {
+            Some(worker) => command.args(["worker", "--worker", &worker.to_string()]),
+            None => command.arg("replica"),
+        };
+        command
+            .arg("--cluster")
+            .arg(self.directory.path())
+            .args(["--replica", &process.replica.to_string()])
+            .args(["--parent-process-id", &std::process::id().to_string()])
+            .args(self.options.enable_fault_injection.then_some("--enable-fault-injection"))
+            .envs(self.options.environment.iter().cloned())
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            // Ctrl-C reaches only the supervisor, which then ends its processes.
+            .process_group(0);
+        Ok(command)
+    }
+
+    pub fn get_log_path(&self, process: ProcessId) -> PathBuf {
+        self.directory.get_process_path(process).join("process.log")
+    }
+
+    /// Returns the operating system's identifier of `process`, unless it is killed.
+    pub fn get_process_id(&self, process: ProcessId) -> Option<u32> {
+        self.children.get(&process)?.as_ref().map(Child::id)
+    }
+
+    /// Lists the selected processes, running or not.
+    pub fn list_processes(&self, selection: impl ProcessSelection) -> Vec<ProcessId> {
+        self.children.keys().copied().filter(|&process| selection.contains(process)).collect()
+    }
+
+    pub fn list_running_processes(&self) -> Vec<ProcessId> {
+        let running = self.children.iter().filter(|(_, child)| child.is_some());
+        running.map(|(&process, _)| process).collect()
+    }
+
+    /// Fails, with the end of its log, for one process that ended without being killed. That
+    /// process then counts as killed.
+    pub fn check_processes(&mut self) -> anyhow::Result<()> {
+        for process in self.list_running_processes() {
+            let child = self.children.get_mut(&process).and_then(Option::as_mut);
+            if let Some(exit_status) = child.map(Child::try_wait).transpose()?.flatten() {
+                self.children.insert(process, None);
+                let path = self.get_log_path(process);
+                let tail = read_log_tail(&path).unwrap_or_default();
+                bail!("{process} ended ({exit_status}); {} ends with:\n{tail}", path.display());
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until `/readyz` succeeds on every running process that has a metrics address.
+    pub fn wait_until_ready(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        for process in self.list_running_processes() {
+            let Some(address) = self.directory.load_metrics_address(process)? else { continue };
+            while let Err(reason) = check_readiness(&address) {
+                self.check_processes()?;
+                if Instant::now() > deadline {
+                    bail!("{process} is not ready after {timeout:?}: {reason:#}");
+                }
+                std::thread::sleep(READINESS_POLL_INTERVAL);
+            }
+        }
+        self.check_processes()
+    }
+
+    pub fn pause(&self, selection: impl ProcessSelection) -> anyhow::Result<()> {
+        self.send_signal(selection, Signal::STOP)
+    }
+
+    pub fn resume(&self, selection: impl ProcessSelection) -> anyhow::Result<()> {
+        self.send_signal(selection, Signal::CONT)
+    }
+
+    fn send_signal(&self, selection: impl ProcessSelection, signal: Signal) -> anyhow::Result<()> {
+        for (&process, child) in &self.children {
+            if let Some(child) = child.as_ref().filter(|_| selection.contains(process)) {
+                kill_process(Pid::from_child(child), signal)
+                    .with_context(|| format!("cannot send {signal:?} to {process}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL, and waits until the processes have ended.
+    pub fn kill(&mut self, selection: impl ProcessSelection) -> anyhow::Result<()> {
+        self.send_signal(selection, Signal::KILL)?;
+        for (_, child) in self.children.iter_mut().filter(|entry| selection.contains(*entry.0)) {
+            child.take().map(|mut child| child.wait()).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Kills the selected processes if they run, and starts them again.
+    pub fn restart(&mut self, selection: impl ProcessSelection) -> anyhow::Result<()> {
+        self.kill(selection)?;
+        self.list_processes(selection).into_iter().try_for_each(|id| self.start_process(id))
+    }
+
+    /// Kills the selected processes and deletes their data directories.
+    pub fn wipe(&mut self, selection: impl ProcessSelection) -> anyhow::Result<()> {
+        self.kill(selection)?;
+        for path in self.list_data_directories(selection)? {
+            if path.exists() {
+                std::fs::remove_dir_all(&path)
+                    .with_context(|| format!("cannot delete {}", path.display()))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn list_data_directories(
+        &self,
+        selection: impl ProcessSelection,
+    ) -> anyhow::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for process in self.list_processes(selection) {
+            paths.extend(self.directory.list_data_directories(process)?);
+        }
+        Ok(paths)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        // Errors mean that the child has already ended.
+        self.children.values_mut().flatten().for_each(|child| drop(child.kill()));
+        self.children.values_mut().flatten().for_each(|child| drop(child.wait()));
+    }
+}
+
+/// Returns the last whole lines of a log.
+fn read_log_tail(path: &Path) -> std::io::Result<String> {
+    let mut file = File::open(path)?;
+    let offset = file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES);
+    file.seek(SeekFrom::Start(offset))?;
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let text = String::from_utf8_lossy(&bytes);
+    Ok(text.lines().skip(usize::from(offset > 0)).collect::<Vec<_>>().join("\n"))
+}

@@ -1,0 +1,131 @@
+//! A process's identity, and the dialer's side of the handshake.
+//!
+//! After TLS, the dialer sends a [`Hello`]. The listener answers with a verdict: a `u16` length and
+//! that many bytes of text, which is the reason for a refusal or empty.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustls::pki_types::ServerName;
+use selex_types::limits::WIRE_VERSION;
+use selex_types::{ClusterId, PublicKey, SecretKey, encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::connection::Stream;
+use crate::{Connection, TransportError, tls};
+
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// TCP retransmits a lost SYN after 1 s and then backs off, so a new attempt is faster.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// rustls reads 4 KiB at a time. This buffer turns those reads into few system calls.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// What a connection carries. One port can serve several purposes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    /// A client to a coordinator.
+    Client,
+    /// A coordinator to another replica's coordinator.
+    Peer,
+    /// A worker to its own coordinator.
+    Worker,
+    /// A worker or an administrator to a worker.
+    Fetch,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    pub version: u16,
+    pub cluster: ClusterId,
+    pub purpose: Purpose,
+}
+
+impl Hello {
+    pub const ENCODED_BYTES: usize = 19;
+}
+
+/// The identity under which a process dials and listens. Clones share one byte counter.
+#[derive(Clone)]
+pub struct Endpoint {
+    pub(crate) cluster: ClusterId,
+    pub(crate) key: Option<Arc<SecretKey>>,
+    pub(crate) sent_bytes: Arc<AtomicU64>,
+    connector: TlsConnector,
+}
+
+impl Endpoint {
+    /// Without a `key`, the endpoint dials anonymously and cannot listen.
+    pub fn new(cluster: ClusterId, key: Option<&SecretKey>) -> Self {
+        Self {
+            cluster,
+            key: key.cloned().map(Arc::new),
+            sent_bytes: Arc::default(),
+            connector: Arc::new(tls::build_client_config(key)).into(),
+        }
+    }
+
+    /// Returns the bytes of frames, with their headers, sent on all of this endpoint's connections.
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Makes one attempt to connect to the holder of `expected_key` at `address` (`host:port`).
+    pub async fn connect(
+        &self,
+        address: &str,
+        expected_key: PublicKey,
+        purpose: Purpose,
+    ) -> Result<Connection, TransportError> {
+        let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
+            .await
+            .map_err(|_| TransportError::HandshakeTimeout(CONNECT_TIMEOUT))??;
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, self.run_handshake(socket, expected_key, purpose))
+            .await
+            .map_err(|_| TransportError::HandshakeTimeout(HANDSHAKE_TIMEOUT))?
+    }
+
+    async fn run_handshake(
+        &self,
+        socket: TcpStream,
+        expected: PublicKey,
+        purpose: Purpose,
+    ) -> Result<Connection, TransportError> {
+        let peer_address = socket.peer_addr()?;
+        let name = ServerName::from(peer_address.ip());
+        let mut stream: Stream =
+            self.connector.connect(name, prepare_socket(socket)?).await?.into();
+        let actual = tls::get_peer_key(stream.get_ref().1).ok_or(TransportError::Closed)?;
+        if actual != expected {
+            return Err(TransportError::KeyMismatch { expected, actual });
+        }
+        let hello = Hello { version: WIRE_VERSION, cluster: self.cluster, purpose };
+        stream.write_all(&encode(&hello)).await?;
+        stream.flush().await?;
+        let mut reason = vec![0; stream.read_u16_le().await?.into()];
+        stream.read_exact(&mut reason).await?;
+        if !reason.is_empty() {
+            let reason = String::from_utf8_lossy(&reason).replace(char::is_control, " ");
+            return Err(TransportError::Refused(reason));
+        }
+        Ok(Connection {
+            stream,
+            peer_key: Some(actual),
+            peer_address,
+            purpose,
+            listener_permit: None,
+            sent_bytes: self.sent_bytes.clone(),
+        })
+    }
+}
+
+pub(crate) fn prepare_socket(socket: TcpStream) -> std::io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    // Unsent data stays in the send queue, where priorities and the age limit still apply.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(256 << 10)?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+}

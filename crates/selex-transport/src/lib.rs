@@ -1,0 +1,34 @@
+//! Authenticated, framed connections between selex processes.
+//!
+//! Every connection is TLS 1.3 with raw Ed25519 public keys. The dialer pins the listener's key, and
+//! the listener reports the dialer's key, if it has one, for the caller to authorize.
+//!
+//! | Type | Delivery | For |
+//! |---|---|---|
+//! | [`Connection`] | reliable and ordered, until it fails | workers, accepted clients |
+//! | [`Link`] | lossy, reconnects by itself | dialing replicas and other workers |
+//! | [`Mesh`] | one lossy link per member | coordinators |
+//!
+//! Sending never blocks. Receiving runs in the caller's task, so a slow caller applies
+//! backpressure through TCP. Both ends send heartbeats, and close a connection that is silent.
+
+mod connection;
+mod endpoint;
+mod error;
+mod frame;
+mod link;
+mod listener;
+mod mesh;
+mod queue;
+mod receiver;
+mod tls;
+mod writer;
+
+pub use connection::{Connection, Limits};
+pub use endpoint::{Endpoint, Purpose};
+pub use error::{SendError, TransportError};
+pub use link::{Link, LinkEvent};
+pub use listener::Listener;
+pub use mesh::{Mesh, MeshReceiver};
+pub use queue::{FrameSender, Priority};
+pub use receiver::FrameReceiver;

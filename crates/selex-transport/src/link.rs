@@ -1,0 +1,151 @@
+//! A lossy link: one send queue that outlives a series of connections.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::Stream;
+use selex_types::PublicKey;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::queue::{Overflow, Queue};
+use crate::{Connection, Endpoint, FrameReceiver, FrameSender, Limits, Purpose, TransportError};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub enum LinkEvent {
+    Connected,
+    Frame(Bytes),
+    /// The connection ended, or an attempt to connect failed. Frames may have been lost.
+    Disconnected(TransportError),
+}
+
+type Attempt = Result<FrameReceiver, TransportError>;
+
+/// The inbound half of a lossy link. The caller must keep receiving, because that is how failures
+/// are detected. Dropping it closes the link.
+///
+/// Frames that are sent while the link is down or stalled wait for up to 2 s, and the oldest are
+/// dropped when the queue is full.
+pub struct Link {
+    attempts: mpsc::Receiver<Attempt>,
+    receiver: Option<FrameReceiver>,
+}
+
+/// The background task's half of a link.
+struct Driver {
+    queue: Arc<Queue>,
+    limits: Limits,
+    attempts: mpsc::Sender<Attempt>,
+}
+
+impl Link {
+    /// Keeps a connection to the holder of `key` at `address`, until the link or all its senders
+    /// are dropped. Must be called within a Tokio runtime.
+    pub fn dial(
+        endpoint: &Endpoint,
+        address: &str,
+        key: PublicKey,
+        purpose: Purpose,
+        limits: Limits,
+    ) -> (FrameSender, Self) {
+        let (endpoint, address) = (endpoint.clone(), address.to_owned());
+        Self::spawn(limits, |driver| async move {
+            let mut backoff = MIN_BACKOFF;
+            while driver.queue.has_senders() {
+                let result = endpoint.connect(&address, key, purpose).await;
+                let connected_at = Instant::now();
+                match result {
+                    Ok(connection) => driver.run_connection(connection).await,
+                    Err(error) => drop(driver.attempts.send(Err(error)).await),
+                }
+                if connected_at.elapsed() > MAX_BACKOFF {
+                    backoff = MIN_BACKOFF;
+                }
+                tokio::time::sleep(backoff).await;
+                backoff = MAX_BACKOFF.min(backoff * 2);
+            }
+        })
+    }
+
+    /// Runs the link over the newest connection from `connections`, until that channel closes.
+    pub(crate) fn accept(
+        mut connections: mpsc::Receiver<Connection>,
+        limits: Limits,
+    ) -> (FrameSender, Self) {
+        Self::spawn(limits, |driver| async move {
+            let mut next = connections.recv().await;
+            while let Some(connection) = next {
+                next = tokio::select! {
+                    biased;
+                    () = driver.run_connection(connection) => connections.recv().await,
+                    newer = connections.recv() => newer,
+                };
+            }
+        })
+    }
+
+    fn spawn<F: Future<Output = ()> + Send + 'static>(
+        limits: Limits,
+        drive: impl FnOnce(Driver) -> F,
+    ) -> (FrameSender, Self) {
+        let sender = FrameSender::new(limits.max_queue_bytes, Overflow::DropOldest);
+        let (attempt_sender, attempts) = mpsc::channel(1);
+        let queue = sender.get_queue();
+        let task = drive(Driver { queue: queue.clone(), limits, attempts: attempt_sender.clone() });
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = task => {}
+                () = attempt_sender.closed() => {}
+            }
+            queue.close();
+        });
+        (sender, Self { attempts, receiver: None })
+    }
+
+    /// Returns the next event, or `None` once the senders are gone. Cancel-safe.
+    pub async fn receive(&mut self) -> Option<LinkEvent> {
+        poll_fn(|context| Pin::new(&mut *self).poll_next(context)).await
+    }
+}
+
+impl Stream for Link {
+    type Item = LinkEvent;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<LinkEvent>> {
+        let event = match &mut self.receiver {
+            Some(receiver) => match ready!(receiver.poll_receive(context)) {
+                Ok(frame) => LinkEvent::Frame(frame),
+                Err(error) => {
+                    self.receiver = None;
+                    LinkEvent::Disconnected(error)
+                }
+            },
+            None => match ready!(self.attempts.poll_recv(context)) {
+                Some(Ok(receiver)) => {
+                    self.receiver = Some(receiver);
+                    LinkEvent::Connected
+                }
+                Some(Err(error)) => LinkEvent::Disconnected(error),
+                None => return Poll::Ready(None),
+            },
+        };
+        Poll::Ready(Some(event))
+    }
+}
+
+impl Driver {
+    async fn run_connection(&self, connection: Connection) {
+        let (writer, receiver) = connection.attach_queue(self.queue.clone(), self.limits);
+        if self.attempts.send(Ok(receiver)).await.is_ok() {
+            writer.run().await;
+        }
+    }
+}

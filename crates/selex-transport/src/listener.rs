@@ -1,0 +1,163 @@
+//! The listener's side of the handshake.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selex_types::limits::WIRE_VERSION;
+use selex_types::{ClusterId, decode};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio_rustls::TlsAcceptor;
+
+use crate::connection::{Stream, send_refusal};
+use crate::endpoint::{HANDSHAKE_TIMEOUT, Hello, prepare_socket};
+use crate::{Connection, Endpoint, Purpose, TransportError, tls};
+
+/// One more handshake aborts the oldest, so stalled dialers cannot lock others out.
+const MAX_HANDSHAKE_COUNT: usize = 256;
+const MAX_CONNECTION_COUNT: usize = 4096;
+/// The pause after an error of `accept`, such as a lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Accepts connections, and runs their handshakes concurrently.
+pub struct Listener {
+    socket: TcpListener,
+    local_address: SocketAddr,
+    context: HandshakeContext,
+    handshakes: JoinSet<Result<Connection, TransportError>>,
+    handshakes_by_age: VecDeque<AbortHandle>,
+}
+
+#[derive(Clone)]
+struct HandshakeContext {
+    endpoint: Endpoint,
+    acceptor: TlsAcceptor,
+    permits: Arc<Semaphore>,
+}
+
+impl Listener {
+    /// Listens on `address` (`host:port`).
+    ///
+    /// # Panics
+    /// If `endpoint` has no key.
+    pub async fn bind(endpoint: &Endpoint, address: &str) -> Result<Self, TransportError> {
+        let key = endpoint.key.as_deref().expect("a listening endpoint has a key");
+        let socket = TcpListener::bind(address)
+            .await
+            .map_err(|cause| TransportError::Bind { address: address.to_owned(), cause })?;
+        Ok(Self {
+            local_address: socket.local_addr()?,
+            socket,
+            context: HandshakeContext {
+                endpoint: endpoint.clone(),
+                acceptor: Arc::new(tls::build_server_config(key)).into(),
+                permits: Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)),
+            },
+            handshakes: JoinSet::new(),
+            handshakes_by_age: VecDeque::new(),
+        })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Returns the next connection of this cluster and wire version. Its dialer waits until the
+    /// caller has checked its purpose and key, and calls [`Connection::split`] or
+    /// [`Connection::refuse`]. Cancel-safe.
+    pub async fn accept(&mut self) -> Connection {
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = self.handshakes.join_next() => match result {
+                    Ok(Ok(connection)) => return connection,
+                    Ok(Err(error)) => tracing::debug!(%error, "inbound handshake failed"),
+                    Err(_) => tracing::debug!("inbound handshake was displaced by a newer one"),
+                },
+                result = self.socket.accept() => match result {
+                    Ok((socket, _)) => self.start_handshake(socket),
+                    Err(error) => {
+                        tracing::warn!(%error, address = %self.local_address, "accept failed");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+            }
+        }
+    }
+
+    fn start_handshake(&mut self, socket: TcpStream) {
+        self.handshakes_by_age.retain(|handshake| !handshake.is_finished());
+        if self.handshakes_by_age.len() >= MAX_HANDSHAKE_COUNT
+            && let Some(oldest) = self.handshakes_by_age.pop_front()
+        {
+            oldest.abort();
+        }
+        let handshake = self.context.clone().run_handshake(socket);
+        self.handshakes_by_age.push_back(self.handshakes.spawn(async {
+            let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
+            result.map_err(|_| TransportError::HandshakeTimeout(HANDSHAKE_TIMEOUT))?
+        }));
+    }
+}
+
+impl HandshakeContext {
+    async fn run_handshake(self, socket: TcpStream) -> Result<Connection, TransportError> {
+        let peer_address = socket.peer_addr()?;
+        let mut stream: Stream = self.acceptor.accept(prepare_socket(socket)?).await?.into();
+        let mut hello = [0; Hello::ENCODED_BYTES];
+        stream.read_exact(&mut hello).await?;
+        let verdict = check_hello(&hello, self.endpoint.cluster).and_then(|purpose| {
+            let permit = self.permits.try_acquire_owned().map_err(|_| {
+                format!("the listener has its limit of {MAX_CONNECTION_COUNT} connections")
+            })?;
+            Ok((purpose, permit))
+        });
+        match verdict {
+            Ok((purpose, permit)) => Ok(Connection {
+                peer_key: tls::get_peer_key(stream.get_ref().1),
+                stream,
+                peer_address,
+                purpose,
+                listener_permit: Some(permit),
+                sent_bytes: self.endpoint.sent_bytes,
+            }),
+            Err(reason) => {
+                send_refusal(&mut stream, &reason).await?;
+                Err(TransportError::Refused(reason))
+            }
+        }
+    }
+}
+
+fn check_hello(bytes: &[u8; Hello::ENCODED_BYTES], cluster: ClusterId) -> Result<Purpose, String> {
+    let version = u16::from_le_bytes([bytes[0], bytes[1]]);
+    if version != WIRE_VERSION {
+        return Err(format!(
+            "the dialer has wire version {version} and the listener {WIRE_VERSION}; \
+             run the same release on both"
+        ));
+    }
+    let hello: Hello = decode(bytes).map_err(|error| error.to_string())?;
+    if hello.cluster != cluster {
+        return Err(format!(
+            "the dialer belongs to cluster {} and the listener to {cluster}; check the address",
+            hello.cluster
+        ));
+    }
+    Ok(hello.purpose)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_wire_version_is_refused_by_number() {
+        let reason = check_hello(&[9; Hello::ENCODED_BYTES], ClusterId([9; 16])).unwrap_err();
+        assert!(reason.contains("wire version 2313"), "{reason}");
+    }
+}

@@ -1,0 +1,268 @@
+//! The byte-bounded queue between senders and a connection's writer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::frame::MAX_SEGMENT_BYTES;
+use crate::{SendError, TransportError};
+
+const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(10);
+/// A lossy queue drops older frames, so a peer that returns gets current data first.
+const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
+/// The memory that a queued frame takes besides its bytes.
+const FRAME_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Leaves when the sending task yields, in one write with all that was queued until then.
+    Immediate,
+    /// Leaves with the next immediate frame, on [`FrameSender::flush`], or after about 10 ms. It
+    /// keeps its order among immediate frames.
+    Deferred,
+    /// Leaves in fragments, between which the other frames pass.
+    Bulk,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Overflow {
+    Close,
+    DropOldest,
+}
+
+/// Queues frames without blocking. Clones share the queue.
+#[derive(Clone)]
+pub struct FrameSender(Arc<SenderGuard>);
+
+struct SenderGuard(Arc<Queue>);
+
+impl Drop for SenderGuard {
+    fn drop(&mut self) {
+        self.0.update_and_wake(|state| {
+            state.has_senders = false;
+            state.is_flush_due = true;
+            true
+        });
+    }
+}
+
+impl FrameSender {
+    pub(crate) fn new(limit: usize, overflow: Overflow) -> Self {
+        let state = Mutex::new(State { has_senders: true, ..State::default() });
+        let limit = limit.min(MAX_SEGMENT_BYTES);
+        let queue = Queue { state, limit, overflow, drained: Notify::new(), closed: Notify::new() };
+        Self(Arc::new(SenderGuard(Arc::new(queue))))
+    }
+
+    pub(crate) fn get_queue(&self) -> Arc<Queue> {
+        self.0.0.clone()
+    }
+
+    /// Queues `frame`. If the queue is full, a lossy link drops its oldest frames, and a reliable
+    /// connection closes.
+    pub fn send(&self, frame: Bytes, priority: Priority) -> Result<(), SendError> {
+        self.0.0.push_frame(frame, priority)
+    }
+
+    /// Sends the deferred frames now.
+    pub fn flush(&self) {
+        self.0.0.update_and_wake(|state| {
+            state.is_flush_due = !state.ordinary.frames.is_empty();
+            state.is_flush_due
+        });
+    }
+
+    /// Returns the bytes that wait in the queues.
+    pub fn get_queued_bytes(&self) -> usize {
+        let state = self.0.0.state.lock();
+        state.ordinary.byte_count + state.bulk.byte_count
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.0.state.lock().is_closed
+    }
+
+    /// Waits until the queues are at most half full, or closed. A caller that waits before each
+    /// frame of less than half the limit never overflows them.
+    pub async fn wait_for_capacity(&self) {
+        let queue = &self.0.0;
+        loop {
+            let drained = queue.drained.notified();
+            if self.get_queued_bytes() <= queue.limit / 2 {
+                return;
+            }
+            drained.await;
+        }
+    }
+}
+
+pub(crate) struct Queue {
+    state: Mutex<State>,
+    limit: usize,
+    overflow: Overflow,
+    drained: Notify,
+    closed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    ordinary: Lane,
+    bulk: Lane,
+    is_flush_due: bool,
+    has_senders: bool,
+    is_closed: bool,
+    writer: Option<Waker>,
+    /// The writer's timer fires within [`DEFERRAL_TIMEOUT`], so a deferred frame need not wake it.
+    is_timer_armed: bool,
+}
+
+#[derive(Default)]
+struct Lane {
+    frames: VecDeque<(Bytes, Instant)>,
+    byte_count: usize,
+}
+
+impl Lane {
+    fn pop_frame(&mut self) -> Option<Bytes> {
+        let (frame, _) = self.frames.pop_front()?;
+        self.byte_count -= frame.len() + FRAME_OVERHEAD_BYTES;
+        Some(frame)
+    }
+
+    fn drop_old_frames(&mut self, now: Instant, limit: usize) {
+        while self.frames.front().is_some_and(|&(_, queued_at)| {
+            self.byte_count > limit || now.duration_since(queued_at) > MAX_FRAME_AGE
+        }) {
+            self.pop_frame();
+        }
+    }
+}
+
+/// What the writer sends next.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub frames: Vec<Bytes>,
+    /// The unsent rest of a bulk frame.
+    pub bulk_frame: Option<Bytes>,
+}
+
+pub(crate) enum QueueStatus {
+    Ready,
+    /// The writer is woken by a frame, and must poll again at the deadline of a deferred one.
+    Waiting(Option<Instant>),
+    /// The senders are gone and all their frames were taken.
+    Finished,
+}
+
+impl Queue {
+    fn push_frame(&self, frame: Bytes, priority: Priority) -> Result<(), SendError> {
+        let (byte_count, limit) = (frame.len() + FRAME_OVERHEAD_BYTES, self.limit);
+        if byte_count > limit {
+            if self.overflow == Overflow::Close {
+                self.close();
+            }
+            return Err(SendError::FrameTooLarge { byte_count, limit });
+        }
+        let now = Instant::now();
+        let mut is_queued = false;
+        self.update_and_wake(|state| {
+            let lane =
+                if priority == Priority::Bulk { &mut state.bulk } else { &mut state.ordinary };
+            if self.overflow == Overflow::DropOldest {
+                lane.drop_old_frames(now, limit - byte_count);
+            }
+            is_queued = !state.is_closed && lane.byte_count + byte_count <= limit;
+            if is_queued {
+                lane.frames.push_back((frame, now));
+                lane.byte_count += byte_count;
+            }
+            state.is_closed = !is_queued;
+            state.is_flush_due |= priority == Priority::Immediate;
+            priority != Priority::Deferred || !state.is_timer_armed
+        });
+        if !is_queued {
+            self.close();
+            return Err(SendError::Closed);
+        }
+        Ok(())
+    }
+
+    /// Wakes the writer if `update` returns true.
+    fn update_and_wake(&self, update: impl FnOnce(&mut State) -> bool) {
+        let mut state = self.state.lock();
+        let writer = if update(&mut state) { state.writer.take() } else { None };
+        drop(state);
+        if let Some(writer) = writer {
+            writer.wake();
+        }
+    }
+
+    pub fn has_senders(&self) -> bool {
+        self.state.lock().has_senders
+    }
+
+    /// Discards the queued frames and refuses new ones.
+    pub fn close(&self) {
+        *self.state.lock() = State { is_closed: true, has_senders: true, ..State::default() };
+        self.drained.notify_waiters();
+        self.closed.notify_one();
+    }
+
+    /// Returns when a sender has overflowed a reliable queue.
+    pub async fn wait_for_overflow(&self) -> TransportError {
+        self.closed.notified().await;
+        TransportError::QueueOverflow { limit: self.limit }
+    }
+
+    /// Fills `batch` with about `max_bytes` of the frames that are due. `is_timer_armed` says
+    /// whether the writer's deferral timer is still pending.
+    pub fn take_batch(
+        &self,
+        batch: &mut Batch,
+        max_bytes: usize,
+        is_timer_armed: bool,
+        writer: &Waker,
+    ) -> QueueStatus {
+        let state = &mut *self.state.lock();
+        let mut deadline = None;
+        if state.ordinary.byte_count + state.bulk.byte_count > 0 {
+            let now = Instant::now();
+            if self.overflow == Overflow::DropOldest {
+                state.ordinary.drop_old_frames(now, self.limit);
+                state.bulk.drop_old_frames(now, self.limit);
+            }
+            let oldest = state.ordinary.frames.front();
+            deadline = oldest.map(|&(_, queued_at)| queued_at + DEFERRAL_TIMEOUT);
+            state.is_flush_due |= deadline.is_some_and(|deadline| deadline <= now);
+        }
+        let previous_bytes = state.ordinary.byte_count + state.bulk.byte_count;
+        if batch.bulk_frame.is_none() {
+            batch.bulk_frame = state.bulk.pop_frame();
+        }
+        if state.is_flush_due || batch.bulk_frame.is_some() {
+            let remaining_bytes = state.ordinary.byte_count.saturating_sub(max_bytes);
+            while state.ordinary.byte_count > remaining_bytes {
+                batch.frames.extend(state.ordinary.pop_frame());
+            }
+            state.is_flush_due = !state.ordinary.frames.is_empty();
+        }
+        if previous_bytes > self.limit / 2 {
+            self.drained.notify_waiters();
+        }
+        if !batch.frames.is_empty() || batch.bulk_frame.is_some() {
+            return QueueStatus::Ready;
+        }
+        if !state.has_senders {
+            return QueueStatus::Finished;
+        }
+        state.writer = Some(writer.clone());
+        state.is_timer_armed = is_timer_armed || deadline.is_some();
+        QueueStatus::Waiting(deadline)
+    }
+}

@@ -1,0 +1,186 @@
+//! Moves frames from a queue to the socket, one batch per system call.
+
+use std::future::poll_fn;
+use std::io::IoSlice;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::io::AsyncWrite;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
+
+use crate::TransportError;
+use crate::connection::{ACCEPTANCE, Stream};
+use crate::frame::{SegmentKind, encode_header};
+use crate::queue::{Batch, Queue, QueueStatus};
+
+/// A heartbeat leaves after one to two intervals without a write.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+const BATCH_BYTES: usize = 256 << 10;
+const FRAGMENT_BYTES: usize = 64 << 10;
+/// A longer body is encrypted from its own buffer, instead of being copied next to the headers.
+const MAX_COPIED_BYTES: usize = 16 << 10;
+
+pub(crate) struct Writer {
+    output: Output,
+    failure: oneshot::Sender<TransportError>,
+    _listener_permit: Option<OwnedSemaphorePermit>,
+}
+
+struct Output {
+    stream: Arc<Mutex<Stream>>,
+    queue: Arc<Queue>,
+    sent_bytes: Arc<AtomicU64>,
+    batch: Batch,
+    /// Headers and short bodies.
+    buffer: Vec<u8>,
+    /// Long bodies, each with the offset in `buffer` at which it belongs.
+    long_bodies: Vec<(usize, Bytes)>,
+    deferral_timer: Pin<Box<Sleep>>,
+    heartbeat_timer: Interval,
+    has_written_since_tick: bool,
+}
+
+/// Returns a timer that ticks once after a pause of the process, however long that was.
+pub(crate) fn create_heartbeat_timer() -> Interval {
+    let mut timer =
+        tokio::time::interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    timer
+}
+
+impl Writer {
+    pub fn new(
+        stream: Arc<Mutex<Stream>>,
+        queue: Arc<Queue>,
+        sent_bytes: Arc<AtomicU64>,
+        listener_permit: Option<OwnedSemaphorePermit>,
+        failure: oneshot::Sender<TransportError>,
+    ) -> Self {
+        let output = Output {
+            stream,
+            queue,
+            sent_bytes,
+            batch: Batch::default(),
+            buffer: if listener_permit.is_some() { ACCEPTANCE.to_vec() } else { Vec::new() },
+            long_bodies: Vec::new(),
+            deferral_timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            heartbeat_timer: create_heartbeat_timer(),
+            has_written_since_tick: false,
+        };
+        Self { output, failure, _listener_permit: listener_permit }
+    }
+
+    /// Runs until the connection fails, its receiver is dropped, or its senders have finished.
+    pub async fn run(mut self) {
+        let queue = self.output.queue.clone();
+        let result = tokio::select! {
+            biased;
+            result = self.output.write_batches() => result,
+            error = queue.wait_for_overflow() => Err(error),
+            () = self.failure.closed() => Ok(()),
+        };
+        // The receiver may be gone, and then nobody needs the cause.
+        let _ = self.failure.send(result.err().unwrap_or(TransportError::Closed));
+    }
+}
+
+impl Output {
+    async fn write_batches(&mut self) -> Result<(), TransportError> {
+        loop {
+            if !self.buffer.is_empty() {
+                self.write_buffer().await?;
+            }
+            if !poll_fn(|context| self.poll_batch(context)).await {
+                let shutdown = |context: &mut Context| {
+                    Pin::new(&mut *self.stream.lock()).poll_shutdown(context)
+                };
+                return Ok(poll_fn(shutdown).await?);
+            }
+        }
+    }
+
+    /// Fills the buffer, or returns false if nothing will ever be queued again.
+    fn poll_batch(&mut self, context: &mut Context) -> Poll<bool> {
+        loop {
+            let is_timer_armed = self.deferral_timer.as_mut().poll(context).is_pending();
+            let waker = context.waker();
+            match self.queue.take_batch(&mut self.batch, BATCH_BYTES, is_timer_armed, waker) {
+                QueueStatus::Ready => break,
+                QueueStatus::Finished => return Poll::Ready(false),
+                // An armed timer is left alone: it fires no later than the deadline.
+                QueueStatus::Waiting(Some(deadline)) if !is_timer_armed => {
+                    self.deferral_timer.as_mut().reset(deadline);
+                    ready!(tokio::task::coop::poll_proceed(context)).made_progress();
+                }
+                QueueStatus::Waiting(_) => {
+                    ready!(self.heartbeat_timer.poll_tick(context));
+                    if !std::mem::take(&mut self.has_written_since_tick) {
+                        self.append_segment(SegmentKind::Heartbeat, Bytes::new());
+                        return Poll::Ready(true);
+                    }
+                }
+            }
+        }
+        self.append_batch();
+        self.has_written_since_tick = true;
+        Poll::Ready(true)
+    }
+
+    fn append_batch(&mut self) {
+        let mut frames = std::mem::take(&mut self.batch.frames);
+        for frame in frames.drain(..) {
+            self.append_segment(SegmentKind::Whole, frame);
+        }
+        self.batch.frames = frames;
+        match self.batch.bulk_frame.take() {
+            Some(mut rest) if rest.len() > FRAGMENT_BYTES => {
+                self.append_segment(SegmentKind::Fragment, rest.split_to(FRAGMENT_BYTES));
+                self.batch.bulk_frame = Some(rest);
+            }
+            Some(rest) => self.append_segment(SegmentKind::LastFragment, rest),
+            None => {}
+        }
+    }
+
+    fn append_segment(&mut self, kind: SegmentKind, body: Bytes) {
+        self.buffer.extend_from_slice(&encode_header(kind, body.len()));
+        if body.len() <= MAX_COPIED_BYTES {
+            self.buffer.extend_from_slice(&body);
+        } else {
+            self.long_bodies.push((self.buffer.len(), body));
+        }
+    }
+
+    async fn write_buffer(&mut self) -> std::io::Result<()> {
+        let mut slices = Vec::with_capacity(2 * self.long_bodies.len() + 1);
+        let mut start = 0;
+        for (offset, body) in &self.long_bodies {
+            slices.extend([IoSlice::new(&self.buffer[start..*offset]), IoSlice::new(body)]);
+            start = *offset;
+        }
+        slices.push(IoSlice::new(&self.buffer[start..]));
+        let mut unwritten = &mut slices[..];
+        poll_fn(|context| {
+            let mut stream = self.stream.lock();
+            while !unwritten.is_empty() {
+                let count = ready!(Pin::new(&mut *stream).poll_write_vectored(context, unwritten))?;
+                if count == 0 {
+                    return Poll::Ready(Err(std::io::ErrorKind::WriteZero.into()));
+                }
+                self.sent_bytes.fetch_add(count as u64, Ordering::Relaxed);
+                IoSlice::advance_slices(&mut unwritten, count);
+            }
+            Pin::new(&mut *stream).poll_flush(context)
+        })
+        .await?;
+        self.buffer.clear();
+        self.long_bodies.clear();
+        Ok(())
+    }
+}

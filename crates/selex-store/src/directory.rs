@@ -1,0 +1,152 @@
+//! A locked directory of numbered, append-only files.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::error::{IoContext, Result, StoreError};
+
+const FORMAT_FILE_NAME: &str = "FORMAT";
+
+pub(crate) struct Directory {
+    path: PathBuf,
+    /// Holds the lock.
+    handle: File,
+    written_bytes: AtomicU64,
+}
+
+impl Directory {
+    /// Creates `path` if it is absent, locks it, and checks that its files have `format`.
+    pub fn open(path: &Path, format: &'static str) -> Result<Arc<Self>> {
+        create_directory(path).add_context("create", path)?;
+        let handle = File::open(path).add_context("open", path)?;
+        match handle.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { path: path.into() }),
+            Err(TryLockError::Error(error)) => return Err(error).add_context("lock", path),
+        }
+        let directory = Self { path: path.into(), handle, written_bytes: AtomicU64::new(0) };
+        directory.check_format(format)?;
+        directory.sync()?;
+        Ok(Arc::new(directory))
+    }
+
+    fn check_format(&self, expected: &'static str) -> Result<()> {
+        let path = self.path.join(FORMAT_FILE_NAME);
+        match fs::read(&path) {
+            Ok(bytes) if bytes.trim_ascii() == expected.as_bytes() => Ok(()),
+            Ok(bytes) => {
+                let actual = String::from_utf8_lossy(bytes.trim_ascii()).chars().take(64).collect();
+                Err(StoreError::UnsupportedFormat { path: self.path.clone(), expected, actual })
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                write_atomically(&path, &format!("{expected}\n")).add_context("write", &path)
+            }
+            Err(error) => Err(error).add_context("read", &path),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_file_path(&self, number: u32, extension: &str) -> PathBuf {
+        self.path.join(format!("{number:010}.{extension}"))
+    }
+
+    /// Returns the number and the length of each file with `extension`, in ascending order.
+    pub fn list_files(&self, extension: &str) -> Result<Vec<(u32, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path).add_context("list", &self.path)? {
+            let path = entry.add_context("list", &self.path)?.path();
+            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            if let Some(number) = number.filter(|&n| path == self.get_file_path(n, extension)) {
+                files.push((number, path.metadata().add_context("inspect", &path)?.len()));
+            }
+        }
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    pub fn create_file(self: &Arc<Self>, number: u32, extension: &str) -> Result<AppendFile> {
+        let path = self.get_file_path(number, extension);
+        let file = File::create_new(&path).add_context("create", &path)?;
+        Ok(AppendFile { directory: self.clone(), path, file, length: 0, synced_length: 0 })
+    }
+
+    pub fn remove_file(&self, number: u32, extension: &str) -> Result<()> {
+        let path = self.get_file_path(number, extension);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.add_context("remove", &path),
+        }
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.handle.sync_all().add_context("sync", &self.path)
+    }
+}
+
+/// Creates `path` and its missing ancestors so that they survive a power loss.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&path)?;
+    let mut parents = path.ancestors().skip(1).take(missing_count);
+    parents.try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+fn write_atomically(path: &Path, text: &str) -> io::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path)
+}
+
+pub(crate) struct AppendFile {
+    directory: Arc<Directory>,
+    path: PathBuf,
+    file: File,
+    length: u64,
+    synced_length: u64,
+}
+
+impl AppendFile {
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        #[cfg(test)]
+        crate::tests::disk::consume_space(&self.file, bytes).add_context("write", &self.path)?;
+        self.file.write_all(bytes).add_context("write", &self.path)?;
+        self.length += bytes.len() as u64;
+        self.directory.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Asks the kernel to start writing the file, without waiting.
+    pub fn start_writeback(&self) {
+        // Linux starts writeback on this advice, and evicts only pages that are already clean.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
+    /// Makes the file's contents and its directory entry durable.
+    pub fn sync(&mut self) -> Result<()> {
+        if self.synced_length == self.length {
+            return Ok(());
+        }
+        #[cfg(test)]
+        crate::tests::disk::record_sync(&self.path, self.length).add_context("sync", &self.path)?;
+        self.file.sync_data().add_context("sync", &self.path)?;
+        if self.synced_length == 0 {
+            self.directory.sync()?;
+        }
+        self.synced_length = self.length;
+        Ok(())
+    }
+}

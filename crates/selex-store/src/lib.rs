@@ -1,0 +1,15 @@
+//! A replica's object versions and checkpoints on disk. `docs/storage.md` has the formats.
+//!
+//! Every call blocks, and may come from any thread. After a failed write or sync, a store refuses
+//! further changes, because the state of its unsynced data is unknown; opening it again recovers
+//! everything that was synced.
+
+mod checkpoints;
+mod directory;
+mod error;
+mod journal;
+mod objects;
+
+pub use checkpoints::CheckpointStore;
+pub use error::StoreError;
+pub use objects::{BulkLoader, Loaded, ObjectStore, StoreStatistics};

@@ -1,0 +1,149 @@
+//! The in-memory index: every stored version, and how much of each segment is in use.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use selex_types::{BucketId, ObjectId, ObjectVersion, get_bucket};
+
+use super::segments::{Extent, SegmentId};
+use super::version::StoredVersion;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct SegmentUsage {
+    pub file_bytes: u64,
+    pub live_bytes: u64,
+}
+
+pub(super) struct Index {
+    bucket_count: u16,
+    /// The versions of each object, in ascending order. No list is empty.
+    objects: BTreeMap<(BucketId, ObjectId), Vec<StoredVersion>>,
+    segments: BTreeMap<SegmentId, SegmentUsage>,
+    record_bytes: u64,
+}
+
+impl Index {
+    /// `files` has each segment's length. The pages of `objects` lie within them.
+    pub fn new(
+        bucket_count: u16,
+        files: impl IntoIterator<Item = (SegmentId, u64)>,
+        objects: impl IntoIterator<Item = (ObjectId, Vec<StoredVersion>)>,
+    ) -> Self {
+        let create_usage = |(id, file_bytes)| (id, SegmentUsage { file_bytes, live_bytes: 0 });
+        let segments = files.into_iter().map(create_usage).collect();
+        let mut index = Self { bucket_count, objects: BTreeMap::new(), segments, record_bytes: 0 };
+        let objects = objects.into_iter().filter(|(_, versions)| !versions.is_empty());
+        let entries = objects.map(|(object, versions)| {
+            for (position, version) in versions.iter().enumerate() {
+                add_usage(&mut index.segments, version, &versions[..position]);
+                index.record_bytes += version.estimate_record_bytes();
+            }
+            ((get_bucket(object, bucket_count), object), versions)
+        });
+        index.objects = entries.collect();
+        index
+    }
+
+    pub fn segments(&self) -> &BTreeMap<SegmentId, SegmentUsage> {
+        &self.segments
+    }
+
+    pub fn object_count(&self) -> usize {
+        self.objects.len()
+    }
+
+    /// About how many bytes the records of all objects take.
+    pub fn record_bytes(&self) -> u64 {
+        self.record_bytes
+    }
+
+    pub fn sum_usage(&self) -> SegmentUsage {
+        self.segments.values().fold(SegmentUsage::default(), |sum, usage| SegmentUsage {
+            file_bytes: sum.file_bytes + usage.file_bytes,
+            live_bytes: sum.live_bytes + usage.live_bytes,
+        })
+    }
+
+    pub fn get_versions(&self, object: ObjectId) -> &[StoredVersion] {
+        self.objects.get(&self.get_key(object)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the newest version that is not newer than `key`.
+    pub fn find_version(&self, key: ObjectVersion) -> Option<&StoredVersion> {
+        self.get_versions(key.object).iter().rfind(|stored| stored.sequence <= key.version)
+    }
+
+    /// Iterates in a fixed order over the objects that follow `cursor`, or over all.
+    pub fn iter_after(
+        &self,
+        cursor: Option<ObjectId>,
+    ) -> impl Iterator<Item = (ObjectId, &[StoredVersion])> {
+        let start = cursor.map_or(Bound::Unbounded, |object| Bound::Excluded(self.get_key(object)));
+        let entries = self.objects.range((start, Bound::Unbounded));
+        entries.map(|(&(_, object), versions)| (object, versions.as_slice()))
+    }
+
+    pub fn list_bucket(&self, bucket: BucketId) -> Vec<ObjectId> {
+        let entries = self.objects.range((bucket, ObjectId(0))..=(bucket, ObjectId(u64::MAX)));
+        entries.map(|(&(_, object), _)| object).collect()
+    }
+
+    /// Adds `version`, in place of any with the same sequence.
+    pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) {
+        self.remove_versions(object, |stored| stored.sequence == version.sequence);
+        let versions = self.objects.entry(self.get_key(object)).or_default();
+        add_usage(&mut self.segments, &version, versions);
+        self.record_bytes += version.estimate_record_bytes();
+        let position = versions.partition_point(|stored| stored.sequence < version.sequence);
+        versions.reserve_exact(1);
+        versions.insert(position, version);
+    }
+
+    /// Removes the versions that match `predicate`. Returns the page bytes that this frees, or
+    /// `None` if no version matches.
+    pub fn remove_versions(
+        &mut self,
+        object: ObjectId,
+        predicate: impl Fn(&StoredVersion) -> bool,
+    ) -> Option<u64> {
+        let key = self.get_key(object);
+        let versions = self.objects.get_mut(&key)?;
+        let mut freed_bytes = None;
+        while let Some(position) = versions.iter().position(&predicate) {
+            let version = versions.remove(position);
+            self.record_bytes -= version.estimate_record_bytes();
+            let freed_bytes = freed_bytes.get_or_insert(0);
+            for Extent { segment, length, .. } in version.iter_exclusive_extents(versions) {
+                self.segments.entry(segment).or_default().live_bytes -= u64::from(length);
+                *freed_bytes += u64::from(length);
+            }
+        }
+        versions.shrink_to_fit();
+        if versions.is_empty() {
+            self.objects.remove(&key);
+        }
+        freed_bytes
+    }
+
+    /// Removes and returns the segments before `end` that no version refers to.
+    pub fn take_unused_segments(&mut self, end: SegmentId) -> Vec<SegmentId> {
+        let unused = self.segments.extract_if(..end, |_, usage| usage.live_bytes == 0);
+        unused.map(|(segment, _)| segment).collect()
+    }
+
+    fn get_key(&self, object: ObjectId) -> (BucketId, ObjectId) {
+        (get_bucket(object, self.bucket_count), object)
+    }
+}
+
+fn add_usage(
+    segments: &mut BTreeMap<SegmentId, SegmentUsage>,
+    version: &StoredVersion,
+    others: &[StoredVersion],
+) {
+    for extent in version.iter_exclusive_extents(others) {
+        let usage = segments.entry(extent.segment).or_default();
+        usage.live_bytes += u64::from(extent.length);
+        usage.file_bytes = usage.file_bytes.max(extent.get_end());
+    }
+}

@@ -1,0 +1,218 @@
+//! Immutable object versions in a log-structured page store.
+//!
+//! Pages are appended to segments, and the versions of an object share their unchanged pages. An
+//! index in memory lists each version's pages, and a journal makes the index durable.
+
+mod bulk;
+mod compaction;
+mod index;
+mod recovery;
+mod segments;
+mod version;
+mod writer;
+
+use std::path::Path;
+use std::sync::Arc;
+
+pub use bulk::BulkLoader;
+use parking_lot::{Mutex, RwLock};
+use selex_types::{BucketId, Digest, Object, ObjectId, ObjectVersion, Page, Sequence};
+
+use self::index::Index;
+use self::segments::SegmentReader;
+use self::version::StoredVersion;
+use self::writer::Writer;
+use crate::directory::Directory;
+use crate::error::{FailStop, Result};
+use crate::journal::Journal;
+
+const FORMAT: &str = "selex objects 1";
+
+/// The result of [`ObjectStore::load`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Loaded {
+    /// `object` has the digest that it had when it was written.
+    Found {
+        version: Sequence,
+        object: Object,
+    },
+    Absent,
+    /// The version was damaged. It has been removed, with every version that shared the damage.
+    Damaged,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatistics {
+    pub object_count: u64,
+    /// Bytes of the pages of all stored versions.
+    pub live_bytes: u64,
+    /// Bytes of all segments, including garbage.
+    pub disk_bytes: u64,
+    /// Bytes written since the store was opened, including the journal and compaction.
+    pub written_bytes: u64,
+}
+
+/// Reads run concurrently with each other and with a change. Changes run one at a time.
+pub struct ObjectStore {
+    shared: Arc<Shared>,
+    writer: Mutex<FailStop<Writer>>,
+    /// The last object that scrubbing has verified.
+    scrub_cursor: Mutex<Option<ObjectId>>,
+}
+
+/// What readers and the writer both use.
+struct Shared {
+    directory: Arc<Directory>,
+    index: RwLock<Index>,
+    reader: SegmentReader,
+}
+
+impl ObjectStore {
+    /// Opens and locks the store in `directory`, which is created if it is absent. Every version
+    /// that it has on return is durable. Deletions since the last sync may have been undone.
+    pub fn open(directory: &Path, bucket_count: u16) -> Result<Self> {
+        let directory = Directory::open(directory, FORMAT)?;
+        let journal = Journal::open(directory.clone())?;
+        let (index, next_segment) = recovery::recover_index(&directory, &journal, bucket_count)?;
+        let reader = SegmentReader::new(directory.clone());
+        let shared = Arc::new(Shared { directory, index: RwLock::new(index), reader });
+        let writer = Mutex::new(FailStop::new(Writer::new(shared.clone(), journal, next_segment)));
+        Ok(Self { shared, writer, scrub_cursor: Mutex::default() })
+    }
+
+    /// Returns the newest stored version of the object that is not newer than `at_most`.
+    pub fn load(&self, at_most: ObjectVersion) -> Result<Loaded> {
+        loop {
+            let Some(stored) = self.shared.index.read().find_version(at_most).cloned() else {
+                return Ok(Loaded::Absent);
+            };
+            let (pages, damaged_indexes) = self.read_pages(&stored)?;
+            if let Ok(object) = Object::from_pages(pages)
+                && object.digest() == stored.digest
+            {
+                return Ok(Loaded::Found { version: stored.sequence, object });
+            }
+            if self.remove_damage(at_most.object, &stored, &damaged_indexes)? {
+                return Ok(Loaded::Damaged);
+            }
+        }
+    }
+
+    /// Returns the digest of each of these exact versions that is stored, without I/O. A version
+    /// that was written since the last sync is present but not yet durable.
+    pub fn get_digests(&self, keys: &[ObjectVersion]) -> Vec<Option<Digest>> {
+        let index = self.shared.index.read();
+        let get_digest = |&key: &ObjectVersion| {
+            let stored = index.find_version(key)?;
+            (stored.sequence == key.version).then_some(stored.digest)
+        };
+        keys.iter().map(get_digest).collect()
+    }
+
+    /// Stores `object` as `key`, writing only the pages that no stored version of it has. It does
+    /// nothing if the version is stored, and replaces one that is stored with another digest.
+    pub fn write(&self, key: ObjectVersion, object: &Object) -> Result<()> {
+        self.apply_change(|writer| writer.write_version(key, object))
+    }
+
+    /// Makes all changes so far durable, and returns unused segments to the file system.
+    pub fn sync(&self) -> Result<()> {
+        self.apply_change(Writer::sync)
+    }
+
+    /// Deletes every version that is older than its object's version in `keys`.
+    pub fn prune(&self, keys: &[ObjectVersion]) -> Result<()> {
+        self.apply_change(|writer| {
+            let remove_older = |key: &ObjectVersion| {
+                writer.remove_versions(key.object, |stored| stored.sequence < key.version)
+            };
+            let freed_bytes = keys.iter().map(remove_older).sum();
+            writer.compact(freed_bytes)
+        })
+    }
+
+    /// Deletes every version up to `sequence` of every object in `bucket`.
+    pub fn release(&self, bucket: BucketId, sequence: Sequence) -> Result<()> {
+        self.apply_change(|writer| {
+            let objects = self.shared.index.read().list_bucket(bucket);
+            let remove_covered =
+                |object| writer.remove_versions(object, |stored| stored.sequence <= sequence);
+            let freed_bytes = objects.into_iter().map(remove_covered).sum();
+            writer.compact(freed_bytes)
+        })
+    }
+
+    /// Verifies about `byte_budget` more bytes of an endless cycle through all versions, and
+    /// returns the objects of which it removed a damaged version. A call stops at the cycle's end.
+    pub fn scrub(&self, mut byte_budget: u64) -> Result<Vec<ObjectId>> {
+        let mut cursor = self.scrub_cursor.lock();
+        let mut damaged_objects = Vec::new();
+        while byte_budget > 0 {
+            let index = self.shared.index.read();
+            let next =
+                index.iter_after(*cursor).next().map(|(id, versions)| (id, versions.to_vec()));
+            drop(index);
+            *cursor = next.as_ref().map(|&(object, _)| object);
+            let Some((object, versions)) = next else { break };
+            for stored in versions {
+                let loaded = self.load(ObjectVersion { object, version: stored.sequence })?;
+                damaged_objects.extend((loaded == Loaded::Damaged).then_some(object));
+                let page_bytes = stored.pages.iter().map(|page| u64::from(page.extent.length));
+                byte_budget = byte_budget.saturating_sub(page_bytes.sum::<u64>().max(1));
+            }
+        }
+        damaged_objects.dedup();
+        Ok(damaged_objects)
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let index = self.shared.index.read();
+        let usage = index.sum_usage();
+        StoreStatistics {
+            object_count: index.object_count() as u64,
+            live_bytes: usage.live_bytes,
+            disk_bytes: usage.file_bytes,
+            written_bytes: self.shared.directory.get_written_bytes(),
+        }
+    }
+
+    fn apply_change<R>(&self, change: impl FnOnce(&mut Writer) -> Result<R>) -> Result<R> {
+        self.writer.lock().apply_change(change)
+    }
+
+    /// Returns the intact pages of `stored`, and the indexes of the others.
+    fn read_pages(&self, stored: &StoredVersion) -> Result<(Vec<Page>, Vec<usize>)> {
+        let (mut pages, mut damaged_indexes) = (Vec::with_capacity(stored.pages.len()), Vec::new());
+        for (index, expected) in stored.pages.iter().enumerate() {
+            let bytes = self.shared.reader.read_page(expected.extent)?;
+            match bytes.map(|bytes| Page::new(bytes.into())) {
+                Some(page) if page.digest() == expected.digest => pages.push(page),
+                _ => damaged_indexes.push(index),
+            }
+        }
+        Ok((pages, damaged_indexes))
+    }
+
+    /// Removes `stored` and the versions that share one of its damaged pages. Returns false if
+    /// `stored` was moved or deleted during the read, which may have failed for that reason alone.
+    fn remove_damage(
+        &self,
+        object: ObjectId,
+        stored: &StoredVersion,
+        damaged_indexes: &[usize],
+    ) -> Result<bool> {
+        self.apply_change(|writer| {
+            if !self.shared.index.read().get_versions(object).contains(stored) {
+                return Ok(false);
+            }
+            writer.remove_versions(object, |other| {
+                let is_shared =
+                    |&index: &usize| other.has_extent(index, stored.pages[index].extent);
+                other == stored || damaged_indexes.iter().any(is_shared)
+            });
+            // Otherwise a restart would report the damaged version as present again.
+            writer.sync()?;
+            Ok(true)
+        })
+    }
+}

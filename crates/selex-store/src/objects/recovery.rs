@@ -1,0 +1,47 @@
+//! Builds the index from the journal when a store is opened.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::index::Index;
+use super::segments::{EXTENSION, SegmentId};
+use super::version::{StoredVersion, decode_record};
+use crate::directory::Directory;
+use crate::error::Result;
+use crate::journal::Journal;
+
+/// Returns the index, and the first segment number that neither a file nor a record uses.
+///
+/// A record is appended only after its pages are durable, so each intact record is valid by itself.
+/// If later records were lost, it may refer to a removed segment; such versions are left out.
+pub(super) fn recover_index(
+    directory: &Directory,
+    journal: &Journal,
+    bucket_count: u16,
+) -> Result<(Index, SegmentId)> {
+    let mut objects = HashMap::new();
+    let skipped_count = journal.replay(|mut frame| {
+        while let Ok((object, versions)) = decode_record(&mut frame) {
+            objects.insert(object, versions);
+        }
+    })?;
+    let files: BTreeMap<SegmentId, u64> = directory.list_files(EXTENSION)?.into_iter().collect();
+    let mut last_segment = files.keys().copied().max();
+    let mut is_whole = |version: &StoredVersion| {
+        let extents = version.pages.iter().map(|page| page.extent);
+        last_segment = last_segment.max(extents.clone().map(|extent| extent.segment).max());
+        { extents }.all(|extent| files.get(&extent.segment) >= Some(&extent.get_end()))
+    };
+    let mut incomplete_count = 0;
+    for versions in objects.values_mut() {
+        incomplete_count += versions.extract_if(.., |version| !is_whole(version)).count();
+    }
+    if skipped_count + incomplete_count > 0 {
+        tracing::warn!(
+            "{}: skipped {skipped_count} torn or damaged journal frames, and {incomplete_count} \
+             versions with missing pages",
+            directory.path().display()
+        );
+    }
+    let next_segment = last_segment.map_or(0, |segment| segment.saturating_add(1));
+    Ok((Index::new(bucket_count, files, objects), next_segment))
+}

@@ -1,0 +1,160 @@
+//! Segments: append-only files of raw pages. The index says where each page is.
+
+use std::collections::{HashMap, VecDeque};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use crate::directory::{AppendFile, Directory};
+use crate::error::{IoContext, Result};
+
+pub(super) const EXTENSION: &str = "pages";
+pub(super) const SEGMENT_BYTES: u32 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
+const WRITE_BUFFER_BYTES: usize = 1 << 20;
+const MAX_UNSYNCED_SEGMENT_COUNT: usize = 8;
+const MAX_OPEN_SEGMENT_COUNT: usize = 256;
+
+/// A segment's file number. Numbers that the index may refer to are never reused.
+pub(super) type SegmentId = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Extent {
+    pub segment: SegmentId,
+    pub offset: u32,
+    pub length: u16,
+}
+
+impl Extent {
+    pub fn get_end(self) -> u64 {
+        u64::from(self.offset) + u64::from(self.length)
+    }
+}
+
+pub(super) struct SegmentWriter {
+    directory: Arc<Directory>,
+    active_segment: SegmentId,
+    /// The length of the active segment, including `buffer`.
+    active_length: u32,
+    /// Created by the first flush, so that a store opens on a full disk.
+    active_file: Option<AppendFile>,
+    buffer: Vec<u8>,
+    /// Full segments that are not yet durable, oldest first.
+    unsynced_files: VecDeque<AppendFile>,
+}
+
+impl SegmentWriter {
+    pub fn new(directory: Arc<Directory>, active_segment: SegmentId) -> Self {
+        let (buffer, unsynced_files) = Default::default();
+        Self {
+            directory,
+            active_segment,
+            active_length: 0,
+            active_file: None,
+            buffer,
+            unsynced_files,
+        }
+    }
+
+    pub fn active_segment(&self) -> SegmentId {
+        self.active_segment
+    }
+
+    /// Appends one page, which is readable after the next flush.
+    pub fn append(&mut self, page: &[u8]) -> Result<Extent> {
+        let length = u16::try_from(page.len()).expect("a page has at most PAGE_BYTES bytes");
+        if self.active_length + u32::from(length) > SEGMENT_BYTES {
+            self.seal_segment()?;
+        } else if self.buffer.len() >= WRITE_BUFFER_BYTES {
+            self.flush()?;
+        }
+        let extent = Extent { segment: self.active_segment, offset: self.active_length, length };
+        self.buffer.extend_from_slice(page);
+        self.active_length += u32::from(length);
+        Ok(extent)
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let file = match &mut self.active_file {
+            Some(file) => file,
+            empty => empty.insert(self.directory.create_file(self.active_segment, EXTENSION)?),
+        };
+        file.append(&self.buffer)?;
+        self.buffer.clear();
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> Result<()> {
+        self.flush()?;
+        self.unsynced_files.drain(..).try_for_each(|mut file| file.sync())?;
+        self.active_file.as_mut().map_or(Ok(()), AppendFile::sync)
+    }
+
+    fn seal_segment(&mut self) -> Result<()> {
+        self.flush()?;
+        if let Some(file) = self.active_file.take() {
+            file.start_writeback();
+            self.unsynced_files.push_back(file);
+        }
+        (self.active_segment, self.active_length) = (self.active_segment + 1, 0);
+        let excess_count = self.unsynced_files.len().saturating_sub(MAX_UNSYNCED_SEGMENT_COUNT);
+        self.unsynced_files.drain(..excess_count).try_for_each(|mut file| file.sync())
+    }
+}
+
+/// Reads pages through a bounded cache of open files.
+pub(super) struct SegmentReader {
+    directory: Arc<Directory>,
+    open_files: Mutex<HashMap<SegmentId, Arc<File>>>,
+}
+
+impl SegmentReader {
+    pub fn new(directory: Arc<Directory>) -> Self {
+        Self { directory, open_files: Mutex::default() }
+    }
+
+    /// Returns the bytes at `extent`, or `None` if they are missing or the device cannot read them.
+    pub fn read_page(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
+        let mut bytes = vec![0; extent.length.into()];
+        let file = self.open_segment(extent.segment);
+        match file.and_then(|file| file.read_exact_at(&mut bytes, extent.offset.into())) {
+            Ok(()) => Ok(Some(bytes)),
+            Err(error) if is_damage(&error) => Ok(None),
+            Err(error) => Err(error)
+                .add_context("read", &self.directory.get_file_path(extent.segment, EXTENSION)),
+        }
+    }
+
+    pub fn remove_segment(&self, segment: SegmentId) -> Result<()> {
+        self.directory.remove_file(segment, EXTENSION)?;
+        // Closing the last handle frees the file's blocks, which is too slow to do under the lock.
+        let file = self.open_files.lock().remove(&segment);
+        drop(file);
+        Ok(())
+    }
+
+    fn open_segment(&self, segment: SegmentId) -> io::Result<Arc<File>> {
+        let mut open_files = self.open_files.lock();
+        if let Some(file) = open_files.get(&segment) {
+            return Ok(file.clone());
+        }
+        if open_files.len() == MAX_OPEN_SEGMENT_COUNT {
+            open_files.extract_if(|_, _| true).next();
+        }
+        let file = Arc::new(File::open(self.directory.get_file_path(segment, EXTENSION))?);
+        open_files.insert(segment, file.clone());
+        Ok(file)
+    }
+}
+
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        || Errno::from_io_error(error) == Some(Errno::IO)
+}

@@ -1,0 +1,272 @@
+//! Connections, links and the mesh over loopback sockets.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use selex_transport::Priority::{Bulk, Deferred, Immediate};
+use selex_transport::*;
+use selex_types::{ClusterId, Member, Membership, PublicKey, ReplicaId, ReplicaSet, SecretKey};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+const CLUSTER: ClusterId = ClusterId([1; 16]);
+const LIMITS: Limits = Limits::new(4 << 20, 16 << 20);
+
+type Halves = (FrameSender, FrameReceiver);
+
+struct Server {
+    endpoint: Endpoint,
+    listener: Listener,
+    address: String,
+    key: PublicKey,
+}
+
+impl Server {
+    async fn start() -> Self {
+        let key = SecretKey::generate();
+        let endpoint = Endpoint::new(CLUSTER, Some(&key));
+        let listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
+        let address = listener.local_address().to_string();
+        Self { endpoint, listener, address, key: key.public_key() }
+    }
+
+    /// Returns the dialer's and the listener's halves of a new connection.
+    async fn connect_pair(&mut self, limits: Limits) -> (Halves, Halves) {
+        let dialer = Endpoint::new(CLUSTER, None);
+        tokio::join!(
+            async {
+                let connection = dialer.connect(&self.address, self.key, Purpose::Client).await;
+                connection.unwrap().split(limits)
+            },
+            async { self.listener.accept().await.split(limits) },
+        )
+    }
+
+    fn dial_link(&self, limits: Limits) -> (FrameSender, Link) {
+        Link::dial(&Endpoint::new(CLUSTER, None), &self.address, self.key, Purpose::Fetch, limits)
+    }
+
+    fn to_member(&self) -> Member {
+        Member { key: self.key, peer_address: self.address.clone(), client_address: String::new() }
+    }
+
+    fn join_mesh(mut self, replica: u8, membership: &Membership) -> (Mesh, MeshReceiver) {
+        let (mesh, receiver) = Mesh::new(&self.endpoint, ReplicaId(replica), membership, LIMITS);
+        let adopter = mesh.clone();
+        tokio::spawn(async move {
+            loop {
+                adopter.adopt_connection(self.listener.accept().await);
+            }
+        });
+        (mesh, receiver)
+    }
+}
+
+fn create_frame(index: usize, byte_count: usize) -> Bytes {
+    (0..byte_count).map(|offset| (index + offset / 7) as u8).collect()
+}
+
+#[tokio::test]
+async fn listener_reports_the_purpose_and_key_and_can_refuse() {
+    let mut server = Server::start().await;
+    for key in [None, Some(SecretKey::generate())] {
+        let dialer = Endpoint::new(CLUSTER, key.as_ref());
+        let (result, ()) =
+            tokio::join!(dialer.connect(&server.address, server.key, Purpose::Worker), async {
+                let connection = server.listener.accept().await;
+                assert_eq!(connection.peer_key(), key.as_ref().map(SecretKey::public_key));
+                assert_eq!(connection.purpose(), Purpose::Worker);
+                connection.refuse("unknown worker");
+            });
+        assert!(matches!(result, Err(TransportError::Refused(text)) if text == "unknown worker"));
+    }
+}
+
+#[tokio::test]
+async fn wrong_key_and_wrong_cluster_are_errors() {
+    let Server { mut listener, address, key, .. } = Server::start().await;
+    tokio::spawn(async move { listener.accept().await.split(LIMITS) });
+    let other_key = SecretKey::generate().public_key();
+    let result = Endpoint::new(CLUSTER, None).connect(&address, other_key, Purpose::Client).await;
+    assert!(matches!(result, Err(TransportError::KeyMismatch { actual, .. }) if actual == key));
+    let stranger = Endpoint::new(ClusterId([2; 16]), None);
+    let result = stranger.connect(&address, key, Purpose::Client).await;
+    assert!(matches!(result, Err(TransportError::Refused(text)) if text.contains("cluster 0202")));
+}
+
+#[tokio::test]
+async fn port_in_use_is_named() {
+    let server = Server::start().await;
+    let error = Listener::bind(&server.endpoint, &server.address).await.err().unwrap();
+    assert!(error.to_string().contains(&server.address));
+}
+
+#[tokio::test]
+async fn stalled_and_malformed_handshakes_do_not_block_others() {
+    let Server { mut listener, address, key, .. } = Server::start().await;
+    let accepted = tokio::spawn(async move { listener.accept().await.split(LIMITS) });
+    let mut sockets = Vec::new();
+    for _ in 0..300 {
+        sockets.push(TcpStream::connect(&address).await.unwrap());
+        tokio::task::yield_now().await;
+    }
+    sockets[299].write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    Endpoint::new(CLUSTER, None).connect(&address, key, Purpose::Client).await.unwrap();
+    accepted.await.unwrap();
+}
+
+#[tokio::test]
+async fn frames_of_all_sizes_arrive_in_order_before_the_close() {
+    let ((sender, _receiver), (_sender, mut receiver)) =
+        Server::start().await.connect_pair(LIMITS).await;
+    let sizes = [0, 1, 100, 16 << 10, 20_000, 3, 200_000, 4 << 20, 5].repeat(3);
+    for (index, &size) in sizes.iter().enumerate() {
+        sender.send(create_frame(index, size), [Immediate, Deferred][index % 2]).unwrap();
+    }
+    drop(sender);
+    for (index, &size) in sizes.iter().enumerate() {
+        assert!(receiver.receive().await.unwrap() == create_frame(index, size));
+    }
+    assert!(matches!(receiver.receive().await, Err(TransportError::Closed)));
+}
+
+#[tokio::test]
+async fn deferred_frames_wait_for_their_timeout() {
+    let ((sender, _receiver), (_sender, mut receiver)) =
+        Server::start().await.connect_pair(LIMITS).await;
+    for index in 0..3 {
+        let start = std::time::Instant::now();
+        sender.send(create_frame(index, 9), Deferred).unwrap();
+        assert_eq!(receiver.receive().await.unwrap(), create_frame(index, 9));
+        assert!(start.elapsed() >= Duration::from_millis(10));
+    }
+}
+
+#[tokio::test]
+async fn immediate_frame_passes_a_bulk_frame_in_progress() {
+    let limits = Limits::new(64 << 20, 65 << 20);
+    let ((sender, _receiver), (_sender, mut receiver)) =
+        Server::start().await.connect_pair(limits).await;
+    let bulk_frame = create_frame(0, 32 << 20);
+    sender.send(bulk_frame.clone(), Bulk).unwrap();
+    while sender.get_queued_bytes() > 0 {
+        tokio::task::yield_now().await;
+    }
+    sender.send("vote".into(), Immediate).unwrap();
+    assert_eq!(receiver.receive().await.unwrap().len(), 4);
+    assert!(receiver.receive().await.unwrap() == bulk_frame);
+}
+
+#[tokio::test]
+async fn oversized_frame_closes_the_connection() {
+    let ((sender, mut dialer_receiver), (_sender, mut receiver)) =
+        Server::start().await.connect_pair(Limits::new(100, 1000)).await;
+    sender.send(create_frame(0, 101), Immediate).unwrap();
+    let error = receiver.receive().await.unwrap_err();
+    assert!(matches!(error, TransportError::FrameTooLarge { byte_count: 101, limit: 100 }));
+    assert!(dialer_receiver.receive().await.is_err());
+}
+
+#[tokio::test]
+async fn overflow_closes_a_reliable_connection() {
+    let ((sender, mut receiver), _peer) = Server::start().await.connect_pair(LIMITS).await;
+    while sender.send(create_frame(0, 1 << 20), Immediate).is_ok() {}
+    assert!(matches!(receiver.receive().await, Err(TransportError::QueueOverflow { .. })));
+    assert!(sender.is_closed());
+}
+
+#[tokio::test]
+async fn waiting_for_capacity_prevents_overflow() {
+    let ((sender, _receiver), (_sender, mut receiver)) =
+        Server::start().await.connect_pair(Limits::new(1000, 4000)).await;
+    tokio::spawn(async move {
+        for index in 0..2000 {
+            sender.wait_for_capacity().await;
+            sender.send(create_frame(index, 1000), Immediate).unwrap();
+        }
+    });
+    for index in 0..2000 {
+        assert_eq!(receiver.receive().await.unwrap(), create_frame(index, 1000));
+    }
+}
+
+#[tokio::test]
+async fn heartbeats_keep_an_idle_connection_open() {
+    let limits = Limits { idle_timeout: Duration::from_secs(2), ..LIMITS };
+    let ((_sender, mut receiver), _peer) = Server::start().await.connect_pair(limits).await;
+    assert!(tokio::time::timeout(Duration::from_secs(3), receiver.receive()).await.is_err());
+}
+
+#[tokio::test]
+async fn link_detects_a_paused_peer_and_drops_stale_frames() {
+    let (ready_sender, ready) = tokio::sync::oneshot::channel();
+    let (resume_sender, resume) = std::sync::mpsc::channel();
+    let peer = tokio::task::spawn_blocking(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let mut server = Server::start().await;
+            ready_sender.send((server.address.clone(), server.key)).unwrap();
+            let (_sender, mut receiver) = server.listener.accept().await.split(LIMITS);
+            receiver.receive().await.unwrap();
+            // Blocking the runtime silences the peer and leaves its sockets open, like SIGSTOP.
+            resume.recv().unwrap();
+            loop {
+                let (_sender, mut receiver) = server.listener.accept().await.split(LIMITS);
+                if let Ok(frame) = receiver.receive().await {
+                    return frame;
+                }
+            }
+        })
+    });
+    let (address, key) = ready.await.unwrap();
+    let (sender, mut link) =
+        Link::dial(&Endpoint::new(CLUSTER, None), &address, key, Purpose::Peer, LIMITS);
+    sender.send("first".into(), Immediate).unwrap();
+    assert!(matches!(link.receive().await, Some(LinkEvent::Connected)));
+    let event = link.receive().await;
+    assert!(matches!(event, Some(LinkEvent::Disconnected(TransportError::IdleTimeout(_)))));
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    sender.send("stale".into(), Immediate).unwrap();
+    tokio::time::sleep(Duration::from_millis(2100)).await;
+    resume_sender.send(()).unwrap();
+    while !matches!(link.receive().await, Some(LinkEvent::Connected)) {}
+    sender.send("current".into(), Immediate).unwrap();
+    assert_eq!(peer.await.unwrap(), "current");
+}
+
+#[tokio::test]
+async fn full_link_drops_its_oldest_frames() {
+    let mut server = Server::start().await;
+    let (sender, _link) = server.dial_link(Limits::new(1000, 3500));
+    for index in 0..10 {
+        sender.send(create_frame(index, 1000), Immediate).unwrap();
+    }
+    let (_sender, mut receiver) = server.listener.accept().await.split(LIMITS);
+    assert_eq!(receiver.receive().await.unwrap(), create_frame(7, 1000));
+}
+
+#[tokio::test]
+async fn mesh_replaces_a_member_at_run_time() {
+    let [first, second, replacement] =
+        [Server::start().await, Server::start().await, Server::start().await];
+    let create_membership = |epoch, other: &Server| Membership {
+        epoch,
+        first_height: Default::default(),
+        members: vec![first.to_member(), other.to_member()],
+    };
+    let (old, new) = (create_membership(0, &second), create_membership(1, &replacement));
+    let (mesh, mut receiver) = first.join_mesh(0, &old);
+    let (old_mesh, mut old_receiver) = second.join_mesh(1, &old);
+    let all = ReplicaSet::all(2);
+    mesh.send(all, &"to old".into(), Immediate);
+    assert_eq!(old_receiver.receive().await, (ReplicaId(0), "to old".into()));
+    old_mesh.send(all, &"from old".into(), Immediate);
+    assert_eq!(receiver.receive().await, (ReplicaId(1), "from old".into()));
+    assert_eq!(mesh.get_connected_peers(), ReplicaSet::single(ReplicaId(1)));
+
+    old_mesh.send(all, &"in flight".into(), Immediate);
+    mesh.set_membership(&new);
+    let (new_mesh, _new_receiver) = replacement.join_mesh(1, &new);
+    new_mesh.send(all, &"from new".into(), Immediate);
+    assert_eq!(receiver.receive().await, (ReplicaId(1), "from new".into()));
+}

@@ -1,0 +1,108 @@
+//! Several history files, merged in memory. Initial objects stay on disk until they are needed.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use selex_margin::{Settings, StateGenerator};
+use selex_types::{Object, ObjectId, Sequence};
+
+use crate::file::HistoryReader;
+use crate::{FinalState, Header, HistoryError, Record, RequestRecord};
+
+pub(crate) struct HistoryFile {
+    path: PathBuf,
+    /// Equal for files that have the same clock, and less than the number of files.
+    pub clock_index: usize,
+    pub requests: Vec<RequestRecord>,
+}
+
+struct RecordLocation {
+    file_index: usize,
+    offset: u64,
+}
+
+pub(crate) struct History {
+    pub settings: Settings,
+    pub start_sequence: Sequence,
+    pub files: Vec<HistoryFile>,
+    /// In sequence order.
+    pub final_states: Vec<FinalState>,
+    generator: StateGenerator,
+    initial_objects: HashMap<ObjectId, RecordLocation>,
+}
+
+impl History {
+    pub fn load(paths: &[impl AsRef<Path>]) -> Result<Self, HistoryError> {
+        let opened = paths.iter().map(|path| HistoryReader::open(path.as_ref()));
+        let (readers, headers): (Vec<_>, Vec<Header>) = opened.collect::<Result<_, _>>()?;
+        let earliest = headers.iter().min_by_key(|header| header.start_sequence);
+        let &Header { settings, state, start_sequence, .. } =
+            earliest.ok_or(HistoryError::NoFiles)?;
+        let get_cluster = |header: &Header| (header.settings, header.state);
+        let generator = StateGenerator::new(state)?;
+        if let Some(index) = headers.iter().position(|h| get_cluster(h) != get_cluster(&headers[0]))
+        {
+            let [first, second] = [0, index].map(|index| paths[index].as_ref().into());
+            return Err(HistoryError::DifferentClusters { first, second });
+        }
+        let (files, final_states, initial_objects) = Default::default();
+        let mut history =
+            Self { settings, start_sequence, files, final_states, generator, initial_objects };
+        for ((reader, header), path) in readers.into_iter().zip(&headers).zip(paths) {
+            let clock_index = headers.iter().take_while(|h| h.machine != header.machine).count();
+            let requests = history.read_records(reader, header.start_sequence)?;
+            history.files.push(HistoryFile { path: path.as_ref().into(), clock_index, requests });
+        }
+        history.final_states.sort_by_key(|state| state.sequence);
+        Ok(history)
+    }
+
+    /// Returns the next file's requests, and stores its other records.
+    fn read_records(
+        &mut self,
+        mut reader: HistoryReader,
+        start_sequence: Sequence,
+    ) -> Result<Vec<RequestRecord>, HistoryError> {
+        let mut requests = Vec::new();
+        loop {
+            let location = RecordLocation { file_index: self.files.len(), offset: reader.offset() };
+            match reader.read_record()? {
+                Some(Record::Request(request)) => requests.push(request),
+                Some(Record::FinalState(state)) => self.final_states.push(state),
+                Some(Record::InitialObject { object, .. }) => {
+                    // Those of a later run follow from the earlier run's requests.
+                    if start_sequence == self.start_sequence {
+                        self.initial_objects.insert(object, location);
+                    }
+                }
+                None => return Ok(requests),
+            }
+        }
+    }
+
+    /// Iterates over the objects that exist at `start_sequence`, some of them twice.
+    pub fn iter_initial_object_ids(&self) -> impl Iterator<Item = ObjectId> {
+        self.generator.iter_object_ids().chain(self.initial_objects.keys().copied())
+    }
+
+    /// Returns the contents of `object` at `start_sequence`, or `None` if it does not exist.
+    pub fn load_initial_object(&self, object: ObjectId) -> Result<Option<Object>, HistoryError> {
+        let Some(location) = self.initial_objects.get(&object) else {
+            return Ok(self.generator.generate_object(object));
+        };
+        let path = &self.files[location.file_index].path;
+        let mut reader = HistoryReader::open_at(path, location.offset)?;
+        let Some(Record::InitialObject { bytes, .. }) = reader.read_record()? else {
+            return Err(reader.describe_damage("it changed during the check"));
+        };
+        Object::from_bytes(bytes).map(Some).map_err(|error| reader.describe_damage(error))
+    }
+
+    /// Returns the generated size of `object`, as an estimate of its current size.
+    pub fn estimate_object_bytes(&self, object: ObjectId) -> u64 {
+        if object.is_shared() {
+            return u64::from(self.settings.instrument_count) * 8;
+        }
+        self.generator.get_portfolio_bytes(object.0)
+    }
+}

@@ -1,0 +1,83 @@
+//! Checks what the clients of a margin cluster recorded. It shares no code with the engine.
+//!
+//! Load generators write [`Record`]s with a [`HistoryWriter`]. [`check_histories`] merges their
+//! files and verifies that:
+//!
+//! - no two accepted replies contradict each other, and each request took effect once;
+//! - a request that was sent after another was accepted has a higher sequence number;
+//! - every accepted reply equals that of a serial execution in sequence order;
+//! - every object's digest in a stable checkpoint equals that of the serial execution.
+//!
+//! The histories must cover all of the cluster's traffic, since any other request is
+//! indistinguishable from a second execution.
+
+mod file;
+mod history;
+mod object_table;
+mod order;
+mod record;
+mod replay;
+mod report;
+
+use std::path::Path;
+use std::time::Duration;
+
+pub use file::{HistoryError, HistoryWriter};
+pub use record::{Acceptance, Action, FinalState, Header, Record, RequestRecord};
+pub use report::{Report, Violation};
+
+use crate::history::History;
+
+#[derive(Clone, Copy, Debug)]
+pub struct CheckOptions {
+    /// How far the clocks of two different machines may differ. One machine gets no allowance.
+    pub clock_skew: Duration,
+    /// Whether histories without a [`FinalState`] are a violation.
+    pub require_final_state: bool,
+    pub shard: Shard,
+}
+
+impl Default for CheckOptions {
+    fn default() -> Self {
+        let clock_skew = Duration::from_millis(10);
+        Self { clock_skew, require_final_state: true, shard: Shard::WHOLE }
+    }
+}
+
+/// One of `count` equal parts of the replies and objects, so that several machines can share a
+/// check. Each needs all the files, and the check passes if every shard's does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shard {
+    index: u64,
+    count: u64,
+}
+
+impl Shard {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Returns `None` unless `index` is less than `count`.
+    pub fn new(index: u64, count: u64) -> Option<Self> {
+        (index < count).then_some(Self { index, count })
+    }
+
+    fn contains(self, key: u64) -> bool {
+        key % self.count == self.index
+    }
+}
+
+/// Checks the merged histories in `paths` on all threads of the current rayon pool.
+/// `report_progress` gets the number of requests done so far and their total.
+pub fn check_histories(
+    paths: &[impl AsRef<Path>],
+    options: &CheckOptions,
+    report_progress: impl Fn(u64, u64),
+) -> Result<Report, HistoryError> {
+    let mut history = History::load(paths)?;
+    let mut report = Report::default();
+    if options.require_final_state && history.final_states.is_empty() {
+        report.add_violation(Violation::MissingFinalState);
+    }
+    let order = order::build_order(&mut history, options.clock_skew, &mut report);
+    replay::replay_order(&history, &order, options.shard, &mut report, report_progress)?;
+    Ok(report)
+}

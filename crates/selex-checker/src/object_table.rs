@@ -1,0 +1,92 @@
+//! The objects of the serial execution, in memory that does not grow with the state's size.
+//!
+//! Only the objects of the current batch are loaded in full. Between batches, a written object is
+//! its digest and, until its last use, the pages that differ from its initial contents.
+
+use std::collections::{HashMap, HashSet};
+
+use rayon::prelude::*;
+use selex_types::{Digest, Object, ObjectDelta, ObjectId};
+
+use crate::HistoryError;
+use crate::history::History;
+
+struct LoadedObject {
+    /// `None` if the object does not exist.
+    initial: Option<Object>,
+    current: Option<Object>,
+}
+
+pub(crate) struct ObjectTable<'a> {
+    history: &'a History,
+    loaded: HashMap<ObjectId, LoadedObject>,
+    deltas: HashMap<ObjectId, ObjectDelta>,
+    /// The digest of every existing object that has been loaded, as of its last unloading.
+    digests: HashMap<ObjectId, Digest>,
+}
+
+impl<'a> ObjectTable<'a> {
+    pub fn new(history: &'a History) -> Self {
+        Self { history, loaded: HashMap::new(), deltas: HashMap::new(), digests: HashMap::new() }
+    }
+
+    /// Loads exactly `objects`, in parallel. `is_used_later` says of each other loaded object
+    /// whether its contents are still needed.
+    pub fn load_objects(
+        &mut self,
+        objects: &HashSet<ObjectId>,
+        is_used_later: impl Fn(ObjectId) -> bool,
+    ) -> Result<(), HistoryError> {
+        for (id, object) in self.loaded.extract_if(|id, _| !objects.contains(id)) {
+            let Some(current) = &object.current else { continue };
+            self.digests.insert(id, current.digest());
+            if object.current != object.initial && is_used_later(id) {
+                let base = object.initial.unwrap_or_default().get_page_digests();
+                self.deltas.insert(id, current.compute_delta(&base));
+            }
+        }
+        let missing = objects.iter().filter(|id| !self.loaded.contains_key(id));
+        let missing: Vec<_> = missing.map(|&id| (id, self.deltas.remove(&id))).collect();
+        let rebuilt = missing.into_par_iter().map(|(id, delta)| Ok((id, self.rebuild(id, delta)?)));
+        let rebuilt = rebuilt.collect::<Result<Vec<_>, HistoryError>>()?;
+        self.loaded.extend(rebuilt);
+        Ok(())
+    }
+
+    fn rebuild(
+        &self,
+        id: ObjectId,
+        delta: Option<ObjectDelta>,
+    ) -> Result<LoadedObject, HistoryError> {
+        let initial = self.history.load_initial_object(id)?;
+        let changed = delta.map(|delta| {
+            let base = initial.clone().unwrap_or_default();
+            base.apply_delta(delta).expect("the delta was computed against this base")
+        });
+        Ok(LoadedObject { current: changed.or_else(|| initial.clone()), initial })
+    }
+
+    /// Returns a loaded object's contents, or `None` if it does not exist.
+    pub fn get_object(&self, id: ObjectId) -> Option<Object> {
+        self.loaded[&id].current.clone()
+    }
+
+    pub fn set_object(&mut self, id: ObjectId, object: Object) {
+        self.loaded.get_mut(&id).expect("a written object is loaded").current = Some(object);
+    }
+
+    /// Iterates over every object that may exist, some of them more than once.
+    pub fn iter_object_ids(&self) -> impl Iterator<Item = ObjectId> {
+        let used = self.loaded.keys().chain(self.digests.keys()).copied();
+        self.history.iter_initial_object_ids().chain(used)
+    }
+
+    /// Returns any object's digest, or `None` if it does not exist.
+    pub fn compute_digest(&self, id: ObjectId) -> Result<Option<Digest>, HistoryError> {
+        Ok(match (self.loaded.get(&id), self.digests.get(&id)) {
+            (Some(object), _) => object.current.as_ref().map(Object::digest),
+            (None, Some(&digest)) => Some(digest),
+            (None, None) => self.history.load_initial_object(id)?.as_ref().map(Object::digest),
+        })
+    }
+}

@@ -1,0 +1,160 @@
+//! Derives the total order from the accepted sequence numbers, and checks all that needs no
+//! execution: contradictions, exactly-once and real-time order.
+
+use std::time::Duration;
+
+use selex_types::{RequestResult, Sequence, Timestamp};
+
+use crate::history::History;
+use crate::{Report, RequestRecord, Violation};
+
+/// An accepted request, with its earliest transmission and acceptance.
+pub(crate) struct OrderedRequest {
+    pub sequence: Sequence,
+    pub request: RequestRecord,
+    pub result: RequestResult,
+    accepted_at: Timestamp,
+    clock_index: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Order {
+    /// In strictly increasing sequence order.
+    pub accepted: Vec<OrderedRequest>,
+    pub unanswered: Vec<RequestRecord>,
+    /// The first sequence number without an accepted request. An unanswered request may have it,
+    /// or any later gap.
+    pub first_gap: Option<Sequence>,
+}
+
+/// Takes the requests out of `history`.
+pub(crate) fn build_order(
+    history: &mut History,
+    clock_skew: Duration,
+    report: &mut Report,
+) -> Order {
+    let mut order = Order::default();
+    for file in &mut history.files {
+        let mut requests = std::mem::take(&mut file.requests);
+        requests.sort_by_key(|request| request.request_id);
+        for records in requests.chunk_by(|left, right| left.request_id == right.request_id) {
+            match merge_duplicates(records, file.clock_index, report) {
+                Some(request) => order.accepted.push(request),
+                None => order.unanswered.push(records[0].clone()),
+            }
+        }
+    }
+    report.unanswered_count = order.unanswered.len() as u64;
+    order.accepted.sort_by_key(|request| request.sequence);
+    remove_invalid_sequences(&mut order.accepted, history, report);
+    order.first_gap = check_gaps(&order, history, report);
+    check_real_time_order(&order.accepted, history.files.len(), clock_skew, report);
+    order
+}
+
+/// Compares the records of one request. Returns `None` if none of them has an acceptance.
+fn merge_duplicates(
+    records: &[RequestRecord],
+    clock_index: usize,
+    report: &mut Report,
+) -> Option<OrderedRequest> {
+    let mut accepted = records.iter().filter_map(|r| Some((r, r.acceptance.as_ref()?)));
+    let (request, first) = accepted.next()?;
+    let (request_id, sequence) = (request.request_id, first.sequence);
+    let mut accepted_at = first.accepted_at;
+    for (duplicate, acceptance) in accepted {
+        report.duplicate_count += 1;
+        accepted_at = accepted_at.min(acceptance.accepted_at);
+        let is_same_request =
+            (duplicate.caller, &duplicate.action) == (request.caller, &request.action);
+        if acceptance.sequence != sequence {
+            let (first, second) = (sequence, acceptance.sequence);
+            report.add_violation(Violation::DoubleExecution { request_id, first, second });
+        } else if acceptance.result != first.result || !is_same_request {
+            report.add_violation(Violation::ContradictoryReplies { request_id, sequence });
+        }
+    }
+    let sent_at = records.iter().map(|record| record.sent_at).min()?;
+    let request = RequestRecord { sent_at, acceptance: None, ..request.clone() };
+    Some(OrderedRequest {
+        sequence,
+        request,
+        result: first.result.clone(),
+        accepted_at,
+        clock_index,
+    })
+}
+
+fn remove_invalid_sequences(
+    accepted: &mut Vec<OrderedRequest>,
+    history: &History,
+    report: &mut Report,
+) {
+    let start = history.start_sequence;
+    let mut previous = start;
+    accepted.retain(|&OrderedRequest { sequence, .. }| {
+        if sequence <= start {
+            report.add_violation(Violation::SequenceBeforeStart { sequence, start });
+        } else if sequence == previous {
+            report.add_violation(Violation::SharedSequence(sequence));
+        } else {
+            previous = sequence;
+            return true;
+        }
+        false
+    });
+    for state in history.final_states.iter().filter(|state| state.sequence < start) {
+        report.add_violation(Violation::SequenceBeforeStart { sequence: state.sequence, start });
+    }
+}
+
+/// Each sequence number up to the highest recorded one belongs to one request, so there can be no
+/// more gaps than unanswered requests. Returns the first gap.
+fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<Sequence> {
+    let start = history.start_sequence.0;
+    let last_accepted = order.accepted.last().map(|request| request.sequence);
+    let last = last_accepted.max(history.final_states.last().map(|state| state.sequence))?;
+    let gap_count = last.0.saturating_sub(start) - order.accepted.len() as u64;
+    if gap_count == 0 {
+        return None;
+    }
+    let offsets = order.accepted.iter().map(|request| request.sequence.0 - start).zip(1..);
+    let contiguous_count = offsets.take_while(|(actual, expected)| actual == expected).count();
+    let first_gap = Sequence(start + contiguous_count as u64).next();
+    let unanswered_count = order.unanswered.len() as u64;
+    if gap_count > unanswered_count {
+        let violation = Violation::UnexplainedSequences { gap_count, first_gap, unanswered_count };
+        report.add_violation(violation);
+    }
+    Some(first_gap)
+}
+
+/// Walks the order backwards with each clock's earliest acceptance so far. No request may have been
+/// sent after one of those.
+fn check_real_time_order(
+    accepted: &[OrderedRequest],
+    clock_count: usize,
+    clock_skew: Duration,
+    report: &mut Report,
+) {
+    let mut earliest_by_clock: Vec<Option<&OrderedRequest>> = vec![None; clock_count];
+    for lower in accepted.iter().rev() {
+        let violation = earliest_by_clock.iter().flatten().find_map(|higher| {
+            let is_same_clock = higher.clock_index == lower.clock_index;
+            let allowance = if is_same_clock { Duration::ZERO } else { clock_skew };
+            let delay = lower.request.sent_at.duration_since(higher.accepted_at);
+            (delay > allowance).then_some(Violation::RealTimeOrder {
+                lower: lower.sequence,
+                higher: higher.sequence,
+                delay_us: delay.as_micros() as u64,
+            })
+        });
+        if let Some(violation) = violation {
+            report.add_violation(violation);
+        }
+        let earliest = &mut earliest_by_clock[lower.clock_index];
+        if earliest.is_none_or(|higher| lower.accepted_at < higher.accepted_at) {
+            *earliest = Some(lower);
+        }
+    }
+}

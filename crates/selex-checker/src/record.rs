@@ -1,0 +1,77 @@
+//! What a history contains.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use selex_margin::{Settings, StateDescription};
+use selex_types::{Caller, Digest, ObjectId, RequestResult, Sequence, Timestamp};
+
+/// Histories can be merged if they have the same `settings` and `state`.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub settings: Settings,
+    /// The state that the cluster was created with.
+    pub state: StateDescription,
+    /// The last sequence number before the recorded traffic. If it is not 0, either the histories
+    /// of the earlier traffic or [`Record::InitialObject`]s supply the state at that point.
+    pub start_sequence: Sequence,
+    /// Names the clock of the timestamps. Histories with the same name have no clock skew.
+    pub machine: String,
+}
+
+impl Header {
+    /// Returns the header for this machine and a cluster that has served no request.
+    pub fn new(settings: Settings, state: StateDescription) -> Self {
+        let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        Self { settings, state, start_sequence: Sequence(0), machine }
+    }
+}
+
+/// Records may be written in any order.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    Request(RequestRecord),
+    /// An object's contents at the header's `start_sequence`, in place of the generated ones.
+    InitialObject {
+        object: ObjectId,
+        bytes: Bytes,
+    },
+    FinalState(FinalState),
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct RequestRecord {
+    /// Identifies the request within its file. A request that is sent again after its acceptance
+    /// has a second record with the same identifier.
+    pub request_id: u64,
+    pub caller: Caller,
+    pub action: Action,
+    /// No later than the request's first transmission.
+    pub sent_at: Timestamp,
+    /// `None` if the request was never answered, so it may or may not have taken effect.
+    pub acceptance: Option<Acceptance>,
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    /// The payload of a request to the margin service.
+    Service(Bytes),
+    /// An administrative command, which takes a sequence number and changes no object.
+    Admin,
+}
+
+/// The answer for which the client had f + 1 matching replies.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Acceptance {
+    /// No earlier than the arrival of the last of those replies.
+    pub accepted_at: Timestamp,
+    pub sequence: Sequence,
+    pub result: RequestResult,
+}
+
+/// The whole object table of a stable checkpoint, with the market data.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct FinalState {
+    /// The last request that the checkpoint covers. Later requests may be recorded too.
+    pub sequence: Sequence,
+    pub digests: Vec<(ObjectId, Digest)>,
+}

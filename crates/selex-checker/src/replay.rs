@@ -1,0 +1,270 @@
+//! The serial execution, and its comparison with the accepted replies and the final states.
+//!
+//! Filler work is nearly all of a request's cost and affects only its reply. So each batch of
+//! requests takes two passes. The first runs the writes in order without filler, which yields every
+//! request's inputs. The second runs all requests in full and in parallel, whatever their conflicts.
+
+use std::collections::{HashMap, HashSet};
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use selex_margin::{MarginService, Operation, Reply, Settings};
+use selex_service::{Context, plan_request, run_request};
+use selex_types::{
+    AccessMode, Failure, Object, ObjectId, Outcome, Plan, RequestResult, Sequence, Timestamp,
+};
+
+use crate::history::History;
+use crate::object_table::ObjectTable;
+use crate::order::{Order, OrderedRequest};
+use crate::{Action, FinalState, HistoryError, Report, RequestRecord, Shard, Violation};
+
+const MAX_BATCH_BYTES: u64 = 512 << 20;
+const MAX_BATCH_REQUEST_COUNT: usize = 32_768;
+const MAX_DESCRIPTION_CHARACTERS: usize = 300;
+
+pub(crate) fn replay_order(
+    history: &History,
+    order: &Order,
+    shard: Shard,
+    report: &mut Report,
+    report_progress: impl Fn(u64, u64),
+) -> Result<(), HistoryError> {
+    let settings = history.settings;
+    let mut replay = Replay {
+        history,
+        order,
+        shard,
+        report,
+        service: MarginService::new(settings)?,
+        service_without_filler: MarginService::new(Settings { iterations_per_ms: 0, ..settings })?,
+        objects: ObjectTable::new(history),
+        last_uses: find_last_uses(order),
+        pending_gap: order.first_gap,
+        unknown_objects: HashSet::new(),
+    };
+    let mut next_index = 0;
+    for state in history.final_states.iter().map(Some).chain([None]) {
+        let last = state.map_or(Sequence(u64::MAX), |state| state.sequence);
+        let end_index = order.accepted.partition_point(|request| request.sequence <= last);
+        while next_index < end_index {
+            next_index += replay.check_batch(&order.accepted[next_index..end_index])?;
+            report_progress(next_index as u64, order.accepted.len() as u64);
+        }
+        if let Some(state) = state {
+            replay.check_final_state(state)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the last request that names each portfolio.
+fn find_last_uses(order: &Order) -> HashMap<ObjectId, Sequence> {
+    let mut last_uses = HashMap::new();
+    for ordered in &order.accepted {
+        let payload = get_payload(&ordered.request);
+        if let Some(operation) = payload.and_then(|payload| Operation::decode(payload).ok()) {
+            let portfolios = operation.list_portfolios().into_iter();
+            last_uses.extend(portfolios.map(|portfolio| (ObjectId(portfolio), ordered.sequence)));
+        }
+    }
+    last_uses
+}
+
+fn get_payload(request: &RequestRecord) -> Option<&Bytes> {
+    match &request.action {
+        Action::Service(payload) => Some(payload),
+        Action::Admin => None,
+    }
+}
+
+/// A valid request to the service.
+struct Step<'a> {
+    ordered: &'a OrderedRequest,
+    payload: &'a Bytes,
+    plan: Plan,
+}
+
+/// A request's input objects, or the failure that the order alone determines.
+type Inputs = Result<Vec<Object>, Failure>;
+
+impl Step<'_> {
+    fn is_write(&self) -> bool {
+        self.plan.iter_writes().next().is_some()
+    }
+
+    fn iter_object_ids(&self) -> impl Iterator<Item = ObjectId> {
+        self.plan.accesses.iter().map(|access| access.object)
+    }
+
+    fn execute(&self, service: &MarginService, inputs: &[Object]) -> (Outcome, Vec<Object>) {
+        let (sequence, caller) = (self.ordered.sequence, self.ordered.request.caller);
+        // The margin service does not read the time.
+        let context = Context { sequence, time: Timestamp(0), caller };
+        run_request(service, &context, self.payload, &self.plan, inputs)
+    }
+
+    fn check_reply(&self, service: &MarginService, inputs: Inputs) -> Option<Violation> {
+        let expected = inputs.and_then(|inputs| self.execute(service, &inputs).0.result);
+        (expected != self.ordered.result).then(|| Violation::WrongReply {
+            sequence: self.ordered.sequence,
+            operation: describe_value(Operation::decode(self.payload)),
+            actual: describe_result(&self.ordered.result),
+            expected: describe_result(&expected),
+        })
+    }
+}
+
+fn describe_result(result: &RequestResult) -> String {
+    match result {
+        Ok(bytes) => describe_value(Reply::decode(bytes)),
+        Err(failure) => format!("the failure \"{failure}\""),
+    }
+}
+
+fn describe_value(decoded: Result<impl std::fmt::Debug, impl std::fmt::Display>) -> String {
+    let text = decoded.map_or_else(|error| error.to_string(), |value| format!("{value:?}"));
+    text.chars().take(MAX_DESCRIPTION_CHARACTERS).collect()
+}
+
+struct Replay<'a> {
+    history: &'a History,
+    order: &'a Order,
+    shard: Shard,
+    report: &'a mut Report,
+    service: MarginService,
+    service_without_filler: MarginService,
+    objects: ObjectTable<'a>,
+    last_uses: HashMap<ObjectId, Sequence>,
+    /// The order's first gap, until the execution passes it.
+    pending_gap: Option<Sequence>,
+    /// Objects whose contents depend on whether and when an unanswered request took effect.
+    unknown_objects: HashSet<ObjectId>,
+}
+
+impl<'a> Replay<'a> {
+    /// Checks a prefix of `requests`, which is not empty, and returns the prefix's length.
+    fn check_batch(&mut self, requests: &'a [OrderedRequest]) -> Result<usize, HistoryError> {
+        let (steps, request_count) = self.plan_batch(requests);
+        let object_ids = steps.iter().flat_map(Step::iter_object_ids).collect();
+        let is_used_later =
+            |id| self.last_uses.get(&id).is_none_or(|&last| last >= requests[0].sequence);
+        self.objects.load_objects(&object_ids, is_used_later)?;
+
+        let mut executions = Vec::with_capacity(steps.len());
+        for step in &steps {
+            let inputs = self.apply_writes(step);
+            if self.shard.contains(step.ordered.sequence.0) {
+                self.report.unverified_count += u64::from(inputs.is_none());
+                executions.extend(inputs.map(|inputs| (step, inputs)));
+            }
+        }
+        self.report.checked_count += executions.len() as u64;
+        let executions = executions.into_par_iter().with_max_len(4);
+        let violations: Vec<Violation> = executions
+            .filter_map(|(step, inputs)| step.check_reply(&self.service, inputs))
+            .collect();
+        violations.into_iter().for_each(|violation| self.report.add_violation(violation));
+        Ok(request_count)
+    }
+
+    /// Returns the steps that this shard needs from a prefix of `requests`, and its length.
+    fn plan_batch(&mut self, requests: &'a [OrderedRequest]) -> (Vec<Step<'a>>, usize) {
+        let (mut steps, mut byte_count, mut request_count) = (Vec::new(), 0, 0);
+        for ordered in requests {
+            if byte_count >= MAX_BATCH_BYTES || request_count == MAX_BATCH_REQUEST_COUNT {
+                break;
+            }
+            request_count += 1;
+            let Some(step) = self.plan_step(ordered) else { continue };
+            if step.is_write() || self.shard.contains(ordered.sequence.0) {
+                let accesses = step.plan.accesses.iter();
+                byte_count += accesses
+                    .filter(|access| access.is_write() || !access.object.is_shared())
+                    .map(|access| self.history.estimate_object_bytes(access.object))
+                    .sum::<u64>();
+                steps.push(step);
+            }
+        }
+        (steps, request_count)
+    }
+
+    fn plan_step(&mut self, ordered: &'a OrderedRequest) -> Option<Step<'a>> {
+        let payload = get_payload(&ordered.request)?;
+        match plan_request(&self.service, payload) {
+            Ok(plan) => Some(Step { ordered, payload, plan }),
+            Err(cause) => {
+                let sequence = ordered.sequence;
+                self.report.add_violation(Violation::InvalidRequestOrdered { sequence, cause });
+                None
+            }
+        }
+    }
+
+    /// Advances the state past `step`. Returns its inputs, unless one of them is unknown.
+    fn apply_writes(&mut self, step: &Step) -> Option<Inputs> {
+        self.pass_gap(step.ordered.sequence);
+        if step.iter_object_ids().any(|id| self.unknown_objects.contains(&id)) {
+            self.unknown_objects.extend(step.plan.iter_writes());
+            return None;
+        }
+        let inputs = self.collect_inputs(step);
+        if let Ok(inputs) = &inputs
+            && step.is_write()
+        {
+            let (_, outputs) = step.execute(&self.service_without_filler, inputs);
+            for (id, output) in step.plan.iter_writes().zip(outputs) {
+                self.objects.set_object(id, output);
+            }
+        }
+        Some(inputs)
+    }
+
+    fn collect_inputs(&self, step: &Step) -> Inputs {
+        let inputs = step.plan.accesses.iter().map(|access| {
+            match (self.objects.get_object(access.object), access.mode, &step.ordered.result) {
+                (Some(object), ..) => Ok(object),
+                // A history does not have the quotas, so any creation may exceed one.
+                (None, AccessMode::Create, Err(failure @ Failure::ObjectQuotaExceeded { .. })) => {
+                    Err(failure.clone())
+                }
+                (None, AccessMode::Create, _) => Ok(Object::default()),
+                (None, ..) => Err(Failure::UnknownObject(access.object)),
+            }
+        });
+        inputs.collect()
+    }
+
+    /// From the first gap on, any unanswered request may have taken effect.
+    fn pass_gap(&mut self, sequence: Sequence) {
+        if self.pending_gap.take_if(|gap| *gap <= sequence).is_some() {
+            let payloads = self.order.unanswered.iter().filter_map(get_payload);
+            for plan in payloads.filter_map(|payload| plan_request(&self.service, payload).ok()) {
+                self.unknown_objects.extend(plan.iter_writes());
+            }
+        }
+    }
+
+    fn check_final_state(&mut self, state: &FinalState) -> Result<(), HistoryError> {
+        let sequence = state.sequence;
+        self.pass_gap(sequence);
+        let digests: HashMap<_, _> = state.digests.iter().copied().collect();
+        let all_ids = self.objects.iter_object_ids().chain(digests.keys().copied());
+        let mut ids: Vec<ObjectId> = all_ids.filter(|id| self.shard.contains(id.0)).collect();
+        ids.par_sort_unstable();
+        ids.dedup();
+        let unknown = ids.extract_if(.., |id| self.unknown_objects.contains(id));
+        self.report.unverified_count += unknown.count() as u64;
+        let expected_digests = ids.par_iter().map(|&id| self.objects.compute_digest(id));
+        let expected_digests = expected_digests.collect::<Result<Vec<_>, _>>()?;
+        for (object, expected) in ids.into_iter().zip(expected_digests) {
+            let actual = digests.get(&object).copied();
+            self.report.checked_object_count += u64::from(actual.or(expected).is_some());
+            if actual != expected {
+                let violation = Violation::WrongFinalState { sequence, object, actual, expected };
+                self.report.add_violation(violation);
+            }
+        }
+        Ok(())
+    }
+}

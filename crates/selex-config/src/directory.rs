@@ -7,8 +7,8 @@ use selex_types::{Membership, ReplicaId, SecretKey, WorkerId};
 
 use crate::file::{ConfigFile, Durability};
 use crate::{
-    ClientKey, ClusterConfig, ConfigError, ReplicaSettings, WorkerSettings, load_secret_key,
-    save_secret_key,
+    ClientKey, ClusterConfig, ConfigError, GenesisConfig, ReplicaSettings, WorkerSettings,
+    load_secret_key, save_secret_key,
 };
 
 /// The name of the client that `init` registers as the first administrator.
@@ -74,6 +74,10 @@ impl ClusterDirectory {
         self.0.join("clients").join(format!("{name}.key"))
     }
 
+    fn get_genesis_path(&self) -> PathBuf {
+        self.0.join("genesis.toml")
+    }
+
     fn get_membership_path(&self, replica: ReplicaId) -> PathBuf {
         self.get_process_path(ProcessId::coordinator(replica)).join("membership.toml")
     }
@@ -93,6 +97,14 @@ impl ClusterDirectory {
 
     pub fn save_cluster(&self, cluster: &ClusterConfig) -> Result<(), ConfigError> {
         cluster.write_file(&self.get_cluster_path(), Durability::Synced)
+    }
+
+    pub fn load_genesis(&self) -> Result<GenesisConfig, ConfigError> {
+        GenesisConfig::read_file(&self.get_genesis_path())
+    }
+
+    pub fn save_genesis(&self, genesis: &GenesisConfig) -> Result<(), ConfigError> {
+        genesis.write_file(&self.get_genesis_path(), Durability::Synced)
     }
 
     /// Loads the cluster file, with the membership that `replica` stored if that is newer.

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.toml               public: all that a client needs besides its key
+//! genesis.toml               public: lets a machine load its share of the initial state
 //! clients/NAME.key           one client's identifier and private key
 //! replica-R/replica.toml     settings of replica R's coordinator and embedded worker
 //! replica-R/private.key
@@ -16,11 +17,13 @@
 mod cluster;
 mod directory;
 mod file;
+mod genesis;
 mod key;
 mod settings;
 
 pub use cluster::*;
 pub use directory::*;
 pub use file::{ConfigError, FORMAT_VERSION, read_toml};
+pub use genesis::*;
 pub use key::*;
 pub use settings::*;

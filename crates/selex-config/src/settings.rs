@@ -25,14 +25,13 @@ pub struct ReplicaSettings {
     pub client_listen_address: Option<String>,
     /// Serves `/metrics`, `/livez` and `/readyz`.
     pub metrics_address: Option<String>,
-    /// Threads for agreement, networking and signature checks. Defaults to 1 with an embedded
-    /// worker and up to 8 cores, and to the core count without an embedded worker.
+    /// Threads for agreement, networking and signature checks. Defaults to 1 per 16 cores with an
+    /// embedded worker, and to the core count without one.
     pub protocol_thread_count: Option<u16>,
     /// The shortest wait for an executor's receipt before a substitute executes.
     pub receipt_timeout_ms: u32,
     /// A separate worker that is silent for this long has left.
     pub worker_timeout_ms: u32,
-    pub max_client_connection_count: u32,
     /// Absent on a dedicated coordinator.
     pub embedded_worker: Option<WorkerSettings>,
     /// The separate worker processes that may connect. A running coordinator rereads this list.
@@ -49,7 +48,6 @@ impl Default for ReplicaSettings {
             protocol_thread_count: None,
             receipt_timeout_ms: 80,
             worker_timeout_ms: 300,
-            max_client_connection_count: 8192,
             embedded_worker: None,
             workers: Vec::new(),
         }
@@ -120,7 +118,6 @@ impl ConfigFile for ReplicaSettings {
         check_thread_count("protocol_thread_count", self.protocol_thread_count)?;
         check_range("receipt_timeout_ms", self.receipt_timeout_ms, 10, 60_000)?;
         check_range("worker_timeout_ms", self.worker_timeout_ms, 100, 60_000)?;
-        check_range("max_client_connection_count", self.max_client_connection_count, 1, 1 << 20)?;
         let worker_count = self.list_worker_ids().len();
         check_range("the count of embedded_worker and workers", worker_count, 1, MAX_WORKER_COUNT)?;
         let (mut ids, mut keys) = (BTreeSet::new(), BTreeSet::new());

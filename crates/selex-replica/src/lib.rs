@@ -1,6 +1,7 @@
 //! Runs the coordinator and workers of a replica with real sockets, disks and threads.
 
 mod creation;
+mod layout;
 mod supervisor;
 
 pub use creation::*;

@@ -1,5 +1,9 @@
-//! Creates cluster directories.
+//! Creates cluster directories and loads their initial state.
 
+mod builder;
+mod loader;
 mod topology;
 
+pub use builder::ClusterBuilder;
+pub use loader::StateLoader;
 pub use topology::*;

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use selex_config::{
-    AuthorizedWorker, ClusterDirectory, ProcessId, ReplicaSettings, WorkerSettings,
-    check_replica_count, read_toml,
+    AuthorizedWorker, ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId, ReplicaSettings,
+    WorkerSettings, check_replica_count, read_toml,
 };
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{Height, Member, Membership, PublicKey, ReplicaId, SecretKey, WorkerId};
@@ -23,6 +23,8 @@ const LOCAL_PORT_RANGE: Range<u16> = 10_000..32_000;
 #[derive(Clone, Debug)]
 pub struct Topology {
     pub replicas: Vec<ReplicaTopology>,
+    /// All data directories are on this machine.
+    pub is_local: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -94,10 +96,11 @@ impl Topology {
             workers: vec![host.clone(); worker_count],
             keys: Vec::new(),
         };
-        Self::from_host_list(HostList {
+        let topology = Self::from_host_list(HostList {
             defaults: HostDefaults { first_port: Some(first_port), ..HostDefaults::default() },
             replicas: (0..replica_count).map(create_hosts).collect(),
-        })
+        })?;
+        Ok(Self { is_local: true, ..topology })
     }
 
     /// Reads a host list. Processes on the same host get consecutive ports.
@@ -113,7 +116,7 @@ impl Topology {
         let replicas = replicas.iter().enumerate();
         let replicas =
             replicas.map(|(index, hosts)| allocator.create_replica(ReplicaId(index as u8), hosts));
-        Ok(Self { replicas: replicas.collect::<anyhow::Result<_>>()? })
+        Ok(Self { replicas: replicas.collect::<anyhow::Result<_>>()?, is_local: false })
     }
 
     /// Iterates over the settings of all embedded and separate workers.
@@ -138,6 +141,16 @@ impl Topology {
 }
 
 impl ReplicaTopology {
+    pub(super) fn list_initial_workers(&self) -> Vec<InitialWorker> {
+        let embedded = self.settings.embedded_worker.iter().map(|worker| (EMBEDDED_WORKER, worker));
+        let separate = (1..).map(WorkerId).zip(self.workers.iter().map(|worker| &worker.settings));
+        let create_worker = |(id, settings): (_, &WorkerSettings)| InitialWorker {
+            id,
+            thread_count: settings.execution_thread_count.unwrap_or(1),
+        };
+        embedded.chain(separate).map(create_worker).collect()
+    }
+
     /// Writes the settings and keys of the replica's processes, and returns it as a member.
     pub fn save(&self, directory: &ClusterDirectory, replica: ReplicaId) -> anyhow::Result<Member> {
         let provide_key = |process: ProcessId, key: Option<PublicKey>| match key {

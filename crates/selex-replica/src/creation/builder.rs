@@ -1,0 +1,166 @@
+//! Builds a new cluster directory beside its final path, and renames it once it is complete.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use selex_config::{
+    ClientKey, ClusterConfig, ClusterDirectory, GenesisConfig, InitialClient, InitialWorker,
+};
+use selex_types::{
+    ClientId, ClientRecord, ClusterId, Object, ObjectId, Parameters, SecretKey, Sequence,
+};
+
+use super::{StateLoader, Topology};
+
+/// A cluster under construction. It never overwrites one, and leaves nothing if it is dropped.
+pub struct ClusterBuilder {
+    // Dropped before `staging`, so that the stores are closed before their files are deleted.
+    loader: StateLoader,
+    staging: StagingDirectory,
+    workers: Vec<Vec<InitialWorker>>,
+    is_local: bool,
+    clients: BTreeMap<ClientId, ClientRecord>,
+    client_keys: Vec<(String, ClientKey)>,
+}
+
+impl ClusterBuilder {
+    /// Writes the settings and keys of `topology`. `path` must be absent or an empty directory.
+    ///
+    /// Objects are stored only if the topology is local. Otherwise each machine later loads its own
+    /// share with a [`StateLoader`].
+    pub fn create(
+        path: &Path,
+        topology: &Topology,
+        parameters: Parameters,
+    ) -> anyhow::Result<Self> {
+        let staging = StagingDirectory::create(path)?;
+        let directory = &staging.directory;
+        let membership = topology.write_processes(directory)?;
+        let mut processes = Vec::new();
+        for replica in membership.quorums().all().iter().filter(|_| topology.is_local) {
+            processes.extend(directory.list_processes(replica)?);
+        }
+        directory.save_cluster(&ClusterConfig {
+            id: ClusterId::generate(),
+            parameters,
+            membership,
+        })?;
+        let workers: Vec<_> = topology.replicas.iter().map(|r| r.list_initial_workers()).collect();
+        Ok(Self {
+            loader: StateLoader::open(directory, &workers, &processes)?,
+            staging,
+            workers,
+            is_local: topology.is_local,
+            clients: BTreeMap::new(),
+            client_keys: Vec::new(),
+        })
+    }
+
+    /// The directory under construction. Files that are added to it become part of the cluster's.
+    pub fn directory(&self) -> &ClusterDirectory {
+        &self.staging.directory
+    }
+
+    pub fn loader(&self) -> &StateLoader {
+        &self.loader
+    }
+
+    /// Registers a client. Its `key`, if given, is saved under the name in its profile.
+    pub fn add_client(&mut self, client: ClientId, record: ClientRecord, key: Option<SecretKey>) {
+        let name = record.profile.name.clone();
+        self.client_keys.extend(key.map(|key| (name, ClientKey { client, key })));
+        self.clients.insert(client, record);
+    }
+
+    /// See [`StateLoader::add_object`].
+    pub fn add_object(
+        &self,
+        id: ObjectId,
+        version: Sequence,
+        object: &Object,
+    ) -> anyhow::Result<()> {
+        self.loader.add_object(id, version, object)
+    }
+
+    /// Makes the cluster durable at its path. `sequence` is as in [`StateLoader::finish`].
+    pub fn finish(self, sequence: Sequence) -> anyhow::Result<ClusterDirectory> {
+        let directory = &self.staging.directory;
+        directory.write_client_keys(self.client_keys.iter().map(|(name, key)| (&name[..], key)))?;
+        if !self.is_local {
+            let clients = self.clients.iter();
+            let clients =
+                clients.map(|(&id, record)| InitialClient { id, profile: record.profile.clone() });
+            directory.save_genesis(&GenesisConfig {
+                workers: self.workers,
+                clients: clients.collect(),
+            })?;
+        }
+        self.loader.finish(sequence, self.clients)?;
+        self.staging.publish()
+    }
+}
+
+/// `PATH.partial`, locked while it is written. It is deleted on drop, or by the next attempt if
+/// this process is killed.
+struct StagingDirectory {
+    directory: ClusterDirectory,
+    final_path: PathBuf,
+    lock: File,
+}
+
+impl StagingDirectory {
+    const MARKER_FILE_NAME: &str = "INCOMPLETE";
+
+    fn create(path: &Path) -> anyhow::Result<Self> {
+        let final_path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        ensure!(
+            is_absent_or_empty(&final_path),
+            "{} exists and is not an empty directory; a cluster is never overwritten",
+            path.display()
+        );
+        let staging_path = final_path.with_added_extension("partial");
+        let lock = Self::prepare_directory(&staging_path)
+            .with_context(|| format!("cannot create {}", staging_path.display()))?;
+        Ok(Self { directory: ClusterDirectory::new(staging_path), final_path, lock })
+    }
+
+    fn prepare_directory(path: &Path) -> anyhow::Result<File> {
+        let marker_path = path.join(Self::MARKER_FILE_NAME);
+        if marker_path.exists() {
+            File::open(path)?.try_lock().context("another process is creating this cluster")?;
+            fs::remove_dir_all(path)?;
+        }
+        ensure!(is_absent_or_empty(path), "it exists, and is not an incomplete cluster");
+        fs::create_dir_all(path)?;
+        let lock = File::open(path)?;
+        lock.try_lock().context("another process is creating this cluster")?;
+        File::create(marker_path)?;
+        Ok(lock)
+    }
+
+    fn publish(self) -> anyhow::Result<ClusterDirectory> {
+        let rename_directory = || {
+            rustix::fs::syncfs(&self.lock)?;
+            fs::remove_file(self.directory.path().join(Self::MARKER_FILE_NAME))?;
+            // This fails if the final path has become a directory with contents.
+            fs::rename(self.directory.path(), &self.final_path)?;
+            self.final_path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+        };
+        rename_directory()
+            .with_context(|| format!("cannot create {}", self.final_path.display()))?;
+        Ok(ClusterDirectory::new(&self.final_path))
+    }
+}
+
+impl Drop for StagingDirectory {
+    fn drop(&mut self) {
+        // After `publish` the path no longer exists.
+        drop(fs::remove_dir_all(self.directory.path()));
+    }
+}
+
+fn is_absent_or_empty(path: &Path) -> bool {
+    !path.exists() || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none())
+}

@@ -1,0 +1,160 @@
+//! Writes initial objects to the workers that own them, and the genesis checkpoint to coordinators.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use anyhow::{Context, ensure};
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use selex_config::{ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId, WorkerSettings};
+use selex_store::{BulkLoader, CheckpointStore};
+use selex_types::{
+    BucketId, ClientId, ClientRecord, ControlState, Digest, Object, ObjectEntry, ObjectId,
+    PublicKey, ReplicaSet, Sequence, Snapshot, StableCheckpoint, WorkerAddress, WorkerInfo,
+    find_bucket_owner, get_bucket,
+};
+
+use crate::layout::{CHECKPOINT_DIRECTORY, OBJECT_DIRECTORY};
+
+/// Loads the initial state of some processes of a cluster. A store that has state is never
+/// overwritten, and one whose load did not finish remains empty.
+pub struct StateLoader {
+    control: ControlState,
+    object_stores: Vec<BulkLoader>,
+    /// For each bucket, the indexes of its owners in `object_stores`.
+    bucket_stores: Vec<Vec<usize>>,
+    checkpoint_stores: Vec<CheckpointStore>,
+    entries: Mutex<Vec<ObjectEntry>>,
+}
+
+impl StateLoader {
+    /// `workers` lists the workers of each replica of the cluster.
+    pub fn open(
+        directory: &ClusterDirectory,
+        workers: &[Vec<InitialWorker>],
+        processes: &[ProcessId],
+    ) -> anyhow::Result<Self> {
+        let cluster = directory.load_cluster()?;
+        let (expected, actual) = (cluster.membership.members.len(), workers.len());
+        ensure!(
+            expected == actual,
+            "workers are listed for {actual} replicas; expected {expected}"
+        );
+        let control = ControlState::new(cluster.parameters, cluster.membership);
+        let (mut object_stores, mut checkpoint_stores) = (Vec::new(), Vec::new());
+        let mut store_indexes = BTreeMap::new();
+        for &process in processes {
+            let (checkpoint_store, worker_settings) = open_process(directory, process)?;
+            checkpoint_stores.extend(checkpoint_store);
+            if let Some(settings) = worker_settings {
+                let worker = process.worker.unwrap_or(EMBEDDED_WORKER);
+                let address = WorkerAddress { replica: process.replica, worker };
+                store_indexes.insert(address, object_stores.len());
+                let path = directory.resolve_path(process, &settings.data_directory);
+                let bucket_count = control.parameters.bucket_count;
+                object_stores.push(BulkLoader::create(&path.join(OBJECT_DIRECTORY), bucket_count)?);
+            }
+        }
+        let bucket_stores = assign_buckets(&control, workers, &store_indexes);
+        let entries = Mutex::default();
+        Ok(Self { control, object_stores, bucket_stores, checkpoint_stores, entries })
+    }
+
+    fn get_stores(&self, object: ObjectId) -> &[usize] {
+        &self.bucket_stores[get_bucket(object, self.control.parameters.bucket_count).index()]
+    }
+
+    /// Returns whether a process needs the object: a worker its bytes, or a coordinator its digest.
+    pub fn needs_object(&self, object: ObjectId) -> bool {
+        !self.checkpoint_stores.is_empty() || !self.get_stores(object).is_empty()
+    }
+
+    /// Adds one object. Any number of threads may call it.
+    pub fn add_object(
+        &self,
+        id: ObjectId,
+        version: Sequence,
+        object: &Object,
+    ) -> anyhow::Result<()> {
+        let entry = ObjectEntry { object: id, version, digest: object.digest() };
+        for &index in self.get_stores(id) {
+            self.object_stores[index].add(entry.key(), object)?;
+        }
+        self.entries.lock().expect("no holder of the lock panics").push(entry);
+        Ok(())
+    }
+
+    /// Generates those of `ids` that are needed, on all cores, and adds them at version 0.
+    pub fn generate_objects(
+        &self,
+        ids: impl Iterator<Item = ObjectId> + Send,
+        generate_object: impl Fn(ObjectId) -> anyhow::Result<Object> + Sync,
+    ) -> anyhow::Result<()> {
+        let needed_ids = ids.filter(|&id| self.needs_object(id)).par_bridge();
+        needed_ids.try_for_each(|id| self.add_object(id, Sequence(0), &generate_object(id)?))
+    }
+
+    /// Makes the state durable. The order continues after `sequence`, which is 0 unless the state
+    /// is restored. Returns the genesis root if a coordinator was loaded.
+    pub fn finish(
+        self,
+        sequence: Sequence,
+        clients: impl IntoIterator<Item = (ClientId, ClientRecord)>,
+    ) -> anyhow::Result<Option<Digest>> {
+        let mut entries = self.entries.into_inner().expect("no holder of the lock panics");
+        entries.sort_unstable_by_key(|entry| entry.object);
+        if let Some(pair) = entries.windows(2).find(|pair| pair[0].object == pair[1].object) {
+            anyhow::bail!("the initial state has object {} twice", pair[0].object);
+        }
+        self.object_stores.into_iter().par_bridge().try_for_each(BulkLoader::finish)?;
+        if self.checkpoint_stores.is_empty() {
+            return Ok(None);
+        }
+        let snapshot = Snapshot::create_genesis(self.control, sequence, clients, entries);
+        let genesis = StableCheckpoint::from_genesis(snapshot);
+        self.checkpoint_stores.iter().par_bridge().try_for_each(|store| store.save(&genesis))?;
+        Ok(Some(genesis.snapshot.root()))
+    }
+}
+
+/// Returns the process's empty checkpoint store and its worker's settings, where it has them.
+fn open_process(
+    directory: &ClusterDirectory,
+    process: ProcessId,
+) -> anyhow::Result<(Option<CheckpointStore>, Option<WorkerSettings>)> {
+    if let Some(worker) = process.worker {
+        return Ok((None, Some(directory.load_worker(process.replica, worker)?)));
+    }
+    let settings = directory.load_replica(process.replica)?;
+    let path = directory.resolve_path(process, &settings.data_directory).join(CHECKPOINT_DIRECTORY);
+    let store = CheckpointStore::open(&path)?;
+    let is_empty = store.load().context("the coordinator already has state")?.is_none();
+    ensure!(is_empty, "{} already has a checkpoint, which is never overwritten", path.display());
+    Ok((Some(store), settings.embedded_worker))
+}
+
+/// Returns, for each bucket, the values of `store_indexes` whose workers own it.
+fn assign_buckets(
+    control: &ControlState,
+    workers: &[Vec<InitialWorker>],
+    store_indexes: &BTreeMap<WorkerAddress, usize>,
+) -> Vec<Vec<usize>> {
+    // Ownership depends only on identifiers and thread counts.
+    let create_info = |&InitialWorker { id, thread_count }: &InitialWorker| WorkerInfo {
+        id,
+        key: PublicKey([0; 32]),
+        address: String::new(),
+        thread_count,
+    };
+    let workers: Vec<Vec<_>> =
+        workers.iter().map(|workers| workers.iter().map(create_info).collect()).collect();
+    let placement = control.create_placement();
+    let list_stores = |bucket: BucketId| {
+        let maintainers = placement.get_maintainers(bucket, ReplicaSet::EMPTY).iter();
+        let owners = maintainers.filter_map(|replica| {
+            let worker = find_bucket_owner(bucket, &workers[replica.index()])?;
+            store_indexes.get(&WorkerAddress { replica, worker }).copied()
+        });
+        owners.collect()
+    };
+    placement.iter_buckets().map(list_stores).collect()
+}

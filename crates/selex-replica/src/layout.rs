@@ -1,0 +1,5 @@
+//! The subdirectories of a data directory.
+
+pub(crate) const AGREEMENT_DIRECTORY: &str = "agreement";
+pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+pub(crate) const OBJECT_DIRECTORY: &str = "objects";

@@ -9,6 +9,8 @@ mod directory;
 mod error;
 mod journal;
 mod objects;
+#[cfg(test)]
+mod tests;
 
 pub use checkpoints::CheckpointStore;
 pub use error::StoreError;

@@ -1,0 +1,6 @@
+//! These tests are inside the crate because they use its fault injection and its small segments.
+
+mod checkpoints;
+pub(crate) mod disk;
+mod object_model;
+mod objects;

@@ -1,0 +1,190 @@
+use std::fs;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use selex_types::limits::PAGE_BYTES;
+use selex_types::{BucketId, Object, ObjectId, ObjectVersion, Sequence};
+use tempfile::{TempDir, tempdir};
+
+use super::disk;
+use crate::{BulkLoader, CheckpointStore, Loaded, ObjectStore, StoreError};
+
+pub const BUCKET_COUNT: u16 = 4;
+const PAGE: u64 = PAGE_BYTES as u64;
+
+pub fn create_key(object: u64, version: u64) -> ObjectVersion {
+    ObjectVersion { object: ObjectId(object), version: Sequence(version) }
+}
+
+/// Returns an object with one page per value, filled with that value.
+pub fn create_object(page_values: &[u8]) -> Object {
+    let pages: Vec<_> = page_values.iter().map(|&value| [value; PAGE_BYTES]).collect();
+    Object::from_bytes(pages.concat().into()).unwrap()
+}
+
+pub fn open_store(directory: &TempDir) -> ObjectStore {
+    ObjectStore::open(directory.path(), BUCKET_COUNT).unwrap()
+}
+
+/// Returns a store with versions 1 to 3 of object 7. Versions 1 and 2 share the file's first page.
+fn create_three_versions() -> (TempDir, ObjectStore) {
+    let directory = tempdir().unwrap();
+    let store = open_store(&directory);
+    for (version, pages) in [(1, [1, 2]), (2, [1, 3]), (3, [4, 3])] {
+        store.write(create_key(7, version), &create_object(&pages)).unwrap();
+        store.sync().unwrap();
+    }
+    (directory, store)
+}
+
+fn list_versions(store: &ObjectStore) -> Vec<u64> {
+    (0..9).filter(|&version| store.get_digests(&[create_key(7, version)])[0].is_some()).collect()
+}
+
+#[test]
+fn load_returns_the_newest_version_at_or_below_the_key() {
+    let (_directory, store) = create_three_versions();
+    store.remove(create_key(7, 2)).unwrap();
+    let expected = Loaded::Found { version: Sequence(1), object: create_object(&[1, 2]) };
+    assert_eq!(store.load(create_key(7, 2)).unwrap(), expected);
+    assert_eq!(store.load(create_key(7, 0)).unwrap(), Loaded::Absent);
+    assert_eq!(store.load(create_key(8, 100)).unwrap(), Loaded::Absent);
+}
+
+#[test]
+fn write_stores_only_new_pages_and_is_idempotent() {
+    let (directory, store) = create_three_versions();
+    assert_eq!(disk::sum_lengths(directory.path(), "pages"), 4 * PAGE);
+    let statistics = store.get_statistics();
+    store.write(create_key(7, 2), &create_object(&[1, 3])).unwrap();
+    store.sync().unwrap();
+    assert_eq!(store.get_statistics(), statistics);
+}
+
+#[test]
+fn damaged_page_removes_each_version_that_shares_it_until_it_is_written_again() {
+    let (directory, store) = create_three_versions();
+    disk::flip_bit(&disk::list_files(directory.path(), "pages")[0], 100);
+    assert_eq!(store.load(create_key(7, 2)).unwrap(), Loaded::Damaged);
+    drop(store);
+    let store = open_store(&directory);
+    assert_eq!(list_versions(&store), [3]);
+    store.write(create_key(7, 2), &create_object(&[1, 3])).unwrap();
+    assert!(matches!(store.load(create_key(7, 2)).unwrap(), Loaded::Found { .. }));
+}
+
+#[test]
+fn scrub_finds_damage_incrementally() {
+    let directory = tempdir().unwrap();
+    let store = open_store(&directory);
+    (0..6).for_each(|object| store.write(create_key(object, 0), &create_object(&[1])).unwrap());
+    disk::flip_bit(&disk::list_files(directory.path(), "pages")[0], 4 * PAGE);
+    let damaged: Vec<_> = (0..14).flat_map(|_| store.scrub(PAGE).unwrap()).collect();
+    assert_eq!(damaged, [ObjectId(4)]);
+    assert_eq!(store.get_statistics().object_count, 5);
+}
+
+#[test]
+fn versions_in_a_truncated_segment_are_absent_after_a_restart() {
+    let (directory, store) = create_three_versions();
+    drop(store);
+    disk::truncate_file(&disk::list_files(directory.path(), "pages")[0], 4 * PAGE - 1);
+    assert_eq!(list_versions(&open_store(&directory)), [1, 2]);
+}
+
+#[test]
+fn journal_with_a_torn_tail_or_a_flipped_bit_at_any_offset_yields_whole_versions() {
+    let (directory, store) = create_three_versions();
+    drop(store);
+    let path = &disk::list_files(directory.path(), "journal")[0];
+    let journal = fs::read(path).unwrap();
+    let list_whole_versions = || {
+        let store = open_store(&directory);
+        assert_eq!(store.scrub(u64::MAX).unwrap(), []);
+        list_versions(&store)
+    };
+    let mut torn_results = Vec::new();
+    for offset in 0..journal.len() {
+        fs::write(path, &journal[..offset]).unwrap();
+        torn_results.push(list_whole_versions());
+        fs::write(path, &journal).unwrap();
+        disk::flip_bit(path, offset as u64);
+        assert!(list_whole_versions().starts_with(&torn_results[offset]));
+    }
+    torn_results.dedup();
+    assert_eq!(torn_results, [vec![], vec![1], vec![1, 2]]);
+}
+
+#[test]
+fn full_disk_stops_changes_but_not_reads_or_a_restart() {
+    let (directory, store) = create_three_versions();
+    disk::set_limits(100, usize::MAX);
+    let result = store.write(create_key(7, 4), &create_object(&[5]));
+    assert!(matches!(result, Err(StoreError::DiskFull { .. })), "{result:?}");
+    assert!(matches!(store.sync(), Err(StoreError::Failed { .. })));
+    assert!(matches!(store.load(create_key(7, 4)).unwrap(), Loaded::Found { .. }));
+    drop(store);
+    assert_eq!(list_versions(&open_store(&directory)), [1, 2, 3]);
+    disk::clear_limits();
+}
+
+#[test]
+fn disk_use_levels_off_while_concurrent_loads_succeed() {
+    let directory = tempdir().unwrap();
+    let store = open_store(&directory);
+    let mut objects = [[0; 4]; 64];
+    (0..64).for_each(|id| store.write(create_key(id, 0), &create_object(&[0; 4])).unwrap());
+    let mut random = StdRng::seed_from_u64(1);
+    let change_objects = || {
+        for version in 1..=3000 {
+            let key = create_key(random.random_range(0..64), version);
+            let pages = &mut objects[key.object.0 as usize];
+            pages[random.random_range(0..4)] += 1;
+            store.write(key, &create_object(pages)).unwrap();
+            store.prune(&[key]).unwrap();
+            if version % 8 == 0 {
+                store.sync().unwrap();
+                assert!(disk::sum_lengths(directory.path(), "pages") < 256 * PAGE * 17 / 10);
+                assert!(disk::sum_lengths(directory.path(), "journal") < 64 * 250 * 5);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(change_objects);
+        for id in (0..64).cycle().take_while(|_| !writer.is_finished()) {
+            let loaded = store.load(create_key(id, u64::MAX)).unwrap();
+            assert!(matches!(loaded, Loaded::Found { .. }), "object {id} is {loaded:?}");
+        }
+    });
+    assert_eq!(store.get_statistics().live_bytes, 256 * PAGE);
+
+    (0..BUCKET_COUNT).for_each(|bucket| store.release(BucketId(bucket), Sequence(3000)).unwrap());
+    store.sync().unwrap();
+    assert_eq!(disk::list_files(directory.path(), "pages").len(), 1);
+}
+
+#[test]
+fn bulk_loader_fills_only_an_empty_store() {
+    let directory = tempdir().unwrap();
+    let loader = BulkLoader::create(directory.path(), BUCKET_COUNT).unwrap();
+    (0..100).for_each(|id| loader.add(create_key(id, 0), &create_object(&[id as u8])).unwrap());
+    loader.finish().unwrap();
+    disk::simulate_power_loss(directory.path(), 0);
+    let result = BulkLoader::create(directory.path(), BUCKET_COUNT);
+    assert!(matches!(result, Err(StoreError::NotEmpty { .. })));
+    let store = open_store(&directory);
+    assert_eq!(store.scrub(u64::MAX).unwrap(), []);
+    assert_eq!(store.get_statistics().object_count, 100);
+}
+
+#[test]
+fn locked_directory_and_unknown_format_are_refused() {
+    let (directory, store) = create_three_versions();
+    let open = || ObjectStore::open(directory.path(), BUCKET_COUNT);
+    assert!(matches!(open(), Err(StoreError::Locked { .. })));
+    drop(store);
+    let result = CheckpointStore::open(directory.path());
+    assert!(matches!(result, Err(StoreError::UnsupportedFormat { .. })));
+    fs::write(directory.path().join("FORMAT"), "selex objects 2\n").unwrap();
+    assert!(open().err().unwrap().to_string().contains("\"selex objects 2\""));
+}

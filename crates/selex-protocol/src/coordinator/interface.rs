@@ -8,7 +8,7 @@ use selex_types::{
     WorkerId, WorkerInfo,
 };
 
-use super::VerifiedRequest;
+use super::{Job, JobOutput, VerifiedRequest};
 
 /// How often the driver gives [`Input::Tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -112,6 +112,7 @@ pub enum AgreementCommand {
         height: Height,
         block_digest: Digest,
     },
+    /// The membership orders blocks from its first height on. A known one may be repeated.
     ScheduleMembership(Membership),
 }
 
@@ -124,17 +125,4 @@ pub enum BlockVerdict {
     Invalid(String),
     /// This replica has too much unfinished work to vote for the block now.
     Abstain,
-}
-
-/// CPU work on checkpoint tables.
-#[derive(Debug)]
-pub struct Job(());
-
-#[derive(Debug)]
-pub struct JobOutput(());
-
-impl Job {
-    pub fn run(self) -> JobOutput {
-        JobOutput(self.0)
-    }
 }

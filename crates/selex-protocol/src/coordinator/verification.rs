@@ -1,11 +1,16 @@
 //! The checks on a request that need no replicated state, so that any thread can run them.
 
 use selex_service::{Service, plan_request};
-use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
+use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
     Answer, ClusterId, Command, Digest, Plan, Request, ServerMessage, get_encoded_length,
     verify_batch,
 };
+
+/// What a request is charged at least, for the work of ordering it.
+const MIN_COST_US: u32 = 50;
+/// The memory that a stored request takes beyond its encoding and its reply.
+const OVERHEAD_BYTES: usize = 1024;
 
 /// A well-formed request with its digest and plan. Its signature is unchecked.
 #[derive(Clone, Debug)]
@@ -20,7 +25,11 @@ impl PlannedRequest {
     pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
         let digest = request.compute_digest();
         let byte_count = get_encoded_length(&request);
+        let (number, acknowledged) = (request.body.id.number.0, request.body.acknowledged.0);
         let plan = match &request.body.command {
+            _ if number.checked_sub(acknowledged).is_none_or(|lead| lead >= SESSION_WINDOW) => Err(
+                format!("number {number} is not among the {SESSION_WINDOW} from {acknowledged} on"),
+            ),
             Command::Service(payload) => plan_request(service, payload),
             Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(
                 "the request has {byte_count} bytes; the limit is {MAX_CLIENT_MESSAGE_BYTES}"
@@ -31,6 +40,14 @@ impl PlannedRequest {
             Ok(plan) => Ok(Self { request, digest, plan, byte_count }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
         }
+    }
+
+    pub fn get_charged_cost_us(&self) -> u64 {
+        self.plan.cost_us.max(MIN_COST_US).into()
+    }
+
+    pub fn get_charged_bytes(&self) -> usize {
+        self.byte_count + self.plan.max_reply_bytes as usize + OVERHEAD_BYTES
     }
 }
 

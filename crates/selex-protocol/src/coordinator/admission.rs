@@ -1,0 +1,263 @@
+//! What a proposer puts in a block, and which blocks a replica votes for.
+//!
+//! Work waits in the pool, where it is served fairly, and not in the executors' queues. A voter
+//! allows several times a correct proposer's limits, which bounds the harm of a faulty one.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use selex_types::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_COST_US};
+use selex_types::{Block, BlockPayload, Digest, ExecutionMode, ObjectId, Plan, Timestamp};
+
+use super::ordering::PlannedBlock;
+use super::pool::Visit;
+use super::state::demotion::is_report_effective;
+use super::{AgreementCommand, BlockVerdict, Coordinator, PlannedRequest};
+use crate::HashMap;
+
+/// The uncertified work that keeps every executor busy, apart from the time that ordering takes.
+const BASE_WINDOW: Duration = Duration::from_millis(65);
+const MAX_ORDERING_DELAY: Duration = Duration::from_millis(200);
+const VOTER_TOLERANCE: u64 = 8;
+/// The work and the bytes that may be ordered past the stable checkpoint.
+const MAX_STORED_WORK: Duration = Duration::from_secs(12);
+const MAX_STORED_BYTES: usize = 640 << 20;
+/// The longest chain of dependent requests in a valid block.
+const MAX_BLOCK_CHAIN_US: u64 = 1_000_000;
+/// A blocked request that has waited this long keeps later requests off its objects.
+const RESERVATION_AGE: Duration = Duration::from_secs(1);
+const REPORT_BYTES_RESERVE: usize = 64 << 10;
+
+/// Each block costs every replica CPU time, so blocks are spaced more widely as executors get
+/// busier: pairs of utilization in percent and block interval (journal/block-pacing.md).
+const BLOCK_INTERVALS: [(u64, Duration); 3] = [
+    (0, Duration::from_millis(5)),
+    (40, Duration::from_millis(8)),
+    (65, Duration::from_millis(11)),
+];
+/// The interval while the executors' queues outlast it anyway.
+const SATURATED_BLOCK_INTERVAL: Duration = Duration::from_millis(28);
+const PACING_PERIOD: Duration = Duration::from_millis(250);
+
+/// Local measurements that size the window and pace blocks.
+#[derive(Default)]
+pub(super) struct Pacing {
+    ordering_delay: Duration,
+    period_start: Timestamp,
+    period_cost_us: u64,
+    /// The least uncertified work seen in this period.
+    period_min_backlog_us: u64,
+    block_interval: Duration,
+}
+
+impl Pacing {
+    pub fn record_block(&mut self, delay: Duration, cost_us: u64) {
+        self.ordering_delay = (self.ordering_delay * 15 + delay.min(MAX_ORDERING_DELAY)) / 16;
+        self.period_cost_us += cost_us;
+    }
+}
+
+/// Work that is ordered or proposed and not yet certified.
+#[derive(Default)]
+struct Backlog {
+    cost_us: u64,
+    /// When each object's latest write finishes, given unlimited executors.
+    finish_us: HashMap<ObjectId, u64>,
+    longest_chain_us: u64,
+}
+
+impl Backlog {
+    fn get_start_us(&self, plan: &Plan) -> u64 {
+        let finishes = plan.accesses.iter().filter_map(|access| self.finish_us.get(&access.object));
+        finishes.copied().max().unwrap_or(0)
+    }
+
+    fn add_request(&mut self, request: &PlannedRequest) {
+        self.cost_us += request.get_charged_cost_us();
+        let finish_us = self.get_start_us(&request.plan) + request.get_charged_cost_us();
+        self.finish_us.extend(request.plan.iter_writes().map(|object| (object, finish_us)));
+        self.longest_chain_us = self.longest_chain_us.max(finish_us);
+    }
+
+    fn add_block(&mut self, block: &PlannedBlock) {
+        block.requests.iter().for_each(|request| self.add_request(request));
+    }
+}
+
+impl Coordinator {
+    /// Returns the payload of a block that follows `ancestors`, the blocks not yet applied.
+    pub fn propose(&mut self, now: Timestamp, ancestors: &[Block]) -> Bytes {
+        self.advance_clock(now);
+        if !self.has_state {
+            return Bytes::new();
+        }
+        let ancestors = self.plan_ancestors(ancestors);
+        let mut payload = BlockPayload::default();
+        let time = self.state.position.time;
+        let reports = self.reports.values().filter(|report| {
+            is_report_effective(&self.state.control, &report.body, time)
+                && !ancestors.iter().any(|ancestor| ancestor.reports.contains(report))
+        });
+        payload.reports.extend(reports.take(self.get_max_report_count()).cloned());
+
+        let (window_cost_us, window_us) = (self.get_window_cost_us(), self.get_window_us());
+        if self.pool.len() == 0 || self.is_log_full(1) {
+            return payload.encode();
+        }
+        let Some(mut backlog) = self.compute_backlog(&ancestors, window_cost_us) else {
+            return payload.encode();
+        };
+        let proposed: HashMap<Digest, ()> = (ancestors.iter())
+            .flat_map(|ancestor| ancestor.requests.iter().map(|request| (request.digest, ())))
+            .collect();
+        let mut byte_count = REPORT_BYTES_RESERVE;
+        self.pool.visit_requests(|pooled| {
+            let request = &pooled.request;
+            if proposed.contains_key(&request.digest) {
+                return Visit::Included;
+            }
+            if backlog.cost_us >= window_cost_us
+                || byte_count + request.byte_count > MAX_BLOCK_BYTES
+            {
+                return Visit::Stop;
+            }
+            if backlog.get_start_us(&request.plan) > window_us {
+                if self.clock.duration_since(pooled.arrived_at) > RESERVATION_AGE {
+                    let reserved = request.plan.iter_writes().filter(|object| !object.is_shared());
+                    backlog.finish_us.extend(reserved.map(|object| (object, window_us + 1)));
+                }
+                return Visit::SkipLane;
+            }
+            backlog.add_request(request);
+            byte_count += request.byte_count;
+            payload.requests.push(request.request.clone());
+            Visit::Included
+        });
+        payload.encode()
+    }
+
+    /// Decides whether to vote for `block`, which follows `ancestors`.
+    pub fn check_block(
+        &mut self,
+        now: Timestamp,
+        block: &Block,
+        ancestors: &[Block],
+    ) -> BlockVerdict {
+        self.advance_clock(now);
+        let planned = match self.plan_block(block) {
+            Ok(planned) => planned,
+            Err(reason) => return BlockVerdict::Invalid(reason),
+        };
+        if planned.requests.is_empty() {
+            return BlockVerdict::Valid { unverified: Vec::new() };
+        }
+        let mut own_backlog = Backlog::default();
+        own_backlog.add_block(&planned);
+        if own_backlog.longest_chain_us > MAX_BLOCK_CHAIN_US {
+            let chain_us = own_backlog.longest_chain_us;
+            return BlockVerdict::Invalid(format!(
+                "dependent requests take {chain_us} µs; the limit is {MAX_BLOCK_CHAIN_US}"
+            ));
+        }
+        // Without state, the replica has no backlog of its own, and the other voters bound the block.
+        if self.has_state && !self.has_capacity_for(&planned, ancestors) {
+            return BlockVerdict::Abstain;
+        }
+        let unverified =
+            planned.requests.iter().filter(|request| !self.pool.contains(request.digest));
+        BlockVerdict::Valid {
+            unverified: unverified.map(|request| request.request.clone()).collect(),
+        }
+    }
+
+    /// Returns the cost of the uncertified work at which a proposer stops.
+    pub(super) fn get_window_cost_us(&self) -> u64 {
+        self.compute_capacity_us(self.get_window_us())
+    }
+
+    pub(super) fn get_max_report_count(&self) -> usize {
+        2 * self.quorums.replica_count
+    }
+
+    /// Adapts the block interval to the load of the past period.
+    pub(super) fn update_pacing(&mut self) {
+        let backlog_us = self.log.uncertified_cost_us;
+        self.pacing.period_min_backlog_us = self.pacing.period_min_backlog_us.min(backlog_us);
+        let elapsed = self.clock.duration_since(self.pacing.period_start);
+        if elapsed < PACING_PERIOD {
+            return;
+        }
+        let capacity_us = self.compute_capacity_us(elapsed.as_micros() as u64).max(1);
+        let utilization_percent = 100 * self.pacing.period_cost_us / capacity_us;
+        let is_saturated = self.pacing.period_min_backlog_us > self.get_window_cost_us() / 4
+            && self.pool.get_next_arrival().is_some();
+        let step = BLOCK_INTERVALS.iter().rfind(|(percent, _)| utilization_percent >= *percent);
+        let block_interval = match step {
+            Some(&(_, interval)) if !is_saturated => interval,
+            _ => SATURATED_BLOCK_INTERVAL,
+        };
+        if block_interval != self.pacing.block_interval {
+            self.outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));
+        }
+        self.pacing = Pacing {
+            period_start: self.clock,
+            period_cost_us: 0,
+            period_min_backlog_us: u64::MAX,
+            block_interval,
+            ..self.pacing
+        };
+    }
+
+    fn get_window_us(&self) -> u64 {
+        (BASE_WINDOW + 3 * self.pacing.ordering_delay).as_micros() as u64
+    }
+
+    /// Returns the cost of the requests that the cluster can execute in `duration_us`.
+    fn compute_capacity_us(&self, duration_us: u64) -> u64 {
+        let replica_cost_us = duration_us * self.peers.get_median_thread_count();
+        if self.config.parameters.execution == ExecutionMode::Full {
+            return replica_cost_us;
+        }
+        let active_count = self.quorums.replica_count - self.state.control.get_demoted().len();
+        replica_cost_us * active_count as u64 / self.quorums.weak() as u64
+    }
+
+    fn is_log_full(&self, tolerance: u64) -> bool {
+        let max_cost_us = self.compute_capacity_us(MAX_STORED_WORK.as_micros() as u64);
+        self.log.stored_cost_us > max_cost_us * tolerance
+            || self.log.stored_bytes > MAX_STORED_BYTES * tolerance as usize
+    }
+
+    fn has_capacity_for(&mut self, block: &PlannedBlock, ancestors: &[Block]) -> bool {
+        let ancestors = self.plan_ancestors(ancestors);
+        let slack_us = 2 * u64::from(MAX_REQUEST_COST_US);
+        let max_cost_us = VOTER_TOLERANCE * self.get_window_cost_us() + slack_us;
+        let Some(mut backlog) = self.compute_backlog(&ancestors, max_cost_us) else { return false };
+        backlog.longest_chain_us = 0;
+        backlog.add_block(block);
+        backlog.cost_us <= max_cost_us
+            && backlog.longest_chain_us <= VOTER_TOLERANCE * self.get_window_us() + slack_us
+            && !self.is_log_full(2)
+    }
+
+    /// Returns the unfinished work, or `None` if the uncertified cost alone exceeds `max_cost_us`.
+    fn compute_backlog(
+        &self,
+        ancestors: &[std::sync::Arc<PlannedBlock>],
+        max_cost_us: u64,
+    ) -> Option<Backlog> {
+        if self.log.uncertified_cost_us > max_cost_us {
+            return None;
+        }
+        // In full mode f + 1 replicas certify a request, but this one must still execute it.
+        let is_full = self.config.parameters.execution == ExecutionMode::Full;
+        let mut backlog = Backlog::default();
+        for stored in self.log.iter_open() {
+            if !stored.tally.is_certified() || (is_full && stored.is_running()) {
+                backlog.add_request(&stored.request);
+            }
+        }
+        ancestors.iter().for_each(|ancestor| backlog.add_block(ancestor));
+        Some(backlog)
+    }
+}

@@ -1,0 +1,164 @@
+//! Makes substitutes execute the requests that lack f + 1 matching receipts.
+//!
+//! Every replica decides locally whether it is one of the substitutes. So that overload does not
+//! look like a fault, a request's timer starts only when its inputs are believed and it is near
+//! the head of the queue, and substitutes' work is budgeted, oldest request first.
+
+use std::time::Duration;
+
+use selex_types::{BucketId, ExecutionMode, PeerMessage, ReplicaSet, Sequence};
+
+use super::Coordinator;
+use super::log::{Execution, Purpose};
+
+/// How many admission windows of uncertified work count as the head of the queue.
+const HEAD_WINDOW_COUNT: u64 = 2;
+/// The work that each execution thread may have pending as a substitute after timeouts.
+const SUBSTITUTE_BUDGET_US: u64 = 50_000;
+/// From this round on, every replica executes.
+const LAST_ROUND: u32 = 4;
+/// How long a replica that is catching up waits for receipts before it executes.
+const CATCH_UP_DELAY: Duration = Duration::from_millis(30);
+const MAX_QUERY_LENGTH: usize = 8192;
+
+impl Coordinator {
+    /// Checks the timers of the oldest open requests.
+    pub(super) fn check_open_requests(&mut self) {
+        let mut head_cost_us = HEAD_WINDOW_COUNT * self.get_window_cost_us();
+        let mut budget_us = SUBSTITUTE_BUDGET_US * self.workers.count_threads();
+        let head = self.log.iter_open().take_while(|stored| {
+            let is_in_head = head_cost_us > 0;
+            if !stored.tally.is_certified() {
+                head_cost_us = head_cost_us.saturating_sub(stored.request.get_charged_cost_us());
+            }
+            is_in_head
+        });
+        let head: Vec<Sequence> = head.map(|stored| stored.sequence).collect();
+        let mut queries = Vec::new();
+        for sequence in head {
+            let timeouts = self.count_timeouts(sequence);
+            if timeouts > 0 {
+                self.record_overdue_executors(sequence);
+            }
+            if self.log[sequence].tally.is_certified() {
+                self.close_request(sequence, timeouts > 0);
+                continue;
+            }
+            if queries.len() < MAX_QUERY_LENGTH && self.begin_query(sequence, timeouts) {
+                queries.push(sequence);
+            }
+            self.advance_request(sequence, if budget_us > 0 { timeouts } else { 0 });
+            let stored = &self.log[sequence];
+            if timeouts > 0
+                && matches!(stored.execution, Execution::Running(_, Purpose::Substitute))
+            {
+                budget_us = budget_us.saturating_sub(stored.request.get_charged_cost_us());
+            }
+        }
+        if !queries.is_empty() {
+            self.outbox.broadcast(PeerMessage::ReceiptQuery(queries), true);
+        }
+    }
+
+    /// Executes the request if this replica is a substitute in `round`. In round 0 only suspected
+    /// and contradicted executors are replaced. Each later round follows one more timeout.
+    pub(super) fn escalate_request(&mut self, sequence: Sequence, round: u32) {
+        let stored = &self.log[sequence];
+        if stored.execution != Execution::NotStarted {
+            return;
+        }
+        let (executors, suspected) = (stored.assignment.executors, self.health.suspected());
+        let unavailable = stored.tally.senders().union(suspected);
+        let pending =
+            if round == 0 { executors.difference(unavailable) } else { ReplicaSet::EMPTY };
+        let expected_count = stored.tally.count_reliable_receipts(suspected) + pending.len();
+        let missing_count = self.quorums.weak().saturating_sub(expected_count);
+        let candidates = self.quorums.all().difference(executors.union(unavailable));
+        let (bucket, count) =
+            (stored.assignment.primary_bucket, missing_count * round.max(1) as usize);
+        if round >= LAST_ROUND || self.is_substitute(bucket, candidates, count) {
+            self.start_execution(sequence, Purpose::Substitute, None);
+        }
+    }
+
+    /// Returns whether this replica is among the first `count` of `candidates` in a bucket's ranking.
+    pub(super) fn is_substitute(
+        &self,
+        bucket: BucketId,
+        candidates: ReplicaSet,
+        count: usize,
+    ) -> bool {
+        let ranking = self.state.placement.rank_replicas(bucket, self.state.control.get_demoted());
+        let mut substitutes = ranking.filter(|&replica| candidates.contains(replica)).take(count);
+        substitutes.any(|replica| replica == self.config.replica)
+    }
+
+    /// Returns how many timeouts have passed since the request became ready.
+    fn count_timeouts(&mut self, sequence: Sequence) -> u32 {
+        let stored = &self.log[sequence];
+        let Some(ready_at) = stored.timing.ready_at else {
+            if stored.tally.is_certified() || self.log.are_inputs_believed(stored) {
+                self.log[sequence].timing.ready_at = Some(self.clock);
+            }
+            return 0;
+        };
+        let cost = Duration::from_micros(stored.request.get_charged_cost_us());
+        let timeout = self.health.receipt_timeout() + 2 * cost;
+        self.clock.duration_since(ready_at).div_duration_f32(timeout) as u32
+    }
+
+    fn record_overdue_executors(&mut self, sequence: Sequence) {
+        for executor in std::mem::take(&mut self.log[sequence].timing.expected).iter() {
+            self.health.record_miss(executor, self.clock);
+        }
+    }
+
+    /// Stops tracking a certified request once nothing more is expected of it.
+    fn close_request(&mut self, sequence: Sequence, is_overdue: bool) {
+        let stored = &self.log[sequence];
+        // An executor keeps a certified request until it is overdue, so that its peers can judge it.
+        let is_cancellable = self.config.parameters.execution == ExecutionMode::Selective
+            && !stored.assignment.is_shared_write
+            && matches!(stored.execution, Execution::Running(_, Purpose::Assigned));
+        if is_overdue && is_cancellable {
+            self.cancel_execution(sequence);
+        }
+        let stored = &self.log[sequence];
+        if stored.timing.expected.is_empty() && !stored.is_running() {
+            self.log.open.remove(&sequence);
+        }
+    }
+
+    /// Returns whether to ask the peers now for their receipts of an uncertified request.
+    fn begin_query(&mut self, sequence: Sequence, timeouts: u32) -> bool {
+        let stored = &mut self.log[sequence];
+        let missing = stored.assignment.executors.difference(stored.tally.senders());
+        let is_stuck = stored.timing.is_late
+            || timeouts > 0
+            || missing.difference(self.health.suspected()).is_empty();
+        let timing = &mut stored.timing;
+        let interval = self.health.receipt_timeout() / 4 * (1 + timeouts.min(LAST_ROUND));
+        if !is_stuck || self.clock < timing.last_queried_at + interval {
+            return false;
+        }
+        timing.first_queried_at.get_or_insert(self.clock);
+        timing.last_queried_at = self.clock;
+        true
+    }
+
+    /// Starts an uncertified request here if this replica is an executor or a substitute.
+    fn advance_request(&mut self, sequence: Sequence, round: u32) {
+        let stored = &self.log[sequence];
+        let timing = &stored.timing;
+        let has_waited =
+            timing.first_queried_at.is_some_and(|at| at + CATCH_UP_DELAY <= self.clock);
+        if stored.execution != Execution::NotStarted || (timing.is_late && !has_waited) {
+            return;
+        }
+        if stored.assignment.executors.contains(self.config.replica) {
+            self.start_execution(sequence, Purpose::Assigned, None);
+        } else if round > 0 || stored.tally.has_mismatch() || !self.health.suspected().is_empty() {
+            self.escalate_request(sequence, round);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Gives tasks to this replica's workers, and tells them where the inputs are.
+
+use selex_types::{
+    Command, ExecutionMode, FaultKind, Location, ObjectVersion, Outcome, Sequence, Task, TaskInput,
+    WorkerCommand, WorkerEvent, WorkerId,
+};
+
+use super::Coordinator;
+use super::log::{Execution, Purpose};
+
+impl Coordinator {
+    pub(super) fn handle_worker_event(&mut self, worker: WorkerId, event: WorkerEvent) {
+        if !self.workers.contains(worker) {
+            return;
+        }
+        match event {
+            WorkerEvent::Executed { sequence, outcome, cpu_us } => {
+                self.handle_executed(worker, sequence, outcome, cpu_us);
+            }
+            WorkerEvent::Unavailable(key) => {
+                if self.log.get(key.version).is_some_and(|producer| !producer.is_running()) {
+                    self.start_execution(key.version, Purpose::Replay, Some(worker));
+                }
+            }
+            WorkerEvent::Held(jobs) => self.handle_held(&jobs),
+            WorkerEvent::Damaged(object) => {
+                tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
+                self.holdings.invalidate_bucket(self.state.placement.get_bucket(object));
+            }
+            WorkerEvent::WrongBytes(peer) => {
+                self.health.record_fault(peer, FaultKind::WrongBytes, self.clock);
+            }
+            WorkerEvent::Counters(counters) => self.workers.set_counters(worker, counters),
+        }
+    }
+
+    /// Moves the tasks of a worker that has left to the remaining ones.
+    pub(super) fn reassign_tasks(&mut self, departed: WorkerId) {
+        let tasks: Vec<_> = (self.log.iter())
+            .filter_map(|stored| match stored.execution {
+                Execution::Running(worker, purpose) if worker == departed => {
+                    Some((stored.sequence, purpose))
+                }
+                _ => None,
+            })
+            .collect();
+        for (sequence, purpose) in tasks {
+            self.end_execution(sequence, Execution::NotStarted);
+            if !self.log[sequence].tally.is_certified() {
+                self.start_execution(sequence, purpose, None);
+            }
+        }
+    }
+
+    /// Executes a request that is not running, on `worker` or on the most suitable one. Without
+    /// workers nothing starts, and escalation tries again.
+    pub(super) fn start_execution(
+        &mut self,
+        sequence: Sequence,
+        purpose: Purpose,
+        worker: Option<WorkerId>,
+    ) {
+        let stored = &self.log[sequence];
+        let is_write = stored.request.plan.iter_writes().next().is_some();
+        let bucket = stored.assignment.primary_bucket;
+        let Some(worker) = worker.or_else(|| self.workers.choose_worker(bucket, is_write)) else {
+            return;
+        };
+        if self.config.parameters.execution == ExecutionMode::Replay {
+            for producer in self.find_unexecuted_producers(sequence) {
+                self.dispatch_task(producer, Purpose::Replay, worker);
+            }
+        }
+        self.dispatch_task(sequence, purpose, worker);
+    }
+
+    pub(super) fn cancel_execution(&mut self, sequence: Sequence) {
+        let Execution::Running(worker, _) = self.log[sequence].execution else { return };
+        for recipient in self.list_task_recipients(sequence, worker) {
+            self.outbox.send_to_worker(recipient, WorkerCommand::Cancel(sequence));
+        }
+        self.end_execution(sequence, Execution::NotStarted);
+    }
+
+    pub(super) fn end_execution(&mut self, sequence: Sequence, next: Execution) {
+        let stored = &mut self.log[sequence];
+        if let Execution::Running(worker, _) = std::mem::replace(&mut stored.execution, next) {
+            self.workers.remove_load(worker, stored.request.get_charged_cost_us());
+        }
+        self.resolve_waiting_workers(sequence);
+    }
+
+    /// Gives the waiting workers the locations of a request's outputs, once they are believed. A
+    /// worker that is itself executing the request waits for that instead of fetching.
+    pub(super) fn resolve_waiting_workers(&mut self, version: Sequence) {
+        let producer = &mut self.log[version];
+        if producer.waiting_workers.is_empty() || producer.tally.get_believed().is_none() {
+            return;
+        }
+        for (worker, object) in std::mem::take(&mut producer.waiting_workers) {
+            let key = ObjectVersion { object, version };
+            if let Some(location) = self.locate_or_wait(key, worker)
+                && self.workers.contains(worker)
+            {
+                self.outbox.send_to_worker(worker, WorkerCommand::Resolve { key, location });
+            }
+        }
+    }
+
+    fn handle_executed(
+        &mut self,
+        worker: WorkerId,
+        sequence: Sequence,
+        outcome: Outcome,
+        cpu_us: u32,
+    ) {
+        let stored =
+            self.log.get(sequence).filter(|stored| !stored.assignment.executors.is_empty());
+        if !stored.is_some_and(|stored| stored.assignment.is_shared_write) {
+            self.counters.execution_count += 1;
+            self.counters.execution_cpu_us += u64::from(cpu_us);
+        }
+        let Some(stored) = stored else { return };
+        let is_first = !matches!(stored.execution, Execution::Finished(_));
+        self.count_receipt(sequence, self.config.replica, Some(worker), outcome);
+        self.end_execution(sequence, Execution::Finished(worker));
+        let stored = &self.log[sequence];
+        if is_first && let Some(receipt) = stored.create_receipt() {
+            self.outbox.broadcast_receipt(receipt);
+            self.outbox.flush_peers(stored.waiting_peers);
+        }
+    }
+
+    fn dispatch_task(&mut self, sequence: Sequence, purpose: Purpose, worker: WorkerId) {
+        let stored = &mut self.log[sequence];
+        let (request, time, caller) = (stored.request.clone(), stored.block_time, stored.caller);
+        let Command::Service(payload) = &request.request.body.command else { return };
+        stored.execution = Execution::Running(worker, purpose);
+        self.workers.add_load(worker, request.get_charged_cost_us());
+        self.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
+        self.counters.replayed_request_count += u64::from(purpose == Purpose::Replay);
+        for recipient in self.list_task_recipients(sequence, worker) {
+            let inputs = request.plan.accesses.iter().enumerate().map(|(index, access)| {
+                let Some(version) = self.log[sequence].assignment.inputs[index] else {
+                    return TaskInput::Absent;
+                };
+                let key = ObjectVersion { object: access.object, version };
+                TaskInput::Version { version, location: self.locate_or_wait(key, recipient) }
+            });
+            let (payload, plan, inputs) = (payload.clone(), request.plan.clone(), inputs.collect());
+            let task = Task { sequence, time, caller, payload, plan, inputs };
+            self.outbox.send_to_worker(recipient, WorkerCommand::Execute(task));
+        }
+    }
+
+    /// Every worker reads the shared objects, so each executes their writes.
+    fn list_task_recipients(&self, sequence: Sequence, worker: WorkerId) -> Vec<WorkerId> {
+        if self.log[sequence].assignment.is_shared_write {
+            return self.workers.iter_ids().collect();
+        }
+        vec![worker]
+    }
+
+    /// Returns where `worker` can get a version, or registers it to be told later.
+    fn locate_or_wait(&mut self, key: ObjectVersion, worker: WorkerId) -> Option<Location> {
+        let Some(producer) = self.log.get_mut(key.version) else {
+            let entry = self.state.base.find_object(key.object).filter(|entry| entry.key() == key);
+            let entry = entry.expect("an input that precedes the log is in the stable checkpoint");
+            return Some(Location { digest: entry.digest, producers: Vec::new() });
+        };
+        let is_computed_there = matches!(producer.execution, Execution::Running(running, _)
+            if running == worker || producer.assignment.is_shared_write);
+        let location = if is_computed_there { None } else { producer.find_output(key.object) };
+        if location.is_none() && !producer.waiting_workers.contains(&(worker, key.object)) {
+            producer.waiting_workers.push((worker, key.object));
+        }
+        location
+    }
+
+    /// Returns, oldest first, the stored requests that the inputs of `sequence` depend on and that
+    /// this replica has not executed.
+    fn find_unexecuted_producers(
+        &self,
+        sequence: Sequence,
+    ) -> std::collections::BTreeSet<Sequence> {
+        let (mut producers, mut stack) = (std::collections::BTreeSet::new(), vec![sequence]);
+        while let Some(consumer) = stack.pop() {
+            for input in self.log[consumer].iter_inputs() {
+                let producer = self.log.get(input.version);
+                if producer.is_some_and(|producer| producer.execution == Execution::NotStarted)
+                    && producers.insert(input.version)
+                {
+                    stack.push(input.version);
+                }
+            }
+        }
+        producers
+    }
+}

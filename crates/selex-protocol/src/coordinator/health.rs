@@ -1,0 +1,157 @@
+//! This replica's local judgement of its peers.
+//!
+//! Suspicion is quick and cheap: it only adds a substitute to the suspect's requests for a moment.
+//! A fault, which is reported for demotion, takes proof or sustained evidence.
+
+use std::time::Duration;
+
+use selex_types::{FaultKind, Quorums, ReplicaId, ReplicaSet, Timestamp};
+
+/// Late receipts within one slot count once, so that a single stall is not a fault.
+const MISS_SLOT: Duration = Duration::from_millis(100);
+/// A streak of late receipts ends after this long without one.
+const STREAK_TIMEOUT: Duration = Duration::from_millis(1500);
+const FAULTY_STREAK_LENGTH: u32 = 7;
+/// Suspicion after a late receipt lasts this long for each slot of the streak.
+const SUSPICION_PER_SLOT: Duration = Duration::from_millis(200);
+/// How long a fault is remembered, and how long a restored replica stays suspected.
+const FAULT_MEMORY: Duration = Duration::from_secs(2);
+const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(300);
+const FAULTY_SILENCE: Duration = Duration::from_secs(1);
+const FAULTY_MISSED_VOTE_COUNT: u32 = 3;
+const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Default)]
+struct PeerHealth {
+    /// An average that rises faster than it falls, and so follows the upper percentiles.
+    latency: Duration,
+    streak_length: u32,
+    last_miss_slot: Timestamp,
+    suspected_until: Timestamp,
+    fault: Option<(FaultKind, Timestamp)>,
+    /// When the peer last said that it was ready.
+    last_ready_at: Timestamp,
+    missed_vote_count: u32,
+}
+
+pub(super) struct Health {
+    replica: ReplicaId,
+    quorums: Quorums,
+    peers: Vec<PeerHealth>,
+    suspected: ReplicaSet,
+    min_receipt_timeout: Duration,
+    receipt_timeout: Duration,
+}
+
+impl Health {
+    pub fn new(
+        replica: ReplicaId,
+        quorums: Quorums,
+        receipt_timeout: Duration,
+        now: Timestamp,
+    ) -> Self {
+        let peer = PeerHealth { last_ready_at: now, ..PeerHealth::default() };
+        Self {
+            replica,
+            quorums,
+            peers: vec![peer; quorums.replica_count],
+            suspected: ReplicaSet::EMPTY,
+            min_receipt_timeout: receipt_timeout,
+            receipt_timeout,
+        }
+    }
+
+    /// At most f replicas, never this one.
+    pub fn suspected(&self) -> ReplicaSet {
+        self.suspected
+    }
+
+    pub fn receipt_timeout(&self) -> Duration {
+        self.receipt_timeout
+    }
+
+    pub fn record_ready(&mut self, peer: ReplicaId, now: Timestamp) {
+        self.peers[peer.index()].last_ready_at = now;
+    }
+
+    pub fn record_latency(&mut self, executor: ReplicaId, sample: Duration) {
+        let latency = &mut self.peers[executor.index()].latency;
+        let weight = if sample > *latency { 8 } else { 64 };
+        *latency = (*latency * (weight - 1) + sample) / weight;
+    }
+
+    /// Records that an executor's receipt is overdue.
+    pub fn record_miss(&mut self, executor: ReplicaId, now: Timestamp) {
+        self.record_latency(executor, self.receipt_timeout);
+        let peer = &mut self.peers[executor.index()];
+        let gap = now.duration_since(peer.last_miss_slot);
+        if gap >= MISS_SLOT.max(self.receipt_timeout / 2) {
+            peer.streak_length = if gap > STREAK_TIMEOUT { 1 } else { peer.streak_length + 1 };
+            peer.last_miss_slot = now;
+        }
+        let suspicion = (SUSPICION_PER_SLOT * peer.streak_length).min(FAULT_MEMORY);
+        peer.suspected_until = peer.suspected_until.max(now + suspicion);
+        if peer.streak_length >= FAULTY_STREAK_LENGTH {
+            self.record_fault(executor, FaultKind::LateReceipts, now);
+        }
+    }
+
+    pub fn record_fault(&mut self, peer: ReplicaId, kind: FaultKind, now: Timestamp) {
+        if let Some(health) = self.peers.get_mut(peer.index()) {
+            health.fault = Some((kind, now));
+            self.begin_probation(peer, now);
+        }
+    }
+
+    /// Records whether a peer's vote for a stable checkpoint matched and claimed its buckets.
+    pub fn record_checkpoint_vote(&mut self, peer: ReplicaId, is_complete: bool) {
+        let count = &mut self.peers[peer.index()].missed_vote_count;
+        *count = if is_complete { 0 } else { count.saturating_add(1) };
+    }
+
+    pub fn begin_probation(&mut self, peer: ReplicaId, now: Timestamp) {
+        self.peers[peer.index()].suspected_until = now + FAULT_MEMORY;
+        if peer != self.replica && self.suspected.len() < self.quorums.max_faults() {
+            self.suspected.insert(peer);
+        }
+    }
+
+    /// Returns the fault to report of `peer`, if any.
+    pub fn find_fault(&self, peer: ReplicaId, now: Timestamp) -> Option<FaultKind> {
+        let health = &self.peers[peer.index()];
+        if now.duration_since(health.last_ready_at) > FAULTY_SILENCE.max(4 * self.receipt_timeout) {
+            return Some(FaultKind::Silent);
+        }
+        let recent = health.fault.filter(|&(_, time)| now.duration_since(time) < FAULT_MEMORY);
+        let lacks_votes = health.missed_vote_count >= FAULTY_MISSED_VOTE_COUNT;
+        recent.map(|(kind, _)| kind).or(lacks_votes.then_some(FaultKind::MissingCheckpointVotes))
+    }
+
+    pub fn is_responsive(&self, peer: ReplicaId, now: Timestamp) -> bool {
+        now.duration_since(self.peers[peer.index()].last_ready_at)
+            < SUSPICIOUS_SILENCE.max(self.receipt_timeout)
+    }
+
+    /// Recomputes the suspected set and the timeout.
+    pub fn update(&mut self, demoted: ReplicaSet, now: Timestamp) {
+        let mut suspects: Vec<_> = (self.quorums.all().without(self.replica).iter())
+            .map(|peer| {
+                (!self.is_responsive(peer, now), self.peers[peer.index()].suspected_until, peer)
+            })
+            .filter(|&(is_silent, until, _)| is_silent || until > now)
+            .collect();
+        // Demoted replicas execute nothing, so active suspects need the f slots more.
+        suspects
+            .sort_by_key(|&(is_silent, until, peer)| (!demoted.contains(peer), is_silent, until));
+        let worst = suspects.iter().rev().take(self.quorums.max_faults());
+        self.suspected = worst.map(|&(_, _, peer)| peer).collect();
+
+        // With at most f faulty among at least 2f + 1, the median lies between correct replicas.
+        let active = self.quorums.all().difference(demoted).iter();
+        let mut latencies: Vec<_> = active.map(|peer| self.peers[peer.index()].latency).collect();
+        latencies.sort_unstable();
+        let typical = latencies[(latencies.len() - 1) / 2];
+        self.receipt_timeout =
+            (typical * 5 / 2).min(MAX_RECEIPT_TIMEOUT).max(self.min_receipt_timeout);
+    }
+}

@@ -1,0 +1,194 @@
+//! The ordered requests that no stable checkpoint covers yet.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use selex_types::{
+    Caller, Location, ObjectId, ObjectVersion, Receipt, ReplicaSet, ResultSlot, Sequence,
+    Timestamp, WorkerId,
+};
+
+use super::PlannedRequest;
+use super::pool::Subscribers;
+use super::state::Assignment;
+use super::tally::Tally;
+
+/// Why this replica executes a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Assigned,
+    Substitute,
+    /// To rebuild an input of another request, or a version to hold.
+    Replay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Execution {
+    NotStarted,
+    Running(WorkerId, Purpose),
+    Finished(WorkerId),
+}
+
+pub(super) struct StoredRequest {
+    pub sequence: Sequence,
+    pub block_time: Timestamp,
+    pub caller: Caller,
+    pub request: Arc<PlannedRequest>,
+    /// It has no executors if the order alone decided the outcome.
+    pub assignment: Assignment,
+    pub result_slot: ResultSlot,
+    pub tally: Tally,
+    pub execution: Execution,
+    pub subscribers: Subscribers,
+    /// Local workers with a task that needs an output of this request.
+    pub waiting_workers: Vec<(WorkerId, ObjectId)>,
+    /// Executors of later requests that need this one certified.
+    pub waiting_peers: ReplicaSet,
+    pub timing: Timing,
+}
+
+/// The progress of a request on the coordinator's local clock.
+#[derive(Default)]
+pub(super) struct Timing {
+    /// The block was old when it arrived, so the request is probably certified elsewhere.
+    pub is_late: bool,
+    pub ordered_at: Timestamp,
+    /// When all inputs were believed and the request was near the head of the queue.
+    pub ready_at: Option<Timestamp>,
+    pub first_queried_at: Option<Timestamp>,
+    pub last_queried_at: Timestamp,
+    /// Executors that have not stated an outcome from their own execution, and are not yet overdue.
+    pub expected: ReplicaSet,
+}
+
+impl StoredRequest {
+    pub fn is_running(&self) -> bool {
+        matches!(self.execution, Execution::Running(..))
+    }
+
+    /// Iterates over the versions that the request reads or overwrites.
+    pub fn iter_inputs(&self) -> impl Iterator<Item = ObjectVersion> + '_ {
+        let pairs = self.request.plan.accesses.iter().zip(&self.assignment.inputs);
+        pairs.filter_map(|(access, &input)| {
+            Some(ObjectVersion { object: access.object, version: input? })
+        })
+    }
+
+    /// Returns the believed location of this request's version of `object`.
+    pub fn find_output(&self, object: ObjectId) -> Option<Location> {
+        let index = self.request.plan.iter_writes().position(|written| written == object)?;
+        let digest = *self.tally.get_believed()?.write_digests.get(index)?;
+        Some(Location { digest, producers: self.tally.get_producers().to_vec() })
+    }
+
+    /// Returns this replica's receipt, if it believes the outcome.
+    pub fn create_receipt(&self) -> Option<Receipt> {
+        let outcome = self.tally.get_believed()?.as_ref().clone();
+        let worker = match self.execution {
+            Execution::Finished(worker) => Some(worker),
+            _ => None,
+        };
+        Some(Receipt {
+            sequence: self.sequence,
+            request_digest: self.request.digest,
+            outcome,
+            worker,
+        })
+    }
+}
+
+pub(super) struct RequestLog {
+    first: Sequence,
+    requests: VecDeque<Box<StoredRequest>>,
+    /// Requests that are uncertified, or whose executors' receipts are still expected.
+    pub open: BTreeSet<Sequence>,
+    pub uncertified_count: u64,
+    pub uncertified_cost_us: u64,
+    pub stored_cost_us: u64,
+    pub stored_bytes: usize,
+}
+
+impl RequestLog {
+    pub fn new(stable_sequence: Sequence) -> Self {
+        Self {
+            first: stable_sequence.next(),
+            requests: VecDeque::new(),
+            open: BTreeSet::new(),
+            uncertified_count: 0,
+            uncertified_cost_us: 0,
+            stored_cost_us: 0,
+            stored_bytes: 0,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn get(&self, sequence: Sequence) -> Option<&StoredRequest> {
+        self.requests.get(sequence.0.checked_sub(self.first.0)? as usize).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, sequence: Sequence) -> Option<&mut StoredRequest> {
+        self.requests.get_mut(sequence.0.checked_sub(self.first.0)? as usize).map(Box::as_mut)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &StoredRequest> {
+        self.requests.iter().map(Box::as_ref)
+    }
+
+    pub fn iter_open(&self) -> impl Iterator<Item = &StoredRequest> {
+        self.open.iter().map(|&sequence| &self[sequence])
+    }
+
+    pub fn push(&mut self, stored: StoredRequest) {
+        assert_eq!(stored.sequence.0, self.first.0 + self.len() as u64, "the log has no gaps");
+        self.stored_cost_us += stored.request.get_charged_cost_us();
+        self.stored_bytes += stored.request.get_charged_bytes();
+        if !stored.tally.is_certified() {
+            self.open.insert(stored.sequence);
+            self.uncertified_count += 1;
+            self.uncertified_cost_us += stored.request.get_charged_cost_us();
+        }
+        self.requests.push_back(Box::new(stored));
+    }
+
+    pub fn record_certification(&mut self, sequence: Sequence) {
+        self.uncertified_count -= 1;
+        self.uncertified_cost_us -= self[sequence].request.get_charged_cost_us();
+    }
+
+    /// Removes and returns the oldest request if it is at or before `last`.
+    pub fn pop_through(&mut self, last: Sequence) -> Option<Box<StoredRequest>> {
+        let oldest = self.get(self.first).filter(|oldest| oldest.sequence <= last)?;
+        if !oldest.tally.is_certified() {
+            self.record_certification(self.first);
+        }
+        let stored = self.requests.pop_front()?;
+        self.first = self.first.next();
+        self.open.remove(&stored.sequence);
+        self.stored_cost_us -= stored.request.get_charged_cost_us();
+        self.stored_bytes -= stored.request.get_charged_bytes();
+        Some(stored)
+    }
+
+    /// Returns whether the digest of every input of `stored` is believed.
+    pub fn are_inputs_believed(&self, stored: &StoredRequest) -> bool {
+        let mut producers = stored.iter_inputs().filter_map(|input| self.get(input.version));
+        producers.all(|producer| producer.tally.get_believed().is_some())
+    }
+}
+
+impl std::ops::Index<Sequence> for RequestLog {
+    type Output = StoredRequest;
+
+    fn index(&self, sequence: Sequence) -> &StoredRequest {
+        self.get(sequence).expect("the request is in the log")
+    }
+}
+
+impl std::ops::IndexMut<Sequence> for RequestLog {
+    fn index_mut(&mut self, sequence: Sequence) -> &mut StoredRequest {
+        self.get_mut(sequence).expect("the request is in the log")
+    }
+}

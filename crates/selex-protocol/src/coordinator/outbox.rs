@@ -1,0 +1,96 @@
+//! Collects the coordinator's actions, and batches its receipts.
+
+use selex_types::{
+    PeerMessage, Receipt, ReplicaId, ReplicaSet, ServerMessage, WorkerCommand, WorkerId,
+    get_encoded_length,
+};
+
+use super::{Action, AgreementCommand, ConnectionId};
+
+const MAX_RECEIPT_BATCH_BYTES: usize = 1 << 20;
+
+pub(super) struct Outbox {
+    /// Every replica but this one.
+    pub peers: ReplicaSet,
+    actions: Vec<Action>,
+    receipts: Vec<Receipt>,
+    /// Peers that wait for a receipt that may still be queued.
+    waiting_peers: ReplicaSet,
+    has_work: bool,
+}
+
+impl Outbox {
+    pub fn new(peers: ReplicaSet) -> Self {
+        let (actions, receipts) = (Vec::new(), Vec::new());
+        Self { peers, actions, receipts, waiting_peers: ReplicaSet::EMPTY, has_work: false }
+    }
+
+    pub fn push(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub fn send_to_peer(&mut self, peer: ReplicaId, message: PeerMessage) {
+        let recipients = ReplicaSet::single(peer);
+        self.push(Action::SendToPeers { recipients, message, is_urgent: true });
+    }
+
+    pub fn broadcast(&mut self, message: PeerMessage, is_urgent: bool) {
+        self.push(Action::SendToPeers { recipients: self.peers, message, is_urgent });
+    }
+
+    pub fn send_to_client(&mut self, connection: ConnectionId, message: ServerMessage) {
+        self.push(Action::SendToClient { connection, message });
+    }
+
+    pub fn send_to_worker(&mut self, worker: WorkerId, command: WorkerCommand) {
+        self.push(Action::SendToWorker { worker, command });
+    }
+
+    pub fn send_to_agreement(&mut self, command: AgreementCommand) {
+        self.push(Action::Agreement(command));
+    }
+
+    /// Queues a receipt for all peers. It leaves with other traffic unless a peer waits for it.
+    pub fn broadcast_receipt(&mut self, receipt: Receipt) {
+        self.receipts.push(receipt);
+    }
+
+    pub fn send_receipts(
+        &mut self,
+        recipients: ReplicaSet,
+        receipts: Vec<Receipt>,
+        is_urgent: bool,
+    ) {
+        let mut receipts = receipts.into_iter().peekable();
+        while receipts.peek().is_some() {
+            let (mut batch, mut byte_count) = (Vec::new(), 0);
+            while let Some(receipt) = receipts.next_if(|_| byte_count < MAX_RECEIPT_BATCH_BYTES) {
+                byte_count += get_encoded_length(&receipt);
+                batch.push(receipt);
+            }
+            let message = PeerMessage::Receipts(batch);
+            self.push(Action::SendToPeers { recipients, message, is_urgent });
+        }
+    }
+
+    pub fn flush_peers(&mut self, peers: ReplicaSet) {
+        self.waiting_peers = self.waiting_peers.union(peers.intersection(self.peers));
+    }
+
+    pub fn notify_work(&mut self) {
+        self.has_work = true;
+    }
+
+    pub fn drain(&mut self) -> Vec<Action> {
+        let receipts = std::mem::take(&mut self.receipts);
+        self.send_receipts(self.peers, receipts, false);
+        let waiting_peers = std::mem::take(&mut self.waiting_peers);
+        if !waiting_peers.is_empty() {
+            self.push(Action::FlushPeers(waiting_peers));
+        }
+        if std::mem::take(&mut self.has_work) {
+            self.send_to_agreement(AgreementCommand::NotifyWork);
+        }
+        std::mem::take(&mut self.actions)
+    }
+}

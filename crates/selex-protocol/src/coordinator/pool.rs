@@ -1,0 +1,173 @@
+//! Verified requests that wait to be ordered, in weighted fair order across clients.
+//!
+//! Each request gets a start-time fair queueing tag. A client's requests for one object form a
+//! lane, and only lane heads are ranked, so a blocked object costs a proposer one step.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use selex_types::{ClientId, Digest, ObjectId, Timestamp};
+
+use super::{ConnectionId, PlannedRequest};
+use crate::HashMap;
+
+/// Beyond this, only clients that hold less than an equal share are admitted.
+const POOL_BYTES: usize = 128 << 20;
+const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
+const MAX_SUBSCRIBER_COUNT: usize = 4;
+/// Keeps the integer division of a cost by a weight precise.
+const TAG_SCALE: u64 = 1024;
+
+/// The connections that wait for one request's reply, each with whether it has polled.
+#[derive(Default)]
+pub(super) struct Subscribers(pub Vec<(ConnectionId, bool)>);
+
+impl Subscribers {
+    pub fn add(&mut self, connection: ConnectionId, has_polled: bool) {
+        if let Some(known) = self.0.iter_mut().find(|(known, _)| *known == connection) {
+            known.1 |= has_polled;
+            return;
+        }
+        if self.0.len() == MAX_SUBSCRIBER_COUNT {
+            self.0.remove(0);
+        }
+        self.0.push((connection, has_polled));
+    }
+}
+
+/// The virtual start time, then the arrival number.
+type Tag = (u64, u64);
+type Lane = (ClientId, Option<ObjectId>);
+
+pub(super) struct PooledRequest {
+    pub request: Arc<PlannedRequest>,
+    pub subscribers: Subscribers,
+    pub arrived_at: Timestamp,
+    tag: Tag,
+}
+
+#[derive(Default)]
+struct ClientUsage {
+    byte_count: usize,
+    next_start: u64,
+}
+
+/// A proposer's decision on one pooled request.
+pub(super) enum Visit {
+    /// The request is in this block or an ancestor, so its lane goes on.
+    Included,
+    SkipLane,
+    Stop,
+}
+
+#[derive(Default)]
+pub(super) struct Pool {
+    requests: HashMap<Digest, PooledRequest>,
+    lanes: BTreeMap<(Lane, Tag), Digest>,
+    heads: BTreeSet<(Tag, Lane, Digest)>,
+    clients: HashMap<ClientId, ClientUsage>,
+    byte_count: usize,
+    virtual_time: u64,
+    arrival_count: u64,
+}
+
+impl Pool {
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn get_mut(&mut self, digest: Digest) -> Option<&mut PooledRequest> {
+        self.requests.get_mut(&digest)
+    }
+
+    pub fn contains(&self, digest: Digest) -> bool {
+        self.requests.contains_key(&digest)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &PooledRequest> {
+        self.requests.values()
+    }
+
+    /// Returns when the request that is next in fair order arrived.
+    pub fn get_next_arrival(&self) -> Option<Timestamp> {
+        self.heads.first().map(|(_, _, digest)| self.requests[digest].arrived_at)
+    }
+
+    /// Adds a request that is not in the pool, unless its client's quota or the pool is full.
+    pub fn insert(
+        &mut self,
+        request: PlannedRequest,
+        weight: u16,
+        client_count: usize,
+        now: Timestamp,
+    ) -> Option<&mut PooledRequest> {
+        let (lane, digest) = (get_lane(&request), request.digest);
+        let usage = self.clients.entry(lane.0).or_default();
+        let client_limit = if self.byte_count < POOL_BYTES {
+            CLIENT_BYTES_PER_WEIGHT * usize::from(weight)
+        } else {
+            POOL_BYTES / client_count.max(1)
+        };
+        if usage.byte_count >= client_limit {
+            return None;
+        }
+        usage.byte_count += request.get_charged_bytes();
+        self.byte_count += request.get_charged_bytes();
+        let start = usage.next_start.max(self.virtual_time);
+        usage.next_start =
+            start + request.get_charged_cost_us() * TAG_SCALE / u64::from(weight.max(1));
+        self.arrival_count += 1;
+        let tag = (start, self.arrival_count);
+        // A client's tags increase, so the request is last in its lane.
+        if self.find_next(lane, (0, 0)).is_none() {
+            self.heads.insert((tag, lane, digest));
+        }
+        self.lanes.insert((lane, tag), digest);
+        let (request, subscribers) = (Arc::new(request), Subscribers::default());
+        let pooled = PooledRequest { request, subscribers, arrived_at: now, tag };
+        Some(self.requests.entry(digest).or_insert(pooled))
+    }
+
+    pub fn remove(&mut self, digest: Digest) -> Option<PooledRequest> {
+        let pooled = self.requests.remove(&digest)?;
+        let lane = get_lane(&pooled.request);
+        self.lanes.remove(&(lane, pooled.tag));
+        if self.heads.remove(&(pooled.tag, lane, digest)) {
+            self.heads.extend(self.find_next(lane, pooled.tag));
+        }
+        self.virtual_time = self.virtual_time.max(pooled.tag.0);
+        self.byte_count -= pooled.request.get_charged_bytes();
+        self.clients.entry(lane.0).or_default().byte_count -= pooled.request.get_charged_bytes();
+        Some(pooled)
+    }
+
+    /// Offers requests to `visit` in fair order.
+    pub fn visit_requests(&self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
+        let mut heads = self.heads.iter().copied().peekable();
+        let mut successors = BinaryHeap::new();
+        loop {
+            let is_before_successors =
+                |head: &_| successors.peek().is_none_or(|Reverse(successor)| head < successor);
+            let next = heads.next_if(is_before_successors).or_else(|| Some(successors.pop()?.0));
+            let Some((tag, lane, digest)) = next else { return };
+            match visit(&self.requests[&digest]) {
+                Visit::Included => successors.extend(self.find_next(lane, tag).map(Reverse)),
+                Visit::SkipLane => {}
+                Visit::Stop => return,
+            }
+        }
+    }
+
+    fn find_next(&self, lane: Lane, after: Tag) -> Option<(Tag, Lane, Digest)> {
+        let mut later = self.lanes.range((Bound::Excluded((lane, after)), Bound::Unbounded));
+        let (&(next_lane, tag), &digest) = later.next()?;
+        (next_lane == lane).then_some((tag, lane, digest))
+    }
+}
+
+fn get_lane(request: &PlannedRequest) -> Lane {
+    let mut objects = request.plan.accesses.iter().map(|access| access.object);
+    (request.request.body.id.client, objects.find(|object| !object.is_shared()))
+}

@@ -1,0 +1,196 @@
+//! What a replica keeps of earlier stable checkpoints for others, and when it discards that.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use selex_types::limits::SYNC_CHUNK_BYTES;
+use selex_types::{
+    ChunkId, Height, ObjectVersion, ReplicaId, Sequence, Snapshot, StableCheckpoint, SyncRequest,
+    SyncResponse, Timestamp, WorkerCommand, WorkerId,
+};
+
+use super::history::History;
+use super::job::Changes;
+use super::{AgreementCommand, Coordinator};
+
+/// Blocks are kept for this many stable checkpoints, so that a peer that has just synced one of
+/// them can go on from it.
+const RETAINED_BLOCK_INTERVALS: usize = 8;
+const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
+const OBJECT_LEASE: Duration = Duration::from_secs(60);
+/// Leases for all administrators together. A peer has one.
+const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;
+/// Object leases end early when this many superseded versions wait for deletion.
+const MAX_UNPRUNED_ENTRY_COUNT: usize = 16 << 20;
+const MAX_VERSIONS_PER_COMMAND: usize = 65_536;
+
+struct SnapshotLease {
+    /// `None` is an administrator.
+    lessee: Option<ReplicaId>,
+    snapshot: Arc<Snapshot>,
+    expires_at: Timestamp,
+}
+
+pub(super) struct Retention {
+    pub history: History,
+    /// The stable checkpoint before the present one, or the present one after a start or a sync.
+    previous: Arc<Snapshot>,
+    stable_heights: VecDeque<Height>,
+    snapshot_leases: Vec<SnapshotLease>,
+    object_leases: BTreeMap<Height, Timestamp>,
+    /// Stable checkpoints whose superseded versions are still on disk.
+    unpruned: VecDeque<(Height, Arc<Changes>)>,
+    pruned_height: Height,
+}
+
+impl Retention {
+    pub fn new(stable: Arc<Snapshot>) -> Self {
+        Self {
+            history: History::default(),
+            stable_heights: VecDeque::new(),
+            snapshot_leases: Vec::new(),
+            object_leases: BTreeMap::new(),
+            unpruned: VecDeque::new(),
+            pruned_height: stable.position().height,
+            previous: stable,
+        }
+    }
+
+    /// Returns the sequence through which a healthy maintainer is complete. The present stable
+    /// checkpoint would be too strict, since it can become stable before this replica has voted.
+    pub fn get_complete_sequence(&self) -> Sequence {
+        self.previous.position().sequence
+    }
+
+    pub fn has_object_leases(&self) -> bool {
+        !self.object_leases.is_empty()
+    }
+
+    /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
+    pub fn lease_objects(&mut self, height: Height, now: Timestamp) -> bool {
+        let has_room = self.object_leases.len() < MAX_ADMINISTRATOR_LEASE_COUNT
+            || self.object_leases.contains_key(&height);
+        let is_granted = has_room && height >= self.pruned_height;
+        if is_granted {
+            self.object_leases.insert(height, now + OBJECT_LEASE);
+        }
+        is_granted
+    }
+
+    fn lease_snapshot(
+        &mut self,
+        lessee: Option<ReplicaId>,
+        snapshot: Arc<Snapshot>,
+        now: Timestamp,
+    ) {
+        let leases = &mut self.snapshot_leases;
+        leases.retain(|lease| lease.lessee != lessee || !Arc::ptr_eq(&lease.snapshot, &snapshot));
+        let limit = if lessee.is_some() { 1 } else { MAX_ADMINISTRATOR_LEASE_COUNT };
+        if leases.iter().filter(|lease| lease.lessee == lessee).count() == limit
+            && let Some(oldest) = leases.iter().position(|lease| lease.lessee == lessee)
+        {
+            leases.remove(oldest);
+        }
+        leases.push(SnapshotLease { lessee, snapshot, expires_at: now + SNAPSHOT_LEASE });
+    }
+
+    fn expire_leases(&mut self, now: Timestamp) {
+        self.snapshot_leases.retain(|lease| lease.expires_at > now);
+        let entry_count: usize =
+            self.unpruned.iter().map(|(_, changes)| changes.count_entries()).sum();
+        let is_affordable = entry_count < MAX_UNPRUNED_ENTRY_COUNT;
+        self.object_leases.retain(|_, expires_at| is_affordable && *expires_at > now);
+    }
+}
+
+impl Coordinator {
+    /// Answers a peer, or an administrator if `asker` is `None`.
+    pub(super) fn serve_sync(
+        &mut self,
+        asker: Option<ReplicaId>,
+        request: SyncRequest,
+    ) -> SyncResponse {
+        let stable = &self.checkpoints.stable;
+        let SyncRequest::Chunk(id @ ChunkId { height, partition, offset }) = request else {
+            let manifest = Box::new(stable.snapshot.manifest().clone());
+            return SyncResponse::Checkpoint {
+                certificate: (*stable.certificate).clone(),
+                manifest,
+            };
+        };
+        let leased = self.retention.snapshot_leases.iter().map(|lease| &lease.snapshot);
+        let snapshot = [&stable.snapshot, &self.retention.previous]
+            .into_iter()
+            .chain(leased)
+            .find(|snapshot| snapshot.position().height == height)
+            .cloned();
+        let bytes = snapshot.and_then(|snapshot| {
+            let partition = snapshot.partitions().get(partition as usize)?;
+            let rest = partition.get(usize::try_from(offset).ok()?..)?;
+            let chunk = partition.slice_ref(&rest[..rest.len().min(SYNC_CHUNK_BYTES)]);
+            self.retention.lease_snapshot(asker, snapshot, self.clock);
+            Some(chunk)
+        });
+        SyncResponse::Chunk { id, bytes }
+    }
+
+    /// Tells the workers and agreement about the present stable checkpoint, which is on disk.
+    pub(super) fn handle_new_stable_checkpoint(
+        &mut self,
+        previous: StableCheckpoint,
+        changes: Arc<Changes>,
+    ) {
+        let position = self.state.base.position();
+        for (worker, versions) in self.group_by_holder(&changes) {
+            // The command goes out even without changes, for its sequence.
+            let mut chunks: Vec<_> =
+                versions.chunks(MAX_VERSIONS_PER_COMMAND).map(<[_]>::to_vec).collect();
+            chunks.resize(chunks.len().max(1), Vec::new());
+            for changes in chunks {
+                let command = WorkerCommand::Stabilize { sequence: position.sequence, changes };
+                self.outbox.send_to_worker(worker, command);
+            }
+        }
+        let retention = &mut self.retention;
+        retention.previous = previous.snapshot;
+        retention.unpruned.push_back((position.height, changes));
+        retention.stable_heights.push_back(position.height);
+        if retention.stable_heights.len() > RETAINED_BLOCK_INTERVALS
+            && let Some(height) = retention.stable_heights.pop_front()
+        {
+            self.outbox.send_to_agreement(AgreementCommand::Prune(height));
+        }
+        self.prune_versions(previous.certificate.height);
+        self.sync.handle_progress(position.height);
+        self.queue_repairs();
+    }
+
+    /// Deletes the versions that checkpoints up to `height` superseded, unless they are leased.
+    fn prune_versions(&mut self, height: Height) {
+        self.retention.expire_leases(self.clock);
+        let last = self.retention.object_leases.keys().copied().fold(height, Height::min);
+        while let Some((height, changes)) =
+            self.retention.unpruned.pop_front_if(|(height, _)| *height <= last)
+        {
+            self.retention.pruned_height = height;
+            for (worker, versions) in self.group_by_holder(&changes) {
+                for chunk in versions.chunks(MAX_VERSIONS_PER_COMMAND) {
+                    self.outbox.send_to_worker(worker, WorkerCommand::Prune(chunk.to_vec()));
+                }
+            }
+        }
+    }
+
+    /// Returns, for every worker, the changed versions of the buckets that it may have on disk.
+    fn group_by_holder(&self, changes: &Changes) -> BTreeMap<WorkerId, Vec<ObjectVersion>> {
+        let mut versions: BTreeMap<_, _> =
+            self.workers.iter_ids().map(|worker| (worker, Vec::new())).collect();
+        for (bucket, entries) in self.state.placement.iter_buckets().zip(&changes.buckets) {
+            for worker in self.holdings.iter_holders(bucket) {
+                versions.entry(worker).or_default().extend(entries.iter().map(|entry| entry.key()));
+            }
+        }
+        versions
+    }
+}

@@ -1,0 +1,96 @@
+//! The vote on one checkpoint that this replica has built.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use selex_types::{
+    BucketId, BucketSet, Certificate, CheckpointVote, Height, ReplicaId, ReplicaSet, Signed,
+    Snapshot, Timestamp,
+};
+
+use super::job::Changes;
+
+const MAX_VOTES_PER_VOTER: usize = 16;
+
+/// Distinguishes a round from an earlier one at the same height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct RoundId(pub u64);
+
+pub(super) struct Round {
+    pub id: RoundId,
+    pub snapshot: Arc<Snapshot>,
+    pub changes: Arc<Changes>,
+    pub built_at: Timestamp,
+    /// Buckets whose changes this replica holds or is getting.
+    pub requested: BucketSet,
+    pub open_job_count: usize,
+    /// This replica's vote as it stands.
+    pub vote: CheckpointVote,
+    pub has_unsent_claims: bool,
+    pub voted_at: Timestamp,
+    pub substitution_count: u32,
+    pub certificate: Option<Certificate>,
+}
+
+impl Round {
+    pub fn height(&self) -> Height {
+        self.vote.height
+    }
+}
+
+/// Each replica's verified votes for its newest checkpoints.
+pub(super) struct Votes(Vec<BTreeMap<Height, Signed<CheckpointVote>>>);
+
+impl Votes {
+    pub fn new(replica_count: usize) -> Self {
+        Self(vec![BTreeMap::new(); replica_count])
+    }
+
+    pub fn insert(&mut self, vote: Signed<CheckpointVote>) {
+        let votes = &mut self.0[vote.body.voter.index()];
+        // A reordered message must not take back a later vote's claims.
+        let count_claims = |vote: &CheckpointVote| {
+            vote.holds_changes.count_members() + vote.holds_all.count_members()
+        };
+        let is_older = votes.get(&vote.body.height).is_some_and(|known| {
+            known.body.root == vote.body.root
+                && count_claims(&known.body) > count_claims(&vote.body)
+        });
+        if !is_older {
+            votes.insert(vote.body.height, vote);
+        }
+        if votes.len() > MAX_VOTES_PER_VOTER {
+            votes.pop_first();
+        }
+    }
+
+    pub fn forget_voter(&mut self, voter: ReplicaId) {
+        self.0[voter.index()].clear();
+    }
+
+    /// Iterates over the votes for the same root as this replica's.
+    pub fn iter_matching<'a>(
+        &'a self,
+        round: &'a Round,
+    ) -> impl Iterator<Item = &'a Signed<CheckpointVote>> {
+        let votes = self.0.iter().filter_map(|votes| votes.get(&round.height()));
+        votes.filter(|vote| vote.body.root == round.vote.root)
+    }
+
+    /// Returns, for each bucket, the matching voters whose bitmap from `select` has it.
+    pub fn list_holders(
+        &self,
+        round: &Round,
+        select: impl Fn(&CheckpointVote) -> &BucketSet,
+    ) -> Vec<ReplicaSet> {
+        let mut holders = vec![ReplicaSet::EMPTY; round.snapshot.bucket_count().into()];
+        for Signed { body: vote, .. } in self.iter_matching(round) {
+            for (index, holders) in holders.iter_mut().enumerate() {
+                if select(vote).contains(BucketId(index as u16)) {
+                    holders.insert(vote.voter);
+                }
+            }
+        }
+        holders
+    }
+}

@@ -1,0 +1,172 @@
+//! The state that every replica derives from the order alone.
+//!
+//! Nothing in this module may depend on local timing, on outcomes, or on which checkpoint the
+//! replica started from: a difference would change the checkpoint root.
+
+pub(super) mod demotion;
+mod registry;
+mod selector;
+pub(super) mod session;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use selex_types::{
+    AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
+    ObjectId, Placement, Plan, Position, Report, RequestResult, ResultSlot, Sequence, Signed,
+    Snapshot, Timestamp,
+};
+
+use super::PlannedRequest;
+use crate::HashMap;
+pub(super) use registry::Registry;
+pub(super) use selector::Assignment;
+use session::Disposition;
+
+/// A checkpoint is cut early after this many bytes of blocks.
+const CHECKPOINT_INTERVAL_BYTES: usize = 32 << 20;
+
+pub(super) struct ReplicatedState {
+    /// The last applied block and request.
+    pub position: Position,
+    pub control: ControlState,
+    pub registry: Registry,
+    pub placement: Placement,
+    /// The stable checkpoint. It has the version of every object that `versions` lacks.
+    pub base: Arc<Snapshot>,
+    versions: HashMap<ObjectId, Sequence>,
+    last_cut_time: Timestamp,
+    bytes_since_cut: usize,
+}
+
+/// A request that was given a sequence number.
+pub(super) struct OrderedRequest {
+    pub sequence: Sequence,
+    pub caller: Caller,
+    pub result_slot: ResultSlot,
+    /// The assignment, or the result if the order alone decides it.
+    pub decision: Result<Assignment, RequestResult>,
+}
+
+/// The order's part of a checkpoint. The outcomes complete it later.
+#[derive(Debug)]
+pub(super) struct Cut {
+    pub position: Position,
+    pub control: ControlState,
+    /// The client partitions that changed since the previous cut.
+    pub client_tables: Vec<(usize, ClientTable)>,
+}
+
+impl ReplicatedState {
+    pub fn new(base: Arc<Snapshot>, client_tables: Vec<ClientTable>) -> Self {
+        Self {
+            position: base.position(),
+            control: base.control().clone(),
+            registry: Registry::new(client_tables),
+            placement: base.control().create_placement(),
+            versions: HashMap::default(),
+            last_cut_time: base.position().time,
+            bytes_since_cut: 0,
+            base,
+        }
+    }
+
+    pub fn decode(base: Arc<Snapshot>) -> Result<Self, DecodeError> {
+        let client_tables = base.decode_client_tables()?;
+        Ok(Self::new(base, client_tables))
+    }
+
+    /// Moves the base to a newer stable checkpoint that this state has passed.
+    pub fn advance_base(&mut self, base: Arc<Snapshot>) {
+        self.versions.retain(|_, version| *version > base.position().sequence);
+        self.base = base;
+    }
+
+    pub fn begin_block(&mut self, block: &Block) {
+        let (height, block_digest, time) = (block.height, block.digest, block.time);
+        self.position = Position { height, block_digest, time, sequence: self.position.sequence };
+        self.bytes_since_cut += block.payload.len();
+    }
+
+    pub fn apply_report(&mut self, cluster: ClusterId, report: &Signed<Report>) {
+        let reporter = self.control.membership.get_member(report.body.reporter);
+        if demotion::is_report_effective(&self.control, &report.body, self.position.time)
+            && reporter.is_some_and(|reporter| report.is_signed_by(cluster, reporter.key))
+        {
+            demotion::apply_report(&mut self.control, &report.body, self.position.time);
+        }
+    }
+
+    /// Gives `request` the next sequence number, or returns why it has no effect.
+    pub fn apply_request(
+        &mut self,
+        request: &PlannedRequest,
+    ) -> Result<OrderedRequest, Disposition> {
+        let (sequence, time) = (self.position.sequence.next(), self.position.time);
+        let client = request.request.body.id.client;
+        match session::classify_request(self.registry.get(client), request, time) {
+            Disposition::New => {}
+            disposition => return Err(disposition),
+        }
+        let record = self.registry.get_mut(client).expect("a new request's client is registered");
+        let result_slot = session::record_request(record, request, sequence, time)?;
+        let caller = Caller { client, roles: record.profile.roles };
+        self.position.sequence = sequence;
+        let decision = match &request.request.body.command {
+            Command::Service(_) => self.assign_request(caller, &request.plan).map_err(Err),
+            Command::Admin(command) => {
+                let height = self.position.height;
+                let result =
+                    self.registry.apply_command(&mut self.control, height, client, command);
+                Err(result.map(|()| Bytes::new()).map_err(Failure::Admin))
+            }
+        };
+        Ok(OrderedRequest { sequence, caller, result_slot, decision })
+    }
+
+    /// Returns a cut if a checkpoint lies at the end of this block.
+    pub fn end_block(&mut self) -> Option<Cut> {
+        let next_height = self.position.height.next();
+        let next_membership = &mut self.control.next_membership;
+        if let Some(membership) = next_membership.take_if(|next| next.first_height <= next_height) {
+            self.control.membership = membership;
+        }
+        let interval = Duration::from_millis(self.control.parameters.checkpoint_interval_ms.into());
+        if self.position.time < self.last_cut_time + interval
+            && self.bytes_since_cut < CHECKPOINT_INTERVAL_BYTES
+        {
+            return None;
+        }
+        self.last_cut_time = self.position.time;
+        self.bytes_since_cut = 0;
+        Some(Cut {
+            position: self.position,
+            control: self.control.clone(),
+            client_tables: self.registry.take_changed_tables(),
+        })
+    }
+
+    fn find_version(&self, object: ObjectId) -> Option<Sequence> {
+        let version = self.versions.get(&object).copied();
+        version.or_else(|| Some(self.base.find_object(object)?.version))
+    }
+
+    fn assign_request(&mut self, caller: Caller, plan: &Plan) -> Result<Assignment, Failure> {
+        let inputs: Vec<_> =
+            plan.accesses.iter().map(|access| self.find_version(access.object)).collect();
+        let mut created_count = 0;
+        for (access, _) in plan.accesses.iter().zip(&inputs).filter(|(_, input)| input.is_none()) {
+            match access.mode {
+                AccessMode::Create => created_count += 1,
+                _ => return Err(Failure::UnknownObject(access.object)),
+            }
+        }
+        if created_count > 0 {
+            self.registry.charge_created_objects(caller.client, created_count)?;
+        }
+        let sequence = self.position.sequence;
+        self.versions.extend(plan.iter_writes().map(|object| (object, sequence)));
+        Ok(selector::select_executors(&mut self.control, &self.placement, sequence, plan, inputs))
+    }
+}

@@ -1,0 +1,109 @@
+//! Counts the receipts for one request, and holds the outcome that this replica believes.
+
+use std::sync::Arc;
+
+use selex_types::{Outcome, ReplicaId, ReplicaSet, WorkerAddress, WorkerId};
+
+/// The replicas that stated one outcome.
+struct Claim {
+    outcome: Arc<Outcome>,
+    senders: ReplicaSet,
+    producers: Vec<WorkerAddress>,
+}
+
+#[derive(Default)]
+pub(super) struct Tally {
+    /// The believed claim, if any, is first.
+    claims: Vec<Claim>,
+    senders: ReplicaSet,
+    is_believed: bool,
+    is_certified: bool,
+}
+
+/// This replica's own execution and f + 1 receipts, or two of its own executions, disagree.
+#[derive(Debug)]
+pub(super) struct Contradiction;
+
+impl Tally {
+    /// Returns the tally of an outcome that the order alone decides.
+    pub fn from_order(outcome: Outcome) -> Self {
+        let senders = ReplicaSet::EMPTY;
+        let claims = vec![Claim { outcome: Arc::new(outcome), senders, producers: Vec::new() }];
+        Self { claims, senders, is_believed: true, is_certified: true }
+    }
+
+    /// Counts a receipt, and believes its outcome if it is this replica's own or has `quorum`
+    /// senders. Only a peer's first outcome counts.
+    pub fn add_receipt(
+        &mut self,
+        sender: ReplicaId,
+        worker: Option<WorkerId>,
+        outcome: Outcome,
+        is_own: bool,
+        quorum: usize,
+    ) -> Result<(), Contradiction> {
+        let index = self.claims.iter().position(|claim| *claim.outcome == outcome);
+        let is_repeated = index.is_some_and(|index| self.claims[index].senders.contains(sender));
+        if !self.senders.insert(sender) && !is_repeated && !is_own {
+            return Ok(());
+        }
+        let index = index.unwrap_or_else(|| {
+            let (senders, producers) = (ReplicaSet::EMPTY, Vec::with_capacity(quorum));
+            self.claims.reserve_exact(1);
+            self.claims.push(Claim { outcome: Arc::new(outcome), senders, producers });
+            self.claims.len() - 1
+        });
+        let claim = &mut self.claims[index];
+        claim.senders.insert(sender);
+        if let Some(worker) = worker {
+            claim.producers.retain(|producer| producer.replica != sender);
+            claim.producers.push(WorkerAddress { replica: sender, worker });
+        }
+        let is_certified = claim.senders.len() >= quorum;
+        if is_own || is_certified {
+            if self.is_believed && index != 0 {
+                return Err(Contradiction);
+            }
+            self.claims.swap(0, index);
+            self.is_believed = true;
+            self.is_certified |= is_certified;
+        }
+        Ok(())
+    }
+
+    pub fn get_believed(&self) -> Option<&Arc<Outcome>> {
+        self.is_believed.then(|| &self.claims[0].outcome)
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.is_certified
+    }
+
+    pub fn senders(&self) -> ReplicaSet {
+        self.senders
+    }
+
+    /// Returns the workers that claim to have executed to the believed outcome.
+    pub fn get_producers(&self) -> &[WorkerAddress] {
+        if self.is_believed { &self.claims[0].producers } else { &[] }
+    }
+
+    /// Returns the senders whose receipts contradict the certified outcome.
+    pub fn find_wrong_senders(&self) -> ReplicaSet {
+        if !self.is_certified {
+            return ReplicaSet::EMPTY;
+        }
+        self.senders.difference(self.claims[0].senders)
+    }
+
+    pub fn has_mismatch(&self) -> bool {
+        self.claims.len() > 1
+    }
+
+    /// Returns how many receipts the correct outcome has at least, supposing that one of the
+    /// senders outside `suspected` is correct.
+    pub fn count_reliable_receipts(&self, suspected: ReplicaSet) -> usize {
+        let counts = self.claims.iter().map(|claim| claim.senders.difference(suspected).len());
+        counts.filter(|&count| count > 0).min().unwrap_or(0)
+    }
+}

@@ -1,0 +1,164 @@
+//! The handle that callers use.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use selex_transport::Endpoint;
+use selex_types::limits::MAX_PAYLOAD_BYTES;
+use selex_types::{
+    AdminCommand, ClusterId, Membership, Query, QueryResponse, ReplicaId, ReplicaStatus, SecretKey,
+    Sequence,
+};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+use crate::driver::{Command, Driver, Shared};
+use crate::pending::Waiter;
+use crate::{
+    CallError, ClusterStatus, Identity, PreparedRequest, QueryError, Rejection, Statistics,
+    Uncertainty,
+};
+
+/// A reply that f + 1 replicas have sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    /// The request's position in the total order.
+    pub sequence: Sequence,
+    pub reply: Bytes,
+    /// f + 1 replicas refused the request at first, because of overload or catch-up.
+    pub was_refused: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// The timeout of [`Client::call`] and [`Client::call_admin`].
+    pub timeout: Duration,
+    /// Authenticates the connections. Only queries for the state and the history need it.
+    pub administrator_key: Option<SecretKey>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(30), administrator_key: None }
+    }
+}
+
+/// Connections to all replicas of a cluster. Clones share them, and they close with the last clone.
+#[derive(Clone)]
+pub struct Client {
+    commands: mpsc::UnboundedSender<Command>,
+    shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Starts to connect in the background. Must be called within a Tokio runtime.
+    pub fn new(cluster: ClusterId, membership: Membership) -> Self {
+        Self::with_options(cluster, membership, ClientOptions::default())
+    }
+
+    pub fn with_options(cluster: ClusterId, membership: Membership, options: ClientOptions) -> Self {
+        let shared = Arc::new(Shared {
+            membership: watch::Sender::new(membership),
+            statistics: Default::default(),
+            connection_failed: Notify::new(),
+        });
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let endpoint = Endpoint::new(cluster, options.administrator_key.as_ref());
+        tokio::spawn(Driver::new(endpoint, shared.clone()).run(receiver));
+        tokio::spawn(crate::refresh::follow_membership(commands.downgrade(), shared.clone()));
+        Self { commands, shared, timeout: options.timeout }
+    }
+
+    /// Sends `payload` to the service as a new request. To be able to resolve a timeout, use
+    /// [`Identity::prepare_request`] and [`Self::send_request`] instead.
+    pub async fn call(&self, identity: &Identity, payload: Bytes) -> Result<Accepted, CallError> {
+        self.send_request(&identity.prepare_request(payload), self.timeout).await
+    }
+
+    pub async fn call_admin(
+        &self,
+        identity: &Identity,
+        command: AdminCommand,
+    ) -> Result<Accepted, CallError> {
+        self.send_request(&identity.prepare_admin_request(command), self.timeout).await
+    }
+
+    /// Sends `request`, and retries until it is answered or `timeout` has passed.
+    /// [`Duration::MAX`] never passes. Dropping the future ends the retries.
+    pub async fn send_request(
+        &self,
+        request: &PreparedRequest,
+        timeout: Duration,
+    ) -> Result<Accepted, CallError> {
+        // Replicas would close the connection, which other requests share.
+        if request.submit_frame().len() > selex_types::limits::MAX_CLIENT_MESSAGE_BYTES {
+            let byte_count = request.submit_frame().len();
+            let cause = format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
+            return Err(Rejection::Invalid(cause).into());
+        }
+        let (result, receiver) = oneshot::channel();
+        let waiter = Waiter { result, timeout, deadline: Instant::now().checked_add(timeout) };
+        // If the driver is gone, the command is dropped and the receiver fails.
+        let _ = self.commands.send(Command::Send(request.clone(), waiter));
+        receiver.await.unwrap_or(Err(Uncertainty::Stopped.into()))
+    }
+
+    /// Asks one replica, which may lie. Fails as soon as its connection does.
+    pub async fn query_replica(
+        &self,
+        replica: ReplicaId,
+        query: Query,
+        timeout: Duration,
+    ) -> Result<QueryResponse, QueryError> {
+        send_query(&self.commands, replica, query, timeout).await
+    }
+
+    /// Returns one replica's report on itself.
+    pub async fn get_replica_status(
+        &self,
+        replica: ReplicaId,
+        timeout: Duration,
+    ) -> Result<ReplicaStatus, QueryError> {
+        match self.query_replica(replica, Query::Status, timeout).await? {
+            QueryResponse::Status(status) => Ok(*status),
+            _ => Err(QueryError::UnexpectedResponse { replica }),
+        }
+    }
+
+    /// Asks all replicas for their reports, and compares them.
+    pub async fn get_cluster_status(&self, timeout: Duration) -> ClusterStatus {
+        let replicas = self.shared.membership.borrow().quorums().all().iter();
+        let reports = replicas.map(|replica| self.get_replica_status(replica, timeout));
+        ClusterStatus::compare_reports(futures::future::join_all(reports).await)
+    }
+
+    /// Returns the current membership and its later changes. Store each change: a client whose
+    /// membership has fewer than f + 1 correct members left cannot learn the current one.
+    pub fn watch_membership(&self) -> watch::Receiver<Membership> {
+        self.shared.membership.subscribe()
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        *self.shared.statistics.lock()
+    }
+}
+
+pub(crate) async fn send_query(
+    commands: &mpsc::UnboundedSender<Command>,
+    replica: ReplicaId,
+    query: Query,
+    timeout: Duration,
+) -> Result<QueryResponse, QueryError> {
+    let (responder, receiver) = oneshot::channel();
+    // If the driver is gone, the command is dropped and the receiver fails.
+    let _ = commands.send(Command::Query(replica, query, responder));
+    match tokio::time::timeout(timeout, receiver).await {
+        Ok(Ok(result)) => result,
+        Ok(Err(_)) => {
+            Err(QueryError::Unreachable { replica, cause: Uncertainty::Stopped.to_string() })
+        }
+        Err(_) => Err(QueryError::Timeout { replica, timeout }),
+    }
+}

@@ -1,0 +1,185 @@
+//! The task that owns a client's connections, and feeds the tracker and the queries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{AbortHandle, BoxStream, SelectAll};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Priority, Purpose};
+use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
+use selex_types::{Member, Membership, Query, ReplicaId, ReplicaSet, ServerMessage, decode};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::Instant;
+
+use crate::pending::Waiter;
+use crate::queries::{Queries, Responder};
+use crate::tracker::Tracker;
+use crate::{PreparedRequest, QueryError, Statistics};
+
+/// The queue holds a resubmission of about 100,000 small requests. Polls recover what it drops.
+const LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 32 << 20);
+/// The most commands, and the most events, between two flushes.
+const BATCH_SIZE: usize = 256;
+const IDLE_SLEEP: Duration = Duration::from_secs(3600);
+
+/// Each command belongs to a waiting caller, which bounds the channel.
+pub(crate) enum Command {
+    Send(PreparedRequest, Waiter),
+    Query(ReplicaId, Query, Responder),
+    SetMembership(Membership),
+}
+
+/// What the driver publishes.
+pub(crate) struct Shared {
+    pub membership: watch::Sender<Membership>,
+    pub statistics: Mutex<Statistics>,
+    pub connection_failed: Notify,
+}
+
+pub(crate) struct Driver {
+    endpoint: Endpoint,
+    shared: Arc<Shared>,
+    peers: Vec<Peer>,
+    events: SelectAll<BoxStream<'static, (ReplicaId, LinkEvent)>>,
+    tracker: Tracker,
+    queries: Queries,
+}
+
+struct Peer {
+    sender: FrameSender,
+    events: AbortHandle,
+}
+
+impl Driver {
+    pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
+        let membership = shared.membership.borrow().clone();
+        let (tracker, queries) = (Tracker::new(membership.quorums()), Queries::default());
+        let mut driver =
+            Self { endpoint, shared, peers: Vec::new(), events: SelectAll::new(), tracker, queries };
+        let members = membership.quorums().all().iter().zip(&membership.members);
+        driver.peers = members.map(|(id, member)| driver.dial_replica(id, member)).collect();
+        driver
+    }
+
+    fn dial_replica(&mut self, replica: ReplicaId, member: &Member) -> Peer {
+        let (sender, link) =
+            Link::dial(&self.endpoint, &member.client_address, member.key, Purpose::Client, LIMITS);
+        let (stream, events) = futures::stream::abortable(link.map(move |event| (replica, event)));
+        self.events.push(stream.boxed());
+        Peer { sender, events }
+    }
+
+    /// Runs until the last client handle is dropped.
+    pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        let mut batch = Vec::new();
+        let mut timer = std::pin::pin!(tokio::time::sleep(IDLE_SLEEP));
+        loop {
+            tokio::select! {
+                count = commands.recv_many(&mut batch, BATCH_SIZE) => {
+                    if count == 0 {
+                        return;
+                    }
+                    let now = Instant::now();
+                    batch.drain(..).for_each(|command| self.handle_command(command, now));
+                }
+                Some(event) = self.events.next() => self.handle_ready_events(event),
+                () = &mut timer => timer.as_mut().reset(Instant::now() + IDLE_SLEEP),
+            }
+            self.tracker.handle_timeouts(Instant::now());
+            self.flush_outbox();
+            *self.shared.statistics.lock() = self.tracker.statistics;
+            // A timer that fires early costs less than moving it for each request.
+            if let Some(deadline) = self.tracker.get_next_deadline()
+                && deadline < timer.deadline()
+            {
+                timer.as_mut().reset(deadline);
+            }
+        }
+    }
+
+    fn handle_command(&mut self, command: Command, now: Instant) {
+        match command {
+            Command::Send(request, waiter) => self.tracker.submit_request(request, waiter, now),
+            Command::Query(replica, _, responder) if replica.index() >= self.peers.len() => {
+                let cause = format!("the cluster has {} replicas", self.peers.len());
+                let _ = responder.send(Err(QueryError::Unreachable { replica, cause }));
+            }
+            Command::Query(replica, query, responder) => {
+                let frame = self.queries.start_query(replica, query, responder);
+                self.tracker.outbox.push((ReplicaSet::single(replica), frame));
+            }
+            Command::SetMembership(membership) => self.set_membership(membership),
+        }
+    }
+
+    fn set_membership(&mut self, membership: Membership) {
+        let previous = self.shared.membership.send_replace(membership.clone());
+        for (replica, member) in previous.quorums().all().iter().zip(&membership.members) {
+            if previous.get_member(replica) != Some(member) {
+                self.peers[replica.index()].events.abort();
+                self.peers[replica.index()] = self.dial_replica(replica, member);
+                self.handle_disconnected(replica, "its member was replaced");
+                self.tracker.handle_replaced(replica);
+            }
+        }
+    }
+
+    fn handle_ready_events(&mut self, (replica, event): (ReplicaId, LinkEvent)) {
+        let now = Instant::now();
+        self.handle_event(replica, event, now);
+        for _ in 0..BATCH_SIZE {
+            let Some(Some((replica, event))) = self.events.next().now_or_never() else { break };
+            self.handle_event(replica, event, now);
+        }
+    }
+
+    fn handle_event(&mut self, replica: ReplicaId, event: LinkEvent, now: Instant) {
+        match event {
+            LinkEvent::Frame(frame) => self.handle_frame(replica, &frame, now),
+            LinkEvent::Connected => {
+                // Frames for a disconnected replica are discarded, and must not be sent twice.
+                self.flush_outbox();
+                let frames = self.queries.iter_frames(replica);
+                self.tracker.outbox.extend(frames.map(|frame| (ReplicaSet::single(replica), frame)));
+                self.tracker.handle_connected(replica);
+            }
+            LinkEvent::Disconnected(error) => {
+                tracing::debug!(%replica, %error, "connection failed");
+                self.handle_disconnected(replica, &error.to_string());
+                self.shared.connection_failed.notify_one();
+            }
+        }
+    }
+
+    fn handle_disconnected(&mut self, replica: ReplicaId, cause: &str) {
+        self.tracker.handle_disconnected(replica, cause);
+        self.queries.handle_disconnected(replica, cause);
+    }
+
+    fn handle_frame(&mut self, replica: ReplicaId, frame: &Bytes, now: Instant) {
+        match decode(frame) {
+            Ok(ServerMessage::Reply { request_digest, answer }) => {
+                self.tracker.handle_answer(replica, request_digest, answer, now);
+            }
+            Ok(ServerMessage::Refusal { request_digest, reason }) => {
+                self.tracker.handle_refusal(replica, request_digest, reason, now);
+            }
+            Ok(ServerMessage::QueryResponse { query_id, response }) => {
+                self.queries.handle_response(replica, query_id, response);
+            }
+            Err(error) => tracing::debug!(%replica, %error, "ignored a frame"),
+        }
+    }
+
+    fn flush_outbox(&mut self) {
+        let connected = self.tracker.get_connected();
+        for (recipients, frame) in self.tracker.outbox.drain(..) {
+            for replica in recipients.intersection(connected).iter() {
+                // Links are lossy, and polls recover a dropped frame.
+                let _ = self.peers[replica.index()].sender.send(frame.clone(), Priority::Immediate);
+            }
+        }
+    }
+}

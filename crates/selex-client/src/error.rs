@@ -1,0 +1,65 @@
+use std::time::Duration;
+
+use selex_types::{ClientId, Failure, ReplicaId, Sequence};
+
+/// Why a call has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request changed nothing, and never will.
+    #[error("rejected: {0}")]
+    Rejected(#[from] Rejection),
+    /// 2f + 1 replicas do not accept the key.
+    #[error(
+        "unauthorized: client {client} is unregistered or revoked, or this is not its current key"
+    )]
+    Unauthorized { client: ClientId },
+    /// f + 1 replicas still refused the request at the timeout. Another may have queued it, so it
+    /// may take effect. Send the same [`PreparedRequest`](crate::PreparedRequest) again.
+    #[error(
+        "overloaded: the cluster refused the request for {timeout:?}; it may still take effect, \
+         so repeat the same request later"
+    )]
+    Overloaded { timeout: Duration },
+    /// The request may have taken effect, or not.
+    #[error("outcome unknown: {0}")]
+    OutcomeUnknown(#[from] Uncertainty),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("invalid request: {0}")]
+    Invalid(String),
+    #[error("another process with this key used the same request number; make a new request")]
+    NumberReused,
+    /// The request was ordered at `sequence`, and failed.
+    #[error("{failure}")]
+    Failed { sequence: Sequence, failure: Failure },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Uncertainty {
+    /// Sending the same [`PreparedRequest`](crate::PreparedRequest) again resolves this.
+    #[error("no f + 1 matching replies within {timeout:?}; {connectivity}")]
+    Timeout { timeout: Duration, connectivity: String },
+    /// The request no longer executes. Read the state to learn whether it did.
+    #[error(
+        "the cluster no longer has the request's session, and will not execute it from now on; \
+         read the state to learn whether it did earlier"
+    )]
+    SessionExpired,
+    #[error("the client's runtime has shut down")]
+    Stopped,
+}
+
+/// Why one replica gave no response to a query.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QueryError {
+    #[error("replica {replica} is unreachable: {cause}")]
+    Unreachable { replica: ReplicaId, cause: String },
+    #[error("replica {replica} did not respond within {timeout:?}")]
+    Timeout { replica: ReplicaId, timeout: Duration },
+    #[error("replica {replica} requires an administrator's key for this query")]
+    Unauthorized { replica: ReplicaId },
+    #[error("replica {replica} sent a response of the wrong kind")]
+    UnexpectedResponse { replica: ReplicaId },
+}

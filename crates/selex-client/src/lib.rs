@@ -1,0 +1,36 @@
+//! The async client of a selex cluster.
+//!
+//! A [`Client`] keeps one connection to each replica, and carries the requests of any number of
+//! [`Identity`] values. It sends a request to all replicas, and accepts an answer once f + 1
+//! distinct replicas have sent it. It retries until the timeout, and a request takes effect at most
+//! once however often it is sent.
+//!
+//! ```no_run
+//! # use selex_client::{CallError, Client, Identity};
+//! # use selex_types::{ClientId, ClusterId, Membership, SecretKey};
+//! # async fn example(cluster: ClusterId, membership: Membership, key: SecretKey)
+//! # -> Result<(), CallError> {
+//! let client = Client::new(cluster, membership);
+//! let identity = Identity::new(cluster, ClientId(7), key);
+//! let accepted = client.call(&identity, "payload".into()).await?;
+//! println!("sequence {}: {:?}", accepted.sequence, accepted.reply);
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod driver;
+mod error;
+mod identity;
+mod pending;
+mod polling;
+mod queries;
+mod refresh;
+mod status;
+mod tracker;
+
+pub use client::{Accepted, Client, ClientOptions};
+pub use error::{CallError, QueryError, Rejection, Uncertainty};
+pub use identity::{Identity, PreparedRequest};
+pub use status::{ClusterStatus, ReplicaReport, ReplicaState};
+pub use tracker::Statistics;

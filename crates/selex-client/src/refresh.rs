@@ -1,0 +1,58 @@
+//! Follows membership changes. A newer membership is adopted only when f + 1 current members report
+//! it, so at least one correct replica vouches for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use selex_types::{Membership, Query, QueryResponse};
+use tokio::sync::mpsc;
+
+use crate::client::send_query;
+use crate::driver::{Command, Shared};
+
+const REFRESH_PERIOD: Duration = Duration::from_secs(5);
+/// The shortest time between two checks while a connection keeps failing.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Checks at the start, periodically and after connection failures, until the client is dropped.
+pub(crate) async fn follow_membership(
+    commands: mpsc::WeakUnboundedSender<Command>,
+    shared: Arc<Shared>,
+) {
+    while let Some(commands) = commands.upgrade() {
+        let current = shared.membership.borrow().clone();
+        if let Some(newer) = find_newer_membership(&commands, &current).await {
+            tracing::info!(epoch = newer.epoch, "adopted a new membership");
+            // The driver outlives every strong sender, unless the runtime is shutting down.
+            let _ = commands.send(Command::SetMembership(newer));
+        }
+        drop(commands);
+        tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
+        let _ = tokio::time::timeout(REFRESH_PERIOD, shared.connection_failed.notified()).await;
+    }
+}
+
+async fn find_newer_membership(
+    commands: &mpsc::UnboundedSender<Command>,
+    current: &Membership,
+) -> Option<Membership> {
+    let ask = |replica| send_query(commands, replica, Query::Membership, QUERY_TIMEOUT);
+    let mut responses: FuturesUnordered<_> = current.quorums().all().iter().map(ask).collect();
+    let mut reports = Vec::new();
+    while let Some(response) = responses.next().await {
+        if let Ok(QueryResponse::Membership(report)) = response
+            && report.epoch > current.epoch
+            && report.members.len() == current.members.len()
+        {
+            let earlier_count = reports.iter().filter(|earlier| **earlier == report).count();
+            if earlier_count + 1 >= current.quorums().weak() {
+                return Some(report);
+            }
+            reports.push(report);
+        }
+    }
+    None
+}

@@ -2,7 +2,7 @@
 
 use selex_service::{Context, Service, run_request};
 use selex_types::{
-    BucketId, FetchMessage, Object, ObjectEntry, ObjectVersion, Outcome, Sequence, Task,
+    BucketId, FetchMessage, Object, ObjectEntry, ObjectId, ObjectVersion, Outcome, Sequence, Task,
     WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
@@ -13,7 +13,7 @@ pub struct WorkerConfig {
     pub thread_count: usize,
     /// The capacity of the cache of object versions.
     pub cache_bytes: u64,
-    /// The highest rate at which repair fetches objects.
+    /// The highest rate at which repair fetches objects. Must be positive.
     pub repair_bytes_per_second: u64,
 }
 
@@ -49,8 +49,8 @@ pub enum Input {
     },
     /// The oldest unanswered [`Action::Store`] has finished.
     Stored(StoreResult),
-    /// The scrubber found this stored version damaged.
-    Damaged(ObjectVersion),
+    /// The scrubber has removed a damaged version of this object.
+    Damaged(ObjectId),
 }
 
 #[derive(Debug)]
@@ -68,7 +68,7 @@ pub enum Action {
     Load {
         id: LoadId,
         key: ObjectVersion,
-        is_urgent: bool,
+        purpose: LoadPurpose,
     },
     /// Run the operation after all earlier ones, then give [`Input::Stored`].
     Store(StoreOperation),
@@ -77,25 +77,36 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LoadId(pub u64);
 
+/// Why a version is loaded, in descending priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoadPurpose {
+    /// A task or a checkpoint waits for it.
+    Foreground,
+    /// A peer asked for it. An older version is of no use, so it may be reported as absent.
+    Serving,
+    Repair,
+}
+
 #[derive(Debug)]
 pub enum LoadResult {
     Absent,
     /// The worker verifies `object` before it executes on it.
-    Found { version: Sequence, object: Object },
-    /// The stored `version` failed the store's own checks.
-    Damaged { version: Sequence },
+    Found {
+        version: Sequence,
+        object: Object,
+    },
+    /// The version failed the store's own checks, and the store has removed it.
+    Damaged,
 }
 
 #[derive(Debug)]
 pub enum StoreOperation {
     /// Answer [`StoreResult::Presence`].
     CheckPresence(Vec<ObjectEntry>),
-    /// Store each version, unless it is already stored.
+    /// Store each version, unless it is already stored with the same digest.
     Write(Vec<(ObjectVersion, Object)>),
     /// Make all stored versions durable.
     Sync,
-    /// Delete exactly this version.
-    Remove(ObjectVersion),
     /// [`WorkerCommand::Prune`].
     Prune(Vec<ObjectVersion>),
     /// [`WorkerCommand::Release`].
@@ -104,7 +115,7 @@ pub enum StoreOperation {
 
 #[derive(Debug)]
 pub enum StoreResult {
-    /// For each entry of [`StoreOperation::CheckPresence`], whether it is stored.
+    /// For each entry of [`StoreOperation::CheckPresence`], whether it is stored with its digest.
     Presence(Vec<bool>),
     /// The result of every other operation.
     Done,

@@ -1,35 +1,209 @@
-//! The worker.
+//! The worker: it executes tasks, keeps object versions, and exchanges them with other workers.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `scheduler` | collects each task's inputs, and executes the oldest ready task first |
+//! | `holding` | puts the versions of hold jobs on disk |
+//! | `serving` | answers fetches |
+//! | `memory` | own outputs and the cache |
+//! | `acquisition` | gets a version from disk or from a peer, and verifies it |
+//! | `sources` | which worker to ask next, and how long to wait for it |
+//!
+//! Bytes reach a task or the disk only from an own execution or through `acquisition`.
 
-#![allow(dead_code)]
-
+mod acquisition;
+mod holding;
 mod interface;
+mod memory;
+mod outbox;
+mod scheduler;
+mod serving;
+mod sources;
+mod store_queue;
+#[cfg(test)]
+mod tests;
 
+use selex_types::{
+    FetchMessage, Object, ObjectVersion, Timestamp, WorkerCommand, WorkerCounters, WorkerEvent,
+};
+
+use acquisition::{Acquirer, Progress};
+use holding::Holder;
 pub use interface::*;
-use selex_types::{Timestamp, WorkerCounters};
+use memory::Memory;
+use outbox::Outbox;
+use scheduler::Scheduler;
+use serving::Server;
 
 /// Give it any number of inputs with [`Worker::handle`], then call [`Worker::poll_actions`]. Also
-/// call that at [`Worker::get_deadline`].
+/// call that at [`Worker::get_deadline`]. The time must not decrease.
 pub struct Worker {
-    config: WorkerConfig,
+    scheduler: Scheduler,
+    holder: Holder,
+    server: Server,
+    acquirer: Acquirer,
+    context: Context,
+}
+
+/// What every part of the worker uses.
+struct Context {
+    now: Timestamp,
+    memory: Memory,
+    outbox: Outbox,
 }
 
 impl Worker {
     pub fn new(config: WorkerConfig) -> Self {
-        Self { config }
+        let memory = Memory::new(config.cache_bytes);
+        Self {
+            scheduler: Scheduler::new(config.thread_count),
+            holder: Holder::new(config.repair_bytes_per_second),
+            server: Server::default(),
+            acquirer: Acquirer::new(config.address),
+            context: Context { now: Timestamp(0), memory, outbox: Outbox::default() },
+        }
     }
 
-    pub fn handle(&mut self, _now: Timestamp, _input: Input) {}
+    pub fn handle(&mut self, now: Timestamp, input: Input) {
+        self.context.now = now;
+        let context = &mut self.context;
+        match input {
+            Input::Command(command) => self.handle_command(command),
+            Input::Message { sender, message } => self.handle_message(sender, message),
+            Input::Unreachable(source) => self.acquirer.handle_unreachable(context, source),
+            Input::Executed { output, cpu_us } => self.handle_execution(output, cpu_us),
+            Input::Loaded { id, result } => self.handle_load(id, result),
+            Input::Stored(result) => self.holder.handle_store_result(context, result),
+            Input::Damaged(object) => context.outbox.report_damage(object),
+        }
+        self.handle_progress();
+    }
 
     /// Handles the timeouts up to `now`, starts the work that can start, and appends all actions.
-    pub fn poll_actions(&mut self, _now: Timestamp, _actions: &mut Vec<Action>) {}
+    pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        self.context.now = now;
+        self.acquirer.handle_timeouts(&mut self.context);
+        loop {
+            self.handle_progress();
+            self.scheduler.start_work(&mut self.context, &mut self.acquirer);
+            self.holder.start_work(&mut self.context, &mut self.acquirer);
+            if !self.acquirer.has_progress() {
+                break;
+            }
+        }
+        self.context.outbox.drain_into(actions);
+    }
 
     /// Returns when to call [`Worker::poll_actions`] if no input arrives first.
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        None
+        self.acquirer.get_deadline().into_iter().chain(self.holder.get_deadline()).min()
     }
 
     /// Returns the counters, except the bytes sent and written, which the driver knows.
     pub fn get_counters(&self) -> WorkerCounters {
-        WorkerCounters::default()
+        self.context.outbox.counters
+    }
+
+    fn handle_command(&mut self, command: WorkerCommand) {
+        let context = &mut self.context;
+        match command {
+            WorkerCommand::Directory(directory) => {
+                self.holder.set_bucket_count(directory.parameters.bucket_count);
+                self.acquirer.set_directory(*directory);
+            }
+            WorkerCommand::Execute(task) => self.scheduler.add_task(task),
+            WorkerCommand::Resolve { key, location } => self.scheduler.resolve(key, &location),
+            WorkerCommand::Cancel(sequence) => self.scheduler.cancel_task(sequence),
+            WorkerCommand::Hold(job) => self.holder.add_job(context, job),
+            WorkerCommand::Stabilize { sequence, changes } => {
+                self.scheduler.cancel_tasks_through(sequence);
+                self.holder.supersede(context, &changes);
+                context.memory.release_outputs_through(sequence);
+            }
+            WorkerCommand::Prune(keys) => self.holder.prune(context, keys),
+            WorkerCommand::Release { bucket, sequence } => {
+                self.holder.release(context, bucket, sequence);
+            }
+        }
+    }
+
+    fn handle_message(&mut self, sender: Peer, message: FetchMessage) {
+        let context = &mut self.context;
+        match (message, sender) {
+            (FetchMessage::Request { fetch_id, key, base }, requester) => {
+                let request = serving::Request { requester, fetch_id, key, base };
+                self.server.handle_request(context, request);
+            }
+            (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source)) => {
+                self.acquirer.handle_response(context, source, fetch_id, delta);
+            }
+            (FetchMessage::Response { .. }, Peer::Connection(_)) => {}
+        }
+    }
+
+    fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {
+        let ExecutionOutput { sequence, outcome, versions } = output;
+        self.scheduler.finish_task(sequence);
+        self.context.outbox.report(WorkerEvent::Executed { sequence, outcome, cpu_us });
+        for (key, object) in versions {
+            self.acquirer.accept_output(key, &object);
+            self.supply_version(key, &object);
+            self.context.memory.insert_output(key, object);
+        }
+    }
+
+    fn handle_load(&mut self, id: LoadId, result: LoadResult) {
+        let context = &mut self.context;
+        let Some((key, purpose)) = context.outbox.finish_load(id) else { return };
+        let found = match result {
+            LoadResult::Found { version, object } => {
+                context.outbox.counters.disk_read_count += 1;
+                Some((version, object))
+            }
+            LoadResult::Absent => None,
+            LoadResult::Damaged => {
+                context.outbox.report_damage(key.object);
+                None
+            }
+        };
+        match purpose {
+            LoadPurpose::Serving => self.server.handle_load(context, id, found),
+            _ => self.acquirer.handle_load(context, id, key, found),
+        }
+    }
+
+    fn handle_progress(&mut self) {
+        while let Some(progress) = self.acquirer.pop_progress() {
+            match progress {
+                Progress::Verified { key, object, is_repair } => {
+                    self.supply_version(key, &object);
+                    // Repair touches every object once, and would evict the ones in use.
+                    if !is_repair {
+                        self.context.memory.insert_cached(key, object);
+                    }
+                }
+                Progress::Unavailable(key) if self.is_needed(key) => {
+                    self.context.outbox.report(WorkerEvent::Unavailable(key));
+                }
+                Progress::Unavailable(key) => self.acquirer.cancel(key),
+                Progress::RetryDue(key) => {
+                    self.holder.postpone_entries(key);
+                    if self.is_needed(key) {
+                        self.acquirer.retry(&mut self.context, key);
+                    } else {
+                        self.acquirer.cancel(key);
+                    }
+                }
+            }
+        }
+    }
+
+    fn supply_version(&mut self, key: ObjectVersion, object: &Object) {
+        self.scheduler.supply_version(key, object);
+        self.holder.supply_version(&mut self.context, key, object);
+    }
+
+    fn is_needed(&self, key: ObjectVersion) -> bool {
+        self.scheduler.is_waiting_for(key) || self.holder.is_waiting_for(key)
     }
 }

@@ -1,0 +1,398 @@
+//! Gets a version with a believed digest from disk or from a peer.
+//!
+//! An acquisition runs in rounds. A round loads the newest stored version at or below the needed
+//! one, which is either the result or the base of a delta. It then asks one source after another:
+//! the next one at once after a miss or a mismatch, and otherwise after a timeout. A late response
+//! still counts. After a failed round and a backoff, the worker retries or cancels.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use selex_types::{
+    Digest, Directory, FetchMessage, Object, ObjectDelta, ObjectVersion, Sequence, Timestamp,
+    WorkerAddress, WorkerEvent,
+};
+
+use super::sources::Sources;
+use super::{Context, LoadId, LoadPurpose, Peer};
+use crate::HashMap;
+
+/// A version is reported as unavailable after fetching for this long, even within the first round.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(300);
+/// Each timeout doubles the next, up to this, so that a large object is not sent by every source.
+const MAX_DOUBLED_TIMEOUT: Duration = Duration::from_millis(400);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// A response that is later than this is ignored.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+const UNRESPONSIVE_PENALTY: Duration = Duration::from_secs(2);
+const WRONG_BYTES_PENALTY: Duration = Duration::from_secs(10);
+const INITIAL_MEAN_BYTES: usize = 256 << 10;
+
+pub enum Progress {
+    Verified {
+        key: ObjectVersion,
+        object: Object,
+        is_repair: bool,
+    },
+    Unavailable(ObjectVersion),
+    /// The backoff has ended. Call [`Acquirer::retry`] or [`Acquirer::cancel`].
+    RetryDue(ObjectVersion),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Loading(LoadId),
+    /// Waits for the response to this request.
+    Asking {
+        fetch_id: u64,
+        source: WorkerAddress,
+    },
+    /// Waits for any of the workers that the round had not asked one by one.
+    Broadcasting,
+    Backoff,
+}
+
+struct Acquisition {
+    digest: Digest,
+    producers: Vec<WorkerAddress>,
+    is_repair: bool,
+    /// Untrusted. Once set it never changes, so that every response applies to it.
+    base: Option<Object>,
+    /// Lower identifiers belong to an earlier acquisition of the version, with another base.
+    first_fetch_id: u64,
+    stage: Stage,
+    stage_deadline: Option<Timestamp>,
+    report_deadline: Option<Timestamp>,
+    /// The sources of this round.
+    asked: Vec<WorkerAddress>,
+    timeout_count: u32,
+    failed_round_count: u32,
+}
+
+impl Acquisition {
+    fn get_deadline(&self) -> Option<Timestamp> {
+        self.stage_deadline.into_iter().chain(self.report_deadline).min()
+    }
+
+    /// The only way in which bytes from disk or from a peer become trusted.
+    fn verify_object(&self, key: ObjectVersion, object: Object) -> Result<Progress, Object> {
+        if object.digest() != self.digest {
+            return Err(object);
+        }
+        Ok(Progress::Verified { key, object, is_repair: self.is_repair })
+    }
+}
+
+struct SentRequest {
+    key: ObjectVersion,
+    source: WorkerAddress,
+    sent_at: Timestamp,
+    is_repair: bool,
+}
+
+pub struct Acquirer {
+    sources: Sources,
+    acquisitions: HashMap<ObjectVersion, Acquisition>,
+    deadlines: BTreeSet<(Timestamp, ObjectVersion)>,
+    /// Unanswered requests by identifier, and so by age. They outlive their acquisitions, because
+    /// late responses are what raises the timeout.
+    requests: BTreeMap<u64, SentRequest>,
+    next_fetch_id: u64,
+    mean_bytes: usize,
+    progress: VecDeque<Progress>,
+}
+
+impl Acquirer {
+    pub fn new(own_address: WorkerAddress) -> Self {
+        Self {
+            sources: Sources::new(own_address),
+            acquisitions: HashMap::default(),
+            deadlines: BTreeSet::new(),
+            requests: BTreeMap::new(),
+            next_fetch_id: 0,
+            mean_bytes: INITIAL_MEAN_BYTES,
+            progress: VecDeque::new(),
+        }
+    }
+
+    pub fn set_directory(&mut self, directory: Directory) {
+        self.sources.set_directory(directory);
+    }
+
+    /// Returns the mean size of recently acquired versions.
+    pub fn get_mean_bytes(&self) -> usize {
+        self.mean_bytes
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.deadlines.first().map(|&(deadline, _)| deadline)
+    }
+
+    pub fn has_progress(&self) -> bool {
+        !self.progress.is_empty()
+    }
+
+    pub fn pop_progress(&mut self) -> Option<Progress> {
+        self.progress.pop_front()
+    }
+
+    /// Starts to acquire a version that is not in memory, or joins its running acquisition.
+    pub fn acquire(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        digest: Digest,
+        producers: &[WorkerAddress],
+        is_repair: bool,
+    ) {
+        if let Some(acquisition) = self.acquisitions.get_mut(&key) {
+            acquisition.is_repair &= is_repair;
+            acquisition.producers.extend(producers);
+            acquisition.producers.sort_unstable();
+            acquisition.producers.dedup();
+            return;
+        }
+        // Identifiers follow the clock, so a response to an earlier process matches no request.
+        self.next_fetch_id = self.next_fetch_id.max(context.now.0 << 8);
+        let base = context.memory.find_base(key);
+        // The disk is rarely ahead of memory, so the first round skips it then.
+        let skips_disk = base.is_some_and(|(version, _)| version < key.version);
+        let mut acquisition = Acquisition {
+            digest,
+            producers: producers.to_vec(),
+            is_repair,
+            base: base.map(|(_, object)| object.clone()),
+            first_fetch_id: self.next_fetch_id,
+            stage: Stage::Backoff,
+            stage_deadline: None,
+            report_deadline: None,
+            asked: Vec::new(),
+            timeout_count: 0,
+            failed_round_count: 0,
+        };
+        // A declared write that changed nothing leaves another version with the same digest.
+        if let Some(Ok(verified)) =
+            base.map(|(_, base)| acquisition.verify_object(key, base.clone()))
+        {
+            return self.finish_acquisition(verified);
+        }
+        if skips_disk {
+            self.ask_next_source(context, key, &mut acquisition);
+        } else {
+            start_load(context, key, &mut acquisition);
+        }
+        self.insert_acquisition(key, acquisition);
+    }
+
+    pub fn retry(&mut self, context: &mut Context, key: ObjectVersion) {
+        let Some(mut acquisition) = self.take_acquisition(key) else { return };
+        start_load(context, key, &mut acquisition);
+        self.insert_acquisition(key, acquisition);
+    }
+
+    pub fn cancel(&mut self, key: ObjectVersion) {
+        self.take_acquisition(key);
+    }
+
+    /// Ends the acquisition that an own execution has made unnecessary.
+    pub fn accept_output(&mut self, key: ObjectVersion, object: &Object) {
+        if self.acquisitions.get(&key).is_some_and(|running| running.digest == object.digest()) {
+            self.cancel(key);
+        }
+    }
+
+    pub fn handle_load(
+        &mut self,
+        context: &mut Context,
+        id: LoadId,
+        key: ObjectVersion,
+        found: Option<(Sequence, Object)>,
+    ) {
+        let Some(mut acquisition) = self.take_acquisition(key) else { return };
+        if let Some((version, object)) = found {
+            let object = match acquisition.verify_object(key, object) {
+                Ok(verified) => return self.finish_acquisition(verified),
+                Err(object) => object,
+            };
+            if version == key.version && acquisition.failed_round_count == 0 {
+                context.outbox.report_damage(key.object);
+            }
+            acquisition.base.get_or_insert(object);
+        }
+        if acquisition.stage == Stage::Loading(id) {
+            self.ask_next_source(context, key, &mut acquisition);
+        }
+        self.insert_acquisition(key, acquisition);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        source: WorkerAddress,
+        fetch_id: u64,
+        delta: Option<ObjectDelta>,
+    ) {
+        if self.requests.get(&fetch_id).is_none_or(|request| request.source != source) {
+            return;
+        }
+        let SentRequest { key, sent_at, is_repair, .. } =
+            self.requests.remove(&fetch_id).expect("the request was just found");
+        if delta.is_some() {
+            let latency = context.now.duration_since(sent_at);
+            self.sources.record_latency(source.replica, latency, is_repair);
+        }
+        let Some(mut acquisition) = self.take_acquisition(key) else { return };
+        if let Some(delta) = delta.filter(|_| fetch_id >= acquisition.first_fetch_id) {
+            let byte_count: usize = delta.pages.iter().flatten().map(|page| page.len()).sum();
+            let object = acquisition.base.clone().unwrap_or_default().apply_delta(delta);
+            if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
+                context.outbox.counters.fetch_count += 1;
+                context.outbox.counters.fetched_bytes += byte_count as u64;
+                return self.finish_acquisition(verified);
+            }
+            self.sources.penalize(source.replica, context.now + WRONG_BYTES_PENALTY);
+            context.outbox.report(WorkerEvent::WrongBytes(source.replica));
+        }
+        if acquisition.stage == (Stage::Asking { fetch_id, source }) {
+            self.ask_next_source(context, key, &mut acquisition);
+        }
+        self.insert_acquisition(key, acquisition);
+    }
+
+    /// Treats the requests to `source` as misses.
+    pub fn handle_unreachable(&mut self, context: &mut Context, source: WorkerAddress) {
+        let requests = self.requests.iter().filter(|(_, request)| request.source == source);
+        let fetch_ids: Vec<u64> = requests.map(|(&fetch_id, _)| fetch_id).collect();
+        for fetch_id in fetch_ids {
+            self.sources.penalize(source.replica, context.now + UNRESPONSIVE_PENALTY);
+            self.handle_response(context, source, fetch_id, None);
+        }
+    }
+
+    pub fn handle_timeouts(&mut self, context: &mut Context) {
+        let now = context.now;
+        while let Some(oldest) = self.requests.first_entry()
+            && oldest.get().sent_at + RESPONSE_TIMEOUT <= now
+        {
+            oldest.remove();
+        }
+        while let Some(&(_, key)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now)
+        {
+            let mut acquisition =
+                self.take_acquisition(key).expect("a deadline has an acquisition");
+            if acquisition.report_deadline.take_if(|deadline| *deadline <= now).is_some() {
+                self.progress.push_back(Progress::Unavailable(key));
+            }
+            if acquisition.stage_deadline.take_if(|deadline| *deadline <= now).is_some() {
+                self.end_stage(context, key, &mut acquisition);
+            }
+            self.insert_acquisition(key, acquisition);
+        }
+    }
+
+    fn end_stage(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        acquisition: &mut Acquisition,
+    ) {
+        match acquisition.stage {
+            Stage::Asking { source, .. } => {
+                self.sources.penalize(source.replica, context.now + UNRESPONSIVE_PENALTY);
+                acquisition.timeout_count += 1;
+                self.ask_next_source(context, key, acquisition);
+            }
+            Stage::Broadcasting => self.fail_round(context.now, key, acquisition),
+            Stage::Loading(_) | Stage::Backoff => self.progress.push_back(Progress::RetryDue(key)),
+        }
+    }
+
+    fn ask_next_source(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        acquisition: &mut Acquisition,
+    ) {
+        let now = context.now;
+        let is_first_round = acquisition.failed_round_count == 0;
+        if is_first_round && acquisition.asked.is_empty() && !acquisition.is_repair {
+            acquisition.report_deadline = Some(now + UNAVAILABLE_TIMEOUT);
+        }
+        let Acquisition { producers, asked, .. } = &*acquisition;
+        if let Some(source) = self.sources.find_source(now, key, producers, asked) {
+            let fetch_id = self.send_request(context, key, acquisition, source);
+            acquisition.stage = Stage::Asking { fetch_id, source };
+        } else {
+            // What repair cannot find has usually been superseded and pruned everywhere.
+            let remaining = self.sources.list_remaining_workers(asked);
+            if remaining.is_empty() || (acquisition.is_repair && is_first_round) {
+                return self.fail_round(now, key, acquisition);
+            }
+            for source in remaining {
+                self.send_request(context, key, acquisition, source);
+            }
+            acquisition.stage = Stage::Broadcasting;
+        }
+        let timeout = self.sources.get_timeout(acquisition.is_repair);
+        let doubled = double_duration(timeout, acquisition.timeout_count, MAX_DOUBLED_TIMEOUT);
+        acquisition.stage_deadline = Some(now + timeout.max(doubled));
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        key: ObjectVersion,
+        acquisition: &mut Acquisition,
+        source: WorkerAddress,
+    ) -> u64 {
+        let fetch_id = self.next_fetch_id;
+        self.next_fetch_id += 1;
+        acquisition.asked.push(source);
+        let (sent_at, is_repair) = (context.now, acquisition.is_repair);
+        self.requests.insert(fetch_id, SentRequest { key, source, sent_at, is_repair });
+        let base = acquisition.base.as_ref().map(Object::get_page_digests).unwrap_or_default();
+        context.outbox.send(Peer::Worker(source), FetchMessage::Request { fetch_id, key, base });
+        fetch_id
+    }
+
+    fn fail_round(&mut self, now: Timestamp, key: ObjectVersion, acquisition: &mut Acquisition) {
+        let backoff = double_duration(MIN_BACKOFF, acquisition.failed_round_count, MAX_BACKOFF);
+        acquisition.failed_round_count = acquisition.failed_round_count.saturating_add(1);
+        acquisition.asked.clear();
+        acquisition.stage = Stage::Backoff;
+        acquisition.stage_deadline = Some(now + backoff);
+        acquisition.report_deadline = None;
+        self.progress.push_back(Progress::Unavailable(key));
+    }
+
+    fn finish_acquisition(&mut self, verified: Progress) {
+        if let Progress::Verified { object, .. } = &verified {
+            self.mean_bytes = (self.mean_bytes * 15 + object.len()) / 16;
+        }
+        self.progress.push_back(verified);
+    }
+
+    /// An acquisition is changed only while it is taken out, which keeps `deadlines` consistent.
+    fn take_acquisition(&mut self, key: ObjectVersion) -> Option<Acquisition> {
+        let acquisition = self.acquisitions.remove(&key)?;
+        if let Some(deadline) = acquisition.get_deadline() {
+            self.deadlines.remove(&(deadline, key));
+        }
+        Some(acquisition)
+    }
+
+    fn insert_acquisition(&mut self, key: ObjectVersion, acquisition: Acquisition) {
+        self.deadlines.extend(acquisition.get_deadline().map(|deadline| (deadline, key)));
+        self.acquisitions.insert(key, acquisition);
+    }
+}
+
+fn start_load(context: &mut Context, key: ObjectVersion, acquisition: &mut Acquisition) {
+    let purpose = if acquisition.is_repair { LoadPurpose::Repair } else { LoadPurpose::Foreground };
+    acquisition.stage = Stage::Loading(context.outbox.start_load(key, purpose));
+}
+
+fn double_duration(initial: Duration, doubling_count: u32, maximum: Duration) -> Duration {
+    initial.saturating_mul(1 << doubling_count.min(16)).min(maximum)
+}

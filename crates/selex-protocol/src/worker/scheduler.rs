@@ -1,0 +1,277 @@
+//! Collects the inputs of tasks, and starts executions.
+//!
+//! A task waits in the backlog, is admitted to collect its inputs, becomes ready, and runs. Each
+//! step takes shared writes first, then the oldest task. Admission bounds the bytes that waiting
+//! tasks keep in memory. The first task in that order is always admitted, and it depends on no
+//! later one, so the bound cannot deadlock.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use selex_types::{Location, Object, ObjectVersion, Sequence, Task, TaskInput};
+
+use super::acquisition::Acquirer;
+use super::{Action, Context, Execution};
+use crate::HashMap;
+
+/// The bound on the inputs of admitted tasks, loaded or expected.
+const PREFETCH_BYTES: usize = 96 << 20;
+/// The least that an input counts for until it arrives. It bounds the concurrent acquisitions.
+const MIN_RESERVED_BYTES: usize = 64 << 10;
+/// Short tasks are queued for the threads up to this cost per thread, so that their results can
+/// come back in batches. It is also how long an older task can wait behind them.
+const QUEUED_COST_US_PER_THREAD: u64 = 1500;
+/// The least that a task counts for against that cost.
+const MIN_COST_US: u32 = 25;
+
+/// The order in which tasks are admitted and started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_ordinary: bool,
+    sequence: Sequence,
+}
+
+struct PendingTask {
+    task: Task,
+    rank: Rank,
+    /// One per access. Empty until the task is admitted.
+    inputs: Vec<Option<Object>>,
+    /// What each missing input counts for.
+    reserved_bytes_per_input: usize,
+}
+
+impl PendingTask {
+    fn is_admitted(&self) -> bool {
+        self.inputs.len() == self.task.inputs.len()
+    }
+
+    fn find_input_index(&self, key: ObjectVersion) -> usize {
+        let index = self.task.plan.accesses.iter().position(|access| access.object == key.object);
+        index.expect("a task waits only for objects that it accesses")
+    }
+
+    fn get_location(&self, key: ObjectVersion) -> Option<&Location> {
+        match &self.task.inputs[self.find_input_index(key)] {
+            TaskInput::Version { location, .. } => location.as_ref(),
+            TaskInput::Absent => None,
+        }
+    }
+
+    /// Shared objects stay in memory anyway, so they count for nothing.
+    fn count_prefetch_bytes(&self) -> usize {
+        let inputs = self.task.plan.accesses.iter().zip(&self.inputs);
+        let unshared = inputs.filter(|(access, _)| !access.object.is_shared());
+        unshared
+            .map(|(_, input)| input.as_ref().map_or(self.reserved_bytes_per_input, Object::len))
+            .sum()
+    }
+}
+
+fn iter_input_keys(task: &Task) -> impl Iterator<Item = ObjectVersion> {
+    task.plan.accesses.iter().zip(&task.inputs).filter_map(|(access, input)| match *input {
+        TaskInput::Version { version, .. } => {
+            Some(ObjectVersion { object: access.object, version })
+        }
+        TaskInput::Absent => None,
+    })
+}
+
+#[derive(Default)]
+pub struct Scheduler {
+    thread_count: usize,
+    /// The tasks that have not started.
+    tasks: BTreeMap<Sequence, PendingTask>,
+    backlog: BTreeSet<Rank>,
+    /// Includes the ready tasks.
+    admitted: BTreeSet<Rank>,
+    ready: BTreeSet<Rank>,
+    prefetch_bytes: usize,
+    /// Each missing input, with the task that needs it.
+    missing_inputs: BTreeSet<(ObjectVersion, Sequence)>,
+    /// Missing inputs that may have to be acquired now.
+    inputs_to_request: Vec<(ObjectVersion, Sequence)>,
+    /// The cost of each execution that the driver has.
+    running: HashMap<Sequence, u32>,
+    running_cost_us: u64,
+}
+
+impl Scheduler {
+    pub fn new(thread_count: usize) -> Self {
+        Self { thread_count: thread_count.max(1), ..Self::default() }
+    }
+
+    pub fn add_task(&mut self, task: Task) {
+        let sequence = task.sequence;
+        assert_eq!(task.inputs.len(), task.plan.accesses.len(), "inputs of task {sequence}");
+        if self.is_pending(sequence) {
+            return;
+        }
+        let is_ordinary = !task.plan.iter_writes().any(|object| object.is_shared());
+        let rank = Rank { is_ordinary, sequence };
+        self.missing_inputs.extend(iter_input_keys(&task).map(|key| (key, sequence)));
+        self.backlog.insert(rank);
+        let pending = PendingTask { task, rank, inputs: Vec::new(), reserved_bytes_per_input: 0 };
+        self.tasks.insert(sequence, pending);
+    }
+
+    pub fn resolve(&mut self, key: ObjectVersion, location: &Location) {
+        for sequence in self.list_waiting_tasks(key) {
+            let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
+            let index = pending.find_input_index(key);
+            pending.task.inputs[index] =
+                TaskInput::Version { version: key.version, location: Some(location.clone()) };
+            self.inputs_to_request.push((key, sequence));
+        }
+    }
+
+    pub fn cancel_task(&mut self, sequence: Sequence) {
+        let Some(pending) = self.remove_task(sequence) else { return };
+        for key in iter_input_keys(&pending.task) {
+            self.missing_inputs.remove(&(key, sequence));
+        }
+        // Tasks that waited for its outputs must get them from elsewhere.
+        for object in pending.task.plan.iter_writes() {
+            let key = ObjectVersion { object, version: sequence };
+            let waiting = self.list_waiting_tasks(key);
+            self.inputs_to_request.extend(waiting.into_iter().map(|waiting| (key, waiting)));
+        }
+    }
+
+    pub fn cancel_tasks_through(&mut self, sequence: Sequence) {
+        while let Some((&oldest, _)) = self.tasks.range(..=sequence).next() {
+            self.cancel_task(oldest);
+        }
+    }
+
+    pub fn finish_task(&mut self, sequence: Sequence) {
+        self.running_cost_us -= self.running.remove(&sequence).map_or(0, u64::from);
+    }
+
+    /// Gives a trusted version to the admitted tasks that wait for it.
+    pub fn supply_version(&mut self, key: ObjectVersion, object: &Object) {
+        for sequence in self.list_waiting_tasks(key) {
+            let pending = &self.tasks[&sequence];
+            let location = pending.get_location(key);
+            if location.is_some_and(|location| location.digest != object.digest()) {
+                self.inputs_to_request.push((key, sequence));
+            } else if pending.is_admitted() {
+                self.set_input(sequence, key, object.clone());
+            }
+        }
+    }
+
+    pub fn is_waiting_for(&self, key: ObjectVersion) -> bool {
+        self.iter_waiting_tasks(key).next().is_some()
+    }
+
+    pub fn start_work(&mut self, context: &mut Context, acquirer: &mut Acquirer) {
+        for (key, sequence) in std::mem::take(&mut self.inputs_to_request) {
+            if self.missing_inputs.contains(&(key, sequence)) && self.tasks[&sequence].is_admitted()
+            {
+                self.request_input(context, acquirer, sequence, key);
+            }
+        }
+        // Starting an execution frees bytes, which may admit more tasks.
+        loop {
+            while let Some(rank) = self.pop_admissible_task() {
+                self.admit_task(context, acquirer, rank);
+            }
+            if !self.can_start_execution() {
+                return;
+            }
+            let Some(&rank) = self.ready.first() else { return };
+            self.start_execution(context, rank.sequence);
+        }
+    }
+
+    fn pop_admissible_task(&mut self) -> Option<Rank> {
+        let next = self.backlog.first()?;
+        let is_first = self.admitted.first().is_none_or(|first| next < first);
+        (is_first || self.prefetch_bytes < PREFETCH_BYTES).then(|| self.backlog.pop_first())?
+    }
+
+    fn admit_task(&mut self, context: &mut Context, acquirer: &mut Acquirer, rank: Rank) {
+        let pending = self.tasks.get_mut(&rank.sequence).expect("a backlog task is pending");
+        let create_input = |input: &TaskInput| (*input == TaskInput::Absent).then(Object::default);
+        pending.inputs = pending.task.inputs.iter().map(create_input).collect();
+        pending.reserved_bytes_per_input = acquirer.get_mean_bytes().max(MIN_RESERVED_BYTES);
+        self.prefetch_bytes += pending.count_prefetch_bytes();
+        self.admitted.insert(rank);
+        let keys: Vec<ObjectVersion> = iter_input_keys(&pending.task).collect();
+        if keys.is_empty() {
+            self.ready.insert(rank);
+        }
+        for key in keys {
+            self.request_input(context, acquirer, rank.sequence, key);
+        }
+    }
+
+    /// Takes the input from memory, or acquires it unless a pending task is going to produce it.
+    fn request_input(
+        &mut self,
+        context: &mut Context,
+        acquirer: &mut Acquirer,
+        sequence: Sequence,
+        key: ObjectVersion,
+    ) {
+        let location = self.tasks[&sequence].get_location(key);
+        let digest = location.map(|location| location.digest);
+        if let Some(object) = context.memory.get_version(key, digest) {
+            context.outbox.counters.cache_hit_count += 1;
+            self.set_input(sequence, key, object.clone());
+        } else if let Some(location) = location
+            && !self.is_pending(key.version)
+        {
+            acquirer.acquire(context, key, location.digest, &location.producers, false);
+        }
+    }
+
+    fn set_input(&mut self, sequence: Sequence, key: ObjectVersion, object: Object) {
+        self.missing_inputs.remove(&(key, sequence));
+        let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
+        let index = pending.find_input_index(key);
+        self.prefetch_bytes -= pending.count_prefetch_bytes();
+        pending.inputs[index] = Some(object);
+        self.prefetch_bytes += pending.count_prefetch_bytes();
+        if pending.inputs.iter().all(Option::is_some) {
+            self.ready.insert(pending.rank);
+        }
+    }
+
+    /// A few executions are queued ahead, so that a thread never waits for the state machine.
+    fn can_start_execution(&self) -> bool {
+        self.running.len() < self.thread_count + self.thread_count.div_ceil(3)
+            || self.running_cost_us < QUEUED_COST_US_PER_THREAD * self.thread_count as u64
+    }
+
+    fn start_execution(&mut self, context: &mut Context, sequence: Sequence) {
+        let PendingTask { task, inputs, .. } =
+            self.remove_task(sequence).expect("a ready task is pending");
+        let cost_us = task.plan.cost_us.max(MIN_COST_US);
+        self.running.insert(sequence, cost_us);
+        self.running_cost_us += u64::from(cost_us);
+        let inputs = inputs.into_iter().flatten().collect();
+        context.outbox.push(Action::Execute(Execution { task, inputs }));
+    }
+
+    fn remove_task(&mut self, sequence: Sequence) -> Option<PendingTask> {
+        let pending = self.tasks.remove(&sequence)?;
+        self.prefetch_bytes -= pending.count_prefetch_bytes();
+        for stage in [&mut self.backlog, &mut self.admitted, &mut self.ready] {
+            stage.remove(&pending.rank);
+        }
+        Some(pending)
+    }
+
+    fn is_pending(&self, sequence: Sequence) -> bool {
+        self.tasks.contains_key(&sequence) || self.running.contains_key(&sequence)
+    }
+
+    fn iter_waiting_tasks(&self, key: ObjectVersion) -> impl Iterator<Item = Sequence> {
+        let range = (key, Sequence(0))..=(key, Sequence(u64::MAX));
+        self.missing_inputs.range(range).map(|&(_, sequence)| sequence)
+    }
+
+    fn list_waiting_tasks(&self, key: ObjectVersion) -> Vec<Sequence> {
+        self.iter_waiting_tasks(key).collect()
+    }
+}

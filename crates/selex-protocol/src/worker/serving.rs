@@ -1,0 +1,64 @@
+//! Answers fetches from memory or disk.
+//!
+//! Every request gets exactly one response. Served versions do not enter the cache, so a peer's
+//! repair or a backup cannot evict anything. The requester verifies what it gets.
+
+use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+use selex_types::{Digest, FetchMessage, Object, ObjectVersion, Sequence};
+
+use super::{Context, LoadId, LoadPurpose, Outbox, Peer};
+use crate::HashMap;
+
+/// A peer with this many pending loads is told that the worker is too busy.
+const MAX_LOAD_COUNT_PER_PEER: usize = 64;
+
+pub struct Request {
+    pub requester: Peer,
+    pub fetch_id: u64,
+    pub key: ObjectVersion,
+    pub base: Vec<Digest>,
+}
+
+impl Request {
+    fn respond(self, outbox: &mut Outbox, object: Option<&Object>) {
+        let delta = object.map(|object| object.compute_delta(&self.base));
+        outbox.send(self.requester, FetchMessage::Response { fetch_id: self.fetch_id, delta });
+    }
+}
+
+#[derive(Default)]
+pub struct Server {
+    loading: HashMap<LoadId, Request>,
+    load_counts: HashMap<Peer, usize>,
+}
+
+impl Server {
+    pub fn handle_request(&mut self, context: &mut Context, request: Request) {
+        let Context { memory, outbox, .. } = context;
+        if let Some(object) = memory.peek_version(request.key, None) {
+            return request.respond(outbox, Some(object));
+        }
+        let load_count = self.load_counts.get(&request.requester).copied().unwrap_or(0);
+        if load_count >= MAX_LOAD_COUNT_PER_PEER
+            || request.base.len() > MAX_OBJECT_BYTES / PAGE_BYTES
+        {
+            return request.respond(outbox, None);
+        }
+        self.load_counts.insert(request.requester, load_count + 1);
+        self.loading.insert(outbox.start_load(request.key, LoadPurpose::Serving), request);
+    }
+
+    pub fn handle_load(
+        &mut self,
+        context: &mut Context,
+        id: LoadId,
+        found: Option<(Sequence, Object)>,
+    ) {
+        let Some(request) = self.loading.remove(&id) else { return };
+        if let Some(load_count @ 2..) = self.load_counts.remove(&request.requester) {
+            self.load_counts.insert(request.requester, load_count - 1);
+        }
+        let exact = found.filter(|(version, _)| *version == request.key.version);
+        request.respond(&mut context.outbox, exact.as_ref().map(|(_, object)| object));
+    }
+}

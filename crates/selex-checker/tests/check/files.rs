@@ -1,0 +1,77 @@
+//! Merging of histories, and files that cannot be checked.
+
+use std::time::Duration;
+
+use selex_checker::*;
+
+use crate::server::*;
+
+#[test]
+fn clock_skew_is_allowed_only_between_machines() {
+    let mut server = Server::new();
+    server.read_margin(3).sent_at.0 += 1_000;
+    server.deposit(3);
+    let mut records = server.list_records();
+    let read = records.remove(1);
+    let count_violations = |machine: &str, skew_us| {
+        let header = Header { machine: machine.into(), ..server.header.clone() };
+        let clock_skew = Duration::from_micros(skew_us);
+        let files = [(&server.header, records.clone()), (&header, vec![read.clone()])];
+        check_files(&files, &CheckOptions { clock_skew, ..Default::default() }).violation_count
+    };
+    assert_eq!(count_violations("another machine", 1_000), 0);
+    assert_eq!(count_violations("another machine", 900), 1);
+    assert_eq!(count_violations(&server.header.machine, 1_000), 1);
+}
+
+#[test]
+fn later_run_needs_the_earlier_history_or_the_changed_objects() {
+    let mut server = Server::new();
+    server.serve_traffic(30);
+    let earlier = (&server.header.clone(), server.list_records());
+    let initial_objects = server.objects.iter().map(|(&object, contents)| Record::InitialObject {
+        object,
+        bytes: contents.to_vec().into(),
+    });
+    let initial_objects: Vec<Record> = initial_objects.collect();
+    server.requests.clear();
+    server.header.start_sequence = server.sequence;
+    server.serve_traffic(30);
+    assert!(server.check_history().violation_count > 0);
+
+    let later = (&server.header, [initial_objects, server.list_records()].concat());
+    for (files, expected_count) in [(vec![later.clone()], 30), (vec![later, earlier], 60)] {
+        let report = check_files(&files, &CheckOptions::default());
+        assert_eq!((report.checked_count, report.violations), (expected_count, vec![]));
+    }
+}
+
+#[test]
+fn every_truncation_and_changed_byte_is_an_error() {
+    let mut server = Server::with_state(1, 100);
+    server.deposit(0);
+    let directory = tempfile::tempdir().unwrap();
+    let path = write_history(&directory.path().join("a"), &server.header, &server.list_records());
+    let original = std::fs::read(&path).unwrap();
+    let check_bytes = |bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        check_histories(&[&path], &CheckOptions::default(), |_, _| {})
+    };
+    for index in 0..original.len() {
+        assert!(matches!(check_bytes(&original[..index]), Err(HistoryError::Incomplete(_))));
+        let mut changed = original.clone();
+        changed[index] ^= 0x10;
+        assert!(check_bytes(&changed).is_err(), "byte {index} is not covered");
+    }
+}
+
+#[test]
+fn histories_of_different_clusters_are_not_merged() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [1, 2].map(|portfolio_count| {
+        let header = Server::with_state(portfolio_count, 100).header;
+        write_history(&directory.path().join(portfolio_count.to_string()), &header, &[])
+    });
+    let result = check_histories(&paths, &CheckOptions::default(), |_, _| {});
+    assert!(matches!(result, Err(HistoryError::DifferentClusters { .. })));
+}

@@ -1,0 +1,5 @@
+//! Records histories of a single correct or faulty server, and checks them.
+
+mod files;
+mod server;
+mod violations;

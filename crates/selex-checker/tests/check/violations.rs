@@ -1,0 +1,216 @@
+//! The checker passes correct histories, and finds each kind of violation.
+
+use selex_checker::*;
+use selex_margin::Operation;
+use selex_types::{Digest, Failure, ObjectId, Sequence};
+
+use crate::server::*;
+
+macro_rules! assert_violations {
+    ($report:expr, $pattern:pat) => {
+        let violations = $report.violations;
+        assert!(matches!(&violations[..], $pattern), "{violations:#?}");
+    };
+}
+
+fn create_used_server() -> Server {
+    let mut server = Server::new();
+    server.serve_traffic(100);
+    server
+}
+
+#[test]
+fn correct_history_passes() {
+    let mut server = create_used_server();
+    server.read_margin(1_000);
+    server.call(&Operation::OpenPortfolio { portfolio: 1_000, owner: None });
+    let duplicate = server.deposit(1_000).clone();
+    server.requests.push(duplicate);
+    server.read_margin(0).action = Action::Admin;
+    let expected = Report {
+        checked_count: 103,
+        duplicate_count: 1,
+        checked_object_count: PORTFOLIO_COUNT + 2,
+        ..Report::default()
+    };
+    assert_eq!(server.check_history(), expected);
+}
+
+#[test]
+fn objects_survive_unloading_between_batches() {
+    let mut server = Server::new();
+    let mut final_states = Vec::new();
+    server.call(&Operation::OpenPortfolio { portfolio: 1_000, owner: None });
+    // Each final state ends a batch.
+    for _ in 0..60 {
+        server.serve_traffic(7);
+        final_states.push(Record::FinalState(server.get_final_state()));
+    }
+    server.deposit(1_000);
+    let records = [server.list_records(), final_states].concat();
+    let report = check_files(&[(&server.header, records)], &CheckOptions::default());
+    assert_eq!((report.checked_count, report.violations), (422, vec![]));
+}
+
+#[test]
+fn wrong_reply_fails() {
+    for result in [Ok(vec![0; 49].into()), Err(Failure::ObjectQuotaExceeded { quota: 1 })] {
+        let mut server = create_used_server();
+        get_acceptance(server.read_margin(3)).result = result;
+        assert_violations!(
+            server.check_history(),
+            [Violation::WrongReply { sequence: Sequence(101), .. }]
+        );
+    }
+}
+
+#[test]
+fn skipped_filler_work_fails() {
+    let mut server = Server::with_state(2, 100);
+    let header = server.header.clone();
+    server.header.settings.iterations_per_ms = 0;
+    server.read_margin(1);
+    server.header = header;
+    assert_violations!(server.check_history(), [Violation::WrongReply { .. }]);
+}
+
+#[test]
+fn lost_write_fails() {
+    let mut server = create_used_server();
+    let before = server.objects.clone();
+    server.deposit(3);
+    server.objects = before;
+    assert_violations!(
+        server.check_history(),
+        [Violation::WrongFinalState { object: ObjectId(3), .. }]
+    );
+    server.read_margin(3);
+    assert_violations!(server.check_history(), [Violation::WrongReply { .. }, _]);
+}
+
+#[test]
+fn read_of_an_old_version_fails() {
+    let mut server = create_used_server();
+    let before = server.objects.clone();
+    server.deposit(3);
+    let after = std::mem::replace(&mut server.objects, before);
+    server.read_margin(3);
+    server.objects = after;
+    assert_violations!(
+        server.check_history(),
+        [Violation::WrongReply { sequence: Sequence(102), .. }]
+    );
+}
+
+#[test]
+fn read_ordered_before_an_already_accepted_write_fails() {
+    let mut server = create_used_server();
+    let read = server.read_margin(3);
+    read.sent_at.0 += 16;
+    get_acceptance(read).accepted_at.0 += 20;
+    server.deposit(3);
+    let (lower, higher) = (Sequence(101), Sequence(102));
+    let expected = Violation::RealTimeOrder { lower, higher, delay_us: 1 };
+    assert_eq!(server.check_history().violations, [expected]);
+}
+
+#[test]
+fn duplicate_with_a_second_sequence_fails() {
+    let mut server = create_used_server();
+    let first = server.deposit(3).clone();
+    let second = server.deposit(3);
+    (second.request_id, second.action) = (first.request_id, first.action);
+    assert_violations!(server.check_history(), [Violation::DoubleExecution { .. }, ..]);
+}
+
+#[test]
+fn second_execution_that_no_client_saw_fails() {
+    let mut server = create_used_server();
+    server.read_margin(3);
+    server.requests.pop();
+    assert_violations!(
+        server.check_history(),
+        [Violation::UnexplainedSequences { gap_count: 1, first_gap: Sequence(101), .. }]
+    );
+}
+
+#[test]
+fn write_applied_twice_at_one_sequence_fails() {
+    let mut server = create_used_server();
+    server.deposit(3);
+    server.sequence.0 -= 1;
+    server.deposit(3);
+    server.requests.pop();
+    assert_violations!(server.check_history(), [Violation::WrongFinalState { .. }]);
+}
+
+#[test]
+fn contradictory_replies_fail() {
+    let mut server = create_used_server();
+    let mut duplicate = server.read_margin(3).clone();
+    get_acceptance(&mut duplicate).result = Ok(Default::default());
+    server.requests.insert(0, duplicate);
+    assert_violations!(server.check_history(), [Violation::ContradictoryReplies { .. }]);
+
+    server.requests[0].request_id = u64::MAX;
+    assert_violations!(server.check_history(), [Violation::SharedSequence(Sequence(101))]);
+}
+
+#[test]
+fn wrong_missing_or_extra_final_object_fails() {
+    let mut server = Server::new();
+    server.deposit(3);
+    let changes: [fn(&mut FinalState); 3] = [
+        |state| state.digests[9].1 = Digest::ZERO,
+        |state| _ = state.digests.remove(9),
+        |state| state.digests.push((ObjectId(1_000), Digest::ZERO)),
+    ];
+    let request = Record::Request(server.requests[0].clone());
+    for change in changes {
+        let mut state = server.get_final_state();
+        change(&mut state);
+        let records = vec![request.clone(), Record::FinalState(state)];
+        let report = check_files(&[(&server.header, records)], &CheckOptions::default());
+        assert_violations!(report, [Violation::WrongFinalState { .. }]);
+    }
+    let report = check_files(&[(&server.header, vec![request])], &CheckOptions::default());
+    assert_violations!(report, [Violation::MissingFinalState]);
+}
+
+#[test]
+fn unanswered_write_makes_only_dependent_results_unverifiable() {
+    let mut server = create_used_server();
+    server.deposit(3).acceptance = None;
+    let (source, destination) = (3, 4);
+    server.call(&Operation::TransferPosition { source, destination, instrument: 0, quantity: 1 });
+    server.read_margin(4);
+    server.read_margin(5);
+    let report = server.check_history();
+    assert_eq!((report.checked_count, report.unverified_count), (101, 4));
+    assert_eq!((report.unanswered_count, report.violation_count), (1, 0));
+}
+
+#[test]
+fn unanswered_write_without_a_gap_must_have_no_effect() {
+    let mut server = create_used_server();
+    let before = server.objects.clone();
+    server.deposit(3).acceptance = None;
+    server.sequence.0 -= 1;
+    assert_violations!(server.check_history(), [Violation::WrongFinalState { .. }]);
+    server.objects = before;
+    assert_violations!(server.check_history(), []);
+}
+
+#[test]
+fn shards_together_check_everything_once() {
+    let mut server = create_used_server();
+    get_acceptance(server.read_margin(3)).result = Ok(Default::default());
+    let reports = [0, 1, 2].map(|index| {
+        let options = CheckOptions { shard: Shard::new(index, 3).unwrap(), ..Default::default() };
+        check_files(&[(&server.header, server.list_records())], &options)
+    });
+    let sum = |get_count: fn(&Report) -> u64| reports.iter().map(get_count).sum::<u64>();
+    assert_eq!(sum(|report| report.checked_count), 101);
+    assert_eq!(sum(|report| report.checked_object_count), PORTFOLIO_COUNT + 1);
+    assert_eq!(sum(|report| report.violation_count), 1);
+}

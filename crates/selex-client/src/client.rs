@@ -58,7 +58,11 @@ impl Client {
         Self::with_options(cluster, membership, ClientOptions::default())
     }
 
-    pub fn with_options(cluster: ClusterId, membership: Membership, options: ClientOptions) -> Self {
+    pub fn with_options(
+        cluster: ClusterId,
+        membership: Membership,
+        options: ClientOptions,
+    ) -> Self {
         let shared = Arc::new(Shared {
             membership: watch::Sender::new(membership),
             statistics: Default::default(),
@@ -95,7 +99,8 @@ impl Client {
         // Replicas would close the connection, which other requests share.
         if request.submit_frame().len() > selex_types::limits::MAX_CLIENT_MESSAGE_BYTES {
             let byte_count = request.submit_frame().len();
-            let cause = format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
+            let cause =
+                format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
             return Err(Rejection::Invalid(cause).into());
         }
         let (result, receiver) = oneshot::channel();

@@ -56,8 +56,14 @@ impl Driver {
     pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
         let membership = shared.membership.borrow().clone();
         let (tracker, queries) = (Tracker::new(membership.quorums()), Queries::default());
-        let mut driver =
-            Self { endpoint, shared, peers: Vec::new(), events: SelectAll::new(), tracker, queries };
+        let mut driver = Self {
+            endpoint,
+            shared,
+            peers: Vec::new(),
+            events: SelectAll::new(),
+            tracker,
+            queries,
+        };
         let members = membership.quorums().all().iter().zip(&membership.members);
         driver.peers = members.map(|(id, member)| driver.dial_replica(id, member)).collect();
         driver
@@ -142,7 +148,9 @@ impl Driver {
                 // Frames for a disconnected replica are discarded, and must not be sent twice.
                 self.flush_outbox();
                 let frames = self.queries.iter_frames(replica);
-                self.tracker.outbox.extend(frames.map(|frame| (ReplicaSet::single(replica), frame)));
+                self.tracker
+                    .outbox
+                    .extend(frames.map(|frame| (ReplicaSet::single(replica), frame)));
                 self.tracker.handle_connected(replica);
             }
             LinkEvent::Disconnected(error) => {

@@ -153,7 +153,12 @@ impl Drop for Prepared {
 impl PreparedRequest {
     fn new(request: Request, session: Option<Arc<Session>>) -> Self {
         let submit_frame = encode(&ClientMessage::Submit(request.clone()));
-        Self(Arc::new(Prepared { digest: request.compute_digest(), request, submit_frame, session }))
+        Self(Arc::new(Prepared {
+            digest: request.compute_digest(),
+            request,
+            submit_frame,
+            session,
+        }))
     }
 
     /// Wraps a request that an earlier process prepared and stored, to learn its outcome.
@@ -202,7 +207,8 @@ mod tests {
     #[test]
     fn held_request_holds_back_the_acknowledgement() {
         let identity = create_identity();
-        let get_acknowledged = || identity.prepare_request(Bytes::new()).request().body.acknowledged;
+        let get_acknowledged =
+            || identity.prepare_request(Bytes::new()).request().body.acknowledged;
         let held = identity.prepare_request(Bytes::new());
         let first = held.id().number;
         assert_eq!([get_acknowledged(), get_acknowledged()], [first, first]);

@@ -99,8 +99,12 @@ impl ClusterStatus {
     pub fn compare_reports(results: Vec<Result<ReplicaStatus, QueryError>>) -> Self {
         let quorums = Quorums { replica_count: results.len() };
         let reports = Reports { statuses: results.iter().flatten().collect(), quorums };
-        let replicas: Vec<_> =
-            quorums.all().iter().zip(&results).map(|(id, result)| reports.judge_replica(id, result)).collect();
+        let replicas: Vec<_> = quorums
+            .all()
+            .iter()
+            .zip(&results)
+            .map(|(id, result)| reports.judge_replica(id, result))
+            .collect();
         let faulty_count = replicas.iter().filter(|report| report.state.is_faulty()).count();
         Self {
             max_fault_count: quorums.max_faults(),

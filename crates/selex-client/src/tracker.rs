@@ -114,7 +114,13 @@ impl Tracker {
         self.pending.values_mut().for_each(|pending| pending.forget_replica(replica));
     }
 
-    pub fn handle_answer(&mut self, replica: ReplicaId, digest: Digest, answer: Answer, now: Instant) {
+    pub fn handle_answer(
+        &mut self,
+        replica: ReplicaId,
+        digest: Digest,
+        answer: Answer,
+        now: Instant,
+    ) {
         let Some(pending) = self.pending.get_mut(&digest) else {
             return self.policy.handle_late_message(replica, digest);
         };
@@ -139,7 +145,13 @@ impl Tracker {
         }
     }
 
-    fn accept_result(&mut self, digest: Digest, senders: ReplicaSet, result: CallResult, now: Instant) {
+    fn accept_result(
+        &mut self,
+        digest: Digest,
+        senders: ReplicaSet,
+        result: CallResult,
+        now: Instant,
+    ) {
         let Some(pending) = self.remove_request(digest) else { return };
         let answered = pending.get_answered();
         let liars = answered.difference(senders);
@@ -147,9 +159,10 @@ impl Tracker {
         self.policy.watch_poll(digest, pending.polled.difference(answered), now);
         let poll_age = pending.polled_at.map(|polled_at| now - polled_at);
         // A poll that left early, because of a suspect, says nothing about the delay.
-        let was_early = poll_age.zip(pending.first_answer_at).is_some_and(|(age, first_answer_at)| {
-            (now - first_answer_at).saturating_sub(age) < self.policy.delay.mul_f64(0.9)
-        });
+        let was_early =
+            poll_age.zip(pending.first_answer_at).is_some_and(|(age, first_answer_at)| {
+                (now - first_answer_at).saturating_sub(age) < self.policy.delay.mul_f64(0.9)
+            });
         if liars.is_empty() && !was_early {
             self.policy.adapt_delay(poll_age);
         }
@@ -160,7 +173,13 @@ impl Tracker {
         pending.finish(result);
     }
 
-    pub fn handle_refusal(&mut self, replica: ReplicaId, digest: Digest, reason: Refusal, now: Instant) {
+    pub fn handle_refusal(
+        &mut self,
+        replica: ReplicaId,
+        digest: Digest,
+        reason: Refusal,
+        now: Instant,
+    ) {
         let paced_delay = self.get_paced_delay();
         let Some(pending) = self.pending.get_mut(&digest) else {
             return self.policy.handle_late_message(replica, digest);

@@ -49,6 +49,12 @@ define_byte_arrays! {
     ClusterId(16);
 }
 
+impl Default for Digest {
+    fn default() -> Self {
+        Self::ZERO
+    }
+}
+
 impl Digest {
     pub const ZERO: Self = Self([0; 32]);
 

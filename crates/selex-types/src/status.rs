@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, FaultKind, Height, ReplicaId, ReplicaSet, Sequence, Timestamp};
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct ReplicaStatus {
     pub replica: ReplicaId,
     /// When this process started. Counters restart with it.

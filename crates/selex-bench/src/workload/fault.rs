@@ -48,6 +48,13 @@ impl Fault {
     }
 }
 
+impl std::fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let replicas = Vec::from_iter(self.replicas.iter().map(ToString::to_string));
+        write!(formatter, "{} of replica {}", self.kind, replicas.join(","))
+    }
+}
+
 impl InjectedFault {
     pub const ALL: [Self; 10] = [
         Self::Pause,

@@ -6,8 +6,10 @@ mod fault;
 mod overrides;
 mod validation;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use selex_margin::StateDescription;
 use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, InjectedFault, RandomFaults};
@@ -21,6 +23,8 @@ pub enum WorkloadError {
     File { path: PathBuf, source: Box<WorkloadError> },
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
+    #[error("invalid [state]: {0}")]
+    State(selex_margin::MarginError),
     #[error("{key} is {value}; expected {expected}")]
     Value { key: String, value: String, expected: String },
     #[error("cannot set {key}: {reason}")]
@@ -93,19 +97,19 @@ pub struct Phase {
     pub duplicate_share: f64,
     pub group_size_max: usize,
     pub price_updates_per_s: f64,
-    pub mix: Mix,
+    /// The relative frequency of each operation.
+    pub mix: BTreeMap<MixOperation, f64>,
 }
 
-/// The relative frequency of each operation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct Mix {
-    pub check_order: f64,
-    pub get_margin: f64,
-    pub book_trade: f64,
-    pub adjust_collateral: f64,
-    pub transfer_position: f64,
-    pub get_group_margin: f64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MixOperation {
+    CheckOrder,
+    GetMargin,
+    BookTrade,
+    AdjustCollateral,
+    TransferPosition,
+    GetGroupMargin,
 }
 
 fn get_default_burst_factor() -> f64 {
@@ -142,6 +146,18 @@ impl Workload {
         Ok(workload)
     }
 
+    pub fn describe_state(&self) -> StateDescription {
+        let state = self.state;
+        StateDescription {
+            seed: self.seed,
+            firm_count: state.firm_count,
+            portfolio_count: state.portfolio_count,
+            instrument_count: state.instrument_count,
+            portfolio_bytes_mean: state.portfolio_bytes_mean,
+            portfolio_bytes_sigma: state.portfolio_bytes_sigma,
+        }
+    }
+
     pub fn get_duration_s(&self) -> f64 {
         self.phases.iter().map(|phase| phase.duration_s).sum()
     }
@@ -157,20 +173,6 @@ impl Phase {
     /// Returns the requests per second outside bursts.
     pub fn get_rate(&self, roofline_per_s: f64) -> f64 {
         self.rate.unwrap_or(self.load.unwrap_or(0.0) * roofline_per_s)
-    }
-}
-
-impl Mix {
-    /// Returns each key with its value, in the order of the fields.
-    pub fn list_weights(self) -> [(&'static str, f64); 6] {
-        [
-            ("check_order", self.check_order),
-            ("get_margin", self.get_margin),
-            ("book_trade", self.book_trade),
-            ("adjust_collateral", self.adjust_collateral),
-            ("transfer_position", self.transfer_position),
-            ("get_group_margin", self.get_group_margin),
-        ]
     }
 }
 

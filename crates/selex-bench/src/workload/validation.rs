@@ -3,14 +3,12 @@
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
-use selex_types::limits::{MAX_CLIENT_COUNT, MAX_REQUEST_COST_US};
+use selex_margin::limits::MAX_GROUP_SIZE;
+use selex_types::limits::MAX_REQUEST_COST_US;
 
-use super::{Fault, Phase, State, Workload, WorkloadError};
+use super::{Fault, MixOperation, Phase, Workload, WorkloadError};
 
 const MAX_DURATION_S: f64 = 86_400.0;
-const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
-/// Registry entries that are left for clients other than firms.
-const RESERVED_CLIENT_COUNT: u32 = 1000;
 
 /// A table of the workload file, by its dotted path.
 pub(super) struct Section(pub String);
@@ -45,7 +43,7 @@ impl Section {
 }
 
 pub(super) fn validate_workload(workload: &Workload) -> Result<(), WorkloadError> {
-    validate_state(&workload.state)?;
+    workload.describe_state().validate().map_err(WorkloadError::State)?;
     let root = Section(String::new());
     let (cost, max_cost_ms) = (workload.cost, f64::from(MAX_REQUEST_COST_US) / 1000.0);
     root.require_range("cost.min_ms", cost.min_ms, 0.0..=max_cost_ms)?;
@@ -65,17 +63,6 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<(), WorkloadError
         root.require_range("random_faults.duration_s", random.duration_s, 0.0..=random.period_s)?;
     }
     Ok(())
-}
-
-fn validate_state(state: &State) -> Result<(), WorkloadError> {
-    let section = Section("state".into());
-    let max_firm_count = MAX_CLIENT_COUNT as u32 - RESERVED_CLIENT_COUNT;
-    section.require_range("firm_count", state.firm_count, 1..=max_firm_count)?;
-    section.require_range("portfolio_count", state.portfolio_count, 1..=u32::MAX.into())?;
-    section.require_range("instrument_count", state.instrument_count, 1..=1_000_000)?;
-    let mean_bytes = state.portfolio_bytes_mean;
-    section.require_range("portfolio_bytes_mean", mean_bytes, 1..=MAX_PORTFOLIO_BYTES)?;
-    section.require_range("portfolio_bytes_sigma", state.portfolio_bytes_sigma, 0.0..=4.0)
 }
 
 fn validate_arrivals(section: &Section, phase: &Phase, cost_ms: f64) -> Result<(), WorkloadError> {
@@ -106,16 +93,21 @@ fn validate_requests(
     let hot_counts = u64::from(phase.hot_share > 0.0)..=portfolio_count;
     section.require_range("hot_portfolio_count", phase.hot_portfolio_count, hot_counts)?;
     section.require_range("duplicate_share", phase.duplicate_share, 0.0..=1.0)?;
-    let mix = phase.mix;
-    let group_sizes = if mix.get_group_margin > 0.0 { 2..=16 } else { 0..=16 };
+    let has_operation = |operation| phase.mix.get(&operation).is_some_and(|&weight| weight > 0.0);
+    let has_groups = has_operation(MixOperation::GetGroupMargin);
+    let group_sizes = if has_groups { 2 } else { 0 }..=MAX_GROUP_SIZE;
     section.require_range("group_size_max", phase.group_size_max, group_sizes)?;
-    for (name, weight) in mix.list_weights() {
-        section.require_range(&format!("mix.{name}"), weight, 0.0..=1e6)?;
-    }
-    let has_operation = mix.list_weights().iter().any(|&(_, weight)| weight > 0.0);
-    section.require(has_operation, "mix", mix, "at least one value above 0")?;
-    let is_feasible = portfolio_count > 1 || mix.transfer_position + mix.get_group_margin == 0.0;
-    section.require(is_feasible, "mix", mix, "no transfers or groups, since portfolio_count is 1")
+    phase.mix.values().try_for_each(|&weight| section.require_range("mix", weight, 0.0..=1e6))?;
+    let total_weight: f64 = phase.mix.values().sum();
+    section.require(total_weight > 0.0, "mix", &phase.mix, "at least one value above 0")?;
+    let min_count = 1 + u64::from(has_groups || has_operation(MixOperation::TransferPosition));
+    let expected = format!("at least {min_count} for the mix of {}", section.0);
+    Section("state".into()).require(
+        portfolio_count >= min_count,
+        "portfolio_count",
+        portfolio_count,
+        expected,
+    )
 }
 
 fn validate_fault(section: &Section, fault: &Fault, duration_s: f64) -> Result<(), WorkloadError> {

@@ -1,0 +1,260 @@
+//! Injects a schedule of faults.
+//!
+//! Faults may overlap. The state that each replica should have is derived from all active faults,
+//! and every step moves the replica toward it. So a replica that restarts during another fault is
+//! given that fault again.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use selex_config::ClusterDirectory;
+use selex_replica::{Faults, LocalCluster, set_faults};
+use selex_types::{ReplicaId, ReplicaSet};
+use tempfile::TempDir;
+use walkdir::WalkDir;
+
+use crate::workload::{Fault, InjectedFault};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Pending,
+    Active,
+    Ended,
+}
+
+struct ScheduledFault {
+    fault: Fault,
+    stage: Stage,
+    /// The replicas on which the fault has taken effect.
+    affected: ReplicaSet,
+    /// For a rollback: each data directory, with its copy from before the run.
+    copies: Vec<(PathBuf, TempDir)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct ReplicaState {
+    is_killed: bool,
+    is_paused: bool,
+    switch: Faults,
+}
+
+pub struct Injector {
+    directory: ClusterDirectory,
+    faults: Vec<ScheduledFault>,
+    replicas: Vec<ReplicaState>,
+}
+
+impl InjectedFault {
+    fn kills_processes(self) -> bool {
+        matches!(self, Self::Kill | Self::Wipe | Self::Rollback)
+    }
+
+    /// Whether only the parent of a replica's processes can inject this fault.
+    pub(crate) fn needs_processes(self) -> bool {
+        self == Self::Pause || self.kills_processes()
+    }
+}
+
+impl Injector {
+    pub fn new(directory: ClusterDirectory, replica_count: usize, faults: Vec<Fault>) -> Self {
+        let schedule_fault = |fault| ScheduledFault {
+            fault,
+            stage: Stage::Pending,
+            affected: ReplicaSet::EMPTY,
+            copies: Vec::new(),
+        };
+        let faults = faults.into_iter().map(schedule_fault).collect();
+        Self { directory, faults, replicas: vec![ReplicaState::default(); replica_count] }
+    }
+
+    /// Copies the data directories that rollbacks will restore. No process may be running.
+    pub fn prepare_rollbacks(&mut self) -> anyhow::Result<()> {
+        let faults = self.faults.iter_mut();
+        for scheduled in faults.filter(|entry| entry.fault.kind == InjectedFault::Rollback) {
+            for &replica in &scheduled.fault.replicas {
+                for process in self.directory.list_processes(replica)? {
+                    for path in self.directory.list_data_directories(process)? {
+                        let copy = copy_directory(&path)
+                            .with_context(|| format!("cannot copy {}", path.display()))?;
+                        scheduled.copies.push((path, copy));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless every replica that a fault switch is needed on allows fault injection.
+    pub fn check_switches(&self) -> anyhow::Result<()> {
+        let faults = self.faults.iter().map(|scheduled| &scheduled.fault);
+        let mut replicas =
+            faults.filter(|fault| !fault.kind.needs_processes()).flat_map(|fault| &fault.replicas);
+        replicas.try_for_each(|&replica| set_faults(&self.directory, replica, Faults::default()))
+    }
+
+    /// Lists each fault, and whether it has taken effect on all its replicas.
+    pub fn list_faults(&self) -> Vec<(Fault, bool)> {
+        let faults = self.faults.iter();
+        faults.map(|s| (s.fault.clone(), s.affected.len() == s.fault.replicas.len())).collect()
+    }
+
+    pub fn list_active_faults(&self) -> Vec<Fault> {
+        self.iter_active_faults().cloned().collect()
+    }
+
+    fn iter_active_faults(&self) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(|entry| entry.stage == Stage::Active).map(|entry| &entry.fault)
+    }
+
+    pub fn has_due_onset(&self, time_s: f64) -> bool {
+        self.faults.iter().any(|entry| entry.stage == Stage::Pending && entry.fault.at_s <= time_s)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.faults.iter().all(|scheduled| scheduled.stage == Stage::Ended)
+    }
+
+    /// Starts and ends the faults that are due. Without `processes`, only fault switches are set.
+    pub fn advance_to(
+        &mut self,
+        time_s: f64,
+        mut processes: Option<&mut LocalCluster>,
+    ) -> anyhow::Result<()> {
+        for scheduled in &mut self.faults {
+            if scheduled.stage == Stage::Pending && scheduled.fault.at_s <= time_s {
+                scheduled.stage = Stage::Active;
+                if let Some(processes) = processes.as_deref_mut() {
+                    scheduled.kill_replicas(processes, &mut self.replicas)?;
+                }
+            } else if scheduled.stage == Stage::Active && scheduled.fault.get_end_s() <= time_s {
+                scheduled.stage = Stage::Ended;
+            }
+        }
+        for replica in ReplicaSet::all(self.replicas.len()).iter() {
+            let expected = self.derive_state(replica);
+            if let Some(processes) = processes.as_deref_mut() {
+                self.update_processes(replica, expected, processes)?;
+            }
+            self.update_switch(replica, expected);
+        }
+        Ok(())
+    }
+
+    fn derive_state(&self, replica: ReplicaId) -> ReplicaState {
+        let mut state = ReplicaState::default();
+        for fault in self.iter_active_faults().filter(|fault| fault.replicas.contains(&replica)) {
+            match fault.kind {
+                InjectedFault::Pause => state.is_paused = true,
+                InjectedFault::Kill | InjectedFault::Wipe | InjectedFault::Rollback => {
+                    state.is_killed = true;
+                }
+                InjectedFault::Partition => {
+                    let all = ReplicaSet::all(self.replicas.len());
+                    let others = fault.replicas.iter().fold(all, |set, &id| set.without(id));
+                    state.switch.unreachable = state.switch.unreachable.union(others);
+                }
+                InjectedFault::Slow => state.switch.slow = true,
+                InjectedFault::WrongResult => state.switch.wrong_result = true,
+                InjectedFault::WrongObject => state.switch.wrong_object = true,
+                InjectedFault::Withhold => state.switch.withhold = true,
+                InjectedFault::Equivocate => state.switch.equivocate = true,
+            }
+        }
+        state
+    }
+
+    fn update_processes(
+        &mut self,
+        replica: ReplicaId,
+        expected: ReplicaState,
+        processes: &mut LocalCluster,
+    ) -> anyhow::Result<()> {
+        let actual = &mut self.replicas[replica.index()];
+        if actual.is_killed && !expected.is_killed {
+            processes.restart(replica)?;
+            *actual = ReplicaState::default();
+        }
+        match (actual.is_paused, expected.is_paused) {
+            (false, true) => processes.pause(replica)?,
+            (true, false) => processes.resume(replica)?,
+            _ => {}
+        }
+        actual.is_paused = expected.is_paused;
+        self.mark_affected(replica, true);
+        Ok(())
+    }
+
+    /// A process that is still starting cannot be reached, so a failure is retried at the next step.
+    fn update_switch(&mut self, replica: ReplicaId, expected: ReplicaState) {
+        let actual = &mut self.replicas[replica.index()];
+        if actual.switch != expected.switch && !expected.is_killed && !expected.is_paused {
+            match set_faults(&self.directory, replica, expected.switch) {
+                Ok(()) => actual.switch = expected.switch,
+                Err(error) => tracing::debug!("{error:#}"),
+            }
+        }
+        if actual.switch == expected.switch {
+            self.mark_affected(replica, false);
+        }
+    }
+
+    fn mark_affected(&mut self, replica: ReplicaId, needs_processes: bool) {
+        for ScheduledFault { fault, stage, affected, .. } in &mut self.faults {
+            let is_selected = fault.kind.needs_processes() == needs_processes;
+            if is_selected && *stage == Stage::Active && fault.replicas.contains(&replica) {
+                affected.insert(replica);
+            }
+        }
+    }
+
+    /// Clears every fault switch, for a cluster that outlives an interrupted run.
+    pub fn clear_switches(&mut self) {
+        for replica in ReplicaSet::all(self.replicas.len()).iter() {
+            self.update_switch(replica, ReplicaState::default());
+        }
+    }
+}
+
+impl ScheduledFault {
+    fn kill_replicas(
+        &mut self,
+        processes: &mut LocalCluster,
+        states: &mut [ReplicaState],
+    ) -> anyhow::Result<()> {
+        let Fault { kind, replicas, .. } = &self.fault;
+        if !kind.kills_processes() {
+            return Ok(());
+        }
+        // A kill waits for its process to end, so all are stopped first to fail simultaneously.
+        replicas.iter().try_for_each(|&replica| processes.pause(replica))?;
+        for &replica in replicas {
+            match kind {
+                InjectedFault::Kill => processes.kill(replica)?,
+                _ => processes.wipe(replica)?,
+            }
+            states[replica.index()].is_killed = true;
+        }
+        for (path, copy) in self.copies.drain(..) {
+            std::fs::rename(copy.keep(), &path)
+                .with_context(|| format!("cannot restore {}", path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+/// Copies `source`, which may be absent, beside itself and puts the copy on disk.
+fn copy_directory(source: &Path) -> anyhow::Result<TempDir> {
+    let parent = source.parent().context("the data directory has no parent")?;
+    let copy = TempDir::with_prefix_in("rollback-", parent)?;
+    for entry in WalkDir::new(source).min_depth(1).into_iter().filter(|_| source.exists()) {
+        let entry = entry?;
+        let target = copy.path().join(entry.path().strip_prefix(source)?);
+        if entry.file_type().is_dir() {
+            std::fs::create_dir(&target)?;
+        } else {
+            std::fs::copy(entry.path(), &target)?;
+            std::fs::File::open(&target)?.sync_all()?;
+        }
+    }
+    Ok(copy)
+}

@@ -1,0 +1,91 @@
+//! Everything that a run measures. The report is a function of these values alone.
+//!
+//! All times are microseconds since the start of the run.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_types::{ReplicaId, ReplicaStatus};
+
+pub const MICROSECONDS_PER_S: u64 = 1_000_000;
+
+pub fn convert_to_us(seconds: f64) -> u64 {
+    (seconds * 1e6).round() as u64
+}
+
+pub fn convert_to_s(microseconds: u64) -> f64 {
+    microseconds as f64 / 1e6
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Recording {
+    pub phases: Vec<Interval>,
+    pub requests: Vec<RequestSample>,
+    /// In order of time. A replica that does not answer has no sample.
+    pub statuses: Vec<StatusSample>,
+    pub resources: Vec<ResourceSample>,
+    /// The CPU time of the load generators.
+    pub generator_cpu_us: u64,
+}
+
+/// The half-open range from `start_us` to `end_us`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Interval {
+    pub start_us: u64,
+    pub end_us: u64,
+}
+
+impl Interval {
+    pub fn contains(self, time_us: u64) -> bool {
+        (self.start_us..self.end_us).contains(&time_us)
+    }
+
+    pub fn get_duration_s(self) -> f64 {
+        convert_to_s(self.end_us.saturating_sub(self.start_us))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestKind {
+    /// An operation of the phase's mix. Only these count as throughput.
+    Mix,
+    PriceUpdate,
+    /// A request that was sent again after it was accepted.
+    Duplicate,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RequestSample {
+    pub kind: RequestKind,
+    pub scheduled_us: u64,
+    /// How late the generator sent the request. This is part of `wait_us`.
+    pub send_delay_us: u32,
+    /// From the scheduled send time until acceptance, or until the run gave up.
+    pub wait_us: u32,
+    pub is_accepted: bool,
+    pub was_refused: bool,
+    pub names_hot_portfolio: bool,
+}
+
+impl RequestSample {
+    pub fn get_end_us(&self) -> u64 {
+        self.scheduled_us + u64::from(self.wait_us)
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StatusSample {
+    pub time_us: u64,
+    pub status: ReplicaStatus,
+}
+
+/// What the operating system reports about the processes of one running replica.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ResourceSample {
+    pub time_us: u64,
+    pub replica: ReplicaId,
+    pub rss_bytes: u64,
+    pub disk_bytes: u64,
+    /// CPU time since the previous sample, by thread name without its index.
+    pub cpu_us_by_thread: BTreeMap<String, u64>,
+}

@@ -1,0 +1,176 @@
+//! The report of a run: its JSON fields, its summary and its plots.
+//!
+//! Throughput counts the operations of the mix by the time of their acceptance. Waits cover those
+//! and price updates, by their scheduled send time.
+
+mod counters;
+mod plots;
+mod recovery;
+mod replicas;
+mod summary;
+mod timeline;
+mod waits;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use selex_types::ExecutionMode;
+use serde::Serialize;
+
+use crate::recording::{Interval, Recording, RequestKind, convert_to_s};
+use crate::workload::{Fault, Workload};
+use counters::CounterTotals;
+pub(crate) use recovery::Recovery;
+pub use replicas::ReplicaReport;
+pub use timeline::{FaultReport, PhaseReport, SecondReport};
+pub(crate) use waits::Waits;
+
+/// What was run, and on which cluster.
+#[derive(Clone, Debug)]
+pub struct RunDescription {
+    pub workload: Workload,
+    /// Each scheduled fault, and whether it was injected rather than left to the operator.
+    pub faults: Vec<(Fault, bool)>,
+    pub execution: ExecutionMode,
+    pub replica_count: usize,
+    pub is_pinned: bool,
+    pub roofline_per_s: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct CheckReport {
+    /// Accepted replies of the workload that were checked.
+    pub checked_count: u64,
+    pub violation_count: u64,
+    /// Objects whose digest in a stable checkpoint was compared with the serial execution.
+    pub final_object_count: u64,
+    /// The first violations.
+    pub violations: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Capacity {
+    pub capacity_per_s: f64,
+    pub saturated_per_s: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub seed: u64,
+    pub execution: ExecutionMode,
+    pub pinned: bool,
+    pub roofline_per_s: f64,
+    pub measured_cost_ms: f64,
+    pub sent_count: u64,
+    pub accepted_count: u64,
+    pub unanswered_count: u64,
+    pub check: CheckReport,
+    /// Failures that are not wrong answers, such as a process that exited by itself.
+    pub errors: Vec<String>,
+    pub executions_per_request: f64,
+    pub cross_object_share: f64,
+    pub network_bytes_per_request: u64,
+    pub disk_bytes_per_request: u64,
+    #[serde(flatten)]
+    pub capacity: Option<Capacity>,
+    /// How late the load generator sent requests.
+    pub send_delay_p99_ms: f64,
+    pub generator_cpu_s: f64,
+    pub phases: Vec<PhaseReport>,
+    pub faults: Vec<FaultReport>,
+    pub counters: CounterTotals,
+    pub replicas: Vec<ReplicaReport>,
+    pub seconds: Vec<SecondReport>,
+}
+
+const WHOLE_RUN: Interval = Interval { start_us: 0, end_us: u64::MAX };
+
+/// Returns 0 instead of a value that JSON cannot represent.
+fn divide(numerator: u64, denominator: u64) -> f64 {
+    if denominator == 0 { 0.0 } else { numerator as f64 / denominator as f64 }
+}
+
+impl Report {
+    /// Computes every field except `check`, `errors` and `capacity`.
+    pub fn compute(run: &RunDescription, recording: &Recording) -> Self {
+        let requests = &recording.requests;
+        let accepted = requests.iter().filter(|sample| sample.is_accepted);
+        let accepted_count = accepted.clone().count() as u64;
+        let mix_count = accepted.filter(|sample| sample.kind == RequestKind::Mix).count() as u64;
+        let counters = CounterTotals::compute(&recording.statuses, WHOLE_RUN, None);
+        let execution_count = counters.get_total("execution_count");
+        let ordered_count = counters
+            .get_total("ordered_request_count")
+            .saturating_sub(counters.get_total("shared_write_count"));
+        let get_per_request = |name| divide(counters.get_combined_total(name), mix_count) as u64;
+        let send_delays = Waits::from_durations(requests.iter().map(|sample| sample.send_delay_us));
+        Self {
+            workload: run.workload.name.clone(),
+            seed: run.workload.seed,
+            execution: run.execution,
+            pinned: run.is_pinned,
+            roofline_per_s: run.roofline_per_s,
+            measured_cost_ms: divide(counters.get_total("execution_cpu_us"), execution_count) / 1e3,
+            sent_count: requests.len() as u64,
+            accepted_count,
+            unanswered_count: requests.len() as u64 - accepted_count,
+            check: CheckReport::default(),
+            errors: Vec::new(),
+            executions_per_request: divide(execution_count, mix_count),
+            cross_object_share: divide(
+                counters.get_total("cross_object_request_count"),
+                ordered_count,
+            ),
+            network_bytes_per_request: get_per_request("network_sent_bytes"),
+            disk_bytes_per_request: get_per_request("disk_written_bytes"),
+            capacity: None,
+            send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
+            generator_cpu_s: convert_to_s(recording.generator_cpu_us),
+            phases: Vec::from_iter(
+                recording.phases.iter().map(|&phase| PhaseReport::compute(recording, phase)),
+            ),
+            faults: Vec::from_iter(
+                run.faults.iter().map(|(fault, is_injected)| {
+                    FaultReport::compute(recording, fault, *is_injected)
+                }),
+            ),
+            counters,
+            replicas: ReplicaReport::compute_all(recording, run.replica_count),
+            seconds: SecondReport::compute_all(recording),
+        }
+    }
+
+    /// Writes the report to `path`, and its plots beside it.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let json = serde_json::to_string_pretty(self)? + "\n";
+        let mut files = vec![(path.to_path_buf(), json)];
+        files.push((get_sibling_path(path, "timeline.svg"), plots::plot_timeline(self)?));
+        if self.capacity.is_some() {
+            files.push((get_sibling_path(path, "load.svg"), plots::plot_latency_by_load(self)?));
+        }
+        files.into_iter().try_for_each(|(path, text)| {
+            std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+        })
+    }
+
+    /// Returns an error if the run had a violation, an unanswered request or another failure.
+    pub fn ensure_success(&self) -> anyhow::Result<()> {
+        let (violation_count, error_count) = (self.check.violation_count, self.errors.len());
+        anyhow::ensure!(
+            violation_count == 0 && self.unanswered_count == 0 && error_count == 0,
+            "the run failed: {violation_count} violations, {} unanswered requests and \
+             {error_count} other errors",
+            self.unanswered_count
+        );
+        Ok(())
+    }
+}
+
+/// Returns the path of a file beside a report: `peak.json` and `history` give `peak.history`.
+pub fn get_sibling_path(report_path: &Path, extension: &str) -> PathBuf {
+    report_path.with_extension(extension)
+}
+
+#[cfg(test)]
+mod tests;

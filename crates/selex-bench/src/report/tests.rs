@@ -1,0 +1,137 @@
+use selex_types::{FaultKind, ReplicaId, ReplicaStatus, Sequence, Timestamp};
+
+use super::*;
+use crate::recording::{RequestSample, StatusSample, convert_to_us};
+use crate::workload::InjectedFault;
+use crate::workload::tests::build_workload;
+
+fn create_request(scheduled_s: f64, wait_ms: u32) -> RequestSample {
+    RequestSample {
+        kind: RequestKind::Mix,
+        scheduled_us: convert_to_us(scheduled_s),
+        send_delay_us: 0,
+        wait_us: wait_ms * 1000,
+        is_accepted: true,
+        was_refused: false,
+        names_hot_portfolio: false,
+    }
+}
+
+fn create_status(time_s: f64, replica: u8, edit: impl FnOnce(&mut ReplicaStatus)) -> StatusSample {
+    let replica = ReplicaId(replica);
+    let mut status =
+        ReplicaStatus { replica, is_voting: true, is_ready: true, ..Default::default() };
+    edit(&mut status);
+    StatusSample { time_us: convert_to_us(time_s), status }
+}
+
+/// Reports on one phase of 20 s, in which replica 1 is paused from 5 s to 10 s.
+fn compute_report(requests: Vec<RequestSample>, statuses: Vec<StatusSample>) -> Report {
+    let replicas = vec![ReplicaId(1)];
+    let run = RunDescription {
+        workload: build_workload(&[]),
+        faults: vec![(
+            Fault { kind: InjectedFault::Pause, replicas, at_s: 5., duration_s: 5. },
+            true,
+        )],
+        execution: ExecutionMode::Selective,
+        replica_count: 4,
+        is_pinned: false,
+        roofline_per_s: 1875.0,
+    };
+    let phases = vec![Interval { start_us: 0, end_us: convert_to_us(20.0) }];
+    Report::compute(&run, &Recording { phases, requests, statuses, ..Recording::default() })
+}
+
+#[test]
+fn percentiles_use_the_nearest_rank() {
+    let requests = (1..=1000).map(|wait_ms| RequestSample {
+        names_hot_portfolio: wait_ms > 100,
+        was_refused: wait_ms > 750,
+        ..create_request(1.0, wait_ms)
+    });
+    let phase = &compute_report(requests.collect(), vec![]).phases[0];
+    assert_eq!([phase.p50_ms, phase.p99_ms, phase.p999_ms, phase.max_ms], [500., 990., 999., 1e3]);
+    assert_eq!((phase.cold_p99_ms, phase.refused_share), (99.0, 0.25));
+}
+
+#[test]
+fn waits_count_by_send_time_and_throughput_by_acceptance_time() {
+    let report = compute_report(
+        vec![
+            create_request(0.5, 10),
+            create_request(19.5, 2000),
+            RequestSample { is_accepted: false, ..create_request(3.0, 9000) },
+            RequestSample { kind: RequestKind::PriceUpdate, ..create_request(4.0, 1) },
+            RequestSample { kind: RequestKind::Duplicate, ..create_request(4.0, 1) },
+        ],
+        vec![],
+    );
+    assert_eq!((report.sent_count, report.accepted_count, report.unanswered_count), (5, 4, 1));
+    let phase = &report.phases[0];
+    assert_eq!((phase.offered_per_s, phase.accepted_per_s, phase.max_ms), (0.15, 0.05, 9000.0));
+    assert_eq!((report.seconds[19].max_ms, report.seconds[19].accepted_count), (2000.0, 0));
+    assert_eq!((report.seconds.len(), report.seconds[21].accepted_count), (22, 1));
+    assert!(report.ensure_success().is_err());
+}
+
+#[test]
+fn counters_are_summed_across_restarts() {
+    let create_sample = |time_s, replica, started_at, execution_count| {
+        create_status(time_s, replica, |status| {
+            status.started_at = Timestamp(started_at);
+            status.counters.execution_count = execution_count;
+            status.counters.execution_cpu_us = execution_count * 4000;
+        })
+    };
+    let statuses = vec![
+        create_sample(0.0, 0, 1, 100),
+        create_sample(0.0, 1, 1, 0),
+        create_sample(1.0, 0, 1, 103),
+        create_sample(1.0, 1, 1, 1),
+        create_sample(2.0, 1, 2, 4),
+    ];
+    let report = compute_report(vec![create_request(0.5, 10); 2], statuses);
+    assert_eq!((report.executions_per_request, report.measured_cost_ms), (4.0, 4.0));
+}
+
+#[test]
+fn fault_covers_requests_in_flight_at_its_onset() {
+    let waits = [(1.0, 900), (4.9, 700), (6.0, 300), (8.0, 40), (14.0, 500), (15.5, 800)];
+    let requests = waits.map(|(scheduled_s, wait_ms)| create_request(scheduled_s, wait_ms));
+    let fault = &compute_report(requests.into(), vec![]).faults[0];
+    assert_eq!((fault.max_ms, fault.steady_p99_ms), (700.0, 40.0));
+    assert_eq!((fault.rejoin_s, fault.repair_s), (None, None));
+}
+
+#[test]
+fn replica_rejoins_once_caught_up_and_is_repaired_once_restored() {
+    let catch_up = |status: &mut ReplicaStatus| status.applied_sequence = Sequence(500);
+    let statuses = vec![
+        create_status(9.9, 0, catch_up),
+        create_status(10.1, 1, |_| {}),
+        create_status(11.0, 1, |status| {
+            catch_up(status);
+            status.demoted.push((ReplicaId(1), FaultKind::Silent));
+        }),
+        create_status(12.0, 1, |status| {
+            catch_up(status);
+            status.incomplete_bucket_count = 1;
+        }),
+        create_status(13.0, 1, catch_up),
+    ];
+    let fault = &compute_report(vec![], statuses).faults[0];
+    assert_eq!((fault.rejoin_s, fault.repair_s), (Some(1.0), Some(3.0)));
+}
+
+#[test]
+fn report_without_requests_is_saved_with_its_plots() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut report = compute_report(vec![], vec![]);
+    report.capacity = Some(Capacity::default());
+    report.save(&directory.path().join("empty.json")).unwrap();
+    for name in ["empty.json", "empty.timeline.svg", "empty.load.svg"] {
+        let text = std::fs::read_to_string(directory.path().join(name)).unwrap();
+        assert!(!text.is_empty() && !text.contains("NaN"), "{name}");
+    }
+}

@@ -1,0 +1,185 @@
+//! The figures of each phase, fault and second.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::counters::CounterTotals;
+use super::{Recovery, Waits, divide};
+use crate::recording::{
+    Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, convert_to_s,
+    convert_to_us,
+};
+use crate::workload::Fault;
+
+/// A fault's steady state starts this long after its onset.
+const FAULT_ONSET_S: f64 = 2.0;
+/// A fault's effects are attributed to it until this long after its end.
+const FAULT_AFTERMATH_S: f64 = 5.0;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct PhaseReport {
+    pub start_s: f64,
+    pub duration_s: f64,
+    pub offered_per_s: f64,
+    pub accepted_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+    pub refused_share: f64,
+    pub cold_p99_ms: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultReport {
+    #[serde(flatten)]
+    pub fault: Fault,
+    /// False if the fault was left to whoever runs the cluster's processes.
+    pub injected: bool,
+    pub max_ms: f64,
+    pub steady_p99_ms: f64,
+    pub replayed_request_count: u64,
+    pub escalated_request_count: u64,
+    pub fetched_bytes: u64,
+    /// Absent if the run ended first.
+    pub rejoin_s: Option<f64>,
+    pub repair_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SecondReport {
+    pub offered_count: u64,
+    pub accepted_count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+    pub stored_request_count_max: u64,
+    pub rss_bytes_max: u64,
+    pub disk_bytes_max: u64,
+    /// The highest block that any replica has applied.
+    pub height: u64,
+    pub stable_height: u64,
+    pub demoted_count: usize,
+}
+
+fn iter_scheduled(
+    recording: &Recording,
+    interval: Interval,
+) -> impl Iterator<Item = &RequestSample> + Clone {
+    recording.requests.iter().filter(move |sample| interval.contains(sample.scheduled_us))
+}
+
+fn is_in_mix(sample: &&RequestSample) -> bool {
+    sample.kind == RequestKind::Mix
+}
+
+fn iter_acceptance_times_us(recording: &Recording) -> impl Iterator<Item = u64> {
+    let accepted = recording.requests.iter().filter(is_in_mix).filter(|sample| sample.is_accepted);
+    accepted.map(RequestSample::get_end_us)
+}
+
+impl PhaseReport {
+    pub(crate) fn compute(recording: &Recording, phase: Interval) -> Self {
+        let scheduled = iter_scheduled(recording, phase);
+        let offered = scheduled.clone().filter(is_in_mix);
+        let offered_count = offered.clone().count() as u64;
+        let refused_count = offered.filter(|sample| sample.was_refused).count() as u64;
+        let accepted = iter_acceptance_times_us(recording).filter(|&time| phase.contains(time));
+        let waits = Waits::from_requests(scheduled.clone());
+        let cold = Waits::from_requests(scheduled.filter(|sample| !sample.names_hot_portfolio));
+        let duration_s = phase.get_duration_s().max(1e-6);
+        Self {
+            start_s: convert_to_s(phase.start_us),
+            duration_s,
+            offered_per_s: offered_count as f64 / duration_s,
+            accepted_per_s: accepted.count() as f64 / duration_s,
+            p50_ms: waits.get_quantile_ms(0.5),
+            p99_ms: waits.get_quantile_ms(0.99),
+            p999_ms: waits.get_quantile_ms(0.999),
+            max_ms: waits.get_max_ms(),
+            refused_share: divide(refused_count, offered_count),
+            cold_p99_ms: cold.get_quantile_ms(0.99),
+        }
+    }
+}
+
+impl FaultReport {
+    pub(super) fn compute(recording: &Recording, fault: &Fault, injected: bool) -> Self {
+        let create_interval = |start_s, end_s| Interval {
+            start_us: convert_to_us(start_s),
+            end_us: convert_to_us(end_s),
+        };
+        let affected = create_interval(fault.at_s, fault.get_end_s() + FAULT_AFTERMATH_S);
+        let steady = create_interval(fault.at_s + FAULT_ONSET_S, fault.get_end_s());
+        // Requests that were in flight at the onset are the first that a fault delays.
+        let overlapping = recording.requests.iter().filter(|sample| {
+            sample.scheduled_us < affected.end_us && sample.get_end_us() >= affected.start_us
+        });
+        let counters = CounterTotals::compute(&recording.statuses, affected, None);
+        let Recovery { rejoin_s, repair_s } = Recovery::compute(fault, &recording.statuses);
+        Self {
+            fault: fault.clone(),
+            injected,
+            max_ms: Waits::from_requests(overlapping).get_max_ms(),
+            steady_p99_ms: Waits::from_requests(iter_scheduled(recording, steady))
+                .get_quantile_ms(0.99),
+            replayed_request_count: counters.get_total("replayed_request_count"),
+            escalated_request_count: counters.get_total("escalated_request_count"),
+            fetched_bytes: counters.get_total("worker_fetched_bytes"),
+            rejoin_s,
+            repair_s,
+        }
+    }
+}
+
+fn get_second_index(time_us: u64) -> usize {
+    (time_us / MICROSECONDS_PER_S) as usize
+}
+
+impl SecondReport {
+    /// Returns one entry for each second until the last phase has ended and its last request was
+    /// accepted.
+    pub(super) fn compute_all(recording: &Recording) -> Vec<Self> {
+        let last_phase_us = recording.phases.last().map(|phase| phase.end_us.saturating_sub(1));
+        let last_us = iter_acceptance_times_us(recording).chain(last_phase_us).max();
+        let mut seconds = vec![Self::default(); last_us.map_or(0, |us| get_second_index(us) + 1)];
+        Self::add_requests(&mut seconds, recording);
+        for sample in &recording.statuses {
+            let Some(second) = seconds.get_mut(get_second_index(sample.time_us)) else { continue };
+            let status = &sample.status;
+            second.stored_request_count_max =
+                second.stored_request_count_max.max(status.stored_request_count);
+            second.height = second.height.max(status.applied_height.0);
+            second.stable_height = second.stable_height.max(status.stable_height.0);
+            second.demoted_count = second.demoted_count.max(status.demoted.len());
+        }
+        for sample in &recording.resources {
+            let Some(second) = seconds.get_mut(get_second_index(sample.time_us)) else { continue };
+            second.rss_bytes_max = second.rss_bytes_max.max(sample.rss_bytes);
+            second.disk_bytes_max = second.disk_bytes_max.max(sample.disk_bytes);
+        }
+        seconds
+    }
+
+    fn add_requests(seconds: &mut [Self], recording: &Recording) {
+        for time_us in iter_acceptance_times_us(recording) {
+            seconds[get_second_index(time_us)].accepted_count += 1;
+        }
+        let mut requests_by_second = BTreeMap::<usize, Vec<&RequestSample>>::new();
+        for sample in &recording.requests {
+            requests_by_second
+                .entry(get_second_index(sample.scheduled_us))
+                .or_default()
+                .push(sample);
+        }
+        for (index, requests) in requests_by_second {
+            let Some(second) = seconds.get_mut(index) else { continue };
+            second.offered_count = requests.iter().copied().filter(is_in_mix).count() as u64;
+            let waits = Waits::from_requests(requests);
+            second.p50_ms = waits.get_quantile_ms(0.5);
+            second.p99_ms = waits.get_quantile_ms(0.99);
+            second.max_ms = waits.get_max_ms();
+        }
+    }
+}

@@ -8,10 +8,11 @@ use selex_service::{Digest, ObjectView};
 use crate::Settings;
 
 /// The estimate of the real computation: a fixed part, and a part per lot of a valued portfolio.
-const BASE_COST_NS: u64 = 1_200;
-const LOT_COST_NS: u64 = 2;
+const BASE_COST_NS: u64 = 2_800;
+const LOT_COST_NS: u64 = 4;
 
-const CALIBRATION_SAMPLE_COUNT: usize = 201;
+const CALIBRATION_SAMPLE_COUNT: usize = 250;
+const CALIBRATION_OUTLIER_COUNT: usize = 5;
 const CALIBRATION_ITERATION_COUNT: u64 = 500_000;
 
 /// The filler work of one request.
@@ -64,8 +65,9 @@ fn run_iterations(seed: u64, iteration_count: u64) -> u64 {
     state
 }
 
-/// Measures filler iterations per millisecond. It takes the median of short samples of this
-/// thread's CPU time, so neither preemption nor interrupts on a busy machine distort it.
+/// Measures filler iterations per millisecond of this thread's CPU time, which preemption on a busy
+/// machine does not distort. Only the few slowest samples are dropped: ordinary interrupts slow
+/// requests too, so a median would overestimate the rate.
 pub fn calibrate_iterations_per_ms() -> u64 {
     let mut samples_ns = [0; CALIBRATION_SAMPLE_COUNT];
     for sample_ns in &mut samples_ns {
@@ -74,7 +76,9 @@ pub fn calibrate_iterations_per_ms() -> u64 {
         *sample_ns = read_thread_cpu_ns() - start_ns;
     }
     samples_ns.sort_unstable();
-    CALIBRATION_ITERATION_COUNT * 1_000_000 / samples_ns[CALIBRATION_SAMPLE_COUNT / 2].max(1)
+    let samples_ns = &samples_ns[..CALIBRATION_SAMPLE_COUNT - CALIBRATION_OUTLIER_COUNT];
+    let iteration_count = CALIBRATION_ITERATION_COUNT * samples_ns.len() as u64;
+    iteration_count * 1_000_000 / samples_ns.iter().sum::<u64>().max(1)
 }
 
 fn read_thread_cpu_ns() -> u64 {

@@ -32,7 +32,7 @@ impl Settings {
         Self { min_cost_us: 0, max_cost_us: 0, iterations_per_ms: 0, instrument_count }
     }
 
-    /// Measures this machine's iteration rate, which takes about 0.2 s of CPU time.
+    /// Measures this machine's iteration rate, which takes about 0.5 s of CPU time.
     pub fn calibrate(min_ms: f64, max_ms: f64, instrument_count: u32) -> Result<Self, MarginError> {
         let limit_ms = f64::from(MAX_REQUEST_COST_US) / 1e3;
         check_range("min_ms", min_ms, 0.0..=limit_ms)?;

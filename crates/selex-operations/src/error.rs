@@ -1,0 +1,62 @@
+//! The errors of all operations.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use selex_config::ConfigError;
+use selex_store::StoreError;
+use selex_types::{ObjectVersion, Sequence};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OperationError {
+    #[error("the replicas refuse this key; use the key of a client that is an administrator")]
+    Unauthorized,
+    #[error(
+        "no certified checkpoint through request {min_sequence} was obtained in {timeout:?}: \
+         {cause}; check that the cluster is running and that its cluster.toml is current"
+    )]
+    CheckpointUnavailable { min_sequence: Sequence, timeout: Duration, cause: String },
+    #[error(
+        "no replica delivered version {} of object {} in {timeout:?}; try again once the \
+         replicas have finished repairing", key.version, key.object
+    )]
+    ObjectUnavailable { key: ObjectVersion, timeout: Duration },
+    #[error(
+        "GAP IN THE ARCHIVE: the replicas no longer retain request {first_missing}; start a new \
+         archive in another directory, then take a new backup"
+    )]
+    HistoryDiscarded { first_missing: Sequence },
+    #[error("GAP IN THE ARCHIVE: requests {first} to {last} are missing before {path}")]
+    MissingRecords { first: Sequence, last: Sequence, path: PathBuf },
+    #[error(
+        "the backup is at request {backup}, but the archive can be re-executed only from a \
+         request from {first} to {last}; use a backup that was taken while the archive ran"
+    )]
+    BackupOutsideArchive { backup: Sequence, first: Sequence, last: Sequence },
+    #[error("re-executing request {sequence} contradicts the archive: {cause}")]
+    OutcomeMismatch { sequence: Sequence, cause: String },
+    #[error("{path} is invalid: {cause}")]
+    InvalidFile { path: PathBuf, cause: String },
+    #[error("cannot {action} {path}: {cause}")]
+    Io { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// A directory or a service could not be created.
+    #[error(transparent)]
+    Creation(#[from] anyhow::Error),
+}
+
+pub(crate) type Result<T, E = OperationError> = std::result::Result<T, E>;
+
+impl OperationError {
+    pub(crate) fn from_io(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { action, path: path.into(), cause }
+    }
+
+    pub(crate) fn invalid_file(path: &Path, cause: impl ToString) -> Self {
+        Self::InvalidFile { path: path.into(), cause: cause.to_string() }
+    }
+}

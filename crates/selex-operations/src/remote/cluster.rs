@@ -1,0 +1,133 @@
+//! An administrator's connections to all coordinators.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::RwLock;
+use selex_config::ClusterConfig;
+use selex_transport::{Endpoint, Purpose};
+use selex_types::{
+    ClientMessage, ClusterId, Member, Membership, Query, QueryResponse, Quorums, ReplicaId,
+    SecretKey, ServerMessage, SyncRequest, SyncResponse, decode, encode,
+};
+
+use super::channel::Channel;
+use crate::error::{OperationError, Result};
+use crate::trust::CheckpointHeader;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A running cluster. It follows the membership of the checkpoints that it verifies.
+/// Cloning is cheap.
+#[derive(Clone)]
+pub struct RemoteCluster {
+    id: ClusterId,
+    pub(super) endpoint: Endpoint,
+    pub(super) timeout: Duration,
+    coordinators: Arc<RwLock<Coordinators>>,
+}
+
+struct Coordinators {
+    membership: Membership,
+    channels: Vec<Arc<Channel<QueryResponse>>>,
+}
+
+/// What the replicas offered as their stable checkpoints.
+pub(crate) struct Offers {
+    /// The highest checkpoint with a valid certificate.
+    pub latest: Option<CheckpointHeader>,
+    pub response_count: usize,
+}
+
+impl RemoteCluster {
+    /// Starts connecting with an administrator's `key`. Must be called within a Tokio runtime.
+    pub fn connect(config: &ClusterConfig, key: &SecretKey) -> Self {
+        let endpoint = Endpoint::new(config.id, Some(key));
+        let membership = config.membership.clone();
+        let channels = membership.members.iter().map(|member| dial_member(&endpoint, member));
+        let coordinators = Coordinators { channels: channels.collect(), membership };
+        let coordinators = Arc::new(RwLock::new(coordinators));
+        Self { id: config.id, endpoint, timeout: DEFAULT_TIMEOUT, coordinators }
+    }
+
+    /// Sets how long to try for a checkpoint's tables, and for each object. The default is 30 s.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    pub fn id(&self) -> ClusterId {
+        self.id
+    }
+
+    pub(crate) fn get_quorums(&self) -> Quorums {
+        self.coordinators.read().membership.quorums()
+    }
+
+    /// Trusts and dials `membership` from now on, if it is newer.
+    pub(crate) fn adopt_membership(&self, membership: &Membership) {
+        let current = &mut *self.coordinators.write();
+        if membership.epoch <= current.membership.epoch {
+            return;
+        }
+        let members = current.membership.members.iter().zip(&membership.members);
+        for (channel, (old, new)) in current.channels.iter_mut().zip(members) {
+            if old != new {
+                *channel = dial_member(&self.endpoint, new);
+            }
+        }
+        current.membership = membership.clone();
+    }
+
+    /// Returns `None` if the replica does not respond.
+    pub(crate) async fn send_query(
+        &self,
+        replica: ReplicaId,
+        query: Query,
+    ) -> Option<QueryResponse> {
+        let channel = self.coordinators.read().channels.get(replica.index())?.clone();
+        channel.call(|query_id| encode(&ClientMessage::Query { query_id, query })).await
+    }
+
+    /// Asks all replicas for their stable checkpoints, and waits for 2f + 1 responses or for the
+    /// timeout. At least f + 1 must respond, so that the result is not the choice of liars alone.
+    pub(crate) async fn collect_offers(&self) -> Result<Offers> {
+        let trusted = self.coordinators.read().membership.clone();
+        let quorums = trusted.quorums();
+        let query = |replica| self.send_query(replica, Query::Sync(SyncRequest::Checkpoint));
+        let mut responses: FuturesUnordered<_> = quorums.all().iter().map(query).collect();
+        let (mut headers, mut refusal_count) = (Vec::new(), 0);
+        while headers.len() < quorums.strong()
+            && let Some(response) = responses.next().await
+        {
+            match response {
+                Some(QueryResponse::Sync(SyncResponse::Checkpoint { certificate, manifest })) => {
+                    headers.push(CheckpointHeader { certificate, manifest: *manifest });
+                }
+                Some(QueryResponse::Unauthorized) => refusal_count += 1,
+                _ => {}
+            }
+        }
+        if refusal_count >= quorums.strong() {
+            return Err(OperationError::Unauthorized);
+        }
+        let response_count = headers.len();
+        headers.sort_by_key(|header| header.manifest.position.height);
+        let is_valid = |header: &CheckpointHeader| {
+            response_count >= quorums.weak() && header.verify(self.id, &trusted).is_ok()
+        };
+        let latest = headers.into_iter().rfind(is_valid);
+        latest.iter().for_each(|header| self.adopt_membership(header.membership()));
+        Ok(Offers { latest, response_count })
+    }
+}
+
+fn dial_member(endpoint: &Endpoint, member: &Member) -> Arc<Channel<QueryResponse>> {
+    let parse_response = |frame: &[u8]| match decode(frame).ok()? {
+        ServerMessage::QueryResponse { query_id, response } => Some((query_id, response)),
+        _ => None,
+    };
+    let peer = (member.client_address.as_str(), member.key);
+    Arc::new(Channel::dial(endpoint, peer, Purpose::Client, parse_response))
+}

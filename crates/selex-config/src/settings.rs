@@ -84,6 +84,8 @@ pub struct WorkerSettings {
     pub execution_thread_count: Option<u16>,
     /// Memory for object versions that are also on disk.
     pub cache_bytes: u64,
+    /// The highest rate at which the worker fetches missing objects in the background.
+    pub repair_bytes_per_second: u64,
     /// Runs execution threads under `SCHED_IDLE`, so that they never delay protocol threads.
     pub use_idle_priority: bool,
 }
@@ -97,6 +99,7 @@ impl Default for WorkerSettings {
             data_directory: "data".into(),
             execution_thread_count: None,
             cache_bytes: 2 << 30,
+            repair_bytes_per_second: 200_000_000,
             use_idle_priority: true,
         }
     }
@@ -137,6 +140,7 @@ impl ConfigFile for WorkerSettings {
         check_optional_address("listen_address", &self.listen_address)?;
         check_optional_address("metrics_address", &self.metrics_address)?;
         check_thread_count("execution_thread_count", self.execution_thread_count)?;
+        check_range("repair_bytes_per_second", self.repair_bytes_per_second, 1 << 10, 1 << 40)?;
         check_range("cache_bytes", self.cache_bytes, 1 << 20, 1 << 50)
     }
 }

@@ -3,6 +3,7 @@
 mod creation;
 mod layout;
 mod supervisor;
+pub mod worker;
 
 pub use creation::*;
 pub use selex_faults::{FaultSwitch, Faults};

@@ -1,0 +1,168 @@
+//! The threads that call the blocking object store.
+//!
+//! One thread runs the changes in order, across sessions. The others run loads by priority, and
+//! scrub when there are none. All of them end when the last handle is dropped.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
+use selex_protocol::worker::{Input, LoadId, LoadPurpose, LoadResult, StoreOperation, StoreResult};
+use selex_store::{Loaded, ObjectStore, StoreError};
+use selex_types::{ObjectEntry, ObjectId, ObjectVersion};
+use tokio::sync::mpsc;
+
+/// At four steps a second, the scrubber verifies 10 GB in 80 minutes.
+const SCRUB_STEP_BYTES: u64 = 512 << 10;
+
+type Job = Box<dyn FnOnce(&ObjectStore) + Send>;
+
+enum Completion {
+    Input(Input),
+    Scrubbed(Vec<ObjectId>),
+}
+
+#[derive(Clone)]
+pub struct DiskThreads {
+    store: Arc<ObjectStore>,
+    changes: Sender<Job>,
+    foreground_loads: Sender<Job>,
+    serving_loads: Sender<Job>,
+    background_loads: Sender<Job>,
+}
+
+impl DiskThreads {
+    pub fn spawn(store: ObjectStore, execution_thread_count: usize) -> std::io::Result<Self> {
+        let store = Arc::new(store);
+        let spawn_thread = |name: String, receive_job: Box<dyn Fn() -> Option<Job> + Send>| {
+            let store = store.clone();
+            let run_jobs = move || std::iter::from_fn(receive_job).for_each(|job| job(&store));
+            std::thread::Builder::new().name(name).spawn(run_jobs)
+        };
+        let (changes, change_queue) = unbounded();
+        spawn_thread("disk-write".into(), Box::new(move || change_queue.recv().ok()))?;
+        let channels: [(Sender<Job>, Receiver<Job>); 3] = std::array::from_fn(|_| unbounded());
+        for index in 0..(execution_thread_count + 1).clamp(2, 16) {
+            let [foreground, serving, background] = channels.clone().map(|(_, queue)| queue);
+            let receive_job = move || {
+                select_biased! {
+                    recv(foreground) -> job => job.ok(),
+                    recv(serving) -> job => job.ok(),
+                    recv(background) -> job => job.ok(),
+                }
+            };
+            spawn_thread(format!("disk-read-{index}"), Box::new(receive_job))?;
+        }
+        let [foreground_loads, serving_loads, background_loads] = channels.map(|(queue, _)| queue);
+        Ok(Self { store, changes, foreground_loads, serving_loads, background_loads })
+    }
+
+    pub fn create_client(&self) -> DiskClient {
+        let (completion_sender, completions) = mpsc::unbounded_channel();
+        DiskClient { threads: self.clone(), completion_sender, completions, is_scrubbing: false }
+    }
+}
+
+/// Starts disk work and receives its results. The state machine bounds how much is pending.
+pub struct DiskClient {
+    threads: DiskThreads,
+    completion_sender: mpsc::UnboundedSender<Result<Completion, StoreError>>,
+    completions: mpsc::UnboundedReceiver<Result<Completion, StoreError>>,
+    is_scrubbing: bool,
+}
+
+impl DiskClient {
+    pub fn start_load(&self, id: LoadId, key: ObjectVersion, purpose: LoadPurpose) {
+        let queue = match purpose {
+            LoadPurpose::Foreground => &self.threads.foreground_loads,
+            LoadPurpose::Serving => &self.threads.serving_loads,
+            LoadPurpose::Repair => &self.threads.background_loads,
+        };
+        self.submit_job(queue, move |store| {
+            Ok(Completion::Input(Input::Loaded { id, result: load_version(store, key, purpose)? }))
+        });
+    }
+
+    pub fn start_operation(&self, operation: StoreOperation) {
+        self.submit_job(&self.threads.changes, |store| {
+            Ok(Completion::Input(Input::Stored(run_operation(store, operation)?)))
+        });
+    }
+
+    /// Does nothing while the previous step is pending.
+    pub fn start_scrub_step(&mut self) {
+        if !std::mem::replace(&mut self.is_scrubbing, true) {
+            self.submit_job(&self.threads.background_loads, |store| {
+                store.scrub(SCRUB_STEP_BYTES).map(Completion::Scrubbed)
+            });
+        }
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.threads.store.get_statistics().written_bytes
+    }
+
+    /// Appends the results so far, and has `context` woken for later ones.
+    pub fn poll_results(
+        &mut self,
+        context: &mut Context,
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), StoreError> {
+        while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
+            match completion? {
+                Completion::Input(input) => inputs.push(input),
+                Completion::Scrubbed(damaged_objects) => {
+                    self.is_scrubbing = false;
+                    inputs.extend(damaged_objects.into_iter().map(Input::Damaged));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn submit_job(
+        &self,
+        queue: &Sender<Job>,
+        run_job: impl FnOnce(&ObjectStore) -> Result<Completion, StoreError> + Send + 'static,
+    ) {
+        let completions = self.completion_sender.clone();
+        let job: Job = Box::new(move |store| drop(completions.send(run_job(store))));
+        queue.send(job).expect("the disk threads run while a handle exists");
+    }
+}
+
+fn load_version(
+    store: &ObjectStore,
+    key: ObjectVersion,
+    purpose: LoadPurpose,
+) -> Result<LoadResult, StoreError> {
+    if purpose == LoadPurpose::Serving && store.get_digests(&[key]) == [None] {
+        return Ok(LoadResult::Absent);
+    }
+    Ok(match store.load(key)? {
+        Loaded::Found { version, object } => LoadResult::Found { version, object },
+        Loaded::Absent => LoadResult::Absent,
+        Loaded::Damaged => LoadResult::Damaged,
+    })
+}
+
+fn run_operation(
+    store: &ObjectStore,
+    operation: StoreOperation,
+) -> Result<StoreResult, StoreError> {
+    match operation {
+        StoreOperation::CheckPresence(entries) => {
+            let keys: Vec<ObjectVersion> = entries.iter().map(ObjectEntry::key).collect();
+            let stored = store.get_digests(&keys).into_iter().zip(entries);
+            let presence = stored.map(|(digest, entry)| digest == Some(entry.digest));
+            return Ok(StoreResult::Presence(presence.collect()));
+        }
+        StoreOperation::Write(versions) => {
+            versions.into_iter().try_for_each(|(key, object)| store.write(key, &object))?;
+        }
+        StoreOperation::Sync => store.sync()?,
+        StoreOperation::Prune(keys) => store.prune(&keys)?,
+        StoreOperation::Release { bucket, sequence } => store.release(bucket, sequence)?,
+    }
+    Ok(StoreResult::Done)
+}

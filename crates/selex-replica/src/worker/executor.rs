@@ -1,0 +1,193 @@
+//! The execution threads.
+//!
+//! Under `SCHED_IDLE` a thread can be preempted anywhere and for long, so the protocol threads must
+//! never wait for one. Results therefore return through wait-free rings and an eventfd, instead of
+//! a channel or a waker, which take locks.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst, fence};
+use std::task::{Context, Poll};
+use std::thread::Thread;
+use std::time::Duration;
+
+use crossbeam_queue::SegQueue;
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::time::{ClockId, clock_gettime};
+use selex_faults::SLOW_EXECUTION_FACTOR;
+use selex_protocol::worker::{Execution, ExecutionOutput, Input};
+use selex_service::Service;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+/// A thread announces its results late by at most this much estimated work, so that short
+/// executions share a wake-up.
+const MAX_DEFERRED_COST_US: u32 = 500;
+const RING_CAPACITY: usize = 256;
+
+struct Job {
+    execution: Execution,
+    is_slow: bool,
+}
+
+struct Shared {
+    jobs: SegQueue<Job>,
+    /// One per thread.
+    is_parked: Vec<AtomicBool>,
+    /// Never read: readiness is edge-triggered, and each write is an edge.
+    event: Arc<OwnedFd>,
+    /// The event has been written since the driver last began to collect results.
+    is_announced: AtomicBool,
+    is_stopped: AtomicBool,
+}
+
+pub struct Executor {
+    shared: Arc<Shared>,
+    threads: Vec<(Thread, rtrb::Consumer<(ExecutionOutput, u32)>)>,
+    event: AsyncFd<Arc<OwnedFd>>,
+}
+
+impl Executor {
+    pub fn spawn(
+        service: &Arc<dyn Service>,
+        thread_count: usize,
+        use_idle_priority: bool,
+    ) -> io::Result<Self> {
+        let event = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        let shared = Arc::new(Shared {
+            jobs: SegQueue::new(),
+            is_parked: (0..thread_count).map(|_| AtomicBool::new(false)).collect(),
+            event: event.clone(),
+            is_announced: AtomicBool::new(false),
+            is_stopped: AtomicBool::new(false),
+        });
+        let event = AsyncFd::with_interest(event, Interest::READABLE)?;
+        let mut executor = Self { shared, threads: Vec::new(), event };
+        for index in 0..thread_count {
+            let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
+            let (shared, service) = (executor.shared.clone(), service.clone());
+            let thread = ExecutionThread { index, shared, service, outputs };
+            let handle =
+                std::thread::Builder::new().name(format!("execute-{index}")).spawn(move || {
+                    if use_idle_priority && let Err(error) = set_idle_priority() {
+                        tracing::warn!(%error, "cannot run an execution thread under SCHED_IDLE");
+                    }
+                    thread.run();
+                })?;
+            executor.threads.push((handle.thread().clone(), consumer));
+        }
+        Ok(executor)
+    }
+
+    pub fn submit(&self, execution: Execution, is_slow: bool) {
+        self.shared.jobs.push(Job { execution, is_slow });
+        fence(SeqCst);
+        if let Some(index) = self.shared.is_parked.iter().position(|flag| flag.swap(false, SeqCst))
+        {
+            self.threads[index].0.unpark();
+        }
+    }
+
+    /// Appends the finished executions, and has `context` woken for later ones.
+    pub fn poll_outputs(
+        &mut self,
+        context: &mut Context,
+        inputs: &mut Vec<Input>,
+    ) -> io::Result<()> {
+        while let Poll::Ready(readiness) = self.event.poll_read_ready(context) {
+            readiness?.clear_ready();
+        }
+        self.shared.is_announced.swap(false, SeqCst);
+        for (_, outputs) in &mut self.threads {
+            while let Ok((output, cpu_us)) = outputs.pop() {
+                inputs.push(Input::Executed { output, cpu_us });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        self.shared.is_stopped.store(true, SeqCst);
+        self.threads.iter().for_each(|(thread, _)| thread.unpark());
+    }
+}
+
+struct ExecutionThread {
+    index: usize,
+    shared: Arc<Shared>,
+    service: Arc<dyn Service>,
+    outputs: rtrb::Producer<(ExecutionOutput, u32)>,
+}
+
+impl ExecutionThread {
+    fn run(mut self) {
+        // The estimated work since the oldest result that has not been announced.
+        let mut deferred_cost_us: Option<u32> = None;
+        while !self.shared.is_stopped.load(SeqCst) {
+            if self.outputs.is_full() {
+                self.announce_outputs();
+                std::thread::sleep(Duration::from_millis(1));
+                continue;
+            }
+            let job = self.shared.jobs.pop();
+            let cost_us = job.as_ref().map_or(u32::MAX, |job| job.execution.task().plan.cost_us);
+            deferred_cost_us = deferred_cost_us.map(|deferred| deferred.saturating_add(cost_us));
+            if deferred_cost_us.take_if(|deferred| *deferred > MAX_DEFERRED_COST_US).is_some() {
+                self.announce_outputs();
+            }
+            match job {
+                Some(job) => {
+                    self.run_job(job);
+                    deferred_cost_us.get_or_insert(0);
+                }
+                None => self.wait_for_job(),
+            }
+        }
+    }
+
+    fn run_job(&mut self, Job { execution, is_slow }: Job) {
+        let start = get_thread_cpu_time();
+        let output = execution.run(&*self.service);
+        let mut cpu_time = get_thread_cpu_time() - start;
+        if is_slow {
+            cpu_time *= SLOW_EXECUTION_FACTOR;
+            while get_thread_cpu_time() - start < cpu_time {}
+        }
+        let cpu_us = cpu_time.as_micros().try_into().unwrap_or(u32::MAX);
+        self.outputs.push((output, cpu_us)).expect("the ring had room before the job started");
+    }
+
+    fn announce_outputs(&self) {
+        if !self.shared.is_announced.swap(true, SeqCst) {
+            rustix::io::write(&*self.shared.event, &1u64.to_ne_bytes())
+                .expect("the eventfd's 64-bit counter has room");
+        }
+    }
+
+    fn wait_for_job(&self) {
+        let is_parked = &self.shared.is_parked[self.index];
+        is_parked.store(true, SeqCst);
+        fence(SeqCst);
+        if self.shared.jobs.is_empty() {
+            std::thread::park();
+        }
+        is_parked.store(false, SeqCst);
+    }
+}
+
+fn get_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+#[allow(unsafe_code)]
+fn set_idle_priority() -> io::Result<()> {
+    // SAFETY: `sched_param` is plain data, and zero is the only priority of `SCHED_IDLE`. The call
+    // only reads it, and affects only the calling thread.
+    let code = unsafe {
+        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed())
+    };
+    if code == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(code)) }
+}

@@ -1,0 +1,50 @@
+//! Applies injected faults to fetch traffic. Without faults, messages pass unchanged.
+
+use selex_faults::{Delivery, FaultContext, FaultSwitch};
+use selex_transport::{FrameSender, Priority};
+use selex_types::{FetchMessage, ReplicaId, Timestamp, encode};
+
+#[derive(Clone)]
+pub struct FaultInjector {
+    switch: FaultSwitch,
+    replica: ReplicaId,
+}
+
+impl FaultInjector {
+    pub fn new(switch: FaultSwitch, replica: ReplicaId) -> Self {
+        Self { switch, replica }
+    }
+
+    /// Whether messages from `sender` (`None` for an administrator) are dropped.
+    pub fn is_partitioned_from(&self, sender: Option<ReplicaId>) -> bool {
+        self.switch.get_faults().get_link_delay(sender).is_none()
+    }
+
+    /// A closed link loses the message, which the requester's timeout covers.
+    pub fn send_message(
+        &self,
+        link: &FrameSender,
+        recipient: Option<ReplicaId>,
+        message: FetchMessage,
+    ) {
+        let send = |link: &FrameSender, message| {
+            let _ = link.send(encode::<FetchMessage>(&message), Priority::Immediate);
+        };
+        let faults = self.switch.get_faults();
+        if faults.is_empty() {
+            return send(link, message);
+        }
+        let context = FaultContext { faults, sender: self.replica, now: Timestamp::now() };
+        match context.rewrite_fetch_message(recipient, message) {
+            Some(Delivery { message, delay }) if delay.is_zero() => send(link, message),
+            Some(Delivery { message, delay }) => {
+                let link = link.clone();
+                tokio::spawn(async move {
+                    tokio::time::sleep(delay).await;
+                    send(&link, message);
+                });
+            }
+            None => {}
+        }
+    }
+}

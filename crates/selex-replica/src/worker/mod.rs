@@ -1,0 +1,107 @@
+//! Runs a worker's state machine with a real store, execution threads and links to other workers.
+//!
+//! The state machine and all its links are one task on the ambient Tokio runtime. It talks to its
+//! coordinator through channels, whether that is in this process or behind a connection.
+
+mod disk;
+mod executor;
+mod faults;
+mod inbound;
+mod outbound;
+mod session;
+#[cfg(test)]
+mod tests;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use selex_config::{ClusterConfig, WorkerSettings};
+use selex_faults::FaultSwitch;
+use selex_protocol::worker::WorkerConfig;
+use selex_service::{Service, ServiceFactory};
+use selex_store::ObjectStore;
+use selex_transport::{Endpoint, Listener};
+use selex_types::{SecretKey, WorkerAddress, WorkerCommand, WorkerEvent, WorkerInfo};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+
+use disk::DiskThreads;
+use session::Session;
+
+pub struct WorkerOptions {
+    pub cluster: ClusterConfig,
+    pub address: WorkerAddress,
+    pub key: SecretKey,
+    pub settings: WorkerSettings,
+    pub store_directory: PathBuf,
+    pub service_factory: ServiceFactory,
+    pub faults: FaultSwitch,
+}
+
+/// The resources of a worker that outlive one link to its coordinator.
+pub struct WorkerDriver {
+    info: WorkerInfo,
+    config: WorkerConfig,
+    use_idle_priority: bool,
+    service: Arc<dyn Service>,
+    faults: FaultSwitch,
+    endpoint: Endpoint,
+    listener: Listener,
+    disk: DiskThreads,
+}
+
+impl WorkerDriver {
+    /// Opens the object store, and listens for fetches.
+    pub async fn open(options: WorkerOptions) -> anyhow::Result<Self> {
+        let WorkerOptions { cluster, address, key, settings, store_directory, faults, .. } =
+            options;
+        let service = (options.service_factory)(&cluster.parameters.service)
+            .map_err(|cause| anyhow!("cannot create the service from its settings: {cause}"))?;
+        let endpoint = Endpoint::new(cluster.id, Some(&key));
+        let listen_address = settings.listen_address.as_ref().unwrap_or(&settings.address);
+        let listener = Listener::bind(&endpoint, listen_address).await?;
+        let bucket_count = cluster.parameters.bucket_count;
+        let open_store = move || ObjectStore::open(&store_directory, bucket_count);
+        let store = tokio::task::spawn_blocking(open_store).await??;
+        let thread_count = match settings.execution_thread_count {
+            Some(thread_count) => thread_count,
+            None => std::thread::available_parallelism()?.get().try_into()?,
+        };
+        Ok(Self {
+            info: WorkerInfo {
+                id: address.worker,
+                key: key.public_key(),
+                address: settings.address,
+                thread_count,
+            },
+            config: WorkerConfig {
+                address,
+                thread_count: thread_count.into(),
+                cache_bytes: settings.cache_bytes,
+                repair_bytes_per_second: settings.repair_bytes_per_second,
+            },
+            use_idle_priority: settings.use_idle_priority,
+            service,
+            faults,
+            endpoint,
+            listener,
+            disk: DiskThreads::spawn(store, thread_count.into())
+                .context("cannot start the disk threads")?,
+        })
+    }
+
+    pub fn get_info(&self) -> WorkerInfo {
+        self.info.clone()
+    }
+
+    /// Runs a worker without tasks, cache or hold jobs until `commands` closes. It may be called
+    /// again for a new link to the coordinator. After an error, the process must stop.
+    pub async fn run(
+        &mut self,
+        commands: UnboundedReceiver<Vec<WorkerCommand>>,
+        events: UnboundedSender<Vec<WorkerEvent>>,
+    ) -> anyhow::Result<()> {
+        let mut session = Session::new(self, commands, events)?;
+        std::future::poll_fn(|context| session.poll_step(context)).await
+    }
+}

@@ -1,0 +1,194 @@
+//! One life of the state machine: moves inputs into it, and its actions out.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use anyhow::Context as _;
+use futures::FutureExt;
+use selex_protocol::worker::{Action, Input, Peer, Worker};
+use selex_types::{Timestamp, WorkerCommand, WorkerEvent};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
+
+use super::WorkerDriver;
+use super::disk::DiskClient;
+use super::executor::Executor;
+use super::faults::FaultInjector;
+use super::inbound::InboundConnections;
+use super::outbound::OutboundLinks;
+
+/// How often counters are reported and the scrubber takes a step.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// After this many inputs from one source, the other tasks of the runtime get a turn.
+const MAX_INPUT_COUNT_PER_STEP: usize = 32;
+
+/// Timestamps that never decrease, whatever happens to the system clock.
+struct Clock {
+    start_time: Timestamp,
+    start_instant: Instant,
+}
+
+impl Clock {
+    fn get_time(&self) -> Timestamp {
+        self.start_time + self.start_instant.elapsed()
+    }
+
+    fn get_instant(&self, time: Timestamp) -> Instant {
+        self.start_instant + time.duration_since(self.start_time)
+    }
+}
+
+pub struct Session<'a> {
+    driver: &'a mut WorkerDriver,
+    worker: Worker,
+    commands: UnboundedReceiver<Vec<WorkerCommand>>,
+    events: UnboundedSender<Vec<WorkerEvent>>,
+    executor: Executor,
+    disk: DiskClient,
+    inbound: InboundConnections,
+    outbound: OutboundLinks,
+    clock: Clock,
+    timer: Pin<Box<Sleep>>,
+    maintenance_timer: Interval,
+    inputs: Vec<Input>,
+    actions: Vec<Action>,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(
+        driver: &'a mut WorkerDriver,
+        commands: UnboundedReceiver<Vec<WorkerCommand>>,
+        events: UnboundedSender<Vec<WorkerEvent>>,
+    ) -> anyhow::Result<Self> {
+        let faults = FaultInjector::new(driver.faults.clone(), driver.config.address.replica);
+        let executor =
+            Executor::spawn(&driver.service, driver.config.thread_count, driver.use_idle_priority);
+        let mut maintenance_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
+        maintenance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self {
+            worker: Worker::new(driver.config.clone()),
+            commands,
+            events,
+            executor: executor.context("cannot start the execution threads")?,
+            disk: driver.disk.create_client(),
+            inbound: InboundConnections::new(faults.clone()),
+            outbound: OutboundLinks::new(driver.endpoint.clone(), faults),
+            clock: Clock { start_time: Timestamp::now(), start_instant: Instant::now() },
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            maintenance_timer,
+            inputs: Vec::new(),
+            actions: Vec::new(),
+            driver,
+        })
+    }
+
+    /// Handles all that is ready. It is ready itself when the session has ended.
+    pub fn poll_step(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
+        if !self.receive_commands(context) {
+            return Poll::Ready(Ok(()));
+        }
+        self.receive_inputs(context)?;
+        let now = self.clock.get_time();
+        for input in self.inputs.drain(..) {
+            self.worker.handle(now, input);
+        }
+        self.worker.poll_actions(now, &mut self.actions);
+        let mut events = self.dispatch_actions(context);
+        while self.maintenance_timer.poll_tick(context).is_ready() {
+            self.disk.start_scrub_step();
+            events.push(self.create_counters_event());
+        }
+        if !events.is_empty() && self.events.send(events).is_err() {
+            return Poll::Ready(Ok(()));
+        }
+        self.arm_timer(context);
+        Poll::Pending
+    }
+
+    /// Returns false once the coordinator is gone.
+    fn receive_commands(&mut self, context: &mut Context) -> bool {
+        while let Poll::Ready(batch) = self.commands.poll_recv(context) {
+            let Some(batch) = batch else { return false };
+            for command in batch {
+                if let WorkerCommand::Directory(directory) = &command {
+                    self.inbound.set_directory(directory);
+                    self.outbound.set_directory(directory);
+                }
+                self.inputs.push(Input::Command(command));
+            }
+        }
+        true
+    }
+
+    fn receive_inputs(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        self.executor.poll_outputs(context, &mut self.inputs)?;
+        self.disk.poll_results(context, &mut self.inputs).context(
+            "the object store failed; free space on its disk or replace the disk, then restart",
+        )?;
+        // Until the directory arrives, dialers wait instead of being refused.
+        while self.inbound.has_directory()
+            && let Poll::Ready(connection) =
+                std::pin::pin!(self.driver.listener.accept()).poll_unpin(context)
+        {
+            self.inbound.adopt_connection(connection);
+        }
+        collect_inputs(context, &mut self.inputs, |context| self.outbound.poll_input(context));
+        collect_inputs(context, &mut self.inputs, |context| self.inbound.poll_input(context));
+        Ok(())
+    }
+
+    /// Returns the events for the coordinator.
+    fn dispatch_actions(&mut self, context: &mut Context) -> Vec<WorkerEvent> {
+        let mut events = Vec::new();
+        for action in self.actions.drain(..) {
+            match action {
+                Action::Report(event) => events.push(event),
+                Action::Send { recipient: Peer::Worker(source), message } => {
+                    self.outbound.send_request(context, source, message);
+                }
+                Action::Send { recipient: Peer::Connection(id), message } => {
+                    self.inbound.send_response(id, message);
+                }
+                Action::Execute(execution) => {
+                    self.executor.submit(execution, self.driver.faults.get_faults().slow);
+                }
+                Action::Load { id, key, purpose } => self.disk.start_load(id, key, purpose),
+                Action::Store(operation) => self.disk.start_operation(operation),
+            }
+        }
+        events
+    }
+
+    fn create_counters_event(&self) -> WorkerEvent {
+        let mut counters = self.worker.get_counters();
+        counters.network_sent_bytes = self.driver.endpoint.get_sent_bytes();
+        counters.disk_written_bytes = self.disk.get_written_bytes();
+        WorkerEvent::Counters(counters)
+    }
+
+    fn arm_timer(&mut self, context: &mut Context) {
+        let deadline = self.worker.get_deadline().map(|deadline| self.clock.get_instant(deadline));
+        // Without a deadline the timer moves past the next maintenance, so it never fires.
+        let deadline = deadline.unwrap_or_else(|| Instant::now() + 2 * MAINTENANCE_INTERVAL);
+        if self.timer.deadline() != deadline {
+            self.timer.as_mut().reset(deadline);
+        }
+        if self.timer.poll_unpin(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+    }
+}
+
+/// `poll_input` yields `None` for an event that is not an input.
+fn collect_inputs(
+    context: &mut Context,
+    inputs: &mut Vec<Input>,
+    mut poll_input: impl FnMut(&mut Context) -> Poll<Option<Input>>,
+) {
+    for _ in 0..MAX_INPUT_COUNT_PER_STEP {
+        let Poll::Ready(input) = poll_input(context) else { return };
+        inputs.extend(input);
+    }
+    context.waker().wake_by_ref();
+}

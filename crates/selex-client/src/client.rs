@@ -50,6 +50,7 @@ pub struct Client {
     commands: mpsc::UnboundedSender<Command>,
     shared: Arc<Shared>,
     timeout: Duration,
+    cluster: ClusterId,
 }
 
 impl Client {
@@ -72,7 +73,11 @@ impl Client {
         let endpoint = Endpoint::new(cluster, options.administrator_key.as_ref());
         tokio::spawn(Driver::new(endpoint, shared.clone()).run(receiver));
         tokio::spawn(crate::refresh::follow_membership(commands.downgrade(), shared.clone()));
-        Self { commands, shared, timeout: options.timeout }
+        Self { commands, shared, timeout: options.timeout, cluster }
+    }
+
+    pub fn cluster_id(&self) -> ClusterId {
+        self.cluster
     }
 
     /// Sends `payload` to the service as a new request. To be able to resolve a timeout, use

@@ -16,22 +16,29 @@ use selex_types::{
 /// Replicas evict idle sessions, and a request in an evicted session has an unknown outcome. So an
 /// idle session is not used again.
 const MAX_SESSION_IDLE_TIME: Duration = Duration::from_secs(20);
+/// How often an acknowledgement is repeated while a request of its session is refused.
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The last number of the window stays free for an acknowledgement.
+const MAX_NUMBER_SPAN: u64 = SESSION_WINDOW - 1;
 /// The low bits of a session identifier that come from the process identifier.
 const PROCESS_BITS: u32 = 10;
 
 /// A registered client with its key. Clones share one session.
 #[derive(Clone)]
-pub struct Identity(Arc<Signer>);
+pub struct Identity {
+    signer: Arc<Signer>,
+    session: Arc<Mutex<Option<Arc<Session>>>>,
+}
 
 struct Signer {
     cluster: ClusterId,
     client: ClientId,
     key: SecretKey,
     public_key: PublicKey,
-    session: Mutex<Option<Arc<Session>>>,
 }
 
 struct Session {
+    signer: Arc<Signer>,
     id: SessionId,
     numbers: Mutex<Numbers>,
 }
@@ -40,8 +47,9 @@ struct Numbers {
     next: u64,
     /// The numbers of the live [`PreparedRequest`] values.
     held: BTreeSet<u64>,
-    /// The `acknowledged` of the newest request.
+    /// The highest acknowledgement that was signed, and when.
     announced: u64,
+    announced_at: Instant,
     last_used: Instant,
     is_expired: bool,
 }
@@ -53,19 +61,26 @@ impl Numbers {
 
     fn is_usable(&self) -> bool {
         !self.is_expired
-            && self.next - self.get_lowest_held() < SESSION_WINDOW
+            && self.next - self.get_lowest_held() < MAX_NUMBER_SPAN
             && self.last_used.elapsed() < MAX_SESSION_IDLE_TIME
     }
 }
 
 impl Session {
-    fn open() -> Arc<Self> {
+    fn open(signer: Arc<Signer>) -> Arc<Self> {
         // Two machines may still choose the same identifier. With random numbers, replicas then
         // expire one side's requests, instead of merging two equal requests into one.
         let next = rand::random::<u64>() >> 2;
         let (held, last_used) = (BTreeSet::new(), Instant::now());
-        let numbers = Numbers { next, held, announced: next, last_used, is_expired: false };
-        Arc::new(Self { id: generate_session_id(), numbers: Mutex::new(numbers) })
+        let numbers = Numbers {
+            next,
+            held,
+            announced: next,
+            announced_at: last_used,
+            last_used,
+            is_expired: false,
+        };
+        Arc::new(Self { signer, id: generate_session_id(), numbers: Mutex::new(numbers) })
     }
 
     /// Returns the next number and the acknowledgement for it, unless a new session is needed.
@@ -75,10 +90,18 @@ impl Session {
             let number = numbers.next;
             numbers.next += 1;
             numbers.held.insert(number);
-            numbers.announced = numbers.get_lowest_held();
             numbers.last_used = Instant::now();
+            (numbers.announced, numbers.announced_at) =
+                (numbers.get_lowest_held(), numbers.last_used);
             (self.clone(), number, numbers.announced)
         })
+    }
+
+    fn sign_command(&self, number: u64, acknowledged: u64, command: Command) -> Request {
+        let Signer { cluster, client, key, public_key } = &*self.signer;
+        let id = RequestId { client: *client, session: self.id, number: RequestNumber(number) };
+        let acknowledged = RequestNumber(acknowledged);
+        key.sign(*cluster, RequestBody { id, key: *public_key, acknowledged, command })
     }
 }
 
@@ -93,11 +116,14 @@ fn generate_session_id() -> SessionId {
 impl Identity {
     pub fn new(cluster: ClusterId, client: ClientId, key: SecretKey) -> Self {
         let public_key = key.public_key();
-        Self(Arc::new(Signer { cluster, client, key, public_key, session: Mutex::default() }))
+        Self {
+            signer: Arc::new(Signer { cluster, client, key, public_key }),
+            session: Arc::default(),
+        }
     }
 
     pub fn client_id(&self) -> ClientId {
-        self.0.client
+        self.signer.client
     }
 
     /// Numbers and signs a request for the service.
@@ -111,19 +137,15 @@ impl Identity {
     }
 
     fn prepare_command(&self, command: Command) -> PreparedRequest {
-        let mut current = self.0.session.lock();
+        let mut current = self.session.lock();
         let (session, number, acknowledged) = loop {
             match current.as_ref().and_then(Session::allocate_number) {
                 Some(allocation) => break allocation,
-                None => *current = Some(Session::open()),
+                None => *current = Some(Session::open(self.signer.clone())),
             }
         };
         drop(current);
-        let Signer { cluster, client, key, public_key, .. } = &*self.0;
-        let id = RequestId { client: *client, session: session.id, number: RequestNumber(number) };
-        let acknowledged = RequestNumber(acknowledged);
-        let body = RequestBody { id, key: *public_key, acknowledged, command };
-        PreparedRequest::new(key.sign(*cluster, body), Some(session))
+        PreparedRequest::new(session.sign_command(number, acknowledged, command), Some(session))
     }
 }
 
@@ -182,6 +204,25 @@ impl PreparedRequest {
         &self.0.submit_frame
     }
 
+    /// Returns a frame that frees the replies which the session has dropped since this request was
+    /// signed. Without it, a burst that exceeds the reply quota would be refused forever.
+    pub(crate) fn prepare_acknowledgement(&self) -> Option<Bytes> {
+        let session = self.0.session.as_ref()?;
+        let mut numbers = session.numbers.lock();
+        let lowest = numbers.get_lowest_held();
+        let is_recent = numbers.announced_at.elapsed() < ACKNOWLEDGEMENT_INTERVAL;
+        if lowest == self.request().body.acknowledged.0
+            || (lowest == numbers.announced && is_recent)
+        {
+            return None;
+        }
+        (numbers.announced, numbers.announced_at) = (lowest, Instant::now());
+        let unused_number = numbers.next;
+        drop(numbers);
+        let request = session.sign_command(unused_number, lowest, Command::Acknowledge);
+        Some(encode(&ClientMessage::Submit(request)))
+    }
+
     /// Makes the identity's later requests use a new session.
     pub(crate) fn expire_session(&self) {
         if let Some(session) = &self.0.session {
@@ -220,7 +261,7 @@ mod tests {
     fn full_window_opens_a_new_session() {
         let identity = create_identity();
         let held = identity.prepare_request(Bytes::new());
-        for _ in 1..SESSION_WINDOW {
+        for _ in 1..MAX_NUMBER_SPAN {
             assert_eq!(identity.prepare_request(Bytes::new()).id().session, held.id().session);
         }
         assert!(identity.prepare_request(Bytes::new()).id().session > held.id().session);

@@ -19,6 +19,7 @@
 //! ```
 
 mod client;
+mod directory;
 mod driver;
 mod error;
 mod identity;

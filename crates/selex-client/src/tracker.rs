@@ -246,6 +246,10 @@ impl Tracker {
         if pending.retry_due_at.is_some_and(|due_at| due_at <= now) {
             self.statistics.retry_count += 1;
             let recipients = pending.start_retry();
+            if pending.was_refused(self.quorums) {
+                let acknowledgement = pending.request.prepare_acknowledgement();
+                self.outbox.extend(acknowledgement.map(|frame| (self.connected, frame)));
+            }
             self.outbox.push((recipients, pending.request.submit_frame().clone()));
             if pending.polled_at.is_some() {
                 self.outbox.push((recipients, encode_poll(&pending.request)));

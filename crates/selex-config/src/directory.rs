@@ -78,6 +78,10 @@ impl ClusterDirectory {
         self.0.join("genesis.toml")
     }
 
+    fn get_client_membership_path(&self) -> PathBuf {
+        self.0.join("membership.toml")
+    }
+
     fn get_membership_path(&self, replica: ReplicaId) -> PathBuf {
         self.get_process_path(ProcessId::coordinator(replica)).join("membership.toml")
     }
@@ -112,10 +116,22 @@ impl ClusterDirectory {
         &self,
         replica: ReplicaId,
     ) -> Result<ClusterConfig, ConfigError> {
+        self.load_cluster_with_membership(&self.get_membership_path(replica))
+    }
+
+    /// Loads the cluster file, with the membership that a client stored if that is newer.
+    pub fn load_cluster_for_client(&self) -> Result<ClusterConfig, ConfigError> {
+        self.load_cluster_with_membership(&self.get_client_membership_path())
+    }
+
+    pub fn save_client_membership(&self, membership: &Membership) -> Result<(), ConfigError> {
+        membership.write_file(&self.get_client_membership_path(), Durability::Synced)
+    }
+
+    fn load_cluster_with_membership(&self, path: &Path) -> Result<ClusterConfig, ConfigError> {
         let mut cluster = self.load_cluster()?;
-        let path = self.get_membership_path(replica);
         if path.exists() {
-            let stored = Membership::read_file(&path)?;
+            let stored = Membership::read_file(path)?;
             if stored.epoch > cluster.membership.epoch {
                 cluster.membership = stored;
             }

@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml               public: all that a client needs besides its key
 //! genesis.toml               public: lets a machine load its share of the initial state
+//! membership.toml            the newest membership that a client has learned
 //! clients/NAME.key           one client's identifier and private key
 //! replica-R/replica.toml     settings of replica R's coordinator and embedded worker
 //! replica-R/private.key

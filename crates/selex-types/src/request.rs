@@ -48,6 +48,9 @@ pub enum Command {
     /// A payload for the service, which derives the objects that it names.
     Service(Bytes),
     Admin(Box<AdminCommand>),
+    /// Only delivers [`RequestBody::acknowledged`], to free the reply quota for requests that were
+    /// signed earlier. It uses neither its number nor a sequence number.
+    Acknowledge,
 }
 
 /// A change to the registry or the membership. It needs [`ClientProfile::is_administrator`].

@@ -34,7 +34,9 @@ impl PlannedRequest {
             Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(
                 "the request has {byte_count} bytes; the limit is {MAX_CLIENT_MESSAGE_BYTES}"
             )),
-            Command::Admin(_) => Ok(Plan { accesses: Vec::new(), cost_us: 0, max_reply_bytes: 0 }),
+            Command::Admin(_) | Command::Acknowledge => {
+                Ok(Plan { accesses: Vec::new(), cost_us: 0, max_reply_bytes: 0 })
+            }
         };
         match plan {
             Ok(plan) => Ok(Self { request, digest, plan, byte_count }),

@@ -110,11 +110,15 @@ impl ReplicatedState {
             disposition => return Err(disposition),
         }
         let record = self.registry.get_mut(client).expect("a new request's client is registered");
+        if request.request.body.command == Command::Acknowledge {
+            return Err(session::record_acknowledgement(record, &request.request.body));
+        }
         let result_slot = session::record_request(record, request, sequence, time)?;
         let caller = Caller { client, roles: record.profile.roles };
         self.position.sequence = sequence;
         let decision = match &request.request.body.command {
             Command::Service(_) => self.assign_request(caller, &request.plan).map_err(Err),
+            Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {
                 let height = self.position.height;
                 let result =

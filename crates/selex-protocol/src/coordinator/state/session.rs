@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use selex_types::limits::{MAX_SESSION_COUNT, RETAINED_REPLY_BYTES_PER_WEIGHT};
 use selex_types::{
-    Answer, ClientRecord, Digest, Refusal, RequestId, ResultSlot, RetainedReply, Sequence,
-    SessionId, Timestamp,
+    Answer, ClientRecord, Digest, Refusal, RequestBody, RequestId, RequestNumber, ResultSlot,
+    RetainedReply, Sequence, Session, SessionId, Timestamp,
 };
 
 use crate::coordinator::PlannedRequest;
@@ -82,12 +82,7 @@ pub(super) fn record_request(
     let body = &request.request.body;
     let session = record.sessions.entry(body.id.session).or_default();
     session.last_used = time;
-    session.acknowledged = session.acknowledged.max(body.acknowledged);
-    while let Some(reply) = session.replies.first_entry()
-        && *reply.key() < session.acknowledged
-    {
-        session.reserved_bytes -= u64::from(reply.remove().reserved_bytes);
-    }
+    release_replies(session, body.acknowledged);
     // The oldest request is exempt from the quota, because its reply lets the client free the rest.
     let is_exempt = body.id.number == session.acknowledged;
 
@@ -110,6 +105,23 @@ pub(super) fn record_request(
     session.reserved_bytes += u64::from(reserved_bytes);
     session.replies.insert(body.id.number, reply);
     Ok(result)
+}
+
+/// Applies a [`Command::Acknowledge`](selex_types::Command::Acknowledge), and returns its answer.
+pub(super) fn record_acknowledgement(record: &mut ClientRecord, body: &RequestBody) -> Disposition {
+    if let Some(session) = record.sessions.get_mut(&body.id.session) {
+        release_replies(session, body.acknowledged);
+    }
+    Disposition::Answered(Answer::Acknowledged)
+}
+
+fn release_replies(session: &mut Session, acknowledged: RequestNumber) {
+    session.acknowledged = session.acknowledged.max(acknowledged);
+    while let Some(reply) = session.replies.first_entry()
+        && *reply.key() < session.acknowledged
+    {
+        session.reserved_bytes -= u64::from(reply.remove().reserved_bytes);
+    }
 }
 
 fn sum_reserved_bytes(record: &ClientRecord) -> u64 {

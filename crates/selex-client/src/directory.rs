@@ -1,0 +1,35 @@
+//! Opens a client from the files that `selex init` writes.
+
+use std::path::Path;
+
+use selex_config::{ClientKey, ClusterDirectory, ConfigError};
+
+use crate::{Client, ClientOptions, Identity};
+
+impl Client {
+    /// Connects to the cluster of `cluster_directory`, and stores later memberships there. Must be
+    /// called within a Tokio runtime.
+    pub fn open(cluster_directory: &Path, options: ClientOptions) -> Result<Self, ConfigError> {
+        let directory = ClusterDirectory::new(cluster_directory);
+        let cluster = directory.load_cluster_for_client()?;
+        let client = Self::with_options(cluster.id, cluster.membership, options);
+        let mut changes = client.watch_membership();
+        tokio::spawn(async move {
+            while changes.changed().await.is_ok() {
+                let (directory, membership) =
+                    (directory.clone(), changes.borrow_and_update().clone());
+                let save = move || directory.save_client_membership(&membership);
+                if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
+                    tracing::warn!(%error, "the new membership is in use, but was not stored");
+                }
+            }
+        });
+        Ok(client)
+    }
+
+    /// Loads an identity of this client's cluster from a key file.
+    pub fn load_identity(&self, key_file: &Path) -> Result<Identity, ConfigError> {
+        let ClientKey { client, key } = ClientKey::load(key_file)?;
+        Ok(Identity::new(self.cluster_id(), client, key))
+    }
+}

@@ -1,0 +1,183 @@
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use selex_client::{CallError, Rejection, Uncertainty};
+use selex_types::ClientMessage::{Poll, Submit};
+use selex_types::*;
+
+use crate::mock::*;
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(400);
+
+#[tokio::test]
+async fn matching_executors_are_accepted() {
+    let cluster = MockCluster::start(|index, message| match message {
+        Submit(request) if index < 2 && request.is_signed_by(CLUSTER, request.body.key) => {
+            reply_with("right")
+        }
+        _ => Response::Nothing,
+    })
+    .await;
+    let accepted = cluster.call(LONG_TIMEOUT).await.unwrap();
+    assert_eq!((accepted.sequence, accepted.reply), (Sequence(7), "right".into()));
+    assert!(!accepted.was_refused);
+}
+
+#[tokio::test]
+async fn repeated_and_changing_answers_of_one_replica_count_once() {
+    let cluster = MockCluster::start(|index, _| match index {
+        0 => Response::Answers(["wrong", "wrong", "other", "wrong"].map(create_answer).into()),
+        1 => reply_with("right"),
+        _ => Response::Nothing,
+    })
+    .await;
+    let error = cluster.call(SHORT_TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, CallError::OutcomeUnknown(Uncertainty::Timeout { .. })), "{error}");
+}
+
+#[tokio::test]
+async fn poll_outvotes_a_lying_executor() {
+    let cluster = MockCluster::start(|index, message| match (index, message) {
+        (0, _) => reply_with("wrong"),
+        (1, Submit(_)) | (_, Poll { .. }) => reply_with("right"),
+        _ => Response::Nothing,
+    })
+    .await;
+    assert_eq!(cluster.call(LONG_TIMEOUT).await.unwrap().reply, "right");
+    assert_eq!(cluster.client.get_statistics().polled_count, 1);
+}
+
+#[tokio::test]
+async fn poll_replaces_a_withheld_reply() {
+    let cluster = MockCluster::start(|index, message| match (index, message) {
+        (1, Submit(_)) | (2.., Poll { .. }) => reply_with("right"),
+        _ => Response::Nothing,
+    })
+    .await;
+    assert_eq!(cluster.call(LONG_TIMEOUT).await.unwrap().reply, "right");
+}
+
+#[tokio::test]
+async fn lost_request_is_submitted_again() {
+    let mut has_polled = [false; 4];
+    let cluster = MockCluster::start(move |index, message| match message {
+        Submit(_) if has_polled[index] => reply_with("right"),
+        Poll { .. } => {
+            has_polled[index] = true;
+            Response::Refusal(Refusal::UnknownRequest)
+        }
+        _ => Response::Nothing,
+    })
+    .await;
+    assert_eq!(cluster.call(LONG_TIMEOUT).await.unwrap().reply, "right");
+}
+
+#[tokio::test]
+async fn request_is_submitted_again_after_a_reconnect() {
+    let mut seen = HashSet::new();
+    let cluster = MockCluster::start(move |index, message| match message {
+        Submit(request) if seen.insert((index, request.compute_digest())) => Response::Disconnect,
+        Submit(_) => reply_with("right"),
+        _ => Response::Nothing,
+    })
+    .await;
+    assert_eq!(cluster.call(LONG_TIMEOUT).await.unwrap().reply, "right");
+}
+
+#[tokio::test]
+async fn overloaded_request_can_be_sent_again() {
+    let is_overloaded = Arc::new(AtomicBool::new(true));
+    let flag = is_overloaded.clone();
+    let mut seen = HashSet::new();
+    let cluster = MockCluster::start(move |index, _| match flag.load(Ordering::Relaxed) {
+        true => Response::Refusal(Refusal::Overloaded),
+        false if seen.insert(index) => Response::Refusal(Refusal::NotReady),
+        false => reply_with("right"),
+    })
+    .await;
+    cluster.client.get_cluster_status(SHORT_TIMEOUT).await;
+    let request = cluster.identity.prepare_request("payload".into());
+    let error = cluster.client.send_request(&request, SHORT_TIMEOUT).await.unwrap_err();
+    assert_eq!(error, CallError::Overloaded { timeout: SHORT_TIMEOUT });
+    is_overloaded.store(false, Ordering::Relaxed);
+    let sends = [(); 2].map(|()| cluster.client.send_request(&request, Duration::MAX));
+    assert!(join_all(sends).await.into_iter().all(|result| result.unwrap().was_refused));
+}
+
+#[tokio::test]
+async fn unauthorized_needs_a_strong_quorum() {
+    for refusing_count in [2, 3] {
+        let cluster = MockCluster::start(move |index, message| match message {
+            _ if index < refusing_count => Response::Refusal(Refusal::Unauthorized),
+            Poll { .. } => reply_with("right"),
+            _ => Response::Nothing,
+        })
+        .await;
+        let expected =
+            (refusing_count == 3).then_some(CallError::Unauthorized { client: ClientId(5) });
+        assert_eq!(cluster.call(LONG_TIMEOUT).await.err(), expected);
+    }
+}
+
+#[tokio::test]
+async fn answers_map_to_errors_and_an_expired_session_is_replaced() {
+    let (sequence, failure) = (Sequence(1), Failure::UnknownObject(ObjectId(9)));
+    let failed = Answer::Ordered { sequence, result: Err(failure.clone()) };
+    let cases: [(Answer, CallError, bool); 5] = [
+        (failed, Rejection::Failed { sequence, failure }.into(), false),
+        (Answer::Invalid("bad".into()), Rejection::Invalid("bad".into()).into(), false),
+        (Answer::NumberReused, Rejection::NumberReused.into(), true),
+        (Answer::Acknowledged, Uncertainty::SessionExpired.into(), true),
+        (Answer::SessionExpired, Uncertainty::SessionExpired.into(), true),
+    ];
+    for (answer, expected, is_session_replaced) in cases {
+        let cluster = MockCluster::start(move |_, _| Response::Answers(vec![answer.clone()])).await;
+        let get_session = || cluster.identity.prepare_request("".into()).id().session;
+        let session = get_session();
+        assert_eq!(cluster.call(LONG_TIMEOUT).await, Err(expected));
+        assert_eq!(get_session() > session, is_session_replaced);
+    }
+}
+
+#[tokio::test]
+async fn oversized_request_is_rejected_locally() {
+    let cluster = MockCluster::start(|_, _| Response::Nothing).await;
+    let error = cluster.client.call(&cluster.identity, vec![0; 1 << 20].into()).await.unwrap_err();
+    assert!(matches!(error, CallError::Rejected(Rejection::Invalid(_))), "{error}");
+}
+
+#[tokio::test]
+async fn burst_over_the_reply_quota_completes() {
+    let mut acknowledged = [0; 4];
+    let cluster = MockCluster::start(move |index, message| {
+        let Submit(request) = message else { return Response::Nothing };
+        acknowledged[index] = request.body.acknowledged.0.max(acknowledged[index]);
+        match request.body.id.number.0 < acknowledged[index] + 8 {
+            true => reply_with("right"),
+            false => Response::Refusal(Refusal::Overloaded),
+        }
+    })
+    .await;
+    let requests: Vec<_> = (0..24).map(|_| cluster.identity.prepare_request("".into())).collect();
+    let client = &cluster.client;
+    let send = |request| async move { client.send_request(&request, LONG_TIMEOUT).await };
+    assert!(join_all(requests.into_iter().map(send)).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn large_refused_backlog_causes_no_retry_storm() {
+    const REQUEST_COUNT: usize = 20_000;
+    let message_count = Arc::new(AtomicUsize::new(0));
+    let counter = message_count.clone();
+    let cluster = MockCluster::start(move |index, _| {
+        counter.fetch_add(usize::from(index == 0), Ordering::Relaxed);
+        Response::Refusal(Refusal::Overloaded)
+    })
+    .await;
+    join_all((0..REQUEST_COUNT).map(|_| cluster.call(Duration::from_secs(3)))).await;
+    let message_count = message_count.load(Ordering::Relaxed);
+    assert!(message_count < 4 * REQUEST_COUNT, "replica 0 got {message_count} messages");
+}

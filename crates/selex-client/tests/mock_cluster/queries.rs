@@ -1,0 +1,100 @@
+use std::sync::{Arc, OnceLock};
+
+use selex_client::ReplicaState::*;
+use selex_client::{Client, ClientOptions, ClusterStatus, QueryError};
+use selex_config::{ClusterConfig, ClusterDirectory};
+use selex_types::*;
+
+use crate::mock::*;
+
+fn create_status() -> ReplicaStatus {
+    // Zero bytes encode zero counters and empty lists.
+    let zeros = &mut &[0; 1024][..];
+    let status = borsh::BorshDeserialize::deserialize(zeros).unwrap();
+    ReplicaStatus { is_voting: true, is_ready: true, stable_height: Height(9), ..status }
+}
+
+#[tokio::test]
+async fn one_liar_changes_only_its_own_row() {
+    let cluster = MockCluster::start(|index, _| {
+        let mut status = create_status();
+        if index == 3 {
+            status.demoted = vec![(ReplicaId(0), FaultKind::Silent); 5];
+            (status.repairing, status.suspected) = (ReplicaSet::all(4), ReplicaSet::all(4));
+            (status.stable_root, status.applied_sequence) = (Digest([1; 32]), Sequence(u64::MAX));
+        }
+        Response::Query(QueryResponse::Status(status.into()))
+    })
+    .await;
+    let status = cluster.client.get_cluster_status(LONG_TIMEOUT).await;
+    let states: Vec<_> = status.replicas.iter().map(|report| report.state).collect();
+    assert_eq!(states, [Healthy, Healthy, Healthy, Diverged]);
+    assert_eq!((status.applied_sequence, status.tolerated_fault_count), (Sequence(0), 0));
+}
+
+#[test]
+fn claims_of_a_weak_quorum_count() {
+    let mut statuses = vec![create_status(); 10];
+    for status in &mut statuses[..4] {
+        status.demoted = vec![(ReplicaId(8), FaultKind::WrongOutcome)];
+        status.repairing = ReplicaSet::single(ReplicaId(9));
+    }
+    let status = ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect());
+    assert_eq!(status.replicas[8].describe_state(), "demoted (wrong results)");
+    assert_eq!(status.replicas[9].state, Repairing);
+    assert_eq!((status.tolerated_fault_count, status.has_quorum), (1, true));
+}
+
+#[tokio::test]
+async fn query_errors_name_their_cause() {
+    let cluster = MockCluster::start(|index, _| match index {
+        0 => Response::Query(QueryResponse::Unauthorized),
+        _ => Response::Query(QueryResponse::Workers(Vec::new())),
+    })
+    .await;
+    cluster.replicas[2].abort();
+    let ask = |replica| cluster.client.get_replica_status(ReplicaId(replica), LONG_TIMEOUT);
+    assert!(matches!(ask(0).await, Err(QueryError::Unauthorized { .. })));
+    assert!(matches!(ask(1).await, Err(QueryError::UnexpectedResponse { .. })));
+    assert!(matches!(ask(2).await, Err(QueryError::Unreachable { .. })));
+    assert!(matches!(ask(4).await, Err(QueryError::Unreachable { .. })));
+}
+
+#[tokio::test]
+async fn membership_of_a_weak_quorum_is_adopted_and_stored() {
+    let next = Arc::new(OnceLock::<Membership>::new());
+    let reported = next.clone();
+    let cluster =
+        MockCluster::start(move |index, message| match (index, message, reported.get()) {
+            (0, ClientMessage::Query { .. }, Some(next)) => {
+                Response::Query(QueryResponse::Membership(Membership { epoch: 99, ..next.clone() }))
+            }
+            (1 | 2, ClientMessage::Query { .. }, Some(next)) => {
+                Response::Query(QueryResponse::Membership(next.clone()))
+            }
+            (2 | 4, ClientMessage::Submit(_), _) => reply_with("right"),
+            _ => Response::Nothing,
+        })
+        .await;
+    let mut membership = Membership { epoch: 1, ..cluster.membership.clone() };
+    membership.members[3] = cluster.start_spare(4).await;
+    next.set(membership.clone()).unwrap();
+
+    let path = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(path.path());
+    let parameters = Parameters {
+        execution: ExecutionMode::Selective,
+        bucket_count: 2,
+        checkpoint_interval_ms: 1000,
+        service: Default::default(),
+    };
+    let config = ClusterConfig { id: CLUSTER, parameters, membership: cluster.membership.clone() };
+    directory.save_cluster(&config).unwrap();
+    let client = Client::open(path.path(), ClientOptions::default()).unwrap();
+    // The second matching reply comes from the new member.
+    client.call(&cluster.identity, "payload".into()).await.unwrap();
+    assert_eq!(*client.watch_membership().borrow(), membership);
+    while directory.load_cluster_for_client().unwrap().membership != membership {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+}

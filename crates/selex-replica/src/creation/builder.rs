@@ -1,10 +1,8 @@
 //! Builds a new cluster directory beside its final path, and renames it once it is complete.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, ensure};
 use selex_config::{
     ClientKey, ClusterConfig, ClusterDirectory, GenesisConfig, InitialClient, InitialWorker,
 };
@@ -12,7 +10,7 @@ use selex_types::{
     ClientId, ClientRecord, ClusterId, Object, ObjectId, Parameters, SecretKey, Sequence,
 };
 
-use super::{StateLoader, Topology};
+use super::{StagingDirectory, StateLoader, Topology};
 
 /// A cluster under construction. It never overwrites one, and leaves nothing if it is dropped.
 pub struct ClusterBuilder {
@@ -36,7 +34,7 @@ impl ClusterBuilder {
         parameters: Parameters,
     ) -> anyhow::Result<Self> {
         let staging = StagingDirectory::create(path)?;
-        let directory = &staging.directory;
+        let directory = staging.directory();
         let membership = topology.write_processes(directory)?;
         let mut processes = Vec::new();
         for replica in membership.quorums().all().iter().filter(|_| topology.is_local) {
@@ -60,7 +58,7 @@ impl ClusterBuilder {
 
     /// The directory under construction. Files that are added to it become part of the cluster's.
     pub fn directory(&self) -> &ClusterDirectory {
-        &self.staging.directory
+        self.staging.directory()
     }
 
     pub fn loader(&self) -> &StateLoader {
@@ -86,7 +84,7 @@ impl ClusterBuilder {
 
     /// Makes the cluster durable at its path. `sequence` is as in [`StateLoader::finish`].
     pub fn finish(self, sequence: Sequence) -> anyhow::Result<ClusterDirectory> {
-        let directory = &self.staging.directory;
+        let directory = self.staging.directory();
         directory.write_client_keys(self.client_keys.iter().map(|(name, key)| (&name[..], key)))?;
         if !self.is_local {
             let clients = self.clients.iter();
@@ -100,67 +98,4 @@ impl ClusterBuilder {
         self.loader.finish(sequence, self.clients)?;
         self.staging.publish()
     }
-}
-
-/// `PATH.partial`, locked while it is written. It is deleted on drop, or by the next attempt if
-/// this process is killed.
-struct StagingDirectory {
-    directory: ClusterDirectory,
-    final_path: PathBuf,
-    lock: File,
-}
-
-impl StagingDirectory {
-    const MARKER_FILE_NAME: &str = "INCOMPLETE";
-
-    fn create(path: &Path) -> anyhow::Result<Self> {
-        let final_path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-        ensure!(
-            is_absent_or_empty(&final_path),
-            "{} exists and is not an empty directory; a cluster is never overwritten",
-            path.display()
-        );
-        let staging_path = final_path.with_added_extension("partial");
-        let lock = Self::prepare_directory(&staging_path)
-            .with_context(|| format!("cannot create {}", staging_path.display()))?;
-        Ok(Self { directory: ClusterDirectory::new(staging_path), final_path, lock })
-    }
-
-    fn prepare_directory(path: &Path) -> anyhow::Result<File> {
-        let marker_path = path.join(Self::MARKER_FILE_NAME);
-        if marker_path.exists() {
-            File::open(path)?.try_lock().context("another process is creating this cluster")?;
-            fs::remove_dir_all(path)?;
-        }
-        ensure!(is_absent_or_empty(path), "it exists, and is not an incomplete cluster");
-        fs::create_dir_all(path)?;
-        let lock = File::open(path)?;
-        lock.try_lock().context("another process is creating this cluster")?;
-        File::create(marker_path)?;
-        Ok(lock)
-    }
-
-    fn publish(self) -> anyhow::Result<ClusterDirectory> {
-        let rename_directory = || {
-            rustix::fs::syncfs(&self.lock)?;
-            fs::remove_file(self.directory.path().join(Self::MARKER_FILE_NAME))?;
-            // This fails if the final path has become a directory with contents.
-            fs::rename(self.directory.path(), &self.final_path)?;
-            self.final_path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
-        };
-        rename_directory()
-            .with_context(|| format!("cannot create {}", self.final_path.display()))?;
-        Ok(ClusterDirectory::new(&self.final_path))
-    }
-}
-
-impl Drop for StagingDirectory {
-    fn drop(&mut self) {
-        // After `publish` the path no longer exists.
-        drop(fs::remove_dir_all(self.directory.path()));
-    }
-}
-
-fn is_absent_or_empty(path: &Path) -> bool {
-    !path.exists() || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none())
 }

@@ -2,8 +2,10 @@
 
 mod builder;
 mod loader;
+mod staging;
 mod topology;
 
 pub use builder::ClusterBuilder;
 pub use loader::StateLoader;
+pub use staging::StagingDirectory;
 pub use topology::*;

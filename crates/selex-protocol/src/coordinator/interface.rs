@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use selex_types::{
-    Block, ClusterId, Digest, Height, Membership, Parameters, PeerMessage, ReplicaId, ReplicaSet,
-    Request, RequestId, SecretKey, ServerMessage, StableCheckpoint, WorkerCommand, WorkerEvent,
-    WorkerId, WorkerInfo,
+    Block, ClusterId, Digest, Height, Membership, Parameters, PeerMessage, Position, ReplicaId,
+    ReplicaSet, Request, RequestId, SecretKey, ServerMessage, StableCheckpoint, WorkerCommand,
+    WorkerEvent, WorkerId, WorkerInfo,
 };
 
 use super::{Job, JobOutput, VerifiedRequest};
@@ -107,10 +107,10 @@ pub enum AgreementCommand {
     AvoidLeaders(ReplicaSet),
     /// Blocks up to this height may be discarded.
     Prune(Height),
-    /// Deliver blocks from `height + 1` on.
+    /// Deliver the blocks after `position`, with [`super::Coordinator::list_memberships`].
     SkipTo {
-        height: Height,
-        block_digest: Digest,
+        position: Position,
+        memberships: Vec<Membership>,
     },
     /// The membership orders blocks from its first height on. A known one may be repeated.
     ScheduleMembership(Membership),

@@ -150,7 +150,7 @@ impl Coordinator {
             sync: sync::StateSync::default(),
             config,
         };
-        coordinator.announce_memberships();
+        coordinator.update_membership();
         let demoted = coordinator.state.control.get_demoted();
         coordinator.outbox.send_to_agreement(AgreementCommand::AvoidLeaders(demoted));
         coordinator.queue_repairs();

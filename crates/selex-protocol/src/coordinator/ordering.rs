@@ -102,11 +102,22 @@ impl Coordinator {
             self.outbox.send_to_agreement(AgreementCommand::ScheduleMembership(next));
         }
         self.checkpoints.cuts.extend(self.state.end_block());
+        self.update_membership();
+        self.blocks.push_back(block);
+        self.apply_early_receipts();
+    }
+
+    /// Returns the membership of the next block to apply, and any later one that is ordered.
+    pub fn list_memberships(&self) -> Vec<Membership> {
+        let control = &self.state.control;
+        std::iter::once(&control.membership).chain(&control.next_membership).cloned().collect()
+    }
+
+    /// Adopts the replicated state's membership if it is the newest known.
+    pub(super) fn update_membership(&mut self) {
         if self.state.control.membership.epoch > self.config.membership.epoch {
             self.adopt_membership(self.state.control.membership.clone());
         }
-        self.blocks.push_back(block);
-        self.apply_early_receipts();
     }
 
     /// Switches links and signature checks to a newer membership.

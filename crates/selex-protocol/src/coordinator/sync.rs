@@ -126,11 +126,11 @@ impl Coordinator {
         self.has_state = true;
         self.counters.state_sync_count += 1;
 
-        self.announce_memberships();
+        self.update_membership();
         if is_skipping {
             self.is_caught_up = false;
-            let (height, block_digest) = (position.height, position.block_digest);
-            self.outbox.send_to_agreement(AgreementCommand::SkipTo { height, block_digest });
+            let memberships = self.list_memberships();
+            self.outbox.send_to_agreement(AgreementCommand::SkipTo { position, memberships });
         }
         self.handle_standing_changes(demoted);
         self.handle_new_stable_checkpoint(checkpoint, changes);
@@ -139,17 +139,6 @@ impl Coordinator {
             if block.height > position.height {
                 self.apply_block(block, true);
             }
-        }
-    }
-
-    /// Tells links and agreement about the memberships in a checkpoint that the replica starts from.
-    pub(super) fn announce_memberships(&mut self) {
-        let control = self.state.control.clone();
-        if control.membership.epoch > self.config.membership.epoch {
-            self.adopt_membership(control.membership.clone());
-        }
-        for membership in std::iter::once(control.membership).chain(control.next_membership) {
-            self.outbox.send_to_agreement(AgreementCommand::ScheduleMembership(membership));
         }
     }
 

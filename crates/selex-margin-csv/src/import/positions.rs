@@ -1,0 +1,182 @@
+//! An external merge sort of the positions, whose rows may be in any order.
+//!
+//! Each chunk of the file becomes a run in one temporary file: Borsh-encoded groups of lots, one per
+//! portfolio, in the order of the portfolios. The merge keeps each portfolio's lots in file order.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
+use selex_margin::limits::MAX_LOT_COUNT;
+use selex_margin::{Lot, Portfolio, PortfolioSummary};
+
+use super::Import;
+use crate::CsvError;
+use crate::schema::{PORTFOLIOS, POSITIONS};
+use crate::table::{Cell, Chunk, RowError};
+
+/// It bounds the memory of the sort.
+const PARALLEL_CHUNK_COUNT: usize = 16;
+const RUN_BUFFER_BYTES: usize = 16 << 10;
+
+/// One portfolio's lots within one run. They stay encoded until a parallel step needs them.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Group {
+    lot_count: u32,
+    encoded_lots: Vec<u8>,
+}
+
+impl Import {
+    /// Validates and sorts the positions, using an unnamed file in `temporary_directory`.
+    /// `report_progress` gets the size of each part that is done, and may stop the import.
+    pub fn sort_positions<E: From<CsvError>>(
+        mut self,
+        temporary_directory: &Path,
+        mut report_progress: impl FnMut(u64) -> Result<(), E>,
+    ) -> Result<SortedPortfolios, E> {
+        let to_error = CsvError::for_io(temporary_directory);
+        let mut file = Arc::new(tempfile::tempfile_in(temporary_directory).map_err(&to_error)?);
+        let (mut runs, mut offset) = (Vec::new(), 0);
+        while let chunks @ [_, ..] = &self.read_chunks()?[..] {
+            let results: Vec<_> = chunks.par_iter().map(|chunk| self.sort_chunk(chunk)).collect();
+            for (chunk, result) in chunks.iter().zip(results) {
+                let bytes = result?;
+                file.write_all(&bytes).map_err(&to_error)?;
+                let range = offset..offset + bytes.len() as u64;
+                offset = range.end;
+                let reader = RunReader { file: file.clone(), range };
+                runs.push(BufReader::with_capacity(RUN_BUFFER_BYTES, reader));
+                report_progress(chunk.bytes.len() as u64)?;
+            }
+        }
+        let mut summaries: Vec<_> = self.summaries.into_iter().collect();
+        summaries.sort_unstable_by_key(|&(portfolio, _)| Reverse(portfolio));
+        let (path, next_groups) = (self.positions.layout.path, BinaryHeap::new());
+        let mut sorted = SortedPortfolios { path, summaries, runs, next_groups };
+        (0..sorted.runs.len()).try_for_each(|run| sorted.advance_run(run)).map_err(&to_error)?;
+        Ok(sorted)
+    }
+
+    fn read_chunks(&mut self) -> Result<Vec<Chunk>, CsvError> {
+        let table = &mut self.positions;
+        let chunks = std::iter::from_fn(|| table.chunks.read_chunk(&table.layout).transpose());
+        chunks.take(PARALLEL_CHUNK_COUNT).collect()
+    }
+
+    /// Returns a run: each portfolio's identifier as `Some` followed by its group, then `None`.
+    fn sort_chunk(&self, chunk: &Chunk) -> Result<Vec<u8>, CsvError> {
+        let mut groups = BTreeMap::<u64, Group>::new();
+        self.positions.layout.parse_chunk(chunk, |cells| {
+            let portfolio = cells[0].parse_integer()?;
+            let group = groups.entry(portfolio).or_default();
+            if group.lot_count == 0 && !self.summaries.contains_key(&portfolio) {
+                let cause = format!("{} does not have it", PORTFOLIOS.file_name);
+                return Err(cells[0].create_error(&cause));
+            }
+            append_value(&mut group.encoded_lots, &self.parse_lot(cells)?);
+            group.lot_count += 1;
+            Ok(())
+        })?;
+        let mut run = Vec::with_capacity(chunk.bytes.len());
+        groups.into_iter().for_each(|entry| append_value(&mut run, &Some(entry)));
+        append_value(&mut run, &None::<u64>);
+        Ok(run)
+    }
+
+    fn parse_lot(&self, cells: [Cell; POSITIONS.columns.len()]) -> Result<Lot, RowError> {
+        let [_, instrument, quantity, price, trade_id] = cells;
+        let instruments = &self.market.instruments;
+        let id: u32 = instrument.parse_integer()?;
+        let listed = instruments.get(id as usize);
+        let listed = listed.ok_or_else(|| instrument.create_error("it has no price"))?;
+        let lot = Lot {
+            instrument: id,
+            quantity: quantity.parse_integer()?,
+            price: price.parse_optional_integer()?.unwrap_or(listed.price),
+            trade_id: trade_id.parse_optional_integer()?,
+        };
+        lot.validate(instruments.len() as u32)?;
+        Ok(lot)
+    }
+}
+
+fn append_value(bytes: &mut Vec<u8>, value: &impl BorshSerialize) {
+    value.serialize(bytes).expect("encoding to memory cannot fail");
+}
+
+struct RunReader {
+    file: Arc<File>,
+    range: Range<u64>,
+}
+
+impl Read for RunReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = buffer.len().min((self.range.end - self.range.start) as usize);
+        let read_count = self.file.read_at(&mut buffer[..length], self.range.start)?;
+        self.range.start += read_count as u64;
+        Ok(read_count)
+    }
+}
+
+/// The portfolios of an import, in the order of their identifiers.
+pub struct SortedPortfolios {
+    path: PathBuf,
+    /// The remaining portfolios, last first.
+    summaries: Vec<(u64, PortfolioSummary)>,
+    runs: Vec<BufReader<RunReader>>,
+    /// The portfolio of each unfinished run's next group, with the run's index.
+    next_groups: BinaryHeap<Reverse<(u64, usize)>>,
+}
+
+impl SortedPortfolios {
+    /// Calls `handle_portfolio` for each portfolio, on all threads.
+    pub fn read_portfolios<E: From<CsvError> + Send>(
+        mut self,
+        handle_portfolio: impl Fn(u64, Portfolio) -> Result<(), E> + Sync,
+    ) -> Result<(), E> {
+        let path = self.path.clone();
+        let merged = std::iter::from_fn(|| {
+            let (portfolio, summary) = self.summaries.pop()?;
+            Some(self.merge_groups(portfolio).map(|group| (portfolio, summary, group)))
+        });
+        merged.par_bridge().try_for_each(|result| {
+            let (portfolio, summary, group) = result?;
+            let mut bytes = &group.encoded_lots[..];
+            let lots = (0..group.lot_count).map(|_| Lot::deserialize(&mut bytes));
+            let lots = lots.collect::<io::Result<_>>().map_err(CsvError::for_io(&path))?;
+            handle_portfolio(portfolio, Portfolio { summary, lots })
+        })
+    }
+
+    fn merge_groups(&mut self, portfolio: u64) -> Result<Group, CsvError> {
+        let mut merged = Group::default();
+        while let Some(&Reverse((next, run))) = self.next_groups.peek()
+            && next == portfolio
+        {
+            self.next_groups.pop();
+            let group = Group::deserialize_reader(&mut self.runs[run]);
+            let group = group.and_then(|group| self.advance_run(run).map(|()| group));
+            let group = group.map_err(CsvError::for_io(&self.path))?;
+            merged.lot_count += group.lot_count;
+            merged.encoded_lots.extend(group.encoded_lots);
+            if merged.lot_count as usize > MAX_LOT_COUNT {
+                let cause = format!("portfolio {portfolio} has more than {MAX_LOT_COUNT} rows");
+                return Err(CsvError::for_file(&self.path, cause));
+            }
+        }
+        Ok(merged)
+    }
+
+    fn advance_run(&mut self, run: usize) -> io::Result<()> {
+        let portfolio = Option::<u64>::deserialize_reader(&mut self.runs[run])?;
+        self.next_groups.extend(portfolio.map(|portfolio| Reverse((portfolio, run))));
+        Ok(())
+    }
+}

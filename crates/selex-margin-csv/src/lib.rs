@@ -1,0 +1,12 @@
+//! Streams the margin service's state from and to a directory of CSV files, in memory that does not
+//! grow with the positions. `docs/margin.md` describes the files.
+
+mod error;
+mod export;
+mod import;
+mod schema;
+mod table;
+
+pub use error::CsvError;
+pub use export::Exporter;
+pub use import::{Import, ImportedClient, SortedPortfolios};

@@ -18,6 +18,8 @@ use super::store_queue::StoreQueue;
 use super::{Context, StoreOperation, StoreResult};
 use crate::HashMap;
 
+/// How long a finished job waits for the other jobs of its lane, to share their sync.
+const SYNC_DELAY: Duration = Duration::from_millis(30);
 const MAX_CHECK_ENTRY_COUNT: usize = 4096;
 const MAX_WINDOW_ENTRY_COUNT: usize = 512;
 /// The least that an entry counts for against the rate limit.
@@ -37,14 +39,6 @@ impl LaneKind {
         match self {
             Self::Checkpoint => 32 << 20,
             Self::Repair => 8 << 20,
-        }
-    }
-
-    /// How long a finished job waits for the lane's other jobs, to share their sync.
-    fn get_sync_delay(self) -> Duration {
-        match self {
-            Self::Checkpoint => Duration::from_millis(30),
-            Self::Repair => Duration::from_millis(250),
         }
     }
 }
@@ -344,7 +338,7 @@ impl Holder {
             let bucket_count = self.obsolescence.bucket_count;
             self.obsolescence = Obsolescence { bucket_count, ..Obsolescence::default() };
         }
-        self.store.report_after_sync(id, now + kind.get_sync_delay());
+        self.store.report_after_sync(id, now + SYNC_DELAY);
         lane.has_finished_job = true;
     }
 }

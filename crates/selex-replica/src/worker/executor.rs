@@ -62,7 +62,7 @@ impl Executor {
             is_announced: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
         });
-        let event = AsyncFd::with_interest(event, Interest::READABLE)?;
+        let event = register_event(event)?;
         let mut executor = Self { shared, threads: Vec::new(), event };
         for index in 0..thread_count {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
@@ -180,6 +180,12 @@ impl ExecutionThread {
 
 fn get_thread_cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+#[allow(unsafe_code)]
+fn register_event(event: Arc<OwnedFd>) -> io::Result<AsyncFd<Arc<OwnedFd>>> {
+    // SAFETY: the `Arc` keeps the descriptor open and unchanged for as long as the `AsyncFd` exists.
+    Ok(unsafe { AsyncFd::register_with_interest(event, Interest::READABLE) }?)
 }
 
 #[allow(unsafe_code)]

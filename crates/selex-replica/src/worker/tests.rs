@@ -1,1 +1,189 @@
+//! Workers with real stores, threads and links. The test plays their coordinators.
 
+use std::time::Duration;
+
+use bytes::Bytes;
+use selex_faults::Faults;
+use selex_service::ObjectView;
+use selex_transport::{Limits, Priority, Purpose, TransportError};
+use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
+use selex_types::*;
+use tokio::sync::mpsc;
+
+use super::*;
+
+const OBJECT_BYTES: usize = 200_000;
+const CLUSTER: ClusterId = ClusterId([1; 16]);
+
+/// Sets the first byte of an object of [`OBJECT_BYTES`].
+struct MarkService;
+
+impl Service for MarkService {
+    fn plan(&self, _: &[u8]) -> Result<Plan, String> {
+        Err("tasks come with their plans".into())
+    }
+
+    fn execute(
+        &self,
+        _: &selex_service::Context,
+        _: &[u8],
+        objects: &mut [ObjectView],
+    ) -> Result<Vec<u8>, String> {
+        objects[0].resize(OBJECT_BYTES);
+        objects[0].write_at(0, &[1]);
+        Ok(Vec::new())
+    }
+}
+
+struct TestWorker {
+    info: WorkerInfo,
+    faults: FaultSwitch,
+    commands: UnboundedSender<Vec<WorkerCommand>>,
+    events: UnboundedReceiver<Vec<WorkerEvent>>,
+}
+
+impl TestWorker {
+    async fn start(cluster: &ClusterConfig, replica: u8, store_directory: PathBuf) -> Self {
+        let faults = FaultSwitch::new(true);
+        let options = WorkerOptions {
+            cluster: cluster.clone(),
+            address: WorkerAddress { replica: ReplicaId(replica), worker: WorkerId(0) },
+            key: SecretKey::generate(),
+            settings: WorkerSettings {
+                address: "127.0.0.1:0".into(),
+                execution_thread_count: Some(2),
+                // Under `SCHED_IDLE`, other tests could starve the executions.
+                use_idle_priority: false,
+                ..WorkerSettings::default()
+            },
+            store_directory,
+            service_factory: |_| Ok(Arc::new(MarkService)),
+            faults: faults.clone(),
+        };
+        let mut driver = WorkerDriver::open(options).await.unwrap();
+        let address = driver.listener.local_address().to_string();
+        let info = WorkerInfo { address, ..driver.get_info() };
+        let (commands, command_receiver) = mpsc::unbounded_channel();
+        let (event_sender, events) = mpsc::unbounded_channel();
+        tokio::spawn(async move { driver.run(command_receiver, event_sender).await.unwrap() });
+        Self { info, faults, commands, events }
+    }
+
+    /// Returns the first `count` values that `select` finds in the events.
+    async fn collect_events<T>(
+        &mut self,
+        count: usize,
+        select: fn(WorkerEvent) -> Option<T>,
+    ) -> Vec<T> {
+        let mut values = Vec::new();
+        let receive = async {
+            while values.len() < count {
+                values.extend(self.events.recv().await.unwrap().into_iter().filter_map(select));
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), receive).await.expect("events arrive");
+        values
+    }
+
+    /// Creates objects 1 to `count`, each by the request with its number.
+    async fn create_objects(&mut self, count: u64) -> Vec<ObjectEntry> {
+        let create_task = |number| Task {
+            sequence: Sequence(number),
+            time: Timestamp(0),
+            caller: Caller { client: ClientId(0), roles: 0 },
+            payload: Bytes::new(),
+            plan: Plan {
+                accesses: vec![Access { object: ObjectId(number), mode: AccessMode::Create }],
+                cost_us: number as u32 % 3 * 200,
+                max_reply_bytes: 0,
+            },
+            inputs: vec![TaskInput::Absent],
+        };
+        self.commands
+            .send((1..=count).map(create_task).map(WorkerCommand::Execute).collect())
+            .unwrap();
+        self.collect_events(count as usize, |event| {
+            let WorkerEvent::Executed { sequence, outcome, .. } = event else { return None };
+            let digest = outcome.write_digests[0];
+            Some(ObjectEntry { object: ObjectId(sequence.0), version: sequence, digest })
+        })
+        .await
+    }
+
+    fn start_hold_job(&self, entries: &[ObjectEntry], is_repair: bool) {
+        let entries = entries.iter().map(|&entry| (entry, Vec::new())).collect();
+        let job = HoldJob { id: HoldJobId(0), is_repair, entries };
+        self.commands.send(vec![WorkerCommand::Hold(job)]).unwrap();
+    }
+
+    async fn wait_until_held(&mut self) {
+        self.collect_events(1, |event| matches!(event, WorkerEvent::Held(_)).then_some(())).await;
+    }
+}
+
+/// Starts the workers of replicas 0 and 1 of four.
+async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWorker; 2]) {
+    let root = tempfile::tempdir().unwrap();
+    let (peer_address, client_address) = Default::default();
+    let member = Member { key: PublicKey([0; 32]), peer_address, client_address };
+    let cluster = ClusterConfig {
+        id: CLUSTER,
+        parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),
+        membership: Membership { epoch: 0, first_height: Height(1), members: vec![member; 4] },
+    };
+    let workers = [
+        TestWorker::start(&cluster, 0, root.path().join("0")).await,
+        TestWorker::start(&cluster, 1, root.path().join("1")).await,
+    ];
+    let directory = Directory {
+        parameters: cluster.parameters,
+        membership: cluster.membership,
+        workers: workers.iter().map(|worker| vec![worker.info.clone()]).collect(),
+        administrator_keys: vec![administrator.public_key()],
+        demoted: ReplicaSet::EMPTY,
+        suspected: ReplicaSet::EMPTY,
+    };
+    for worker in &workers {
+        worker.commands.send(vec![WorkerCommand::Directory(directory.clone().into())]).unwrap();
+    }
+    (root, workers)
+}
+
+#[tokio::test]
+async fn repair_rejects_wrong_bytes_and_finishes_after_the_fault() {
+    let (_root, [mut producer, mut repairer]) = start_workers(&SecretKey::generate()).await;
+    let entries = producer.create_objects(50).await;
+    producer.faults.set_faults(Faults { wrong_object: true, ..Faults::default() });
+    repairer.start_hold_job(&entries, true);
+    let select_report = |event| (event == WorkerEvent::WrongBytes(ReplicaId(0))).then_some(());
+    repairer.collect_events(1, select_report).await;
+    producer.faults.set_faults(Faults::default());
+    repairer.wait_until_held().await;
+}
+
+#[tokio::test]
+async fn administrator_pipelines_fetches_and_other_keys_are_refused() {
+    let administrator = SecretKey::generate();
+    let (_root, [mut worker, _other]) = start_workers(&administrator).await;
+    let entries = worker.create_objects(300).await;
+    let connect = async |key: Option<&SecretKey>| {
+        let WorkerInfo { address, key: worker_key, .. } = &worker.info;
+        Endpoint::new(CLUSTER, key).connect(address, *worker_key, Purpose::Fetch).await
+    };
+    for key in [None, Some(&SecretKey::generate())] {
+        assert!(matches!(connect(key).await, Err(TransportError::Refused(_))));
+    }
+    let limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 1 << 20);
+    let (sender, mut receiver) = connect(Some(&administrator)).await.unwrap().split(limits);
+    for (fetch_id, entry) in (0..).zip(&entries) {
+        let request = FetchMessage::Request { fetch_id, key: entry.key(), base: Vec::new() };
+        sender.send(encode(&request), Priority::Immediate).unwrap();
+    }
+    for entry in &entries {
+        let response = decode(&receiver.receive().await.unwrap()).unwrap();
+        let FetchMessage::Response { delta: Some(delta), .. } = response else {
+            panic!("no bytes for {entry:?}");
+        };
+        assert_eq!(Object::default().apply_delta(delta).unwrap().digest(), entry.digest);
+    }
+}

@@ -1,0 +1,150 @@
+use super::*;
+
+const KEY: ObjectVersion = ObjectVersion { object: ObjectId(7), version: Sequence(5) };
+
+/// Submits task 10 on [`KEY`], whose value is 5.
+fn submit_reader(harness: &mut Harness, producers: &[u8]) {
+    harness.submit_task(10, KEY, Some(create_location(5, producers)));
+}
+
+fn list_replicas(requests: &[SentRequest]) -> Vec<u8> {
+    requests.iter().map(|request| request.source.replica.0).collect()
+}
+
+#[test]
+fn stored_version_is_used_without_a_fetch() {
+    let mut harness = Harness::new();
+    harness.disk.insert(KEY, create_object(5));
+    submit_reader(&mut harness, &[1]);
+    harness.assert_executions(&[(10, 6)]);
+    assert!(harness.requests.is_empty());
+}
+
+#[test]
+fn stored_version_with_another_digest_is_reported_and_fetched() {
+    let mut harness = Harness::new();
+    harness.disk.insert(KEY, create_object(99));
+    submit_reader(&mut harness, &[1]);
+    assert_eq!(harness.events, [WorkerEvent::Damaged(KEY.object)]);
+    harness.respond_to_all(|_| Some(5));
+    harness.assert_executions(&[(10, 6)]);
+}
+
+#[test]
+fn tasks_share_one_fetch_of_the_changed_page() {
+    let mut harness = Harness::new();
+    harness.disk.insert(create_key(7, 2), create_object(2));
+    submit_reader(&mut harness, &[1]);
+    harness.submit_task(11, KEY, Some(create_location(5, &[1])));
+    assert_eq!(list_replicas(&harness.respond_to_all(|_| Some(5))), [1]);
+    harness.assert_executions(&[(10, 6), (11, 6)]);
+    assert_eq!(harness.worker.get_counters().fetched_bytes, PAGE_BYTES as u64);
+}
+
+#[test]
+fn older_version_with_the_same_digest_needs_no_fetch() {
+    let mut harness = Harness::new();
+    harness.send_command(create_task(1, KEY.object, TaskInput::Absent));
+    harness.run_executions();
+    harness.submit_task(10, KEY, Some(create_location(1, &[1])));
+    harness.assert_executions(&[(10, 2)]);
+}
+
+#[test]
+fn wrong_bytes_are_reported_and_their_sender_is_asked_last() {
+    let mut harness = Harness::new();
+    submit_reader(&mut harness, &[1]);
+    harness.respond_to_all(|request| Some(if request.source.replica.0 == 1 { 99 } else { 5 }));
+    assert_eq!(harness.events, [WorkerEvent::WrongBytes(ReplicaId(1))]);
+    harness.assert_executions(&[(10, 6)]);
+    harness.submit_task(11, create_key(8, 5), Some(create_location(5, &[1])));
+    assert_eq!(list_replicas(&harness.respond_to_all(|_| None))[2], 1);
+}
+
+#[test]
+fn malformed_and_misdirected_responses_are_harmless() {
+    let mut harness = Harness::new();
+    submit_reader(&mut harness, &[1]);
+    let request = harness.take_only_request();
+    let misdirected = SentRequest { source: create_address(2), base: Vec::new(), ..request };
+    harness.respond(&misdirected, Some(99));
+    assert!(harness.events.is_empty() && harness.requests.is_empty());
+    let delta = Some(ObjectDelta { pages: vec![None, Some(Bytes::new())] });
+    let message = FetchMessage::Response { fetch_id: request.fetch_id, delta };
+    harness.give_inputs(vec![Input::Message { sender: Peer::Worker(request.source), message }]);
+    assert_eq!(harness.events, [WorkerEvent::WrongBytes(ReplicaId(1))]);
+}
+
+#[test]
+fn timeout_asks_the_next_source_and_a_late_response_counts() {
+    let mut harness = Harness::new();
+    submit_reader(&mut harness, &[1, 2]);
+    let first = harness.take_only_request();
+    harness.advance_ms(15);
+    assert_eq!(harness.take_only_request().source.replica.0, 3 - first.source.replica.0);
+    harness.respond(&first, Some(5));
+    harness.assert_executions(&[(10, 6)]);
+    assert_eq!(harness.worker.get_deadline(), None);
+}
+
+#[test]
+fn unreachable_source_is_skipped_at_once() {
+    let mut harness = Harness::new();
+    submit_reader(&mut harness, &[1]);
+    let first = harness.take_only_request();
+    harness.give_inputs(vec![Input::Unreachable(first.source)]);
+    assert_ne!(harness.take_only_request().source, first.source);
+}
+
+#[test]
+fn timeout_adapts_to_a_slow_network() {
+    let mut harness = Harness::new();
+    let request_counts = [11, 12, 13].map(|id| {
+        harness.submit_task(id, create_key(id, 5), Some(create_location(5, &[])));
+        harness.advance_ms(100);
+        harness.respond_to_all(|_| Some(5)).len()
+    });
+    assert_eq!(request_counts, [3, 1, 1]);
+}
+
+#[test]
+fn sources_are_local_producers_then_producers_then_owners_then_all() {
+    let mut harness = Harness::new();
+    let suspected = ReplicaSet::single(ReplicaId(1));
+    let directory = Directory { suspected, ..create_directory(3) };
+    harness.send_command(WorkerCommand::Directory(directory.into()));
+    let mut location = create_location(5, &[1, 2]);
+    let local = WorkerAddress { replica: ReplicaId(0), worker: WorkerId(2) };
+    location.producers.push(local);
+    harness.submit_task(10, KEY, Some(location));
+    let requests = harness.respond_to_all(|_| None);
+    let sources: Vec<WorkerAddress> = requests.iter().map(|request| request.source).collect();
+    assert_eq!(sources[..2], [local, create_address(2)]);
+    let find_position = |replica| list_replicas(&requests).iter().position(|&id| id == replica);
+    assert!(find_position(3) < find_position(1));
+    assert_eq!(sources.len(), 11);
+}
+
+#[test]
+fn unavailable_version_is_retried_and_may_come_from_an_own_execution() {
+    let mut harness = Harness::new();
+    harness.submit_task(10, KEY, Some(create_location(1, &[1])));
+    assert_eq!(harness.respond_to_all(|_| None).len(), 3);
+    assert_eq!(harness.events, [WorkerEvent::Unavailable(KEY)]);
+    harness.advance_ms(20);
+    harness.take_only_request();
+    harness.send_command(create_task(5, KEY.object, TaskInput::Absent));
+    harness.assert_executions(&[(5, 1), (10, 2)]);
+    assert_eq!(harness.worker.get_deadline(), None);
+}
+
+#[test]
+fn silent_sources_make_a_version_unavailable_until_its_task_is_canceled() {
+    let mut harness = Harness::new();
+    submit_reader(&mut harness, &[1]);
+    harness.advance_ms(300);
+    assert_eq!(harness.events, [WorkerEvent::Unavailable(KEY)]);
+    harness.send_command(WorkerCommand::Cancel(Sequence(10)));
+    harness.advance_ms(2000);
+    assert_eq!((harness.events.len(), harness.worker.get_deadline()), (1, None));
+}

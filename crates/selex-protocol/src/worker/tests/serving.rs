@@ -1,0 +1,32 @@
+use super::*;
+
+fn create_request(connection: u64, key: ObjectVersion, base: Vec<Digest>) -> Input {
+    let message = FetchMessage::Request { fetch_id: 0, key, base };
+    Input::Message { sender: Peer::Connection(connection), message }
+}
+
+#[test]
+fn exact_versions_are_served_from_memory_and_disk() {
+    let mut harness = Harness::new();
+    harness.send_command(create_task(1, ObjectId(1), TaskInput::Absent));
+    harness.run_executions();
+    harness.disk.insert(create_key(2, 2), create_object(2));
+    let base = create_object(0).get_page_digests();
+    let keys = [create_key(1, 1), create_key(2, 2), create_key(2, 3)];
+    harness.give_inputs(keys.map(|key| create_request(0, key, base.clone())).into());
+    let expected = [Some(1), Some(2), None].map(|value| value.map(create_object));
+    assert_eq!(harness.responses, expected.map(|object| Some(object?.compute_delta(&base))));
+}
+
+#[test]
+fn one_peer_cannot_occupy_the_disk() {
+    let mut harness = Harness::new();
+    let key = create_key(1, 1);
+    harness.disk.insert(key, create_object(1));
+    for expected_count in [65, 130] {
+        let connections = std::iter::repeat_n(0, 500).chain([1]);
+        harness.give_inputs(connections.map(|id| create_request(id, key, Vec::new())).collect());
+        assert_eq!(harness.responses.iter().flatten().count(), expected_count);
+    }
+    assert_eq!(harness.responses.len(), 1002);
+}

@@ -27,6 +27,13 @@ pub enum OperationError {
          archive in another directory, then take a new backup"
     )]
     HistoryDiscarded { first_missing: Sequence },
+    #[error(
+        "no replica delivered the history from request {first_missing} on; {discarded_count} say \
+         that they have discarded it"
+    )]
+    HistoryUnavailable { first_missing: Sequence, discarded_count: usize },
+    #[error("{path} is locked by another archiver; stop that one or use another directory")]
+    ArchiveLocked { path: PathBuf },
     #[error("GAP IN THE ARCHIVE: requests {first} to {last} are missing before {path}")]
     MissingRecords { first: Sequence, last: Sequence, path: PathBuf },
     #[error(
@@ -44,7 +51,7 @@ pub enum OperationError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    /// A directory or a service could not be created.
+    /// A cluster's or a backup's directory could not be created.
     #[error(transparent)]
     Creation(#[from] anyhow::Error),
 }

@@ -1,8 +1,14 @@
 //! Verifies a checkpoint against a trusted membership, which may be of another epoch.
 
+use std::path::Path;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use selex_config::{ClusterConfig, ClusterDirectory, ConfigError};
 use selex_types::{
-    Certificate, CertificateError, ClusterId, Manifest, Membership, ReplicaSet, Sequence,
+    Certificate, CertificateError, ClusterId, Manifest, Membership, ReplicaSet, Sequence, Snapshot,
+    SnapshotError, StableCheckpoint,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +32,26 @@ pub(crate) struct CheckpointHeader {
 }
 
 impl CheckpointHeader {
+    pub fn from_checkpoint(checkpoint: &StableCheckpoint) -> Self {
+        let certificate = Certificate::clone(&checkpoint.certificate);
+        Self { certificate, manifest: checkpoint.snapshot.manifest().clone() }
+    }
+
+    /// Adds the tables, if they match the manifest.
+    pub fn into_checkpoint(
+        self,
+        partitions: Vec<Bytes>,
+    ) -> Result<StableCheckpoint, SnapshotError> {
+        let snapshot = Arc::new(Snapshot::from_parts(self.manifest, partitions)?);
+        Ok(StableCheckpoint { snapshot, certificate: Arc::new(self.certificate) })
+    }
+
+    /// Returns the cluster file as of this checkpoint.
+    pub fn to_cluster_config(&self, id: ClusterId) -> ClusterConfig {
+        let parameters = self.manifest.control.parameters.clone();
+        ClusterConfig { id, parameters, membership: self.membership().clone() }
+    }
+
     /// Checks that f + 1 members of `trusted` signed the manifest, so that a correct replica
     /// computed it, and that the certificate is complete under the manifest's own membership.
     /// `trusted` may therefore differ from that membership by f replacements.
@@ -63,4 +89,13 @@ impl CheckpointHeader {
     pub fn sequence(&self) -> Sequence {
         self.manifest.position.sequence
     }
+}
+
+/// Returns `trusted` if it is given. Otherwise returns the cluster file that a backup or an archive
+/// in `directory` has, which suffices to detect damage but not forgery.
+pub(crate) fn select_trusted_cluster(
+    directory: &Path,
+    trusted: Option<&ClusterConfig>,
+) -> Result<ClusterConfig, ConfigError> {
+    trusted.cloned().map_or_else(|| ClusterDirectory::new(directory).load_cluster(), Ok)
 }

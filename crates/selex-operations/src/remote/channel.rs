@@ -33,7 +33,7 @@ impl<Response: Send + 'static> Channel<Response> {
         purpose: Purpose,
         parse_response: Parser<Response>,
     ) -> Self {
-        let (sender, link) = Link::dial(endpoint, address.into(), key, purpose, LIMITS);
+        let (sender, link) = Link::dial(endpoint, address, key, purpose, LIMITS);
         let pending = Arc::<PendingCalls<Response>>::default();
         tokio::spawn(dispatch_responses(link, pending.clone(), parse_response));
         Self { sender, next_id: AtomicU64::new(0), pending }

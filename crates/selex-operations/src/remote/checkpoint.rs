@@ -1,12 +1,10 @@
 //! Selects a recent stable checkpoint and downloads its tables.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use selex_types::{
-    ChunkId, Height, PartitionInfo, Query, QueryResponse, ReplicaId, Sequence, Snapshot,
-    StableCheckpoint, SyncRequest, SyncResponse,
+    ChunkId, Height, PartitionInfo, Query, QueryResponse, ReplicaId, Sequence, StableCheckpoint,
+    SyncRequest, SyncResponse,
 };
 use tokio::time::{sleep, timeout};
 
@@ -62,19 +60,18 @@ impl RemoteCluster {
 
     pub(super) async fn fetch_tables(
         &self,
-        CheckpointHeader { certificate, manifest }: CheckpointHeader,
+        header: CheckpointHeader,
     ) -> Result<StableCheckpoint, String> {
-        let (hedger, height) = (&Hedger::new(HEDGE_DELAY), manifest.position.height);
+        let (hedger, height) = (&Hedger::new(HEDGE_DELAY), header.manifest.position.height);
         let fetch = |(index, info)| async move {
             let replicas = hedger.rank_replicas(self.get_quorums().all().iter());
             let attempt = |replica| self.fetch_partition(replica, height, index, info);
             let result = hedger.run_attempts(replicas, attempt).await;
             result.map_err(|_| format!("no replica delivered partition {index} at height {height}"))
         };
-        let fetches = stream::iter((0..).zip(manifest.partitions.clone())).map(fetch);
+        let fetches = stream::iter((0..).zip(header.manifest.partitions.clone())).map(fetch);
         let partitions = fetches.buffered(CONCURRENT_PARTITION_COUNT).try_collect().await?;
-        let snapshot = Snapshot::from_parts(manifest, partitions).map_err(|e| e.to_string())?;
-        Ok(StableCheckpoint { snapshot: Arc::new(snapshot), certificate: Arc::new(certificate) })
+        header.into_checkpoint(partitions).map_err(|error| error.to_string())
     }
 
     async fn fetch_partition(

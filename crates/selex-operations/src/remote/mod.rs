@@ -10,6 +10,7 @@ mod reader;
 use std::time::Duration;
 
 pub use cluster::RemoteCluster;
+pub(crate) use hedging::Hedger;
 pub use reader::CheckpointReader;
 
 /// How long a partition or an object may take before another replica is asked too.

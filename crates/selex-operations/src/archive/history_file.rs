@@ -1,0 +1,106 @@
+//! One file of an archive: a header, then the records from its base up to its checkpoint.
+//!
+//! The checkpoint certifies the running hash after the last record. Since the hash is a chain, that
+//! also authenticates every record and the base.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_types::{Digest, HistoryRecord, Manifest, Sequence};
+
+use crate::error::{OperationError, Result};
+use crate::file::ValueReader;
+use crate::trust::CheckpointHeader;
+
+pub(super) const FORMAT: &str = "selex history 1";
+const EXTENSION: &str = "history";
+
+/// A point in the history: the last request before it, and the running hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct HistoryPosition {
+    pub sequence: Sequence,
+    pub digest: Digest,
+}
+
+impl HistoryPosition {
+    pub fn from_manifest(manifest: &Manifest) -> Self {
+        Self { sequence: manifest.position.sequence, digest: manifest.history_digest }
+    }
+
+    /// Returns the position after `record`, or `None` if it is not the next one.
+    pub fn append_record(self, record: &HistoryRecord) -> Option<Self> {
+        let (sequence, digest) = (record.sequence, record.extend_digest(self.digest));
+        (sequence == self.sequence.next()).then_some(Self { sequence, digest })
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct HistoryHeader {
+    pub base: HistoryPosition,
+    pub checkpoint: CheckpointHeader,
+}
+
+impl HistoryHeader {
+    pub fn get_end(&self) -> HistoryPosition {
+        HistoryPosition::from_manifest(&self.checkpoint.manifest)
+    }
+}
+
+/// Returns the path of the file whose last request is `sequence`.
+pub(super) fn get_file_path(directory: &Path, sequence: Sequence) -> PathBuf {
+    directory.join(format!("{:020}.{EXTENSION}", sequence.0))
+}
+
+/// Lists the files with `extension`, in order.
+pub(super) fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
+    let paths =
+        fs::read_dir(directory).and_then(|entries| entries.map(|e| Ok(e?.path())).collect());
+    let mut paths: Vec<PathBuf> = paths.map_err(OperationError::from_io("list", directory))?;
+    paths.retain(|path| path.extension() == Some(extension.as_ref()));
+    paths.sort();
+    Ok(paths)
+}
+
+pub(super) fn list_history_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    list_files(directory, EXTENSION)
+}
+
+/// The caller verifies `header.checkpoint`.
+pub(super) struct HistoryReader {
+    pub header: HistoryHeader,
+    file: ValueReader,
+    position: HistoryPosition,
+}
+
+impl HistoryReader {
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut file = ValueReader::open(path, FORMAT)?;
+        let header: HistoryHeader = file.read_value()?;
+        Ok(Self { position: header.base, header, file })
+    }
+
+    /// The position after the last record that was read.
+    pub fn position(&self) -> HistoryPosition {
+        self.position
+    }
+
+    /// Returns the next record. The records are verified only once this has returned `None`.
+    pub fn read_record(&mut self) -> Result<Option<HistoryRecord>> {
+        let end = self.header.get_end();
+        if self.position == end {
+            return Ok(None);
+        }
+        if self.position.sequence >= end.sequence {
+            return Err(self
+                .file
+                .reject_file("its records do not match the certified running hash"));
+        }
+        let record: HistoryRecord = self.file.read_value()?;
+        self.position = self.position.append_record(&record).ok_or_else(|| {
+            let (actual, expected) = (record.sequence, self.position.sequence.next());
+            self.file.reject_file(format!("it has request {actual} where {expected} is expected"))
+        })?;
+        Ok(Some(record))
+    }
+}

@@ -1,0 +1,85 @@
+//! Files of Borsh values after a line that names their format.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::{OperationError, Result};
+
+const BUFFER_BYTES: usize = 1 << 20;
+const MAX_FORMAT_LINE_BYTES: u64 = 64;
+
+pub(crate) struct ValueWriter {
+    path: PathBuf,
+    file: BufWriter<File>,
+}
+
+impl ValueWriter {
+    /// Creates or truncates a file that only its owner may read.
+    pub fn create(path: &Path, format: &str) -> Result<Self> {
+        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
+        let file = file.map_err(OperationError::from_io("create", path))?;
+        let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
+        writeln!(file, "{format}").map_err(OperationError::from_io("write", path))?;
+        Ok(Self { path: path.into(), file })
+    }
+
+    pub fn write_value(&mut self, value: &impl BorshSerialize) -> Result<()> {
+        value.serialize(&mut self.file).map_err(OperationError::from_io("write", &self.path))
+    }
+
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_all(bytes).map_err(OperationError::from_io("write", &self.path))
+    }
+
+    /// Makes the file's contents durable.
+    pub fn finish(mut self) -> Result<()> {
+        let result = self.file.flush().and_then(|()| self.file.get_ref().sync_data());
+        result.map_err(OperationError::from_io("write", &self.path))
+    }
+}
+
+pub(crate) struct ValueReader {
+    path: PathBuf,
+    file: BufReader<File>,
+}
+
+impl ValueReader {
+    pub fn open(path: &Path, expected_format: &str) -> Result<Self> {
+        let file = File::open(path).map_err(OperationError::from_io("open", path))?;
+        let mut file = BufReader::with_capacity(BUFFER_BYTES, file);
+        let mut line = Vec::new();
+        let result = (&mut file).take(MAX_FORMAT_LINE_BYTES).read_until(b'\n', &mut line);
+        result.map_err(OperationError::from_io("read", path))?;
+        let format = String::from_utf8_lossy(line.trim_ascii());
+        if format != expected_format {
+            let cause = format!("its format is {format:?}; this release reads {expected_format:?}");
+            return Err(OperationError::invalid_file(path, cause));
+        }
+        Ok(Self { path: path.into(), file })
+    }
+
+    pub fn read_value<T: BorshDeserialize>(&mut self) -> Result<T> {
+        T::deserialize_reader(&mut self.file).map_err(|error| self.convert_error(error))
+    }
+
+    pub fn read_bytes(&mut self, byte_count: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; byte_count];
+        self.file.read_exact(&mut bytes).map_err(|error| self.convert_error(error))?;
+        Ok(bytes)
+    }
+
+    pub fn reject_file(&self, cause: impl ToString) -> OperationError {
+        OperationError::invalid_file(&self.path, cause)
+    }
+
+    fn convert_error(&self, error: io::Error) -> OperationError {
+        match error.raw_os_error() {
+            Some(_) => OperationError::from_io("read", &self.path)(error),
+            None => self.reject_file(format!("it is truncated or damaged ({error})")),
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! The `selex` command.
 
 mod commands;
+mod connection;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

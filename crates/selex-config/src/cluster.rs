@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use selex_types::limits::{MAX_BUCKET_COUNT, MAX_REPLICA_COUNT};
-use selex_types::{ClusterId, ExecutionMode, Member, Membership, Parameters};
+use selex_types::{ClusterId, ExecutionMode, Member, Membership, Parameters, ReplicaId};
 use serde::{Deserialize, Serialize};
 
+use crate::ConfigError;
 use crate::file::{ConfigFile, check_address, check_range};
 
 /// The contents of `cluster.toml`.
@@ -17,6 +18,14 @@ pub struct ClusterConfig {
     pub parameters: Parameters,
     /// A trusted starting point. Clients and replicas learn later memberships from the cluster.
     pub membership: Membership,
+}
+
+impl ClusterConfig {
+    pub fn get_member(&self, replica: ReplicaId) -> Result<&Member, ConfigError> {
+        let replica_count = self.membership.members.len();
+        let error = ConfigError::UnknownReplica { replica, replica_count };
+        self.membership.get_member(replica).ok_or(error)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -22,6 +22,12 @@ pub enum ConfigError {
         .0.display()
     )]
     NotACluster(PathBuf),
+    #[error(
+        "the cluster has no replica {replica}; its {replica_count} replicas are numbered from 0"
+    )]
+    UnknownReplica { replica: selex_types::ReplicaId, replica_count: usize },
+    #[error("a flag or environment variable is invalid: {0}")]
+    InvalidOverride(String),
 }
 
 impl ConfigError {

@@ -7,6 +7,7 @@ use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{PublicKey, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use crate::ConfigError;
 use crate::file::{ConfigFile, check_address, check_range};
 
 /// The worker that runs inside its coordinator's process, under the replica's key.
@@ -55,6 +56,11 @@ impl Default for ReplicaSettings {
 }
 
 impl ReplicaSettings {
+    /// Checks the settings after flags have changed them.
+    pub fn check_overrides(&self) -> Result<(), ConfigError> {
+        self.validate().map_err(ConfigError::InvalidOverride)
+    }
+
     /// Lists the embedded worker, if any, and the separate ones.
     pub fn list_worker_ids(&self) -> Vec<WorkerId> {
         let embedded = self.embedded_worker.as_ref().map(|_| EMBEDDED_WORKER);
@@ -102,6 +108,13 @@ impl Default for WorkerSettings {
             repair_bytes_per_second: 200_000_000,
             use_idle_priority: true,
         }
+    }
+}
+
+impl WorkerSettings {
+    /// Checks the settings after flags have changed them.
+    pub fn check_overrides(&self) -> Result<(), ConfigError> {
+        self.validate().map_err(ConfigError::InvalidOverride)
     }
 }
 

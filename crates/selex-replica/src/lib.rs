@@ -1,10 +1,20 @@
 //! Runs the coordinator and workers of a replica with real sockets, disks and threads.
 
+mod arguments;
+mod coordinator;
 mod creation;
+mod delay;
 mod layout;
+mod monitoring;
+mod process;
 mod supervisor;
 pub mod worker;
+mod worker_link;
+mod worker_process;
 
+pub use arguments::{ReplicaArguments, WorkerArguments};
+pub use coordinator::run_replica;
 pub use creation::*;
 pub use selex_faults::{FaultSwitch, Faults};
 pub use supervisor::*;
+pub use worker_process::run_worker;

@@ -32,6 +32,14 @@ pub enum ExecutionMode {
     Replay,
 }
 
+impl std::str::FromStr for ExecutionMode {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        <Self as Deserialize>::deserialize(serde::de::value::StrDeserializer::new(name))
+    }
+}
+
 /// Settings that are fixed when the cluster is created.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Parameters {

@@ -1,9 +1,39 @@
 //! One module per command, each with an `Arguments` type and a `run` function.
 
+mod add_worker;
+mod call;
+mod client;
+mod init;
 mod keygen;
+mod load;
+mod replace;
+mod status;
+mod up;
+
+use selex_margin::create_service;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Write the keys, configuration and initial state of a new cluster
+    Init(init::Arguments),
+    /// Run all of a cluster's processes on this machine, until Ctrl-C
+    Up(up::Arguments),
+    /// Send one request, and print the accepted result
+    Call(call::Arguments),
+    /// Print each replica's state, and how many more faults the cluster tolerates
+    Status(status::Arguments),
+    /// Run one replica's coordinator, with its embedded worker if it has one
+    Replica(selex_replica::ReplicaArguments),
+    /// Run one separate worker of a replica
+    Worker(selex_replica::WorkerArguments),
+    /// Generate one process's share of the initial state, after `init --hosts`
+    Load(load::Arguments),
+    /// Add, revoke or re-key a client
+    Client(client::Arguments),
+    /// Give a replica's slot to a new machine with a new key
+    Replace(replace::Arguments),
+    /// Add a separate worker to a replica
+    AddWorker(add_worker::Arguments),
     /// Create a private key file and print its public key
     Keygen(keygen::Arguments),
 }
@@ -11,6 +41,16 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Init(arguments) => init::run(arguments),
+            Self::Up(arguments) => up::run(arguments),
+            Self::Call(arguments) => call::run(arguments),
+            Self::Status(arguments) => status::run(arguments),
+            Self::Replica(arguments) => selex_replica::run_replica(arguments, create_service),
+            Self::Worker(arguments) => selex_replica::run_worker(arguments, create_service),
+            Self::Load(arguments) => load::run(arguments),
+            Self::Replace(arguments) => replace::run(arguments),
+            Self::AddWorker(arguments) => add_worker::run(arguments),
+            Self::Client(arguments) => client::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
         }
     }

@@ -153,26 +153,33 @@ impl ReplicaTopology {
 
     /// Writes the settings and keys of the replica's processes, and returns it as a member.
     pub fn save(&self, directory: &ClusterDirectory, replica: ReplicaId) -> anyhow::Result<Member> {
-        let provide_key = |process: ProcessId, key: Option<PublicKey>| match key {
-            Some(key) => Ok(key),
-            None => {
-                let key = SecretKey::generate();
-                directory.save_process_key(process, &key).map(|()| key.public_key())
-            }
-        };
         let mut settings = ReplicaSettings { workers: Vec::new(), ..self.settings.clone() };
         for (id, worker) in (1..).map(WorkerId).zip(&self.workers) {
-            let key = provide_key(ProcessId::worker(replica, id), worker.key)?;
+            let key = provide_process_key(directory, ProcessId::worker(replica, id), worker.key)?;
             directory.save_worker(replica, id, &worker.settings)?;
             settings.workers.push(AuthorizedWorker { id, key });
         }
         directory.save_replica(replica, &settings)?;
         Ok(Member {
-            key: provide_key(ProcessId::coordinator(replica), self.key)?,
+            key: provide_process_key(directory, ProcessId::coordinator(replica), self.key)?,
             peer_address: self.peer_address.clone(),
             client_address: self.client_address.clone(),
         })
     }
+}
+
+/// Returns `existing_key`, or generates and saves a key for `process` and returns its public key.
+pub fn provide_process_key(
+    directory: &ClusterDirectory,
+    process: ProcessId,
+    existing_key: Option<PublicKey>,
+) -> anyhow::Result<PublicKey> {
+    if let Some(key) = existing_key {
+        return Ok(key);
+    }
+    let key = SecretKey::generate();
+    directory.save_process_key(process, &key)?;
+    Ok(key.public_key())
 }
 
 fn check_counts(replica_count: usize, worker_count: usize) -> anyhow::Result<()> {

@@ -110,6 +110,7 @@ impl LocalCluster {
             .arg("--cluster")
             .arg(self.directory.path())
             .args(["--replica", &process.replica.to_string()])
+            .args(["--core-count", &self.compute_core_share(process.replica)?.to_string()])
             .args(["--parent-process-id", &std::process::id().to_string()])
             .args(self.options.enable_fault_injection.then_some("--enable-fault-injection"))
             .envs(self.options.environment.iter().cloned())
@@ -119,6 +120,17 @@ impl LocalCluster {
             // Ctrl-C reaches only the supervisor, which then ends its processes.
             .process_group(0);
         Ok(command)
+    }
+
+    /// Divides the replica's cores, or its share of the machine, among its workers.
+    fn compute_core_share(&self, replica: ReplicaId) -> anyhow::Result<usize> {
+        let replica_count = self.directory.load_cluster()?.membership.members.len();
+        let core_count = match self.options.cores.get(replica.index()) {
+            Some(cores) if !cores.is_empty() => cores.len(),
+            _ => self.spawner.get_core_count() / replica_count,
+        };
+        let worker_count = self.directory.load_replica(replica)?.list_worker_ids().len();
+        Ok((core_count / worker_count).max(1))
     }
 
     pub fn get_log_path(&self, process: ProcessId) -> PathBuf {
@@ -155,20 +167,26 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits until `/readyz` succeeds on every running process that has a metrics address.
-    pub fn wait_until_ready(&mut self, timeout: Duration) -> anyhow::Result<()> {
-        let deadline = Instant::now() + timeout;
+    /// Fails unless `/readyz` succeeds on every running process that has a metrics address.
+    pub fn check_readiness(&self) -> anyhow::Result<()> {
         for process in self.list_running_processes() {
-            let Some(address) = self.directory.load_metrics_address(process)? else { continue };
-            while let Err(reason) = check_readiness(&address) {
-                self.check_processes()?;
-                if Instant::now() > deadline {
-                    bail!("{process} is not ready after {timeout:?}: {reason:#}");
-                }
-                std::thread::sleep(READINESS_POLL_INTERVAL);
+            if let Some(address) = self.directory.load_metrics_address(process)? {
+                check_readiness(&address).with_context(|| format!("{process} is not ready"))?;
             }
         }
-        self.check_processes()
+        Ok(())
+    }
+
+    pub fn wait_until_ready(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        loop {
+            let readiness = self.check_readiness();
+            self.check_processes()?;
+            if readiness.is_ok() || started_at.elapsed() > timeout {
+                return readiness.with_context(|| format!("timed out after {timeout:?}"));
+            }
+            std::thread::sleep(READINESS_POLL_INTERVAL);
+        }
     }
 
     pub fn pause(&self, selection: impl ProcessSelection) -> anyhow::Result<()> {

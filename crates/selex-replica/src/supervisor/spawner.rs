@@ -15,7 +15,10 @@ struct SpawnRequest {
     result_sender: mpsc::Sender<io::Result<Child>>,
 }
 
-pub(super) struct Spawner(mpsc::Sender<SpawnRequest>);
+pub(super) struct Spawner {
+    requests: mpsc::Sender<SpawnRequest>,
+    core_count: usize,
+}
 
 impl Spawner {
     pub fn start() -> io::Result<Self> {
@@ -27,13 +30,18 @@ impl Spawner {
                 drop(result_sender.send(result));
             }
         })?;
-        Ok(Self(sender))
+        Ok(Self { requests: sender, core_count: std::thread::available_parallelism()?.get() })
+    }
+
+    /// Returns how many cores an unpinned process may use.
+    pub fn get_core_count(&self) -> usize {
+        self.core_count
     }
 
     /// Spawns `command` on `cores`, or unpinned if `cores` is empty.
     pub fn spawn_process(&self, command: Command, cores: Vec<usize>) -> io::Result<Child> {
         let (result_sender, result_receiver) = mpsc::channel();
-        drop(self.0.send(SpawnRequest { command, cores, result_sender }));
+        drop(self.requests.send(SpawnRequest { command, cores, result_sender }));
         result_receiver.recv().map_err(io::Error::other)?
     }
 }

@@ -1,0 +1,62 @@
+//! `selex add-worker`: creates a worker's directory, and authorizes its key in `replica.toml`.
+
+use anyhow::Context;
+use selex_config::{AuthorizedWorker, ProcessId, WorkerSettings};
+use selex_replica::{find_free_ports, provide_process_key};
+use selex_types::{PublicKey, ReplicaId, WorkerId};
+
+use crate::connection::ClusterArgument;
+
+/// Run it in the coordinator's cluster directory. The coordinator needs no restart.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// The replica's slot, from 0
+    #[arg(long, value_name = "ID")]
+    replica: ReplicaId,
+    /// Where other workers reach the new one [default: a free port of this machine's loopback]
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Where the worker serves /metrics, /livez and /readyz
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
+    /// The public key from `selex keygen` on the worker's machine [default: generate a key]
+    #[arg(long, value_name = "HEX")]
+    public_key: Option<PublicKey>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { cluster, replica, address, metrics_address, public_key } = arguments;
+    let directory = cluster.get_directory();
+    let mut replica_settings = directory.load_replica(replica)?;
+    let used_ids = replica_settings.list_worker_ids();
+    let is_unused = |&id: &WorkerId| {
+        !used_ids.contains(&id)
+            && !directory.get_process_path(ProcessId::worker(replica, id)).exists()
+    };
+    let id = (1..u16::MAX).map(WorkerId).find(is_unused).context("no worker identifier is free")?;
+    let (address, metrics_address) = match address {
+        Some(address) => (address, metrics_address),
+        None => {
+            let port = find_free_ports(2)?;
+            (
+                format!("127.0.0.1:{port}"),
+                metrics_address.or(Some(format!("127.0.0.1:{}", port + 1))),
+            )
+        }
+    };
+    let process = ProcessId::worker(replica, id);
+    let settings = WorkerSettings { address, metrics_address, ..WorkerSettings::default() };
+    directory.save_worker(replica, id, &settings)?;
+    let key = provide_process_key(&directory, process, public_key)?;
+    replica_settings.workers.push(AuthorizedWorker { id, key });
+    directory.save_replica(replica, &replica_settings)?;
+    let path = directory.path().display();
+    println!(
+        "Created {}. Move it, with a copy of cluster.toml, to its machine.",
+        directory.get_process_path(process).display()
+    );
+    println!("Start it with: selex worker --cluster {path} --replica {replica} --worker {id}");
+    Ok(())
+}

@@ -1,0 +1,160 @@
+//! `selex client`: changes the client registry through the order.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use selex_client::{CallError, Client, Identity};
+use selex_config::{ADMINISTRATOR_NAME, ClientKey, check_client_name};
+use selex_margin::{ROLES, StandardClient};
+use selex_types::{AdminCommand, ClientId, ClientProfile, PublicKey, SecretKey};
+
+use crate::connection::{CallerArguments, ClusterArgument, block_on};
+
+/// Without --as or --key-file, it calls as `administrator`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    change: Change,
+}
+
+#[derive(clap::Subcommand)]
+enum Change {
+    /// Register a client
+    Add {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        key: NewKey,
+        #[command(flatten)]
+        profile: ProfileArguments,
+    },
+    /// Refuse all further requests of a client
+    Revoke {
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Replace a client's key, and lift its revocation
+    Rekey {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        key: NewKey,
+    },
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The client's identifier
+    id: ClientId,
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    #[command(flatten)]
+    caller: CallerArguments,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct NewKey {
+    /// The public key that the client got from `selex keygen --client ID`
+    #[arg(long, value_name = "HEX")]
+    public_key: Option<PublicKey>,
+    /// Generate a key, and write it to this new file
+    #[arg(long, value_name = "FILE")]
+    new_key_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct ProfileArguments {
+    /// The client's name [default: firm-ID]
+    #[arg(long = "name", value_name = "NAME")]
+    client_name: Option<String>,
+    /// Any of firm, clearing_house and prices
+    #[arg(long, default_value = "firm", value_delimiter = ',', value_parser = parse_role)]
+    roles: Vec<u32>,
+    /// Let the client change the registry and the membership, and read all state
+    #[arg(long)]
+    administrator: bool,
+    /// The client's share under overload [default: 1]
+    #[arg(long)]
+    weight: Option<u16>,
+    /// How many portfolios the client may open [default: 10000]
+    #[arg(long, value_name = "COUNT")]
+    portfolio_quota: Option<u64>,
+}
+
+fn parse_role(text: &str) -> Result<u32, String> {
+    let role = ROLES.iter().find(|(name, _)| *name == text);
+    role.map(|&(_, bit)| bit).ok_or(format!("expected one of {:?}", ROLES.map(|(name, _)| name)))
+}
+
+impl ProfileArguments {
+    fn create_profile(self, client: ClientId, key: PublicKey) -> ClientProfile {
+        let firm = StandardClient::for_firm(client).into_profile(key);
+        ClientProfile {
+            name: self.client_name.unwrap_or(firm.name),
+            key,
+            roles: self.roles.iter().fold(0, |all, role| all | role),
+            is_administrator: self.administrator,
+            weight: self.weight.unwrap_or(firm.weight),
+            object_quota: self.portfolio_quota.unwrap_or(firm.object_quota),
+        }
+    }
+}
+
+impl NewKey {
+    /// Submits the command for the new key. A generated key is saved first, because the command may
+    /// take effect even if this process does not learn it, and is deleted if it is rejected.
+    async fn submit_command(
+        self,
+        client: &Client,
+        identity: &Identity,
+        id: ClientId,
+        create_command: impl FnOnce(PublicKey) -> AdminCommand,
+    ) -> anyhow::Result<()> {
+        let key = match &self.new_key_file {
+            Some(path) => {
+                ensure!(!path.exists(), "{} exists; a key is never overwritten", path.display());
+                let key = ClientKey { client: id, key: SecretKey::generate() };
+                key.save(path).map(|()| key.key.public_key())?
+            }
+            None => self.public_key.context("--public-key or --new-key-file is required")?,
+        };
+        let result = client.call_admin(identity, create_command(key)).await;
+        if let (Some(path), Err(CallError::Rejected(_))) = (&self.new_key_file, &result) {
+            std::fs::remove_file(path)?;
+        }
+        println!("Client {id} has the key {key} from sequence {} on.", result?.sequence);
+        Ok(())
+    }
+}
+
+pub fn run(Arguments { change }: Arguments) -> anyhow::Result<()> {
+    block_on(async {
+        let (Change::Add { target, .. } | Change::Revoke { target } | Change::Rekey { target, .. }) =
+            &change;
+        let (id, directory) = (target.id, target.cluster.get_directory());
+        let (connection, identity) = target.caller.connect(directory, ADMINISTRATOR_NAME)?;
+        let client = &connection.client;
+        match change {
+            Change::Add { key, profile, .. } => {
+                let name = profile.client_name.as_deref();
+                name.map_or(Ok(()), check_client_name).map_err(anyhow::Error::msg)?;
+                let create_command = |key| AdminCommand::AddClient {
+                    client: id,
+                    profile: profile.create_profile(id, key),
+                };
+                key.submit_command(client, &identity, id, create_command).await
+            }
+            Change::Rekey { key, .. } => {
+                let create_command = |key| AdminCommand::RekeyClient { client: id, key };
+                key.submit_command(client, &identity, id, create_command).await
+            }
+            Change::Revoke { .. } => {
+                let command = AdminCommand::RevokeClient { client: id };
+                let accepted = client.call_admin(&identity, command).await?;
+                println!("Client {id} is revoked from sequence {} on.", accepted.sequence);
+                Ok(())
+            }
+        }
+    })
+}

@@ -1,0 +1,110 @@
+//! `selex replace`: gives a replica's slot to a new machine with a new key and an empty disk.
+//!
+//! The new key is on disk before the change is ordered, and the new `cluster.toml` is written only
+//! once the change is in force. So the command can be repeated after any failure.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use selex_client::{CallError, Client, Identity};
+use selex_config::{ADMINISTRATOR_NAME, ClusterConfig, ClusterDirectory, read_toml};
+use selex_replica::{StagingDirectory, Topology};
+use selex_types::{AdminCommand, Member, Membership, ReplicaId};
+
+use crate::connection::{CallerArguments, ClusterArgument, Connection, block_on};
+
+const MEMBER_FILE_NAME: &str = "member.toml";
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Without --as or --key-file, it calls as `administrator`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    #[command(flatten)]
+    caller: CallerArguments,
+    /// The slot to replace
+    #[arg(long, value_name = "ID")]
+    replica: ReplicaId,
+    /// Write the cluster directory of the new machines here
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// A host list in which the slot's entry names the new machines [default: this machine]
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
+    /// Separate worker processes of the new replica on this machine
+    #[arg(long, default_value_t = 0, value_name = "COUNT", conflicts_with = "hosts")]
+    workers: usize,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    block_on(async {
+        let directory = arguments.cluster.get_directory();
+        let (connection, identity) = arguments.caller.connect(directory, ADMINISTRATOR_NAME)?;
+        let Connection { client, directory, cluster } = &connection;
+        let (replica, member_path) = (arguments.replica, arguments.output.join(MEMBER_FILE_NAME));
+        cluster.get_member(replica)?;
+        let is_repeated = member_path.exists();
+        if !is_repeated {
+            create_output(&arguments, cluster)?;
+        }
+        let member: Member = read_toml(&member_path)?;
+        let membership = replace_member(client, &identity, replica, member, is_repeated).await?;
+        let (epoch, output) = (membership.epoch, arguments.output.display());
+        let cluster = ClusterConfig { membership, ..cluster.clone() };
+        ClusterDirectory::new(&arguments.output).save_cluster(&cluster)?;
+        directory.save_cluster(&cluster)?;
+        println!(
+            "Replica {replica} has a new key from epoch {epoch} on. The old one counts for nothing."
+        );
+        println!(
+            "Start it on its machine with: selex replica --cluster {output} --replica {replica}"
+        );
+        Ok(())
+    })
+}
+
+fn create_output(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Result<()> {
+    let expected = cluster.membership.members.len();
+    let topology = match &arguments.hosts {
+        Some(path) => Topology::load_host_list(path)?,
+        None => Topology::create_local(expected, arguments.workers, None)?,
+    };
+    let actual = topology.replicas.len();
+    ensure!(actual == expected, "the host list has {actual} replicas; the cluster has {expected}");
+    let staging = StagingDirectory::create(&arguments.output)?;
+    let directory = staging.directory();
+    let member = topology.replicas[arguments.replica.index()].save(directory, arguments.replica)?;
+    std::fs::write(directory.path().join(MEMBER_FILE_NAME), toml::to_string(&member)?)?;
+    staging.publish()?;
+    Ok(())
+}
+
+/// Orders the change, and returns the first membership in which f + 1 replicas report it.
+async fn replace_member(
+    client: &Client,
+    identity: &Identity,
+    replica: ReplicaId,
+    member: Member,
+    is_repeated: bool,
+) -> anyhow::Result<Membership> {
+    let command = AdminCommand::ReplaceReplica { replica, member: member.clone() };
+    match client.call_admin(identity, command).await {
+        Ok(accepted) => {
+            println!("Ordered at sequence {}; waiting for the new epoch.", accepted.sequence)
+        }
+        Err(CallError::Rejected(cause)) if is_repeated => {
+            println!(
+                "Not ordered again ({cause}); waiting in case an earlier attempt was ordered."
+            );
+        }
+        Err(error) => return Err(error).context("repeat the command with the same --output"),
+    }
+    let mut memberships = client.watch_membership();
+    let activation = memberships.wait_for(|current| current.get_member(replica) == Some(&member));
+    let membership = tokio::time::timeout(ACTIVATION_TIMEOUT, activation).await.with_context(|| {
+        format!("no new epoch within {ACTIVATION_TIMEOUT:?}; repeat the command with the same --output")
+    })?;
+    Ok(membership?.clone())
+}

@@ -1,0 +1,185 @@
+//! Connects agreement to the driver.
+//!
+//! Agreement starts from a checkpoint. A replica without one starts it only once it has synced a
+//! checkpoint, so no block is delivered that the state machine cannot apply.
+
+use std::mem::discriminant;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use selex_agreement::{Agreement, Application, BlockId, Config, Handle, Status, Timeouts, Verdict};
+use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, Input};
+use selex_types::{Block, Height, Membership, Position, Timestamp};
+use tokio::sync::oneshot;
+
+use super::events::{ControlEvent, EventSender};
+use super::peers::PeerLinks;
+use crate::process::{CriticalTasks, Process};
+
+/// Empty until agreement has started.
+pub(super) type HandleSlot = Arc<OnceLock<Handle>>;
+
+pub(super) struct AgreementLink {
+    process: Process,
+    directory: PathBuf,
+    peers: PeerLinks,
+    events: EventSender,
+    handle: HandleSlot,
+    /// The latest command of each kind from before the start.
+    early_commands: Vec<AgreementCommand>,
+    acknowledged_height: Height,
+    is_equivocating: bool,
+}
+
+impl AgreementLink {
+    pub fn new(
+        process: &Process,
+        directory: PathBuf,
+        peers: &PeerLinks,
+        events: &EventSender,
+    ) -> Self {
+        Self {
+            process: process.clone(),
+            directory,
+            peers: peers.clone(),
+            events: events.clone(),
+            handle: HandleSlot::default(),
+            early_commands: Vec::new(),
+            acknowledged_height: Height(0),
+            is_equivocating: false,
+        }
+    }
+
+    pub fn get_slot(&self) -> HandleSlot {
+        self.handle.clone()
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.handle.get().map(Handle::get_status).unwrap_or_default()
+    }
+
+    pub fn start_agreement(
+        &mut self,
+        position: Position,
+        memberships: Vec<Membership>,
+        tasks: &mut CriticalTasks<ControlEvent>,
+    ) -> anyhow::Result<()> {
+        let agreement = Agreement::open(Config {
+            cluster: self.process.cluster.id,
+            replica: self.process.id.replica,
+            key: self.process.key.clone(),
+            directory: self.directory.clone(),
+            start: get_block_id(position),
+            memberships,
+            timeouts: Timeouts::default(),
+        })?;
+        self.handle.get_or_init(|| agreement.get_handle());
+        let task = agreement.run(self.peers.clone(), DriverApplication(self.events.clone()));
+        tasks.spawn(async {
+            task.await?;
+            anyhow::bail!("agreement has stopped")
+        });
+        let commands = std::mem::take(&mut self.early_commands);
+        commands.into_iter().try_for_each(|command| self.perform_command(command, tasks))
+    }
+
+    pub fn perform_command(
+        &mut self,
+        command: AgreementCommand,
+        tasks: &mut CriticalTasks<ControlEvent>,
+    ) -> anyhow::Result<()> {
+        let Some(handle) = self.handle.get() else {
+            if let AgreementCommand::SkipTo { position, memberships } = command {
+                return self.start_agreement(position, memberships, tasks);
+            }
+            self.early_commands.retain(|early| discriminant(early) != discriminant(&command));
+            self.early_commands.push(command);
+            return Ok(());
+        };
+        match command {
+            AgreementCommand::NotifyWork => handle.notify_work(),
+            AgreementCommand::SetBlockInterval(interval) => handle.set_block_interval(interval),
+            AgreementCommand::AvoidLeaders(replicas) => handle.set_avoided_leaders(replicas),
+            AgreementCommand::Prune(height) => handle.prune(height),
+            AgreementCommand::SkipTo { position, memberships } => {
+                handle.skip_to(get_block_id(position), memberships);
+            }
+            AgreementCommand::ScheduleMembership(next) => handle.schedule_membership(next),
+        }
+        Ok(())
+    }
+
+    /// Asks for a proposal if this replica leads. On a follower, unverified requests must not count
+    /// as work, because agreement suspects a leader that leaves work waiting.
+    pub fn notify_unverified_work(&self) {
+        if let Some(handle) = self.handle.get()
+            && handle.get_status().leader == Some(self.process.id.replica)
+        {
+            handle.notify_work();
+        }
+    }
+
+    /// Call it after the commands that the blocks up to `height` caused.
+    pub fn acknowledge_blocks(&mut self, height: Height) {
+        if let Some(handle) = self.handle.get().filter(|_| height > self.acknowledged_height) {
+            self.acknowledged_height = height;
+            handle.acknowledge(height);
+        }
+    }
+
+    pub fn apply_injected_faults(&mut self) {
+        let is_equivocating = self.process.faults.get_faults().equivocate;
+        if let Some(handle) = self.handle.get().filter(|_| is_equivocating != self.is_equivocating)
+        {
+            self.is_equivocating = is_equivocating;
+            handle.set_equivocating(is_equivocating);
+        }
+    }
+}
+
+fn get_block_id(position: Position) -> BlockId {
+    BlockId { height: position.height, digest: position.block_digest, time: position.time }
+}
+
+/// Queues agreement's calls for the driver, in order.
+struct DriverApplication(EventSender);
+
+impl Application for DriverApplication {
+    fn propose(
+        &mut self,
+        _height: Height,
+        _time: Timestamp,
+        ancestors: Vec<Block>,
+    ) -> BoxFuture<'static, Bytes> {
+        let (payload, receiver) = oneshot::channel();
+        self.0.send_control_event(ControlEvent::Propose { ancestors, payload });
+        receiver.map(Result::unwrap_or_default).boxed()
+    }
+
+    fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
+        let (height, (verdict, receiver)) = (block.height, oneshot::channel());
+        self.0.send_control_event(ControlEvent::CheckBlock { block, ancestors, verdict });
+        let future = async move {
+            let reason = match receiver.await {
+                Ok((BlockVerdict::Valid { unverified }, checker)) => {
+                    if checker.are_requests_signed(unverified).await {
+                        return Verdict::Valid;
+                    }
+                    "a request has an invalid signature".into()
+                }
+                Ok((BlockVerdict::Invalid(reason), _)) => reason,
+                Ok((BlockVerdict::Abstain, _)) | Err(_) => return Verdict::Abstain,
+            };
+            tracing::warn!(%height, reason, "rejected a proposed block");
+            Verdict::Invalid
+        };
+        future.boxed()
+    }
+
+    fn deliver(&mut self, block: Block) {
+        self.0.send_control_event(ControlEvent::Input(Input::Block(block)));
+    }
+}

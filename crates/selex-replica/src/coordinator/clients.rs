@@ -1,0 +1,176 @@
+//! Client connections.
+//!
+//! A connection's reader takes permits for its messages before it queues them, from its own budget
+//! and from one that all connections share. Permits are granted in arrival order and each reader
+//! waits for one at a time, so connections take turns. A reader without permits stops reading,
+//! which slows its client through TCP.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use selex_protocol::coordinator::ConnectionId;
+use selex_transport::{
+    FrameReceiver, FrameSender, Limits, Listener, Priority, Purpose, TransportError,
+};
+use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
+use selex_types::{Answer, ClientMessage, Digest, PublicKey, ServerMessage, decode, encode};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use super::events::{ClientEvent, ControlEvent, EventSender};
+
+const LIMITS: Limits = Limits::new(MAX_CLIENT_MESSAGE_BYTES, 16 << 20);
+/// The bounds on messages that are read but not yet handled.
+const CONNECTION_BUDGET_BYTES: usize = 1 << 20;
+const SHARED_BUDGET_BYTES: usize = 8 << 20;
+/// What a message counts for besides its encoding, so that the budgets also bound CPU time.
+const MESSAGE_OVERHEAD_BYTES: usize = 1024;
+/// A reader queues its messages once they count for this much.
+const BATCH_BYTES: usize = 32 << 10;
+/// Beyond this many unsent bytes in all, the connection that has the most is closed.
+const MAX_UNSENT_BYTES: usize = 256 << 20;
+/// How long a connection is not read after each invalid request, which can spoil a whole batch of
+/// signature checks.
+const INVALID_REQUEST_DELAY: Duration = Duration::from_millis(5);
+const MAX_INVALID_REQUEST_DELAY: Duration = Duration::from_secs(1);
+
+pub(super) struct ClientConnection {
+    pub id: ConnectionId,
+    /// The key that the client proved, if any.
+    pub key: Option<PublicKey>,
+    sender: FrameSender,
+    invalid_request_count: AtomicU32,
+    close_signal: Notify,
+}
+
+/// The budgets' share for some messages of one connection. Dropping it returns the share.
+pub(super) struct ClientPermit {
+    pub connection: Arc<ClientConnection>,
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+impl ClientConnection {
+    /// A full queue closes the connection, and the reader reports that.
+    pub fn send_message(&self, message: &ServerMessage) {
+        let _ = self.sender.send(encode(message), Priority::Immediate);
+    }
+
+    pub fn record_invalid_request(&self) {
+        self.invalid_request_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Explains why the connection closes. The reply names the frame by the digest of its bytes.
+    fn reject_frame(&self, frame: &[u8], reason: &impl ToString) {
+        let answer = Answer::Invalid(reason.to_string());
+        self.send_message(&ServerMessage::Reply {
+            request_digest: Digest::of_bytes(frame),
+            answer,
+        });
+    }
+}
+
+/// The driver's table of open connections.
+#[derive(Default)]
+pub(super) struct ClientTable(pub HashMap<ConnectionId, Arc<ClientConnection>>);
+
+impl ClientTable {
+    pub fn enforce_unsent_limit(&self) {
+        let get_unsent_bytes = |client: &&Arc<ClientConnection>| client.sender.get_queued_bytes();
+        let mut total_bytes: usize = self.0.values().map(|client| get_unsent_bytes(&client)).sum();
+        if total_bytes <= MAX_UNSENT_BYTES {
+            return;
+        }
+        let mut clients: Vec<_> = self.0.values().collect();
+        clients.sort_by_cached_key(get_unsent_bytes);
+        while let Some(client) = clients.pop().filter(|_| total_bytes > MAX_UNSENT_BYTES) {
+            total_bytes = total_bytes.saturating_sub(get_unsent_bytes(&client));
+            client.close_signal.notify_one();
+        }
+    }
+}
+
+pub(super) async fn accept_connections(
+    mut listener: Listener,
+    events: EventSender,
+) -> anyhow::Result<ControlEvent> {
+    let shared_budget = Arc::new(Semaphore::new(SHARED_BUDGET_BYTES));
+    let mut id = ConnectionId(0);
+    loop {
+        let connection = listener.accept().await;
+        if connection.purpose() != Purpose::Client {
+            connection.refuse("this is a client_address, which serves only clients");
+            continue;
+        }
+        id.0 += 1;
+        let key = connection.peer_key();
+        let (sender, receiver) = connection.split(LIMITS);
+        let (invalid_request_count, close_signal) = Default::default();
+        let client = ClientConnection { id, key, sender, invalid_request_count, close_signal };
+        let budgets = [Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES)), shared_budget.clone()];
+        let reader = Reader { client: Arc::new(client), receiver, budgets, events: events.clone() };
+        tokio::spawn(reader.run());
+    }
+}
+
+struct Reader {
+    client: Arc<ClientConnection>,
+    receiver: FrameReceiver,
+    budgets: [Arc<Semaphore>; 2],
+    events: EventSender,
+}
+
+impl Reader {
+    async fn run(mut self) {
+        let client = self.client.clone();
+        self.events.send_client_event(ClientEvent::Opened(client.clone()));
+        tokio::select! {
+            biased;
+            Err(error) = self.read_messages() => tracing::debug!(%error, "client connection ended"),
+            () = client.close_signal.notified() => tracing::warn!("closed a client that does not read"),
+        }
+        self.events.send_client_event(ClientEvent::Closed(client.id));
+    }
+
+    async fn read_messages(&mut self) -> anyhow::Result<()> {
+        loop {
+            let (messages, byte_count) = self.read_batch().await?;
+            let permits = [
+                self.budgets[0].clone().acquire_many_owned(byte_count).await?,
+                self.budgets[1].clone().acquire_many_owned(byte_count).await?,
+            ];
+            let permit = ClientPermit { connection: self.client.clone(), _permits: permits };
+            self.events.send_client_event(ClientEvent::Messages { messages, permit });
+            let invalid_count = self.client.invalid_request_count.swap(0, Ordering::Relaxed);
+            if invalid_count > 0 {
+                let delay = INVALID_REQUEST_DELAY.saturating_mul(invalid_count);
+                tokio::time::sleep(delay.min(MAX_INVALID_REQUEST_DELAY)).await;
+            }
+        }
+    }
+
+    /// Waits for one message, and adds those that have already arrived.
+    async fn read_batch(&mut self) -> anyhow::Result<(Vec<ClientMessage>, u32)> {
+        let (mut messages, mut byte_count) = (Vec::new(), 0);
+        let mut next = Some(self.receiver.receive().await);
+        while let Some(result) = next {
+            let frame = self.check_frame(result)?;
+            let message =
+                decode(&frame).inspect_err(|error| self.client.reject_frame(&frame, error));
+            messages.push(message?);
+            byte_count += frame.len() + MESSAGE_OVERHEAD_BYTES;
+            let has_capacity = byte_count < BATCH_BYTES;
+            next = has_capacity.then(|| self.receiver.receive().now_or_never()).flatten();
+        }
+        Ok((messages, byte_count as u32))
+    }
+
+    fn check_frame(&self, result: Result<Bytes, TransportError>) -> Result<Bytes, TransportError> {
+        if let Err(error @ TransportError::FrameTooLarge { .. }) = &result {
+            self.client.reject_frame(&[], error);
+        }
+        result
+    }
+}

@@ -1,0 +1,263 @@
+//! The task that owns the coordinator's state machine.
+//!
+//! It works in rounds. A round takes a bounded number of events from each queue, and then performs
+//! the resulting actions together, so batches grow with the load.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use selex_protocol::coordinator::{Coordinator, Input, TICK_INTERVAL};
+use selex_types::{ClientMessage, QueryResponse, Request, ServerMessage, Timestamp};
+use tokio::time::Interval;
+
+use super::clients::ClientPermit;
+use super::events::{ClientEvent, ControlEvent, Inbox, PeerEvent, WorkerLinkEvent, WorkerLinkId};
+use super::outputs::Outputs;
+use super::verifier::{VerifiedBatch, Verifier};
+use crate::monitoring::Report;
+use crate::worker_link::create_timer;
+
+const MAX_WORKER_EVENT_COUNT: usize = 32;
+const MAX_PEER_EVENT_COUNT: usize = 32;
+const MAX_CLIENT_MESSAGE_COUNT: usize = 128;
+/// How often the unsent bytes of all client connections are summed.
+const CLIENT_SWEEP_TICK_COUNT: u64 = 20;
+
+pub(super) struct Driver {
+    coordinator: Coordinator,
+    inbox: Inbox,
+    verifier: Verifier,
+    outputs: Outputs,
+    timer: Interval,
+    tick_count: u64,
+    /// When the current round began.
+    now: Timestamp,
+    is_voting: bool,
+}
+
+impl Driver {
+    pub fn new(
+        coordinator: Coordinator,
+        inbox: Inbox,
+        verifier: Verifier,
+        outputs: Outputs,
+    ) -> Self {
+        let (timer, now) = (create_timer(TICK_INTERVAL), Timestamp::now());
+        Self { coordinator, inbox, verifier, outputs, timer, tick_count: 0, now, is_voting: false }
+    }
+
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        loop {
+            poll_fn(|context| self.poll_round(context)).await?;
+            if !self.inbox.is_empty() {
+                // Lets agreement and the sockets run before the next round.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Runs a round, or returns `Pending` if there is no event. The tick comes after messages, so
+    /// that no timeout fires while its answer is queued.
+    fn poll_round(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
+        self.now = Timestamp::now();
+        let mut event_count = self.poll_workers(context)? + self.poll_peers(context);
+        event_count += self.poll_clients(context) + self.poll_control(context)?;
+        if self.timer.poll_tick(context).is_ready() {
+            self.handle_tick();
+        } else if event_count == 0 {
+            return Poll::Pending;
+        }
+        Poll::Ready(self.perform_actions())
+    }
+
+    fn perform_actions(&mut self) -> anyhow::Result<()> {
+        self.outputs.perform_actions(self.coordinator.drain_actions())?;
+        self.outputs.agreement.acknowledge_blocks(self.coordinator.get_applied_height());
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        self.coordinator.handle_input(self.now, input);
+    }
+
+    fn handle_tick(&mut self) {
+        let is_voting = self.outputs.agreement.get_status().is_voting;
+        if std::mem::replace(&mut self.is_voting, is_voting) != is_voting {
+            self.handle_input(Input::Voting(is_voting));
+        }
+        self.verify_waiting_requests();
+        self.handle_input(Input::Tick);
+        self.outputs.agreement.apply_injected_faults();
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(CLIENT_SWEEP_TICK_COUNT) {
+            self.outputs.clients.enforce_unsent_limit();
+        }
+    }
+
+    fn poll_control(&mut self, context: &mut Context) -> anyhow::Result<usize> {
+        let mut event_count = 0;
+        while let Poll::Ready(Some(result)) = self.outputs.tasks.poll_join_next(context) {
+            self.handle_control_event(result??);
+            event_count += 1;
+        }
+        while let Poll::Ready(Some(event)) = self.inbox.control.poll_recv(context) {
+            self.handle_control_event(event);
+            event_count += 1;
+        }
+        Ok(event_count)
+    }
+
+    fn handle_control_event(&mut self, event: ControlEvent) {
+        match event {
+            ControlEvent::Input(input) => self.handle_input(input),
+            ControlEvent::Verified(batch) => self.handle_verified_batch(batch),
+            ControlEvent::Propose { ancestors, payload } if !payload.is_closed() => {
+                self.verify_waiting_requests();
+                drop(payload.send(self.coordinator.propose(self.now, &ancestors)));
+            }
+            ControlEvent::CheckBlock { block, ancestors, verdict } if !verdict.is_closed() => {
+                self.verify_waiting_requests();
+                let result = self.coordinator.check_block(self.now, &block, &ancestors);
+                drop(verdict.send((result, self.verifier.get_checker())));
+            }
+            ControlEvent::Propose { .. } | ControlEvent::CheckBlock { .. } => {}
+            ControlEvent::RequestReport(sender) => drop(sender.send(self.create_report())),
+        }
+    }
+
+    fn create_report(&self) -> Report {
+        let Outputs { agreement, peers, clients, .. } = &self.outputs;
+        let mut status = self.coordinator.get_status();
+        self.outputs.add_io_counters(&mut status.counters);
+        let connected_peers = peers.mesh.get_connected_peers();
+        Report::for_coordinator(&status, agreement.get_status(), connected_peers, clients.0.len())
+    }
+
+    fn poll_peers(&mut self, context: &mut Context) -> usize {
+        let mut events = Vec::new();
+        let _ = self.inbox.peers.poll_recv_many(context, &mut events, MAX_PEER_EVENT_COUNT);
+        let event_count = events.len();
+        for PeerEvent { sender, message, .. } in events {
+            self.handle_input(Input::Peer { sender, message });
+        }
+        event_count
+    }
+
+    fn poll_workers(&mut self, context: &mut Context) -> anyhow::Result<usize> {
+        let mut events = Vec::new();
+        let _ = self.inbox.workers.poll_recv_many(context, &mut events, MAX_WORKER_EVENT_COUNT);
+        let event_count = events.len();
+        events.into_iter().try_for_each(|(link, event)| self.handle_worker_event(link, event))?;
+        Ok(event_count)
+    }
+
+    fn handle_worker_event(
+        &mut self,
+        link: WorkerLinkId,
+        event: WorkerLinkEvent,
+    ) -> anyhow::Result<()> {
+        let worker = link.worker;
+        match event {
+            WorkerLinkEvent::Joined { info, commands } => {
+                self.remove_worker(link);
+                // Commands for the worker's previous connection must not reach this one.
+                self.perform_actions()?;
+                self.outputs.workers.add_worker(link, commands);
+                self.handle_input(Input::WorkerJoined(info));
+            }
+            _ if !self.outputs.workers.is_current(link) => {}
+            WorkerLinkEvent::Events(events) => {
+                events
+                    .into_iter()
+                    .for_each(|event| self.handle_input(Input::Worker { worker, event }));
+            }
+            WorkerLinkEvent::Left => self.remove_worker(link),
+        }
+        Ok(())
+    }
+
+    fn remove_worker(&mut self, link: WorkerLinkId) {
+        if let Some(input) = self.outputs.workers.remove_worker(link.worker) {
+            self.handle_input(input);
+        }
+    }
+
+    fn poll_clients(&mut self, context: &mut Context) -> usize {
+        let mut message_count = 0;
+        while message_count < MAX_CLIENT_MESSAGE_COUNT
+            && let Poll::Ready(Some(event)) = self.inbox.clients.poll_recv(context)
+        {
+            message_count += 1;
+            match event {
+                ClientEvent::Opened(client) => {
+                    drop(self.outputs.clients.0.insert(client.id, client))
+                }
+                ClientEvent::Closed(connection) => drop(self.outputs.clients.0.remove(&connection)),
+                ClientEvent::Messages { messages, permit } => {
+                    message_count += messages.len();
+                    let permit = Arc::new(permit);
+                    messages.into_iter().for_each(|item| self.handle_client_message(item, &permit));
+                }
+            }
+        }
+        if message_count > 0 && !self.verifier.is_empty() {
+            self.outputs.agreement.notify_unverified_work();
+        }
+        message_count
+    }
+
+    fn handle_client_message(&mut self, message: ClientMessage, permit: &Arc<ClientPermit>) {
+        let connection = permit.connection.id;
+        match message {
+            ClientMessage::Submit(request) => self.handle_submission(request, permit),
+            ClientMessage::Poll { id, request_digest } => {
+                self.handle_input(Input::Poll { connection, id, request_digest });
+            }
+            ClientMessage::Query { query_id, query } => {
+                let key = permit.connection.key;
+                let mut response = self.coordinator.answer_query(self.now, key, query);
+                if let QueryResponse::Status(status) = &mut response {
+                    self.outputs.add_io_counters(&mut status.counters);
+                }
+                let message = ServerMessage::QueryResponse { query_id, response };
+                self.outputs.send_to_client(connection, message);
+            }
+        }
+    }
+
+    /// A request that the coordinator already has needs no second signature check.
+    fn handle_submission(&mut self, request: Request, permit: &Arc<ClientPermit>) {
+        if self.coordinator.has_request(&request) {
+            let (id, request_digest) = (request.body.id, request.compute_digest());
+            let connection = permit.connection.id;
+            return self.handle_input(Input::Poll { connection, id, request_digest });
+        }
+        self.verifier.add_request(request, permit.clone());
+        if self.verifier.is_full() {
+            self.verify_waiting_requests();
+        }
+    }
+
+    fn verify_waiting_requests(&mut self) {
+        let Some(batch) = self.verifier.take_batch() else { return };
+        if self.verifier.is_parallel() {
+            self.outputs.tasks.spawn(async { Ok(ControlEvent::Verified(batch.verify())) });
+        } else {
+            self.handle_verified_batch(batch.verify());
+        }
+    }
+
+    fn handle_verified_batch(&mut self, batch: VerifiedBatch) {
+        for (permit, result) in batch {
+            let connection = permit.connection.id;
+            match result {
+                Ok(request) => self.handle_input(Input::Submit { connection, request }),
+                Err(invalid) => {
+                    permit.connection.record_invalid_request();
+                    self.outputs.send_to_client(connection, invalid.into_reply());
+                }
+            }
+        }
+    }
+}

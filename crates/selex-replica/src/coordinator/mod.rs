@@ -1,0 +1,176 @@
+//! A coordinator's process.
+//!
+//! One task, the [`driver::Driver`], owns the state machine. Agreement, the mesh and each client or
+//! worker connection run as tasks of the same runtime, decode their input, and queue it as
+//! [`events`]. With one thread, none of these hand-offs needs a system call. With several, the
+//! driver has a thread to itself, and signature checks run on the others.
+
+mod agreement;
+mod clients;
+mod driver;
+mod events;
+mod outputs;
+mod peers;
+mod verifier;
+mod workers;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use selex_config::{ClusterConfig, ProcessId, ReplicaSettings};
+use selex_protocol::coordinator::{Coordinator, CoordinatorConfig};
+use selex_service::ServiceFactory;
+use selex_store::{CheckpointStore, StoreError};
+use selex_transport::{Endpoint, Listener, Mesh};
+use selex_types::{StableCheckpoint, Timestamp};
+
+use crate::ReplicaArguments;
+use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY};
+use crate::monitoring::MonitoringServer;
+use crate::process::{CriticalTasks, Process, run_on_threads};
+use agreement::AgreementLink;
+use driver::Driver;
+use outputs::Outputs;
+use verifier::Verifier;
+
+/// How many cores of execution one protocol thread serves in a process that embeds its worker.
+const CORES_PER_PROTOCOL_THREAD: u16 = 16;
+
+/// Runs a replica's coordinator, and its embedded worker if it has one, until a local error.
+pub fn run_replica(arguments: ReplicaArguments, factory: ServiceFactory) -> anyhow::Result<()> {
+    let replica = arguments.process.replica;
+    let directory = arguments.process.get_directory();
+    let cluster = directory.load_cluster_for_replica(replica)?;
+    let member_key = cluster.get_member(replica)?.key;
+    let mut settings = directory.load_replica(replica)?;
+    arguments.override_settings(&mut settings)?;
+    let id = ProcessId::coordinator(replica);
+    let process = Process::prepare(&arguments.process, id, cluster, factory)?;
+    ensure!(
+        process.key.public_key() == member_key,
+        "{} is not the key of replica {replica} in epoch {}, which is {member_key}",
+        directory.get_key_path(id).display(),
+        process.cluster.membership.epoch,
+    );
+    let core_count = arguments.process.get_core_count();
+    let thread_count = settings.protocol_thread_count.unwrap_or(match settings.embedded_worker {
+        Some(_) => core_count.div_ceil(CORES_PER_PROTOCOL_THREAD),
+        None => core_count,
+    });
+    run_on_threads(thread_count, async move {
+        start_driver(process, settings, thread_count).await?.run().await
+    })
+}
+
+async fn start_driver(
+    process: Process,
+    settings: ReplicaSettings,
+    thread_count: u16,
+) -> anyhow::Result<Driver> {
+    let (replica, cluster) = (process.id.replica, process.cluster.clone());
+    let endpoint = Endpoint::new(cluster.id, Some(&process.key));
+    let listeners = Listeners::bind(&endpoint, &cluster, &settings, process.id).await?;
+    let data_directory = process.directory.resolve_path(process.id, &settings.data_directory);
+    let (store, stable) = open_checkpoint_store(&data_directory, &cluster)?;
+    let position = stable.as_ref().map(|stable| stable.snapshot.position());
+    let checkpoint_height = position.map(|position| position.height.0);
+    tracing::info!(%replica, thread_count, checkpoint_height, "starting");
+    let service = (process.service_factory)(&cluster.parameters.service)
+        .map_err(anyhow::Error::msg)
+        .context("the service's settings in cluster.toml are invalid")?;
+    let config = create_coordinator_config(&process, &settings);
+    let coordinator = Coordinator::new(config, service.clone(), stable, Timestamp::now())?;
+
+    let (events, inbox) = events::create_queues();
+    let mut tasks = CriticalTasks::new();
+    if let Some(worker_settings) = settings.embedded_worker.clone() {
+        let worker = process.open_worker(worker_settings).await?;
+        tasks.spawn(workers::run_embedded_worker(worker, events.clone()));
+    }
+    let (mesh, mesh_receiver) = Mesh::new(&endpoint, replica, &cluster.membership, peers::LIMITS);
+    let peers = peers::PeerLinks::new(&process, mesh.clone());
+    let agreement_directory = data_directory.join(AGREEMENT_DIRECTORY);
+    let mut agreement = AgreementLink::new(&process, agreement_directory, &peers, &events);
+    if let Some(position) = position {
+        agreement.start_agreement(position, coordinator.list_memberships(), &mut tasks)?;
+    }
+    tasks.spawn(peers.clone().receive_frames(mesh_receiver, agreement.get_slot(), events.clone()));
+    let worker_timeout = Duration::from_millis(settings.worker_timeout_ms.into());
+    let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
+    tasks.spawn(peers::accept_connections(listeners.peer, mesh, acceptor));
+    tasks.spawn(clients::accept_connections(listeners.client, events.clone()));
+    if let Some(server) = listeners.monitoring {
+        server.start(process.faults.clone(), move || events.clone().request_report());
+    }
+    let verifier = Verifier::new(cluster.id, service, thread_count);
+    let outputs = Outputs::new(process, endpoint, peers, agreement, store, tasks);
+    Ok(Driver::new(coordinator, inbox, verifier, outputs))
+}
+
+fn create_coordinator_config(process: &Process, settings: &ReplicaSettings) -> CoordinatorConfig {
+    CoordinatorConfig {
+        cluster: process.cluster.id,
+        replica: process.id.replica,
+        key: process.key.clone(),
+        parameters: process.cluster.parameters.clone(),
+        membership: process.cluster.membership.clone(),
+        expected_worker_count: settings.list_worker_ids().len(),
+        receipt_timeout: Duration::from_millis(settings.receipt_timeout_ms.into()),
+    }
+}
+
+struct Listeners {
+    peer: Listener,
+    client: Listener,
+    monitoring: Option<MonitoringServer>,
+}
+
+impl Listeners {
+    async fn bind(
+        endpoint: &Endpoint,
+        cluster: &ClusterConfig,
+        settings: &ReplicaSettings,
+        process: ProcessId,
+    ) -> anyhow::Result<Self> {
+        let member = cluster.get_member(process.replica)?;
+        let peer = settings.peer_listen_address.as_ref().unwrap_or(&member.peer_address);
+        let client = settings.client_listen_address.as_ref().unwrap_or(&member.client_address);
+        Ok(Self {
+            peer: Listener::bind(endpoint, peer).await?,
+            client: Listener::bind(endpoint, client).await?,
+            monitoring: match &settings.metrics_address {
+                Some(address) => Some(MonitoringServer::bind(address).await?),
+                None => None,
+            },
+        })
+    }
+}
+
+/// A damaged checkpoint counts as none: the replica recovers from its peers.
+fn open_checkpoint_store(
+    data_directory: &Path,
+    cluster: &ClusterConfig,
+) -> anyhow::Result<(Arc<CheckpointStore>, Option<StableCheckpoint>)> {
+    let store = CheckpointStore::open(&data_directory.join(CHECKPOINT_DIRECTORY))?;
+    let stable = match store.load() {
+        Err(error @ StoreError::DamagedCheckpoint { .. }) => {
+            tracing::warn!("{error}; fetching a checkpoint from peers");
+            None
+        }
+        result => result?,
+    };
+    if let Some(stable) = &stable {
+        let control = stable.snapshot.control();
+        let is_same_epoch = control.membership.epoch == cluster.membership.epoch;
+        ensure!(
+            control.parameters == cluster.parameters
+                && (!is_same_epoch || control.membership == cluster.membership),
+            "the parameters or members in cluster.toml differ from those of the checkpoint in {}; \
+             restore the file, or use the data directory of this cluster",
+            data_directory.display()
+        );
+    }
+    Ok((Arc::new(store), stable))
+}

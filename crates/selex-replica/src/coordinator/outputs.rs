@@ -1,0 +1,104 @@
+//! Performs the state machine's actions.
+
+use std::sync::Arc;
+
+use selex_faults::Delivery;
+use selex_protocol::coordinator::{Action, ConnectionId, Input};
+use selex_store::CheckpointStore;
+use selex_transport::Endpoint;
+use selex_types::{CoordinatorCounters, ServerMessage, StableCheckpoint};
+
+use super::agreement::AgreementLink;
+use super::clients::ClientTable;
+use super::events::ControlEvent;
+use super::peers::PeerLinks;
+use super::workers::WorkerTable;
+use crate::process::{CriticalTasks, Process};
+
+pub(super) struct Outputs {
+    pub peers: PeerLinks,
+    pub agreement: AgreementLink,
+    pub clients: ClientTable,
+    pub workers: WorkerTable,
+    /// A task that succeeds yields an event for the driver.
+    pub tasks: CriticalTasks<ControlEvent>,
+    process: Process,
+    endpoint: Endpoint,
+    store: Arc<CheckpointStore>,
+}
+
+impl Outputs {
+    pub fn new(
+        process: Process,
+        endpoint: Endpoint,
+        peers: PeerLinks,
+        agreement: AgreementLink,
+        store: Arc<CheckpointStore>,
+        tasks: CriticalTasks<ControlEvent>,
+    ) -> Self {
+        let (clients, workers) = Default::default();
+        Self { peers, agreement, clients, workers, tasks, process, endpoint, store }
+    }
+
+    pub fn perform_actions(&mut self, actions: Vec<Action>) -> anyhow::Result<()> {
+        actions.into_iter().try_for_each(|action| self.perform_action(action))?;
+        self.workers.flush_commands();
+        Ok(())
+    }
+
+    fn perform_action(&mut self, action: Action) -> anyhow::Result<()> {
+        match action {
+            Action::SendToPeers { recipients, message, is_urgent } => {
+                self.peers.send_message(recipients, message, is_urgent);
+            }
+            Action::FlushPeers(recipients) => self.peers.mesh.flush(recipients),
+            Action::SendToClient { connection, message } => {
+                self.send_to_client(connection, message)
+            }
+            Action::SendToWorker { worker, command } => self.workers.queue_command(worker, command),
+            Action::Agreement(command) => {
+                self.agreement.perform_command(command, &mut self.tasks)?
+            }
+            Action::SetMembership(membership) => {
+                tracing::info!(epoch = membership.epoch, "adopted a membership");
+                self.peers.mesh.set_membership(&membership);
+                // This is rare, and must be durable before a replaced replica halts.
+                self.process.directory.save_membership(self.process.id.replica, &membership)?;
+            }
+            Action::RunJob(job) => {
+                let run_job = || Ok(ControlEvent::Input(Input::JobFinished(job.run())));
+                self.tasks.spawn_blocking(run_job);
+            }
+            Action::SaveCheckpoint(checkpoint) => self.save_checkpoint(checkpoint),
+            Action::Halt(reason) => anyhow::bail!(reason),
+        }
+        Ok(())
+    }
+
+    fn save_checkpoint(&mut self, checkpoint: StableCheckpoint) {
+        let store = self.store.clone();
+        self.tasks.spawn_blocking(move || {
+            store.save(&checkpoint)?;
+            Ok(ControlEvent::Input(Input::CheckpointSaved(checkpoint.snapshot.position().height)))
+        });
+    }
+
+    pub fn send_to_client(&self, connection: ConnectionId, message: ServerMessage) {
+        let Some(client) = self.clients.0.get(&connection) else { return };
+        let Some(context) = self.peers.get_fault_context() else {
+            return client.send_message(&message);
+        };
+        if let Some(Delivery { message, delay }) =
+            context.rewrite_client_message(connection.0, message)
+        {
+            let client = client.clone();
+            self.peers.delay_line.send_after(delay, move || client.send_message(&message));
+        }
+    }
+
+    /// Fills in the counters that the state machine cannot know.
+    pub fn add_io_counters(&self, counters: &mut CoordinatorCounters) {
+        counters.network_sent_bytes = self.endpoint.get_sent_bytes();
+        counters.disk_written_bytes = self.store.get_written_bytes();
+    }
+}

@@ -1,0 +1,161 @@
+//! The coordinator's links to its embedded worker and to separate worker processes.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use selex_config::{ClusterDirectory, EMBEDDED_WORKER};
+use selex_protocol::coordinator::Input;
+use selex_transport::{Connection, FrameReceiver, FrameSender};
+use selex_types::{PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+
+use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
+use crate::process::Process;
+use crate::worker::WorkerDriver;
+use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
+
+/// The driver's table of connected workers.
+#[derive(Default)]
+pub(super) struct WorkerTable(BTreeMap<WorkerId, ConnectedWorker>);
+
+struct ConnectedWorker {
+    link: WorkerLinkId,
+    commands: UnboundedSender<Vec<WorkerCommand>>,
+    unsent_commands: Vec<WorkerCommand>,
+}
+
+impl WorkerTable {
+    pub fn is_current(&self, link: WorkerLinkId) -> bool {
+        self.0.get(&link.worker).is_some_and(|connected| connected.link == link)
+    }
+
+    /// Closes the worker's link, if it has one.
+    pub fn remove_worker(&mut self, worker: WorkerId) -> Option<Input> {
+        self.0.remove(&worker).map(|_| Input::WorkerLeft(worker))
+    }
+
+    pub fn add_worker(
+        &mut self,
+        link: WorkerLinkId,
+        commands: UnboundedSender<Vec<WorkerCommand>>,
+    ) {
+        self.0.insert(link.worker, ConnectedWorker { link, commands, unsent_commands: Vec::new() });
+    }
+
+    pub fn queue_command(&mut self, worker: WorkerId, command: WorkerCommand) {
+        if let Some(connected) = self.0.get_mut(&worker) {
+            connected.unsent_commands.push(command);
+        }
+    }
+
+    pub fn flush_commands(&mut self) {
+        for connected in self.0.values_mut().filter(|worker| !worker.unsent_commands.is_empty()) {
+            // A link that has ended is about to report it.
+            drop(connected.commands.send(std::mem::take(&mut connected.unsent_commands)));
+        }
+    }
+}
+
+pub(super) async fn run_embedded_worker(
+    mut worker: WorkerDriver,
+    events: EventSender,
+) -> anyhow::Result<ControlEvent> {
+    let link = WorkerLinkId { worker: EMBEDDED_WORKER, generation: 0 };
+    let (commands, command_receiver) = mpsc::unbounded_channel();
+    let (batch_sender, mut batches) = mpsc::unbounded_channel();
+    events.send_worker_event(link, WorkerLinkEvent::Joined { info: worker.get_info(), commands });
+    tokio::spawn(async move {
+        while let Some(batch) = batches.recv().await {
+            events.send_worker_event(link, WorkerLinkEvent::Events(batch));
+        }
+    });
+    worker.run(command_receiver, batch_sender).await?;
+    bail!("the embedded worker has stopped")
+}
+
+#[derive(Clone)]
+pub(super) struct WorkerAcceptor {
+    directory: ClusterDirectory,
+    replica: ReplicaId,
+    worker_timeout: Duration,
+    events: EventSender,
+    generation: u64,
+}
+
+impl WorkerAcceptor {
+    pub fn new(process: &Process, worker_timeout: Duration, events: EventSender) -> Self {
+        let (directory, replica) = (process.directory.clone(), process.id.replica);
+        Self { directory, replica, worker_timeout, events, generation: 0 }
+    }
+
+    pub fn accept_connection(&mut self, connection: Connection) {
+        self.generation += 1;
+        tokio::spawn(self.clone().serve_connection(connection));
+    }
+
+    async fn serve_connection(self, connection: Connection) {
+        let (worker, key) = match self.authorize_key(connection.peer_key()).await {
+            Ok(authorized) => authorized,
+            Err(error) => return connection.refuse(format!("{error:#}")),
+        };
+        let link = WorkerLinkId { worker, generation: self.generation };
+        let Err(error) = self.run_link(link, key, connection).await;
+        tracing::warn!(%worker, "worker left: {error:#}");
+        self.events.send_worker_event(link, WorkerLinkEvent::Left);
+    }
+
+    /// Rereads the settings, so that a worker can be added without a restart.
+    async fn authorize_key(&self, key: Option<PublicKey>) -> anyhow::Result<(WorkerId, PublicKey)> {
+        let (directory, replica) = (self.directory.clone(), self.replica);
+        let settings = tokio::task::spawn_blocking(move || directory.load_replica(replica)).await?;
+        let settings = settings.map_err(|error| {
+            tracing::warn!("cannot authorize a worker: {error}");
+            anyhow::anyhow!("the coordinator cannot read its settings; see its log")
+        })?;
+        let worker = settings.workers.into_iter().find(|worker| Some(worker.key) == key);
+        let worker = worker.context("the key is not among the `workers` of replica.toml")?;
+        Ok((worker.id, worker.key))
+    }
+
+    async fn run_link(
+        &self,
+        link: WorkerLinkId,
+        key: PublicKey,
+        connection: Connection,
+    ) -> anyhow::Result<Infallible> {
+        let (sender, mut receiver) = connection.split(LIMITS);
+        let info: WorkerInfo = decode(&receiver.receive().await?)?;
+        ensure!((info.id, info.key) == (link.worker, key), "it runs as worker {}", info.id);
+        tracing::info!(worker = %info.id, thread_count = info.thread_count, "worker joined");
+        let (commands, command_receiver) = mpsc::unbounded_channel();
+        self.events.send_worker_event(link, WorkerLinkEvent::Joined { info, commands });
+        self.exchange_batches(link, sender, receiver, command_receiver).await
+    }
+
+    async fn exchange_batches(
+        &self,
+        link: WorkerLinkId,
+        sender: FrameSender,
+        mut receiver: FrameReceiver,
+        mut commands: UnboundedReceiver<Vec<WorkerCommand>>,
+    ) -> anyhow::Result<Infallible> {
+        // Ticks are counted instead of time, so a pause of this process does not look like silence.
+        let (mut timer, mut silent_tick_count) = (create_timer(HEARTBEAT_INTERVAL), 0);
+        while HEARTBEAT_INTERVAL * silent_tick_count < self.worker_timeout {
+            tokio::select! {
+                frame = receiver.receive() => {
+                    silent_tick_count = 0;
+                    let batch = WorkerLinkEvent::Events(decode(&frame?)?);
+                    self.events.send_worker_event(link, batch);
+                }
+                batch = commands.recv() => {
+                    send_batch(&sender, &batch.context("a newer connection replaced this one")?)?;
+                }
+                _ = timer.tick() => silent_tick_count += 1,
+            }
+        }
+        bail!("it sent nothing for {:?}", self.worker_timeout)
+    }
+}

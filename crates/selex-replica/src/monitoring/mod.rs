@@ -1,0 +1,127 @@
+//! The HTTP endpoints of a process. They are not authenticated.
+//!
+//! | Endpoint | Response |
+//! |---|---|
+//! | `GET /livez` | 200 if the process's state machine responds |
+//! | `GET /readyz` | 200, or 503 with one reason per line |
+//! | `GET /metrics` | OpenMetrics text |
+//! | `PUT /faults` | replaces the injected faults; 403 without `--enable-fault-injection` |
+
+mod report;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use selex_faults::{FaultSwitch, Faults};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+pub(crate) use report::Report;
+
+const MAX_CONNECTION_COUNT: usize = 64;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) struct MonitoringServer(TcpListener);
+
+struct Handler {
+    faults: FaultSwitch,
+    get_report: Box<dyn Fn() -> BoxFuture<'static, Option<Report>> + Send + Sync>,
+}
+
+impl MonitoringServer {
+    pub async fn bind(address: &str) -> anyhow::Result<Self> {
+        let listener = TcpListener::bind(address).await.with_context(|| {
+            format!("cannot listen on the metrics_address {address}; free it, or choose another")
+        })?;
+        Ok(Self(listener))
+    }
+
+    pub fn start<F>(self, faults: FaultSwitch, get_report: impl Fn() -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Option<Report>> + Send + 'static,
+    {
+        let handler = Handler { faults, get_report: Box::new(move || get_report().boxed()) };
+        tokio::spawn(self.accept_connections(Arc::new(handler)));
+    }
+
+    async fn accept_connections(self, handler: Arc<Handler>) {
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+        while let Ok(permit) = permits.clone().acquire_owned().await {
+            let Ok((socket, _)) = self.0.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            };
+            let handler = handler.clone();
+            tokio::spawn(async move {
+                let service = service_fn(|request| handler.respond(request).never_error());
+                let mut builder = http1::Builder::new();
+                builder.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+                let connection = builder.serve_connection(TokioIo::new(socket), service);
+                drop((timeout(CONNECTION_TIMEOUT, connection).await, permit));
+            });
+        }
+    }
+}
+
+impl Handler {
+    async fn respond(&self, request: Request<Incoming>) -> Response<String> {
+        let path = match (request.method(), request.uri().path()) {
+            (&Method::PUT, "/faults") => return self.set_faults(request.into_body()).await,
+            (&Method::GET, path @ ("/livez" | "/readyz" | "/metrics")) => path,
+            _ => return create_response(StatusCode::NOT_FOUND, "use /livez, /readyz or /metrics"),
+        };
+        let Ok(Some(report)) = timeout(REPORT_TIMEOUT, (self.get_report)()).await else {
+            let reason = format!("the state machine did not respond within {REPORT_TIMEOUT:?}");
+            return create_response(StatusCode::SERVICE_UNAVAILABLE, &reason);
+        };
+        match path {
+            "/metrics" => {
+                let mut response = Response::new(report.encode_metrics());
+                let content_type = HeaderValue::from_static(METRICS_CONTENT_TYPE);
+                response.headers_mut().insert(CONTENT_TYPE, content_type);
+                response
+            }
+            "/readyz" if !report.unready_reasons.is_empty() => {
+                create_response(StatusCode::SERVICE_UNAVAILABLE, &report.unready_reasons.join("\n"))
+            }
+            _ => create_response(StatusCode::OK, "ok"),
+        }
+    }
+
+    async fn set_faults(&self, body: Incoming) -> Response<String> {
+        if !self.faults.is_enabled() {
+            let reason = "the process was started without --enable-fault-injection";
+            return create_response(StatusCode::FORBIDDEN, reason);
+        }
+        let body = Limited::new(body, MAX_REQUEST_BYTES).collect().await;
+        match body.and_then(|body| Ok(serde_json::from_slice::<Faults>(&body.to_bytes())?)) {
+            Ok(faults) => {
+                tracing::warn!(?faults, "injected faults changed");
+                self.faults.set_faults(faults);
+                create_response(StatusCode::OK, "ok")
+            }
+            Err(error) => create_response(StatusCode::BAD_REQUEST, &error.to_string()),
+        }
+    }
+}
+
+fn create_response(status: StatusCode, text: &str) -> Response<String> {
+    let mut response = Response::new(format!("{text}\n"));
+    *response.status_mut() = status;
+    response
+}

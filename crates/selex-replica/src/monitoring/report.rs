@@ -1,0 +1,108 @@
+//! A process's readiness and metrics at one moment.
+
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use selex_types::{ReplicaSet, ReplicaStatus, Timestamp, WorkerCounters};
+
+/// A metric's name, description and value.
+type Sample = (&'static str, &'static str, u64);
+
+pub(crate) struct Report {
+    /// Empty if the process is ready.
+    pub unready_reasons: Vec<String>,
+    gauges: Vec<Sample>,
+    counters: Vec<Sample>,
+    worker_counters: WorkerCounters,
+}
+
+impl Report {
+    /// `failure` is why the worker is not connected to its coordinator.
+    pub fn for_worker(failure: Option<String>, worker_counters: WorkerCounters) -> Self {
+        let unready_reasons = failure.into_iter().collect();
+        Self { unready_reasons, gauges: Vec::new(), counters: Vec::new(), worker_counters }
+    }
+
+    pub fn for_coordinator(
+        status: &ReplicaStatus,
+        agreement: selex_agreement::Status,
+        connected_peers: ReplicaSet,
+        client_count: usize,
+    ) -> Self {
+        let mut gauges = list_status_gauges(status);
+        gauges.extend([
+            ("connected_peers", "Other replicas with a connection.", connected_peers.len() as u64),
+            ("client_connections", "Open client connections.", client_count as u64),
+            ("agreement_view", "Agreement's current view.", agreement.view),
+        ]);
+        let mut counters = status.counters.list_counters();
+        counters.extend([
+            ("agreement_timeout_count", "Views that timed out.", agreement.timeout_count),
+            ("agreement_sync_count", "Durable writes of the agreement log.", agreement.sync_count),
+        ]);
+        let unready_reasons = list_unready_reasons(status, connected_peers.len());
+        Self { unready_reasons, gauges, counters, worker_counters: status.worker_counters }
+    }
+
+    pub fn encode_metrics(&self) -> String {
+        let mut registry = Registry::with_prefix("selex");
+        let is_ready = self.unready_reasons.is_empty();
+        let readiness = ("ready", "1 if /readyz succeeds.", is_ready.into());
+        for &(name, help, value) in self.gauges.iter().chain([&readiness]) {
+            registry.register(name, help.trim_end_matches('.'), ConstGauge::new(value));
+        }
+        register_counters(&mut registry, &self.counters);
+        let worker_registry = registry.sub_registry_with_prefix("worker");
+        register_counters(worker_registry, &self.worker_counters.list_counters());
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("encoding to a string cannot fail");
+        text
+    }
+}
+
+fn register_counters(registry: &mut Registry, counters: &[Sample]) {
+    for &(name, help, value) in counters {
+        // The encoder appends `_total` to the name, and a period to the description.
+        let name = name.trim_end_matches("_count");
+        registry.register(name, help.trim_end_matches('.'), ConstCounter::new(value));
+    }
+}
+
+fn list_status_gauges(status: &ReplicaStatus) -> Vec<Sample> {
+    let to_seconds = |time: Timestamp| time.0 / 1_000_000;
+    let is_demoted = status.demoted.iter().any(|&(replica, _)| replica == status.replica);
+    vec![
+        ("start_time_seconds", "When the process started.", to_seconds(status.started_at)),
+        ("epoch", "The membership's epoch.", status.epoch),
+        ("voting", "1 if the replica votes in agreement.", status.is_voting.into()),
+        ("demoted", "1 if this replica is demoted.", is_demoted.into()),
+        ("applied_height", "The last applied block.", status.applied_height.0),
+        ("applied_sequence", "The last ordered request.", status.applied_sequence.0),
+        ("stable_height", "The stable checkpoint's block.", status.stable_height.0),
+        ("stable_sequence", "The stable checkpoint's last request.", status.stable_sequence.0),
+        ("stable_time_seconds", "The stable checkpoint's time.", to_seconds(status.stable_time)),
+        ("demoted_replicas", "Replicas that are demoted.", status.demoted.len() as u64),
+        ("suspected_replicas", "Replicas that this one suspects.", status.suspected.len() as u64),
+        ("repairing_replicas", "Replicas that lack objects.", status.repairing.len() as u64),
+        ("incomplete_buckets", "Buckets left to repair.", status.incomplete_bucket_count.into()),
+        ("stored_requests", "Ordered requests after the checkpoint.", status.stored_request_count),
+        ("uncertified_requests", "Requests without an outcome.", status.uncertified_request_count),
+        ("pooled_requests", "Requests that wait to be ordered.", status.pooled_request_count),
+        ("workers", "Connected workers.", status.worker_count.into()),
+    ]
+}
+
+fn list_unready_reasons(status: &ReplicaStatus, connected_peer_count: usize) -> Vec<String> {
+    let mut reasons = Vec::new();
+    if !status.is_voting {
+        reasons.push(format!("not voting; {connected_peer_count} peers are connected"));
+    }
+    if !status.is_ready {
+        reasons.push(format!("catching up from height {}", status.applied_height));
+    }
+    if status.worker_count == 0 {
+        reasons.push("no worker is connected".into());
+    }
+    reasons
+}

@@ -1,0 +1,98 @@
+//! What coordinator and worker processes have in common.
+//!
+//! Processes are crash-only: any signal may end one, and any local I/O error does.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use rustix::process::{self, Resource, Rlimit, Signal};
+use selex_config::{ClusterConfig, ClusterDirectory, ProcessId, WorkerSettings};
+use selex_faults::FaultSwitch;
+use selex_service::ServiceFactory;
+use selex_types::{SecretKey, WorkerAddress};
+use tokio::runtime::Builder;
+use tokio::task::JoinSet;
+
+use crate::arguments::ProcessArguments;
+use crate::layout::OBJECT_DIRECTORY;
+use crate::worker::{WorkerDriver, WorkerOptions};
+
+/// The identity and surroundings of this process.
+#[derive(Clone)]
+pub(crate) struct Process {
+    pub id: ProcessId,
+    pub directory: ClusterDirectory,
+    /// As it was at the start.
+    pub cluster: Arc<ClusterConfig>,
+    pub key: SecretKey,
+    pub service_factory: ServiceFactory,
+    pub faults: FaultSwitch,
+}
+
+impl Process {
+    pub fn prepare(
+        arguments: &ProcessArguments,
+        id: ProcessId,
+        cluster: ClusterConfig,
+        service_factory: ServiceFactory,
+    ) -> anyhow::Result<Self> {
+        if let Some(parent) = arguments.parent_process_id {
+            process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            let is_running = process::Pid::as_raw(process::getppid()) == parent;
+            ensure!(is_running, "the parent process {parent} has exited");
+        }
+        let Rlimit { maximum, .. } = process::getrlimit(Resource::Nofile);
+        if let Err(error) =
+            process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        if arguments.enable_fault_injection {
+            tracing::warn!("fault injection is enabled");
+        }
+        let directory = arguments.get_directory();
+        let key = directory.load_process_key(id)?;
+        let faults = FaultSwitch::new(arguments.enable_fault_injection);
+        Ok(Self { id, directory, cluster: Arc::new(cluster), key, service_factory, faults })
+    }
+
+    /// Opens the store and the fetch listener of this process's worker.
+    pub async fn open_worker(&self, settings: WorkerSettings) -> anyhow::Result<WorkerDriver> {
+        let data_directory = self.directory.resolve_path(self.id, &settings.data_directory);
+        let worker = self.id.worker.unwrap_or(selex_config::EMBEDDED_WORKER);
+        WorkerDriver::open(WorkerOptions {
+            cluster: ClusterConfig::clone(&self.cluster),
+            address: WorkerAddress { replica: self.id.replica, worker },
+            key: self.key.clone(),
+            settings,
+            store_directory: data_directory.join(OBJECT_DIRECTORY),
+            service_factory: self.service_factory,
+            faults: self.faults.clone(),
+        })
+        .await
+    }
+}
+
+/// Runs `main` on `thread_count` threads. With several, `main` has the calling thread to itself.
+pub(crate) fn run_on_threads(
+    thread_count: u16,
+    main: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+) -> anyhow::Result<()> {
+    let mut builder = match thread_count {
+        1 => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    builder.worker_threads(usize::from(thread_count.max(2) - 1)).thread_name("protocol");
+    let runtime = builder.enable_all().build().context("cannot start the runtime")?;
+    let result = match thread_count {
+        // Waking a spawned task from the same thread needs no system call.
+        1 => runtime.block_on(async { tokio::spawn(main).await? }),
+        _ => runtime.block_on(main),
+    };
+    // A blocked disk operation must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// Tasks whose error or panic ends the process.
+pub(crate) type CriticalTasks<T> = JoinSet<anyhow::Result<T>>;

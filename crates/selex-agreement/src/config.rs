@@ -6,6 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_types::{ClusterId, Digest, Height, Membership, ReplicaId, SecretKey, Timestamp};
 
+use crate::Error;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub cluster: ClusterId,
@@ -19,6 +21,28 @@ pub struct Config {
     /// The membership in force after `start`, and any later one that is known.
     pub memberships: Vec<Membership>,
     pub timeouts: Timeouts,
+}
+
+impl Config {
+    pub(crate) fn compute_log_owner(&self) -> Digest {
+        Digest::of_value(
+            "selex agreement log",
+            &(self.cluster, self.replica, self.key.public_key()),
+        )
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let Timeouts { view, max_view, .. } = self.timeouts;
+        if view < Duration::from_millis(1) || max_view < view {
+            let reason = format!("view timeout {view:?} is not within 1ms..={max_view:?}");
+            return Err(Error::InvalidConfig(reason));
+        }
+        if self.memberships.iter().any(|membership| membership.get_member(self.replica).is_none()) {
+            let reason = format!("the membership has no slot {}", self.replica);
+            return Err(Error::InvalidConfig(reason));
+        }
+        Ok(())
+    }
 }
 
 /// Names a block. At height 0, any digest and time that all replicas share.

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use selex_types::{Digest, Height};
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
@@ -30,4 +32,11 @@ pub enum Error {
     InvalidMembership { epoch: u64, reason: String },
     #[error("the configuration has no membership; supply the one in force after the start block")]
     MissingMembership,
+    #[error("the agreement configuration is invalid: {0}")]
+    InvalidConfig(String),
+    #[error(
+        "the final block at height {height} extends {actual}, but the application's state ends \
+         at {expected}; start this replica with an empty directory"
+    )]
+    ChainMismatch { height: Height, expected: Digest, actual: Digest },
 }

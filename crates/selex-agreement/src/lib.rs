@@ -1,41 +1,39 @@
-//! Byzantine fault-tolerant ordering of opaque payloads.
-#![allow(dead_code)]
+//! Byzantine fault-tolerant ordering of opaque payloads, on the Simplex engine of
+//! commonware-consensus.
+//!
+//! [`Agreement::open`] recovers a replica from its log, and [`Agreement::run`] runs it as one task
+//! over the caller's [`Network`] and [`Application`]. A [`Handle`] feeds and controls it.
+//!
+//! While at most f of the n = 3f + 1 replicas are faulty, all correct replicas deliver the same
+//! blocks in the same order, and each block is on the disks of a quorum before it is final.
 
+mod block;
+mod block_store;
+mod chain;
 mod config;
+mod driver;
+mod engine;
+mod epochs;
+mod equivocation;
 mod error;
+mod fetcher;
 mod handle;
 mod interface;
+mod leader;
+mod log;
+mod mailbox;
+mod node;
+mod outbox;
+mod rejoin;
+#[cfg(test)]
+mod tests;
+mod wire;
 
 pub use config::{BlockId, Config, Timeouts};
+pub use driver::Agreement;
 pub use error::Error;
 pub use handle::{Handle, Status};
 pub use interface::{Application, Network, Urgency, Verdict};
 
 /// The largest number of delivered blocks that are not acknowledged.
 pub const DELIVERY_WINDOW: u64 = 256;
-
-/// One replica's agreement, recovered from its log and ready to run.
-pub struct Agreement {
-    handle: Handle,
-}
-
-impl Agreement {
-    /// Opens and replays the log. It blocks on the disk.
-    pub fn open(_config: Config) -> Result<Self, Error> {
-        let (_, status) = tokio::sync::watch::channel(Status::default());
-        Ok(Self { handle: Handle::new(Default::default(), status) })
-    }
-
-    pub fn get_handle(&self) -> Handle {
-        self.handle.clone()
-    }
-
-    /// Runs as one task of any tokio runtime, until [`Handle::stop`] or an error.
-    pub async fn run(
-        self,
-        _network: impl Network,
-        _application: impl Application,
-    ) -> Result<(), Error> {
-        std::future::pending().await
-    }
-}

@@ -1,0 +1,112 @@
+//! The blocks that this replica holds, all in memory.
+//!
+//! A block from a peer is a candidate, and counts against that peer's quota, until a vote or a
+//! finalization retains it. A retained block stays until it is pruned.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
+use selex_types::{Digest, Height, ReplicaId};
+
+use crate::block::BlockBody;
+use crate::log::Log;
+
+const CANDIDATE_BYTES_PER_PEER: usize = 4 * MAX_BLOCK_BYTES;
+const CANDIDATE_COUNT_PER_PEER: usize = 2 * MEMBERSHIP_ACTIVATION_DELAY as usize;
+
+#[derive(Default)]
+pub struct BlockStore {
+    blocks: HashMap<Digest, (BlockBody, Retention)>,
+    retained: BTreeSet<(Height, Digest)>,
+    quotas: BTreeMap<ReplicaId, Quota>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Retention {
+    Candidate,
+    InMemory,
+    Logged,
+}
+
+/// The latest blocks that one peer supplied, with their sizes.
+#[derive(Default)]
+struct Quota {
+    blocks: VecDeque<(Digest, usize)>,
+    byte_count: usize,
+}
+
+impl BlockStore {
+    pub fn from_logged_blocks(blocks: Vec<BlockBody>) -> Self {
+        let mut store = Self::default();
+        for block in blocks {
+            let digest = block.compute_digest();
+            store.retained.insert((block.height, digest));
+            store.blocks.insert(digest, (block, Retention::Logged));
+        }
+        store
+    }
+
+    pub fn get(&self, digest: Digest) -> Option<&BlockBody> {
+        self.blocks.get(&digest).map(|(block, _)| block)
+    }
+
+    /// Iterates over the block `digest` and its ancestors, until one is absent.
+    pub fn iterate_ancestry(&self, digest: Digest) -> impl Iterator<Item = (Digest, &BlockBody)> {
+        let find = |digest| Some((digest, self.get(digest)?));
+        std::iter::successors(find(digest), move |(_, block)| find(block.parent))
+    }
+
+    pub fn insert_candidate(&mut self, sender: ReplicaId, digest: Digest, block: BlockBody) {
+        if self.blocks.contains_key(&digest) {
+            return;
+        }
+        let quota = self.quotas.entry(sender).or_default();
+        quota.byte_count += block.get_memory_bytes();
+        quota.blocks.push_back((digest, block.get_memory_bytes()));
+        self.blocks.insert(digest, (block, Retention::Candidate));
+        while (quota.byte_count > CANDIDATE_BYTES_PER_PEER
+            || quota.blocks.len() > CANDIDATE_COUNT_PER_PEER)
+            && let Some((oldest, byte_count)) = quota.blocks.pop_front()
+        {
+            quota.byte_count -= byte_count;
+            if matches!(self.blocks.get(&oldest), Some((_, Retention::Candidate))) {
+                self.blocks.remove(&oldest);
+            }
+        }
+    }
+
+    /// Keeps the block `digest` until it is pruned.
+    pub fn retain(&mut self, digest: Digest) {
+        self.raise_retention(digest, Retention::InMemory);
+    }
+
+    /// Retains the block `digest`, and appends it to `log` unless it is there.
+    pub fn persist(&mut self, digest: Digest, log: &mut Log) {
+        if let Some(block) = self.raise_retention(digest, Retention::Logged) {
+            log.append_block(block.clone());
+        }
+    }
+
+    /// Returns the block if its retention changed.
+    fn raise_retention(&mut self, digest: Digest, target: Retention) -> Option<&BlockBody> {
+        let (block, retention) = self.blocks.get_mut(&digest).filter(|entry| entry.1 < target)?;
+        *retention = target;
+        self.retained.insert((block.height, digest));
+        Some(block)
+    }
+
+    pub fn remove(&mut self, digest: Digest) {
+        if let Some((block, _)) = self.blocks.remove(&digest) {
+            self.retained.remove(&(block.height, digest));
+        }
+    }
+
+    /// Discards the retained blocks up to `height`.
+    pub fn prune(&mut self, height: Height) {
+        while let Some(&(oldest_height, digest)) = self.retained.first()
+            && oldest_height <= height
+        {
+            self.remove(digest);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The task that connects a [`Node`] to time, the disk, the network and the application.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use rand::rngs::StdRng;
+use selex_types::Timestamp;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::log::{Disk, FileDisk};
+use crate::mailbox::Mailbox;
+use crate::node::{Action, Node};
+use crate::{Application, Config, Error, Handle, Network, Status, Verdict};
+
+/// One replica's agreement, recovered from its log and ready to run.
+pub struct Agreement {
+    node: Node,
+    disk: Box<dyn Disk>,
+    read_wall_clock: Box<dyn Fn() -> Timestamp + Send>,
+    mailbox: Arc<Mailbox>,
+    status: watch::Sender<Status>,
+}
+
+/// The operations in progress, at most one of each kind.
+#[derive(Default)]
+struct Operations {
+    write: Option<BoxFuture<'static, Result<(), Error>>>,
+    payload: Option<BoxFuture<'static, Bytes>>,
+    verdict: Option<BoxFuture<'static, Verdict>>,
+}
+
+enum Completion {
+    Write,
+    Payload(Bytes),
+    Verdict(Verdict),
+}
+
+impl Agreement {
+    /// Opens and replays the log. It blocks on the disk.
+    pub fn open(config: Config) -> Result<Self, Error> {
+        let disk = FileDisk::open(&config.directory)?;
+        Self::recover(config, Box::new(disk), rand::make_rng(), Box::new(Timestamp::now))
+    }
+
+    pub(crate) fn recover(
+        config: Config,
+        mut disk: Box<dyn Disk>,
+        random: StdRng,
+        read_wall_clock: Box<dyn Fn() -> Timestamp + Send>,
+    ) -> Result<Self, Error> {
+        let node = Node::recover(config, disk.as_mut(), random, Instant::now().into_std())?;
+        let status = watch::Sender::new(node.get_status());
+        Ok(Self { node, disk, read_wall_clock, mailbox: Arc::default(), status })
+    }
+
+    pub fn get_handle(&self) -> Handle {
+        Handle::new(self.mailbox.clone(), self.status.subscribe())
+    }
+
+    /// Runs as one task of any tokio runtime, until [`Handle::stop`] or an error.
+    pub async fn run(
+        mut self,
+        network: impl Network,
+        mut application: impl Application,
+    ) -> Result<(), Error> {
+        let mut operations = Operations::default();
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now()));
+        self.update_time();
+        while self.pass_inputs()? {
+            for action in self.node.step()? {
+                operations.perform(action, self.disk.as_mut(), &network, &mut application);
+            }
+            self.status.send_replace(self.node.get_status());
+            if !self.node.has_work() {
+                self.mailbox.request_work_wakeup();
+            }
+            // A timer that is too early costs one idle step, which is cheaper than resetting it for
+            // every view.
+            let deadline = Instant::from_std(self.node.get_deadline());
+            if deadline < timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(deadline);
+            }
+            let completion = tokio::select! {
+                biased;
+                completion = operations.wait_for_completion() => Some(completion?),
+                () = self.mailbox.wait_for_input() => None,
+                () = &mut timer => None,
+            };
+            self.update_time();
+            match completion {
+                Some(Completion::Write) => self.node.handle_write_completion(),
+                Some(Completion::Payload(payload)) => self.node.handle_payload(payload),
+                Some(Completion::Verdict(verdict)) => self.node.handle_verdict(verdict),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes the mailbox's inputs to the node, and returns false if the task should end.
+    fn pass_inputs(&mut self) -> Result<bool, Error> {
+        let inputs = self.mailbox.take_inputs();
+        inputs.commands.into_iter().try_for_each(|command| self.node.handle_command(command))?;
+        if inputs.has_work {
+            self.node.handle_work();
+        }
+        for (sender, frame) in inputs.frames {
+            self.node.handle_frame(sender, &frame);
+        }
+        Ok(!inputs.is_stopped)
+    }
+
+    fn update_time(&mut self) {
+        self.node.set_time(Instant::now().into_std(), (self.read_wall_clock)());
+    }
+}
+
+impl Operations {
+    async fn wait_for_completion(&mut self) -> Result<Completion, Error> {
+        tokio::select! {
+            biased;
+            result = finish(&mut self.write) => result.map(|()| Completion::Write),
+            payload = finish(&mut self.payload) => Ok(Completion::Payload(payload)),
+            verdict = finish(&mut self.verdict) => Ok(Completion::Verdict(verdict)),
+        }
+    }
+
+    fn perform(
+        &mut self,
+        action: Action,
+        disk: &mut dyn Disk,
+        network: &impl Network,
+        application: &mut impl Application,
+    ) {
+        match action {
+            Action::Send(recipients, frame, urgency) => network.send(recipients, frame, urgency),
+            Action::Write(write) => self.write = Some(disk.write(write)),
+            Action::Deliver(block) => application.deliver(block),
+            Action::Propose { height, time, ancestors } => {
+                self.payload = Some(application.propose(height, time, ancestors));
+            }
+            Action::Verify { block, ancestors } => {
+                self.verdict = Some(application.verify(block, ancestors));
+            }
+        }
+    }
+}
+
+/// Awaits and removes `operation`. It never completes if there is none.
+async fn finish<T>(operation: &mut Option<BoxFuture<'static, T>>) -> T {
+    let Some(future) = operation else { return std::future::pending().await };
+    let output = future.await;
+    *operation = None;
+    output
+}

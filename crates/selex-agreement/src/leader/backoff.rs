@@ -1,0 +1,57 @@
+//! The view timeout: the configured one, raised by consecutive timeouts and by slow views.
+
+use std::time::{Duration, Instant};
+
+use crate::Timeouts;
+
+/// The timeout is at least this multiple of the average time from proposal to notarization.
+const VIEW_DURATION_FACTOR: u32 = 6;
+/// The backoff halves after this long without a timeout.
+const DECAY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Backoff {
+    minimum: Duration,
+    maximum: Duration,
+    backoff: Duration,
+    changed_at: Instant,
+    /// A term timed out, and no view was finalized since.
+    is_failing: bool,
+    average_view_duration: Duration,
+}
+
+impl Backoff {
+    pub fn new(timeouts: &Timeouts, now: Instant) -> Self {
+        Self {
+            minimum: timeouts.view,
+            maximum: timeouts.max_view,
+            backoff: timeouts.view,
+            changed_at: now,
+            is_failing: false,
+            average_view_duration: Duration::ZERO,
+        }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.backoff.max(self.average_view_duration * VIEW_DURATION_FACTOR).min(self.maximum)
+    }
+
+    /// One timeout is blamed on the leader. A second in a row doubles the timeout.
+    pub fn record_timeout(&mut self, now: Instant) {
+        if std::mem::replace(&mut self.is_failing, true) {
+            self.backoff = (self.backoff * 2).min(self.maximum);
+        }
+        self.changed_at = now;
+    }
+
+    pub fn record_finalization(&mut self, now: Instant) {
+        self.is_failing = false;
+        if now >= self.changed_at + DECAY_INTERVAL {
+            (self.backoff, self.changed_at) = ((self.backoff / 2).max(self.minimum), now);
+        }
+    }
+
+    pub fn record_view_duration(&mut self, duration: Duration) {
+        let sample = duration.min(self.get_timeout());
+        super::suspicion::update_average(&mut self.average_view_duration, sample);
+    }
+}

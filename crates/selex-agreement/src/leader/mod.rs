@@ -1,0 +1,11 @@
+//! When a leader proposes, when it is replaced, and who is skipped.
+//!
+//! All of this is local policy on unsigned claims: it decides only when this replica votes to
+//! nullify a view, which is always safe.
+
+mod backoff;
+mod pacemaker;
+mod suspicion;
+
+pub use self::pacemaker::Pacemaker;
+pub use self::suspicion::Suspicion;

@@ -1,0 +1,295 @@
+//! The timing of the current view.
+//!
+//! A leader proposes when it has work, at most once per block interval. Without work it proposes an
+//! empty block: soon if the cluster was recently busy, so that followers can keep a short timeout,
+//! and otherwise after the idle interval.
+//!
+//! A replica whose timeout expires only announces that it wants to abandon the term. It votes to
+//! nullify when f + 1 replicas want that, or when the leader is skipped. A lone nullify vote would
+//! withhold this replica's finalize votes, and stall a quorum that needs them.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use selex_types::{Digest, Quorums, ReplicaId};
+
+use super::Suspicion;
+use super::backoff::Backoff;
+use crate::Timeouts;
+use crate::engine::{TERM_LENGTH, get_leader, get_next_term_start, get_term};
+use crate::wire::{Header, Position};
+
+const INITIAL_BLOCK_INTERVAL: Duration = Duration::from_millis(4);
+
+pub struct Pacemaker {
+    pub suspicion: Suspicion,
+    quorums: Quorums,
+    timeouts: Timeouts,
+    backoff: Backoff,
+    block_interval: Duration,
+    view: View,
+    finalized: Position,
+    /// Since when earlier views of this term have waited for any finalization.
+    unfinalized_since: Option<Instant>,
+    last_proposal_at: Instant,
+    /// The first notification of work since the last proposal.
+    work_since: Option<Instant>,
+    /// The first and the last moment of the latest period with work or payloads.
+    activity: Option<(Instant, Instant)>,
+    /// The notarize votes of the current and the following views.
+    votes: BTreeMap<(u64, ReplicaId), Digest>,
+    /// The latest term that timed out.
+    failed_term: Option<(u64, u64)>,
+    timeout_count: u64,
+}
+
+struct View {
+    position: Position,
+    entered_at: Instant,
+    proposed_at: Option<Instant>,
+    /// The leader's proposal is invalid, or conflicts with another of its proposals.
+    is_leader_faulty: bool,
+    nullified_at: Option<Instant>,
+}
+
+impl View {
+    fn new(position: Position, entered_at: Instant) -> Self {
+        Self {
+            position,
+            entered_at,
+            proposed_at: None,
+            is_leader_faulty: false,
+            nullified_at: None,
+        }
+    }
+}
+
+impl Pacemaker {
+    pub fn new(replica: ReplicaId, quorums: Quorums, timeouts: Timeouts, now: Instant) -> Self {
+        Self {
+            suspicion: Suspicion::new(replica, quorums, timeouts.slow_leader, now),
+            quorums,
+            timeouts,
+            backoff: Backoff::new(&timeouts, now),
+            block_interval: INITIAL_BLOCK_INTERVAL,
+            view: View::new(Position::default(), now),
+            finalized: Position::default(),
+            unfinalized_since: None,
+            last_proposal_at: now,
+            work_since: None,
+            activity: None,
+            votes: BTreeMap::new(),
+            failed_term: None,
+            timeout_count: 0,
+        }
+    }
+
+    pub fn set_block_interval(&mut self, interval: Duration) {
+        self.block_interval = interval;
+    }
+
+    /// Follows the engine's current and finalized views.
+    pub fn update(&mut self, position: Position, finalized: Position, now: Instant) {
+        if finalized > self.finalized {
+            (self.finalized, self.unfinalized_since) = (finalized, None);
+            self.backoff.record_finalization(now);
+        }
+        if position != self.view.position {
+            self.enter_view(position, now);
+        }
+        let term_start = get_next_term_start(position.view) - TERM_LENGTH;
+        if position.view > term_start.max(finalized.view + 1) {
+            self.unfinalized_since.get_or_insert(now);
+        } else {
+            self.unfinalized_since = None;
+        }
+    }
+
+    fn enter_view(&mut self, position: Position, now: Instant) {
+        let previous = std::mem::replace(&mut self.view, View::new(position, now));
+        if let Some(proposed_at) = previous.proposed_at
+            && previous.position.view + 1 == position.view
+        {
+            self.backoff.record_view_duration(now - proposed_at);
+        }
+        let is_same_epoch = previous.position.epoch == position.epoch;
+        self.votes.retain(|&(view, _), _| is_same_epoch && view >= position.view);
+        self.suspicion.enter_view(position, self.get_timeout() / 2, now);
+    }
+
+    pub fn record_work(&mut self, now: Instant) {
+        self.work_since.get_or_insert(now);
+        self.record_activity(now);
+    }
+
+    /// Keeps views short for a while, without a claim that the leader has anything to order.
+    pub fn record_activity(&mut self, now: Instant) {
+        let start = self.get_busy_since(now, 1).unwrap_or(now);
+        self.activity = Some((start, now));
+    }
+
+    /// Returns the start of the activity that ended less than `idle_interval_count` idle block
+    /// intervals before `time`.
+    fn get_busy_since(&self, time: Instant, idle_interval_count: u32) -> Option<Instant> {
+        let (start, end) = self.activity?;
+        (time < end + self.timeouts.idle_block_interval * idle_interval_count).then_some(start)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.work_since.is_some()
+    }
+
+    /// Returns whether work was reported since the last call or proposal.
+    pub fn take_work(&mut self) -> bool {
+        self.work_since.take().is_some()
+    }
+
+    /// Records this replica's own proposal, which it started to build at `started_at`.
+    pub fn record_own_proposal(&mut self, started_at: Instant, has_payload: bool, now: Instant) {
+        (self.view.proposed_at, self.last_proposal_at) = (Some(now), started_at);
+        if has_payload {
+            // The application may have had more than fits in one block.
+            self.record_work(now);
+        }
+    }
+
+    /// Records the leader's proposal, and judges how long work had to wait for it.
+    pub fn record_peer_proposal(&mut self, has_payload: bool, now: Instant) {
+        if let Some(work_since) = self.work_since.take() {
+            let expected_at = self.get_earliest_proposal().max(work_since);
+            // An empty block leaves the work waiting.
+            let omission = if has_payload { Duration::ZERO } else { self.get_busy_interval() };
+            let delay = now.saturating_duration_since(expected_at).max(omission);
+            self.suspicion.record_proposal_delay(self.get_leader(), delay, now);
+        }
+        (self.view.proposed_at, self.last_proposal_at) = (Some(now), now);
+        if has_payload {
+            self.record_activity(now);
+        }
+    }
+
+    /// Detects a leader that equivocates: f + 1 votes for other blocks include a correct one.
+    pub fn record_notarize_vote(
+        &mut self,
+        voter: ReplicaId,
+        view: u64,
+        digest: Digest,
+        now: Instant,
+    ) {
+        let current = self.view.position.view;
+        if !(current..=get_next_term_start(current)).contains(&view) {
+            return;
+        }
+        self.votes.entry((view, voter)).or_insert(digest);
+        let Some(proposal) = self.votes.get(&(current, self.get_leader())) else { return };
+        let votes = self.votes.range(..(current + 1, ReplicaId(0)));
+        if votes.filter(|&(_, digest)| digest != proposal).count() >= self.quorums.weak() {
+            self.report_faulty_leader(now);
+        }
+    }
+
+    pub fn report_faulty_leader(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.view.is_leader_faulty, true) {
+            self.suspicion.penalize(self.get_leader(), now);
+        }
+    }
+
+    pub fn get_earliest_proposal(&self) -> Instant {
+        self.view.entered_at.max(self.last_proposal_at + self.block_interval)
+    }
+
+    /// Returns when the leader proposes even without a payload.
+    pub fn get_latest_proposal(&self) -> Instant {
+        let entered_at = self.view.entered_at;
+        // The leader stays busy for longer than its followers, so that they never expect too much.
+        let is_busy = self.get_busy_since(entered_at, 2).is_some()
+            || self.suspicion.has_rejoining_peer()
+            || self.suspicion.count_abandoning(self.view.position) > 0;
+        let delay =
+            if is_busy { self.get_busy_interval() } else { self.timeouts.idle_block_interval };
+        self.get_earliest_proposal().max(entered_at + delay)
+    }
+
+    /// Returns the time between the empty blocks of a cluster that is not idle.
+    fn get_busy_interval(&self) -> Duration {
+        self.timeouts.view / 4
+    }
+
+    /// Returns when the view is overdue.
+    fn get_view_deadline(&self) -> Instant {
+        let entered_at = self.view.entered_at;
+        let idle = entered_at + self.timeouts.idle_block_interval.max(self.block_interval);
+        let busy_since = self.get_busy_since(entered_at, 1);
+        let busy = busy_since.map(|since| since.max(entered_at + self.block_interval));
+        let expected_at = [busy, self.unfinalized_since].into_iter().flatten().fold(idle, Ord::min);
+        expected_at + self.get_timeout()
+    }
+
+    pub fn is_abandoning(&self, now: Instant) -> bool {
+        self.view.is_leader_faulty
+            || self.view.nullified_at.is_some()
+            || now >= self.get_view_deadline()
+    }
+
+    pub fn has_nullified(&self) -> bool {
+        self.view.nullified_at.is_some()
+    }
+
+    /// Returns whether to cast a nullify vote now, or to repeat it.
+    pub fn poll_nullify(&mut self, own: Header, now: Instant) -> bool {
+        if let Some(nullified_at) = self.view.nullified_at {
+            if now < nullified_at + self.get_retry_interval() {
+                return false;
+            }
+        } else if self.suspicion.count_abandoning(own.position) + usize::from(own.is_abandoning)
+            >= self.quorums.weak()
+        {
+            self.blame_leader(now);
+        } else if !self.is_leader_skipped(own) {
+            return false;
+        }
+        self.view.nullified_at = Some(now);
+        true
+    }
+
+    /// Counts a timeout once per term, unless this replica only follows its peers.
+    fn blame_leader(&mut self, now: Instant) {
+        let term = Some((self.view.position.epoch, get_term(self.view.position.view)));
+        if now + self.get_timeout() / 2 >= self.get_view_deadline() && self.failed_term != term {
+            self.failed_term = term;
+            self.timeout_count += 1;
+            self.backoff.record_timeout(now);
+            self.suspicion.penalize(self.get_leader(), now);
+        }
+    }
+
+    /// Skipping stops after f + 1 terms without a finalization, so that it cannot prevent progress.
+    pub fn is_leader_skipped(&self, own: Header) -> bool {
+        let failed_term_count =
+            get_term(self.view.position.view) - get_term(self.finalized.view + 1);
+        failed_term_count <= self.quorums.max_faults() as u64
+            && self.suspicion.compute_skipped(own).contains(self.get_leader())
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        let retry_at = self.view.nullified_at.map(|time| time + self.get_retry_interval());
+        retry_at.unwrap_or_else(|| self.get_view_deadline())
+    }
+
+    /// Returns the time between repetitions of a message that may have been lost.
+    pub fn get_retry_interval(&self) -> Duration {
+        self.get_timeout() / 2
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.backoff.get_timeout()
+    }
+
+    pub fn get_timeout_count(&self) -> u64 {
+        self.timeout_count
+    }
+
+    pub fn get_leader(&self) -> ReplicaId {
+        get_leader(self.view.position.view, self.quorums.replica_count)
+    }
+}

@@ -1,0 +1,227 @@
+//! Which replicas should not lead.
+//!
+//! A replica suspects up to f peers: those that are silent, late with votes, avoided by the
+//! application, or penalized for a bad term. Every frame carries its sender's suspects. A leader is
+//! skipped when f + 1 replicas suspect it, or when it suspects itself. At most f are skipped.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use selex_types::{Quorums, ReplicaId, ReplicaSet};
+
+use crate::engine::get_term;
+use crate::wire::{Header, Position};
+
+/// The first penalty of a replica. Each further one doubles, up to `MAX_PENALTY_EXPONENT` times.
+const PENALTY_DURATION: Duration = Duration::from_secs(20);
+const MAX_PENALTY_EXPONENT: u32 = 4;
+/// A lag sample counts for at most this many times the limit, so one pause is soon forgotten.
+const MAX_SAMPLE_FACTOR: u32 = 4;
+const VIEW_HISTORY_LENGTH: usize = 64;
+
+pub struct Suspicion {
+    replica: ReplicaId,
+    quorums: Quorums,
+    slow_threshold: Duration,
+    /// Indexed by slot.
+    peers: Vec<Peer>,
+    /// The latest views that this replica entered, and when. Oldest first.
+    view_history: VecDeque<(Position, Instant)>,
+    avoided: ReplicaSet,
+    /// The average lag beyond which a peer is slow.
+    lag_limit: Duration,
+    suspects: ReplicaSet,
+}
+
+#[derive(Clone)]
+struct Peer {
+    header: Header,
+    heard_at: Instant,
+    is_silent: bool,
+    /// How long after this replica the peer reports each view, on average.
+    lag: Duration,
+    /// How late its proposals are, on average.
+    proposal_delay: Duration,
+    penalty: Option<Penalty>,
+}
+
+#[derive(Clone, Copy)]
+struct Penalty {
+    started_at: Instant,
+    exponent: u32,
+}
+
+impl Penalty {
+    fn get_end(self) -> Instant {
+        self.started_at + PENALTY_DURATION * (1 << self.exponent)
+    }
+}
+
+/// Moves an exponentially weighted average an eighth of the way to `sample`.
+pub fn update_average(average: &mut Duration, sample: Duration) {
+    *average = (*average * 7 + sample) / 8;
+}
+
+impl Suspicion {
+    pub fn new(
+        replica: ReplicaId,
+        quorums: Quorums,
+        slow_threshold: Duration,
+        now: Instant,
+    ) -> Self {
+        let peer = Peer {
+            header: Header::default(),
+            heard_at: now,
+            is_silent: false,
+            lag: Duration::ZERO,
+            proposal_delay: Duration::ZERO,
+            penalty: None,
+        };
+        Self {
+            replica,
+            quorums,
+            slow_threshold,
+            peers: vec![peer; quorums.replica_count],
+            view_history: VecDeque::new(),
+            avoided: ReplicaSet::EMPTY,
+            lag_limit: slow_threshold,
+            suspects: ReplicaSet::EMPTY,
+        }
+    }
+
+    pub fn set_avoided(&mut self, replicas: ReplicaSet) {
+        self.avoided = replicas;
+    }
+
+    pub fn record_header(&mut self, sender: ReplicaId, header: Header, now: Instant) {
+        let peer = &mut self.peers[sender.index()];
+        if header.position > peer.header.position {
+            let entry = self.view_history.iter().rfind(|entry| entry.0 <= header.position);
+            let lag = match entry {
+                Some(&(position, entered_at)) if position == header.position => now - entered_at,
+                Some(_) => Duration::ZERO,
+                None => Duration::MAX,
+            };
+            update_average(&mut peer.lag, lag.min(self.lag_limit * MAX_SAMPLE_FACTOR));
+        }
+        (peer.header, peer.heard_at, peer.is_silent) = (header, now, false);
+    }
+
+    /// Judges the peers anew. One is silent if it sent nothing for `silence_limit`, although the
+    /// previous view gave it cause to.
+    pub fn enter_view(&mut self, position: Position, silence_limit: Duration, now: Instant) {
+        // Every correct replica speaks up before a term is cut short.
+        let previous = self.view_history.back().filter(|entry| entry.0.view + 1 == position.view);
+        let expected_after = previous.map_or(now, |&(_, entered_at)| entered_at);
+        for peer in &mut self.peers {
+            peer.is_silent |= peer.heard_at < expected_after && peer.heard_at + silence_limit < now;
+        }
+        self.view_history.push_back((position, now));
+        if self.view_history.len() > VIEW_HISTORY_LENGTH {
+            self.view_history.pop_front();
+        }
+        self.lag_limit = self.compute_limit(|peer| peer.lag);
+        self.select_suspects(now);
+    }
+
+    /// Penalizes `leader` if its proposals are much later than those of the others.
+    pub fn record_proposal_delay(&mut self, leader: ReplicaId, delay: Duration, now: Instant) {
+        let limit = self.compute_limit(|peer| peer.proposal_delay);
+        let average = &mut self.peers[leader.index()].proposal_delay;
+        update_average(average, delay.min(limit * MAX_SAMPLE_FACTOR));
+        if *average > limit {
+            self.penalize(leader, now);
+        }
+    }
+
+    /// Returns the value beyond which a peer is slow. The median keeps general overload or a wide
+    /// network from making every peer slow.
+    fn compute_limit(&self, get_value: impl Fn(&Peer) -> Duration) -> Duration {
+        let mut values: Vec<Duration> = self.peers.iter().map(get_value).collect();
+        let (_, median, _) = values.select_nth_unstable(self.peers.len() / 2);
+        self.slow_threshold + *median * 2
+    }
+
+    pub fn penalize(&mut self, replica: ReplicaId, now: Instant) {
+        let penalty = &mut self.peers[replica.index()].penalty;
+        let exponent = penalty.map_or(0, |previous| {
+            (previous.exponent + u32::from(now >= previous.get_end())).min(MAX_PENALTY_EXPONENT)
+        });
+        *penalty = Some(Penalty { started_at: now, exponent });
+        self.select_suspects(now);
+    }
+
+    fn select_suspects(&mut self, now: Instant) {
+        let mut ranking: Vec<_> = self
+            .iterate_peers()
+            .filter_map(|(replica, peer)| {
+                let penalty = peer.penalty.filter(|penalty| now < penalty.get_end());
+                let reasons = (
+                    peer.is_silent,
+                    peer.lag > self.lag_limit,
+                    self.avoided.contains(replica),
+                    penalty.map(|penalty| penalty.started_at),
+                );
+                (reasons != (false, false, false, None)).then_some((Reverse(reasons), replica))
+            })
+            .collect();
+        ranking.sort_unstable();
+        let worst = ranking.into_iter().take(self.quorums.max_faults());
+        self.suspects = worst.map(|(_, replica)| replica).collect();
+    }
+
+    pub fn get_suspects(&self) -> ReplicaSet {
+        self.suspects
+    }
+
+    /// Returns the leaders to skip, given this replica's own header.
+    pub fn compute_skipped(&self, own: Header) -> ReplicaSet {
+        let claims = self.iterate_headers().chain([(self.replica, own)]);
+        let mut accuser_counts = [0; selex_types::limits::MAX_REPLICA_COUNT];
+        let mut resigned = ReplicaSet::EMPTY;
+        for (sender, header) in claims {
+            for suspect in header.suspects.intersection(self.quorums.all()).iter() {
+                accuser_counts[suspect.index()] += 1;
+                if suspect == sender {
+                    resigned.insert(sender);
+                }
+            }
+        }
+        // When more than f cannot keep up, the next leader would be no better.
+        if resigned.len() > self.quorums.max_faults() {
+            resigned = ReplicaSet::EMPTY;
+        }
+        let is_skipped = |replica: &ReplicaId| {
+            resigned.contains(*replica) || accuser_counts[replica.index()] >= self.quorums.weak()
+        };
+        let mut skipped: Vec<_> = self.quorums.all().iter().filter(is_skipped).collect();
+        skipped.sort_by_key(|&replica| {
+            let is_silent = self.peers[replica.index()].is_silent && replica != self.replica;
+            Reverse((is_silent, resigned.contains(replica), accuser_counts[replica.index()]))
+        });
+        skipped.into_iter().take(self.quorums.max_faults()).collect()
+    }
+
+    /// Counts the peers that want to abandon the term of `position`.
+    pub fn count_abandoning(&self, position: Position) -> usize {
+        let term = (position.epoch, get_term(position.view));
+        let is_in_term = |other: Position| (other.epoch, get_term(other.view)) == term;
+        let headers = self.iterate_headers().map(|(_, header)| header);
+        headers.filter(|header| header.is_abandoning && is_in_term(header.position)).count()
+    }
+
+    pub fn has_rejoining_peer(&self) -> bool {
+        self.iterate_headers().any(|(_, header)| header.is_rejoining)
+    }
+
+    /// Iterates over the latest headers of the peers that are not silent.
+    fn iterate_headers(&self) -> impl Iterator<Item = (ReplicaId, Header)> {
+        let active = self.iterate_peers().filter(|(_, peer)| !peer.is_silent);
+        active.map(|(replica, peer)| (replica, peer.header))
+    }
+
+    fn iterate_peers(&self) -> impl Iterator<Item = (ReplicaId, &Peer)> {
+        self.quorums.all().iter().zip(&self.peers).filter(|&(replica, _)| replica != self.replica)
+    }
+}

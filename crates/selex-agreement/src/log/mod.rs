@@ -1,0 +1,212 @@
+//! The group-commit log: the only file I/O of agreement.
+//!
+//! One write makes durable the new blocks and all changes of the [`Journal`]. The log is read only
+//! at startup. It consists of preallocated segment files that are overwritten in place, so a write
+//! changes no file metadata. Each segment starts with a snapshot of the journal, and is reused once
+//! its blocks are pruned. A restart never appends to an existing segment, so a torn tail needs no
+//! repair.
+
+mod file_disk;
+mod format;
+mod journal;
+#[cfg(test)]
+mod tests;
+
+use futures::future::BoxFuture;
+use rand::RngExt;
+use rand::rngs::StdRng;
+use selex_types::{Digest, Height};
+
+pub use self::file_disk::FileDisk;
+pub use self::format::EpochRecord;
+use self::format::{Record, SegmentId};
+pub use self::journal::Journal;
+use crate::Error;
+use crate::block::BlockBody;
+
+/// The preallocated size of a segment file. A batch that is larger extends its file.
+const SEGMENT_BYTES: usize = 8 << 20;
+/// Unwritten block bytes that start a write although no vote waits for one.
+const WRITE_THRESHOLD_BYTES: usize = 1 << 20;
+
+/// Segment files, numbered from 0.
+pub trait Disk: Send {
+    /// Returns the contents of a file, all of it durable, or `None` past the last file.
+    fn read_file(&mut self, file_index: usize) -> Result<Option<Vec<u8>>, Error>;
+
+    /// Completes when the write is durable. One write is in progress at a time.
+    fn write(&mut self, write: Write) -> BoxFuture<'static, Result<(), Error>>;
+}
+
+pub struct Write {
+    pub file_index: usize,
+    pub offset: usize,
+    pub bytes: Vec<u8>,
+    /// The number of files that should exist, so that the next one is ready before it is needed.
+    pub file_count: usize,
+}
+
+/// Counts writes from 1.
+pub type WriteNumber = u64;
+
+pub struct Log {
+    journal: Journal,
+    random: StdRng,
+    segment: SegmentId,
+    /// The file of `segment`, if it has been written.
+    file_index: Option<usize>,
+    /// Where the next batch goes, or `None` if it must start a segment.
+    offset: Option<usize>,
+    /// The highest block in each file.
+    file_heights: Vec<Height>,
+    pruned_height: Height,
+    unwritten_blocks: Vec<BlockBody>,
+    unwritten_bytes: usize,
+    required_write: WriteNumber,
+    started_write: WriteNumber,
+    durable_write: WriteNumber,
+}
+
+impl Log {
+    /// Replays `disk`, and also returns its blocks above `pruned_height`.
+    pub fn recover(
+        disk: &mut dyn Disk,
+        owner: Digest,
+        pruned_height: Height,
+        random: StdRng,
+    ) -> Result<(Self, Vec<BlockBody>), Error> {
+        let mut log = Self {
+            journal: Journal::default(),
+            random,
+            segment: SegmentId { owner, sequence: 0, salt: 0 },
+            file_index: None,
+            offset: None,
+            file_heights: Vec::new(),
+            pruned_height,
+            unwritten_blocks: Vec::new(),
+            unwritten_bytes: 0,
+            // The first write opens a segment before any vote waits for it.
+            required_write: 1,
+            started_write: 0,
+            durable_write: 0,
+        };
+        let mut blocks = Vec::new();
+        while let Some(bytes) = disk.read_file(log.file_heights.len())? {
+            log.file_heights.push(Height(0));
+            if let Some((segment, records)) = format::decode_segment(&bytes)? {
+                log.replay_segment(segment, records, &mut blocks)?;
+            }
+        }
+        Ok((log, blocks))
+    }
+
+    fn replay_segment(
+        &mut self,
+        segment: SegmentId,
+        records: Vec<Record>,
+        blocks: &mut Vec<BlockBody>,
+    ) -> Result<(), Error> {
+        if segment.owner != self.segment.owner {
+            return Err(Error::ForeignLog);
+        }
+        let file_index = self.file_heights.len() - 1;
+        let is_newest = segment.sequence > self.segment.sequence;
+        if is_newest {
+            (self.segment, self.file_index) = (segment, Some(file_index));
+        }
+        for record in records {
+            match record {
+                Record::Block(block) if block.height > self.pruned_height => {
+                    self.file_heights[file_index] = self.file_heights[file_index].max(block.height);
+                    blocks.push(block);
+                }
+                Record::Epoch(epoch) if is_newest => self.journal.start_epoch(epoch),
+                Record::Section { name, contents } if is_newest => match contents {
+                    Some(contents) => self.journal.update_section(&name, |old| *old = contents),
+                    None => self.journal.remove_section(&name),
+                },
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    pub fn append_block(&mut self, block: BlockBody) {
+        self.unwritten_bytes += block.get_memory_bytes();
+        self.unwritten_blocks.push(block);
+    }
+
+    /// Allows the reuse of files that have no block above `height`.
+    pub fn prune(&mut self, height: Height) {
+        self.pruned_height = self.pruned_height.max(height);
+    }
+
+    /// Returns the write that will make the journal and every appended block durable.
+    pub fn request_write(&mut self) -> WriteNumber {
+        self.required_write = self.started_write + 1;
+        self.required_write
+    }
+
+    pub fn get_durable_write(&self) -> WriteNumber {
+        self.durable_write
+    }
+
+    pub fn complete_write(&mut self) {
+        self.durable_write = self.started_write;
+    }
+
+    /// Returns the next write, if one is needed and none is in progress. The engine must be
+    /// stalled, so that the journal is consistent.
+    pub fn start_write(&mut self) -> Option<Write> {
+        let is_needed = self.required_write > self.started_write
+            || self.unwritten_bytes >= WRITE_THRESHOLD_BYTES;
+        if !is_needed || self.durable_write < self.started_write {
+            return None;
+        }
+        self.started_write += 1;
+        let block_bytes = std::mem::take(&mut self.unwritten_bytes);
+        let (file_index, offset) = match self.file_index.zip(self.offset) {
+            Some((file_index, offset)) if offset + block_bytes < SEGMENT_BYTES => {
+                (file_index, offset)
+            }
+            _ => (self.start_segment(), 0),
+        };
+        let mut records = self.journal.take_records(offset == 0);
+        for block in self.unwritten_blocks.drain(..) {
+            self.file_heights[file_index] = self.file_heights[file_index].max(block.height);
+            records.push(Record::Block(block));
+        }
+        let bytes = format::encode_batch(self.segment, offset, &records);
+        self.offset = Some(offset + bytes.len());
+        if offset + bytes.len() > SEGMENT_BYTES / 2 {
+            self.reserve_free_file();
+        }
+        Some(Write { file_index, offset, bytes, file_count: self.file_heights.len() })
+    }
+
+    /// Moves to a new segment, and returns its file.
+    fn start_segment(&mut self) -> usize {
+        let file_index = self.reserve_free_file();
+        self.file_heights[file_index] = Height(0);
+        self.file_index = Some(file_index);
+        self.segment.sequence += 1;
+        self.segment.salt = self.random.random();
+        file_index
+    }
+
+    /// Returns a file that holds nothing of use, and adds one if necessary. The current file never
+    /// qualifies: it has the journal until the next segment's first batch is durable.
+    fn reserve_free_file(&mut self) -> usize {
+        let is_free = |&index: &usize| {
+            Some(index) != self.file_index && self.file_heights[index] <= self.pruned_height
+        };
+        (0..self.file_heights.len()).find(is_free).unwrap_or_else(|| {
+            self.file_heights.push(Height(0));
+            self.file_heights.len() - 1
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! Answering the engine's request for a proposal.
+//!
+//! A leader that may not extend the parent proposes the parent again. That adds no block, but lets
+//! the parent be finalized: at the end of an epoch, or when the chain has reached the voting limit.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use selex_types::limits::MAX_BLOCK_BYTES;
+use selex_types::{Digest, Height, Timestamp};
+
+use super::{Action, Node};
+use crate::Urgency;
+use crate::block::BlockBody;
+use crate::engine::ProposeRequest;
+use crate::wire::Message;
+
+/// A smaller block waits for the leader's vote, and shares its system call.
+const IMMEDIATE_BLOCK_BYTES: usize = 32 << 10;
+
+pub struct Proposal {
+    request: ProposeRequest,
+    /// Present while the application builds the payload.
+    build: Option<Build>,
+}
+
+struct Build {
+    height: Height,
+    time: Timestamp,
+    started_at: Instant,
+}
+
+impl Proposal {
+    pub fn new(request: ProposeRequest) -> Self {
+        Self { request, build: None }
+    }
+}
+
+impl Node {
+    /// Advances the proposal, and returns whether the engine got an answer.
+    pub(super) fn poll_proposal(&mut self) -> bool {
+        let Some(Proposal { request, build: None }) = &self.proposal else { return false };
+        let parent = request.parent;
+        let is_due = self.now >= self.get_latest_proposal(request);
+        let Some(ancestry) = self.find_ancestry(parent) else { return false };
+        if self.now < self.pacemaker.get_earliest_proposal() || self.is_leader_replaced() {
+            return false;
+        }
+        let height = ancestry.tip.height.next();
+        let is_past_epoch = self.is_past_epoch(height);
+        if is_past_epoch || height > self.chain.get_voting_limit() {
+            if is_past_epoch || is_due {
+                self.finish_proposal(parent, self.now, false);
+            }
+            return is_past_epoch || is_due;
+        }
+        if (self.pacemaker.take_work() || is_due)
+            && let Some(proposal) = &mut self.proposal
+        {
+            let time = self.wall_time.max(Timestamp(ancestry.tip.time.0.saturating_add(1)));
+            proposal.build = Some(Build { height, time, started_at: self.now });
+            self.actions.push(Action::Propose { height, time, ancestors: ancestry.blocks });
+        }
+        false
+    }
+
+    /// Returns whether this term is about to end, so that a block would be wasted.
+    fn is_leader_replaced(&self) -> bool {
+        self.pacemaker.has_nullified() || self.pacemaker.is_leader_skipped(self.create_header())
+    }
+
+    /// Takes the result of the latest [`Action::Propose`].
+    pub fn handle_payload(&mut self, payload: Bytes) {
+        let byte_count = payload.len();
+        assert!(byte_count <= MAX_BLOCK_BYTES, "a payload of {byte_count} bytes is too large");
+        let Some(build) = self.proposal.as_mut().and_then(|proposal| proposal.build.take()) else {
+            return;
+        };
+        let Some(Proposal { request, .. }) = &self.proposal else { return };
+        if payload.is_empty() && self.now < self.get_latest_proposal(request) {
+            return;
+        }
+        let Build { height, time, started_at } = build;
+        let block = BlockBody { height, time, parent: request.parent, payload };
+        let urgency =
+            if byte_count < IMMEDIATE_BLOCK_BYTES { Urgency::Deferred } else { Urgency::Immediate };
+        self.send(self.peers, vec![Message::Proposal(block.clone())], urgency);
+        // The block is logged before the finalize vote, which keeps the notarize vote's write small.
+        let digest = self.chain.add_block(self.config.replica, block);
+        self.finish_proposal(digest, started_at, byte_count > 0);
+    }
+
+    fn finish_proposal(&mut self, digest: Digest, started_at: Instant, has_payload: bool) {
+        if let Some(proposal) = self.proposal.take() {
+            let _ = proposal.request.reply.send(digest.0.into());
+            self.pacemaker.record_own_proposal(started_at, has_payload, self.now);
+        }
+    }
+
+    fn get_latest_proposal(&self, request: &ProposeRequest) -> Instant {
+        let is_parent_final = request.parent == self.chain.get_delivered().digest;
+        if request.follows_nullification && !is_parent_final {
+            // Only a descendant can finalize the parent now.
+            self.pacemaker.get_earliest_proposal()
+        } else {
+            self.pacemaker.get_latest_proposal()
+        }
+    }
+
+    pub(super) fn get_proposal_deadline(&self) -> Option<Instant> {
+        let latest = self.get_latest_proposal(&self.proposal.as_ref()?.request);
+        let earliest = self.pacemaker.get_earliest_proposal();
+        Some(if self.now < earliest { earliest } else { latest })
+    }
+
+    pub(super) fn drop_cancelled_proposal(&mut self) {
+        self.proposal.take_if(|proposal| proposal.request.reply.is_closed());
+    }
+}

@@ -1,0 +1,89 @@
+//! Building the frames that leave this replica.
+
+use std::time::Instant;
+
+use selex_types::ReplicaSet;
+
+use super::{Action, Node};
+use crate::Urgency;
+use crate::engine::Engine;
+use crate::fetcher::Fetch;
+use crate::wire::{self, Header, Message};
+
+impl Node {
+    pub(super) fn create_header(&self) -> Header {
+        let mut suspects = self.pacemaker.suspicion.get_suspects();
+        if !self.may_sign() || self.chain.is_behind() {
+            suspects.insert(self.config.replica);
+        }
+        Header {
+            position: self.engine.as_ref().map(Engine::get_position).unwrap_or_default(),
+            suspects,
+            is_abandoning: self.pacemaker.is_abandoning(self.now),
+            is_rejoining: !self.rejoin.is_complete(),
+        }
+    }
+
+    /// Sends released engine outputs, block requests, and this replica's header if it is due.
+    pub(super) fn send_due_frames(&mut self) {
+        while let Some((recipients, messages)) =
+            self.outbox.release_frame(self.peers, &self.log, self.now)
+        {
+            self.send(recipients, messages, Urgency::Immediate);
+        }
+        self.fetches.extend(self.chain.list_fetches());
+        let (suspects, timeout) =
+            (self.pacemaker.suspicion.get_suspects(), self.pacemaker.get_timeout());
+        let requests = self.fetcher.update(&self.fetches, self.peers, suspects, timeout, self.now);
+        for (peer, Fetch { digest, count }) in requests {
+            let request = Message::BlockRequest { digest, count };
+            self.send(ReplicaSet::single(peer), vec![request], Urgency::Immediate);
+        }
+        if self.get_announcement_deadline().is_some_and(|deadline| deadline <= self.now) {
+            let certificates = self.outbox.take_unsent_certificates();
+            self.send(self.peers, certificates, Urgency::Immediate);
+        }
+    }
+
+    /// Returns when the header and the unsent certificates need a frame of their own, because no
+    /// vote has carried them.
+    pub(super) fn get_announcement_deadline(&self) -> Option<Instant> {
+        let (header, (announced, announced_at)) = (self.create_header(), self.announcement);
+        let is_news = if header.is_abandoning {
+            (header.position, true) != (announced.position, announced.is_abandoning)
+        } else {
+            header.suspects.difference(announced.suspects).contains(self.pacemaker.get_leader())
+        };
+        if is_news && !self.outbox.has_held_output() {
+            return Some(self.now);
+        }
+        let waiting_since =
+            [self.outbox.get_unsent_since(), header.is_abandoning.then_some(announced_at)];
+        Some(waiting_since.into_iter().flatten().min()? + self.pacemaker.get_retry_interval())
+    }
+
+    pub(super) fn send(
+        &mut self,
+        recipients: ReplicaSet,
+        messages: Vec<Message>,
+        urgency: Urgency,
+    ) {
+        let header = self.create_header();
+        if recipients == self.peers && urgency == Urgency::Immediate {
+            self.announcement = (header, self.now);
+        }
+        let mut emit = |(recipients, messages): (ReplicaSet, Vec<Message>)| {
+            if !recipients.is_empty() {
+                let frame = wire::encode_frame(header, &messages);
+                self.actions.push(Action::Send(recipients, frame, urgency));
+            }
+        };
+        match self.equivocator.as_mut().zip(self.engine.as_ref()) {
+            Some((equivocator, engine)) => {
+                let frames = equivocator.split_frame(engine.get_scheme(), recipients, messages);
+                frames.into_iter().for_each(emit);
+            }
+            None => emit((recipients, messages)),
+        }
+    }
+}

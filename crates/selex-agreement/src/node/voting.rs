@@ -1,0 +1,141 @@
+//! Answering the engine's requests to verify and to certify a block.
+//!
+//! A positive answer makes the engine vote. Each is given only after the block and its undelivered
+//! ancestors are appended to the log, so the vote cannot leave before they are durable.
+
+use selex_types::{Digest, Height};
+
+use super::{Action, Node};
+use crate::block::BlockBody;
+use crate::chain::Ancestry;
+use crate::engine::VerifyRequest;
+use crate::fetcher::Fetch;
+use crate::{BlockId, Verdict};
+
+pub struct Verification {
+    request: VerifyRequest,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Waits for the block, its ancestors, or the acknowledgement of earlier blocks.
+    Waiting,
+    AtApplication,
+    Judged(Verdict),
+}
+
+impl Node {
+    /// Advances the engine's requests, and returns whether the engine got an answer.
+    pub(super) fn answer_requests(&mut self) -> bool {
+        self.fetches.clear();
+        self.drop_cancelled_proposal();
+        self.verification.take_if(|verification| verification.request.reply.is_closed());
+        self.certifications.retain(|request| !request.reply.is_closed());
+        self.may_sign()
+            && (self.poll_certifications() | self.poll_verification() | self.poll_proposal())
+    }
+
+    pub(super) fn start_verification(&mut self, request: VerifyRequest) {
+        let is_empty = request.digest == request.parent
+            || self.chain.store.get(request.digest).is_some_and(|block| block.payload.is_empty());
+        self.pacemaker.record_peer_proposal(!is_empty, self.now);
+        self.verification = Some(Verification { request, stage: Stage::Waiting });
+    }
+
+    /// Takes the result of the latest [`Action::Verify`].
+    pub fn handle_verdict(&mut self, verdict: Verdict) {
+        if let Some(verification) = &mut self.verification
+            && verification.stage == Stage::AtApplication
+        {
+            verification.stage = Stage::Judged(verdict);
+        }
+    }
+
+    fn poll_verification(&mut self) -> bool {
+        let Some(mut verification) = self.verification.take() else { return false };
+        let VerifyRequest { parent, digest, .. } = verification.request;
+        if verification.stage == Stage::Waiting {
+            verification.stage = self.check_proposal(parent, digest);
+        }
+        match verification.stage {
+            Stage::Judged(Verdict::Valid) if self.persist_ancestry(digest) => {
+                return verification.request.reply.send(true).is_ok();
+            }
+            Stage::Judged(Verdict::Invalid) => self.pacemaker.report_faulty_leader(self.now),
+            Stage::Judged(Verdict::Abstain) => {}
+            _ => self.verification = Some(verification),
+        }
+        false
+    }
+
+    fn check_proposal(&mut self, parent: Digest, digest: Digest) -> Stage {
+        if digest == parent {
+            return Stage::Judged(Verdict::Valid);
+        }
+        let Some(ancestry) = self.find_ancestry(parent) else { return Stage::Waiting };
+        let Some(block) = self.chain.store.get(digest) else {
+            self.fetches.push(Fetch { digest, count: 1 });
+            return Stage::Waiting;
+        };
+        if ancestry.tip.height.next() > self.chain.get_voting_limit() {
+            return Stage::Waiting;
+        }
+        match self.check_header(block, ancestry.tip) {
+            Verdict::Valid => {
+                let (block, ancestors) = (block.to_block(digest), ancestry.blocks);
+                self.actions.push(Action::Verify { block, ancestors });
+                Stage::AtApplication
+            }
+            verdict => Stage::Judged(verdict),
+        }
+    }
+
+    fn check_header(&self, block: &BlockBody, parent: BlockId) -> Verdict {
+        if block.parent != parent.digest
+            || block.height != parent.height.next()
+            || block.time <= parent.time
+            || self.is_past_epoch(block.height)
+        {
+            return Verdict::Invalid;
+        }
+        let skew = self.config.timeouts.max_clock_skew;
+        // The smallest possible time is accepted, so that a clock that steps back stops nothing.
+        let is_too_late = block.time > self.wall_time + skew && block.time.0 - parent.time.0 > 1;
+        if is_too_late || block.time + skew < self.wall_time {
+            tracing::warn!(%block.time, %self.wall_time, "a block's time is far from the clock");
+            return Verdict::Abstain;
+        }
+        Verdict::Valid
+    }
+
+    fn poll_certifications(&mut self) -> bool {
+        let mut has_answered = false;
+        for request in std::mem::take(&mut self.certifications) {
+            if self.persist_ancestry(request.digest) {
+                has_answered |= request.reply.send(true).is_ok();
+            } else {
+                self.certifications.push(request);
+            }
+        }
+        has_answered
+    }
+
+    /// Appends the block `tip` and its undelivered ancestors to the log, if all are present.
+    fn persist_ancestry(&mut self, tip: Digest) -> bool {
+        let Some(ancestry) = self.find_ancestry(tip) else { return false };
+        for block in ancestry.blocks {
+            self.chain.store.persist(block.digest, &mut self.log);
+        }
+        true
+    }
+
+    /// Returns the path to `tip`, or arranges to fetch what is absent.
+    pub(super) fn find_ancestry(&mut self, tip: Digest) -> Option<Ancestry> {
+        self.chain.get_ancestry(tip).map_err(|fetch| self.fetches.extend(fetch)).ok()
+    }
+
+    pub(super) fn is_past_epoch(&self, height: Height) -> bool {
+        self.epochs.get_last_height().is_some_and(|last_height| height > last_height)
+    }
+}

@@ -1,0 +1,151 @@
+//! The engine's outputs, on their way out.
+//!
+//! This is where votes become durable before they count. A vote is held until the log has it.
+//! Certificates and resolver messages may contain this replica's votes, so they queue behind them.
+//! A finalization takes local effect once this replica's own finalize votes are durable.
+//!
+//! Peers normally assemble each certificate from the votes, so a certificate has no frame of its
+//! own: it leaves with the next vote, or after a delay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use bytes::Bytes;
+use selex_types::{Digest, ReplicaSet};
+
+use crate::engine::{Kind, Statement};
+use crate::log::{Log, WriteNumber};
+use crate::wire::{Channel, Message, Position};
+
+#[derive(Default)]
+pub struct Outbox {
+    held: VecDeque<(WriteNumber, Output)>,
+    held_finalizations: VecDeque<(WriteNumber, Finalization)>,
+    last_vote_write: WriteNumber,
+    last_finalize_vote_write: WriteNumber,
+    /// The newest released certificate of each kind.
+    certificates: BTreeMap<Kind, ReleasedCertificate>,
+    /// When the oldest unsent certificate was released.
+    unsent_since: Option<Instant>,
+}
+
+enum Output {
+    Vote(Message),
+    Resolver(ReplicaSet, Message),
+    Certificate(Position, Kind, Bytes),
+}
+
+pub struct Finalization {
+    pub digest: Digest,
+    pub position: Position,
+    pub certificate: Bytes,
+}
+
+struct ReleasedCertificate {
+    position: Position,
+    bytes: Bytes,
+    is_sent: bool,
+}
+
+/// The most outputs that wait for a stalled disk. The engine repeats what is dropped beyond it.
+const MAX_HELD_COUNT: usize = 4096;
+
+impl Outbox {
+    pub fn add_vote(&mut self, epoch: u64, bytes: Bytes, log: &mut Log) {
+        self.last_vote_write = log.request_write();
+        if Statement::decode(Channel::Vote, &bytes).is_some_and(|vote| vote.kind == Kind::Finalize)
+        {
+            self.last_finalize_vote_write = self.last_vote_write;
+        }
+        self.hold(Output::Vote(Message::Engine { epoch, channel: Channel::Vote, bytes }));
+    }
+
+    pub fn add_resolver_message(&mut self, epoch: u64, recipients: ReplicaSet, bytes: Bytes) {
+        let message = Message::Engine { epoch, channel: Channel::Resolver, bytes };
+        self.hold(Output::Resolver(recipients, message));
+    }
+
+    pub fn add_certificate(&mut self, epoch: u64, statement: Statement, bytes: Bytes) {
+        let position = Position { epoch, view: statement.view };
+        if let (Kind::Finalize, Some(digest)) = (statement.kind, statement.digest)
+            && self.held_finalizations.len() < MAX_HELD_COUNT
+        {
+            let finalization = Finalization { digest, position, certificate: bytes.clone() };
+            self.held_finalizations.push_back((self.last_finalize_vote_write, finalization));
+        }
+        self.hold(Output::Certificate(position, statement.kind, bytes));
+    }
+
+    fn hold(&mut self, output: Output) {
+        if self.held.len() < MAX_HELD_COUNT {
+            self.held.push_back((self.last_vote_write, output));
+        }
+    }
+
+    pub fn release_finalization(&mut self, log: &Log) -> Option<Finalization> {
+        pop_durable(&mut self.held_finalizations, log)
+    }
+
+    /// Returns the recipients and messages of the next frame that may leave.
+    pub fn release_frame(
+        &mut self,
+        peers: ReplicaSet,
+        log: &Log,
+        now: Instant,
+    ) -> Option<(ReplicaSet, Vec<Message>)> {
+        loop {
+            match pop_durable(&mut self.held, log)? {
+                Output::Vote(vote) => {
+                    let mut messages = self.take_unsent_certificates();
+                    messages.push(vote);
+                    return Some((peers, messages));
+                }
+                Output::Resolver(recipients, message) => {
+                    return Some((recipients.intersection(peers), vec![message]));
+                }
+                Output::Certificate(position, kind, bytes) => {
+                    if self.certificates.get(&kind).is_none_or(|old| old.position < position) {
+                        let certificate = ReleasedCertificate { position, bytes, is_sent: false };
+                        self.certificates.insert(kind, certificate);
+                        self.unsent_since.get_or_insert(now);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn take_unsent_certificates(&mut self) -> Vec<Message> {
+        self.unsent_since = None;
+        let unsent = self.certificates.values_mut().filter(|certificate| !certificate.is_sent);
+        unsent
+            .map(|certificate| {
+                certificate.is_sent = true;
+                certificate.to_message()
+            })
+            .collect()
+    }
+
+    pub fn has_held_output(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn get_unsent_since(&self) -> Option<Instant> {
+        self.unsent_since
+    }
+
+    /// Returns the certificates that bring a peer to this replica's view.
+    pub fn list_newest_certificates(&self) -> Vec<Message> {
+        self.certificates.values().map(ReleasedCertificate::to_message).collect()
+    }
+}
+
+impl ReleasedCertificate {
+    fn to_message(&self) -> Message {
+        let (epoch, bytes) = (self.position.epoch, self.bytes.clone());
+        Message::Engine { epoch, channel: Channel::Certificate, bytes }
+    }
+}
+
+fn pop_durable<T>(queue: &mut VecDeque<(WriteNumber, T)>, log: &Log) -> Option<T> {
+    queue.pop_front_if(|(write, _)| *write <= log.get_durable_write()).map(|(_, item)| item)
+}

@@ -1,0 +1,91 @@
+//! The restart rule.
+//!
+//! A replica cannot tell a current disk from an old or an empty one, so after every start it may
+//! have cast votes that it has forgotten. It probes its peers until it holds certificates for the
+//! views that 2f of them report. A forgotten vote is then at most in the first view of the next
+//! term, because a quorum took part in the view before it. The replica votes again after a
+//! finalization at or past that view.
+//!
+//! If nothing is finalized for the rejoin timeout, the quorum needs this replica, and it votes on
+//! the basis of its disk. A replica whose disk is not current then counts among the f faulty ones.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use selex_types::{Quorums, ReplicaId, ReplicaSet};
+
+use crate::engine::get_next_term_start;
+use crate::wire::Position;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+
+pub enum Rejoin {
+    Probing { nonce: u64, answers: BTreeMap<ReplicaId, Position>, next_probe_at: Instant },
+    SittingOut { until: Position, finalized: Position, stuck_at: Instant },
+    Complete,
+}
+
+impl Rejoin {
+    pub fn new(nonce: u64, now: Instant) -> Self {
+        Self::Probing { nonce, answers: BTreeMap::new(), next_probe_at: now }
+    }
+
+    pub fn handle_answer(&mut self, sender: ReplicaId, answered_nonce: u64, position: Position) {
+        if let Self::Probing { nonce, answers, .. } = self
+            && *nonce == answered_nonce
+        {
+            answers.entry(sender).or_insert(position);
+        }
+    }
+
+    /// Returns the peers to probe now, and the nonce.
+    pub fn poll_probe(&mut self, peers: ReplicaSet, now: Instant) -> Option<(ReplicaSet, u64)> {
+        let Self::Probing { nonce, next_probe_at, .. } = self else { return None };
+        (now >= *next_probe_at).then(|| {
+            *next_probe_at = now + PROBE_INTERVAL;
+            (peers, *nonce)
+        })
+    }
+
+    /// `observed` and `latest_finalized` come from verified certificates.
+    pub fn update(
+        &mut self,
+        quorums: Quorums,
+        observed: Position,
+        latest_finalized: Position,
+        timeout: Duration,
+        now: Instant,
+    ) {
+        match self {
+            Self::Probing { answers, .. } => {
+                let confirmed_count = answers.values().filter(|&&view| view <= observed).count();
+                if confirmed_count + 1 >= quorums.strong() {
+                    let until = Position { view: get_next_term_start(observed.view), ..observed };
+                    let stuck_at = now + timeout;
+                    *self = Self::SittingOut { until, finalized: latest_finalized, stuck_at };
+                }
+            }
+            Self::SittingOut { until, finalized, stuck_at } => {
+                if latest_finalized > *finalized && latest_finalized.view > 0 {
+                    (*finalized, *stuck_at) = (latest_finalized, now + timeout);
+                }
+                if *finalized >= *until || now >= *stuck_at {
+                    *self = Self::Complete;
+                }
+            }
+            Self::Complete => {}
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        matches!(self, Self::Complete)
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        match *self {
+            Self::Probing { next_probe_at, .. } => Some(next_probe_at),
+            Self::SittingOut { stuck_at, .. } => Some(stuck_at),
+            Self::Complete => None,
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Segment files in memory. A crash tears the write in progress.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_utils::sync::Mutex;
+use futures::future::BoxFuture;
+
+use crate::Error;
+use crate::log::{Disk, Write};
+
+#[derive(Clone, Default)]
+pub struct MemoryDisk(pub Arc<Mutex<DiskState>>);
+
+#[derive(Default)]
+pub struct DiskState {
+    pub files: Vec<Vec<u8>>,
+    pub latency: Duration,
+    pub is_full: bool,
+    in_progress: Option<Write>,
+}
+
+impl MemoryDisk {
+    /// Returns an independent disk with the same durable contents.
+    pub fn copy(&self) -> Self {
+        let state = self.0.lock();
+        let copy = DiskState {
+            files: state.files.clone(),
+            latency: state.latency,
+            ..DiskState::default()
+        };
+        Self(Arc::new(Mutex::new(copy)))
+    }
+
+    /// Ends the write in progress, of which only the first `byte_count` bytes reach the disk.
+    pub fn finish_write(&self, byte_count: usize) {
+        let mut state = self.0.lock();
+        let Some(write) = state.in_progress.take() else { return };
+        let bytes = &write.bytes[..byte_count.min(write.bytes.len())];
+        let file_count = state.files.len().max(write.file_count);
+        state.files.resize(file_count, Vec::new());
+        let file = &mut state.files[write.file_index];
+        let end = write.offset + bytes.len();
+        if file.len() < end {
+            file.extend(vec![0; end - file.len()]);
+        }
+        file[write.offset..end].copy_from_slice(bytes);
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn read_file(&mut self, file_index: usize) -> Result<Option<Vec<u8>>, Error> {
+        Ok(self.0.lock().files.get(file_index).cloned())
+    }
+
+    fn write(&mut self, write: Write) -> BoxFuture<'static, Result<(), Error>> {
+        let disk = self.clone();
+        let mut state = self.0.lock();
+        let (latency, is_full) = (state.latency, state.is_full);
+        state.in_progress = Some(write);
+        Box::pin(async move {
+            tokio::time::sleep(latency).await;
+            if is_full {
+                let source = io::ErrorKind::StorageFull.into();
+                return Err(Error::Disk { operation: "write", path: "memory".into(), source });
+            }
+            disk.finish_write(usize::MAX);
+            Ok(())
+        })
+    }
+}

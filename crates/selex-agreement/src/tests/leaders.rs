@@ -1,0 +1,93 @@
+//! Faulty leaders cost one short gap, and are then skipped. Times are simulated.
+
+use selex_types::{ReplicaId, ReplicaSet};
+
+use super::application::Behavior;
+use super::cluster::Cluster;
+use super::millis;
+
+/// Applies `inject_fault` to the current leader and the next two, which is the worst case.
+async fn check_three_faulty_leaders(
+    inject_fault: impl Fn(&mut Cluster, usize),
+) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::start(10, 1).await;
+    cluster.run_for(millis(100)).await;
+    let leader = cluster.get_status(0).leader.unwrap().index();
+    let faulty = [leader, (leader + 1) % 10, (leader + 2) % 10];
+    faulty.into_iter().for_each(|index| inject_fault(&mut cluster, index));
+    let transition = cluster.measure_max_latency(millis(1000)).await;
+    let steady = cluster.measure_max_latency(millis(2500)).await;
+    assert!(transition < millis(200) && steady <= millis(40), "{transition:?}, then {steady:?}");
+    let expected: ReplicaSet = faulty.into_iter().map(|index| ReplicaId(index as u8)).collect();
+    assert_eq!(cluster.get_status((leader + 3) % 10).skipped_leaders, expected);
+    (cluster, faulty)
+}
+
+#[tokio::test(start_paused = true)]
+async fn crashed_leaders_are_skipped() {
+    check_three_faulty_leaders(Cluster::crash).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_leaders_are_skipped_and_catch_up_without_a_gap() {
+    let (mut cluster, faulty) =
+        check_three_faulty_leaders(|cluster, index| cluster.set_paused(index, true)).await;
+    faulty.into_iter().for_each(|index| cluster.set_paused(index, false));
+    assert!(cluster.measure_max_latency(millis(1000)).await <= millis(40));
+    cluster.wait_for_recovery(millis(100)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_with_slow_links_are_skipped() {
+    check_three_faulty_leaders(|cluster, index| {
+        cluster.update_endpoint(index, |endpoint| endpoint.delay = millis(20));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_that_propose_late_are_skipped() {
+    let behavior = Behavior::ProposesLate(millis(60));
+    check_three_faulty_leaders(|cluster, index| cluster.set_behavior(index, behavior)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn equivocating_leaders_are_skipped() {
+    check_three_faulty_leaders(|cluster, index| cluster.set_equivocating(index)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_of_invalid_blocks_are_skipped() {
+    let behavior = Behavior::ProposesInvalidBlocks;
+    check_three_faulty_leaders(|cluster, index| cluster.set_behavior(index, behavior)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn censoring_leader_is_skipped() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.set_behavior(2, Behavior::ProposesNothing);
+    assert!(cluster.measure_max_latency(millis(2000)).await < millis(200));
+    assert!(cluster.measure_max_latency(millis(2000)).await <= millis(40));
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_most_f_avoided_leaders_are_skipped() {
+    let mut cluster = Cluster::start(4, 1).await;
+    (0..4).for_each(|index| cluster.get_handle(index).set_avoided_leaders(ReplicaSet::all(4)));
+    cluster.run_for(millis(100)).await;
+    assert!(cluster.measure_max_latency(millis(2000)).await <= millis(40));
+    assert_eq!(cluster.get_status(3).skipped_leaders.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_accusations_of_f_replicas_skip_no_correct_leader() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.run_for(millis(200)).await;
+    cluster.update_endpoint(3, |endpoint| {
+        endpoint.rewrite = Some(Box::new(|header, _| {
+            (header.suspects, header.is_abandoning) = (ReplicaSet::all(3), true);
+        }));
+    });
+    assert!(cluster.measure_max_latency(millis(2000)).await <= millis(32));
+    assert_eq!(cluster.get_status(0).skipped_leaders, ReplicaSet::EMPTY);
+}

@@ -1,0 +1,126 @@
+//! Ordering without replica faults, and under network faults.
+
+use bytes::Bytes;
+use selex_types::ReplicaId;
+use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
+
+use super::application::Behavior;
+use super::cluster::Cluster;
+use super::millis;
+use crate::wire::{self, Channel, Header, Message, Position};
+
+#[tokio::test(start_paused = true)]
+async fn busy_cluster_orders_a_block_per_interval_with_two_syncs() {
+    let mut cluster = Cluster::start(10, 1).await;
+    cluster.run_for(millis(200)).await;
+    let before = cluster.get_status(0);
+    assert!(cluster.measure_max_latency(millis(1000)).await <= millis(32));
+    let after = cluster.get_status(0);
+    let block_count = after.finalized_height.0 - before.finalized_height.0;
+    assert!((45..=53).contains(&block_count), "{block_count} blocks");
+    assert!(after.sync_count - before.sync_count <= 2 * block_count + 2);
+    assert_eq!(after.timeout_count, before.timeout_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_replica_orders_requests() {
+    let mut cluster = Cluster::start(1, 1).await;
+    assert!(cluster.measure_max_latency(millis(500)).await <= millis(32));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_cluster_orders_few_blocks_but_a_new_request_at_once() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.is_loaded = false;
+    cluster.run_for(millis(1000)).await;
+    let before = cluster.get_status(0);
+    cluster.run_for(millis(4100)).await;
+    let after = cluster.get_status(0);
+    assert!((18..=21).contains(&(after.finalized_height.0 - before.finalized_height.0)));
+    assert_eq!(after.timeout_count, before.timeout_count);
+    cluster.submit_request();
+    cluster.run_for(millis(30)).await;
+    let world = cluster.world.lock();
+    assert_eq!(world.latencies.len(), world.submitted_at.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn largest_blocks_are_ordered_and_log_files_are_reused() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.checkpoint_interval = 2;
+    cluster.world.lock().padding_bytes = MAX_BLOCK_BYTES - 20;
+    cluster.measure_max_latency(millis(400)).await;
+    assert!(cluster.instances[0].disk.0.lock().files.len() <= 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordering_waits_for_acknowledgements() {
+    let mut cluster = Cluster::start(4, 1).await;
+    let limit = cluster.get_height().0 + MEMBERSHIP_ACTIVATION_DELAY;
+    (0..4).for_each(|index| cluster.set_behavior(index, Behavior::WithholdsAcknowledgements));
+    cluster.run_for(millis(3000)).await;
+    let height = cluster.get_height();
+    assert!((limit - 1..=limit).contains(&height.0), "height {height}, limit {limit}");
+    (0..4).for_each(|index| cluster.get_handle(index).acknowledge(height));
+    cluster.wait_for_recovery(millis(300)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn timeout_adapts_to_a_network_that_is_slower_than_it() {
+    let mut cluster = Cluster::start(4, 1).await;
+    (0..4)
+        .for_each(|index| cluster.update_endpoint(index, |endpoint| endpoint.delay = millis(150)));
+    cluster.run_for(millis(10_000)).await;
+    let timeout_count = cluster.get_status(0).timeout_count;
+    assert!(cluster.measure_max_latency(millis(10_000)).await < millis(1000));
+    assert_eq!(cluster.get_status(0).timeout_count, timeout_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordering_resumes_soon_after_a_long_loss_of_quorum() {
+    let mut cluster = Cluster::start(4, 1).await;
+    (0..2).for_each(|index| cluster.update_endpoint(index, |endpoint| endpoint.side = 1));
+    cluster.run_for(millis(100)).await;
+    let height = cluster.get_height();
+    cluster.run_for(millis(60_000)).await;
+    assert_eq!(cluster.get_height(), height);
+    (0..2).for_each(|index| cluster.update_endpoint(index, |endpoint| endpoint.side = 0));
+    cluster.wait_for_recovery(millis(300)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordering_continues_under_message_loss() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.links.lock().loss_probability = 0.2;
+    cluster.measure_max_latency(millis(5000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn malformed_frames_harm_nothing() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.crash(3);
+    let position = Position { epoch: u64::MAX, view: u64::MAX };
+    let header = Header { position, is_abandoning: true, ..Header::default() };
+    let mut frames = vec![Bytes::new(), Bytes::from(vec![0xff; 100])];
+    for channel in [Channel::Vote, Channel::Certificate, Channel::Resolver] {
+        let message = Message::Engine { epoch: 0, channel, bytes: vec![1; 70].into() };
+        frames.push(wire::encode_frame(header, &[message]));
+    }
+    for frame in frames {
+        for sender in [0, 3, 200] {
+            cluster.get_handle(0).receive(ReplicaId(sender), frame.clone());
+        }
+        assert!(cluster.measure_max_latency(millis(1100)).await < millis(200));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocks_of_a_leader_with_a_wrong_clock_are_not_ordered() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.instances[2].clock_offset = millis(3_600_000);
+    cluster.restart(2);
+    assert!(cluster.measure_max_latency(millis(4000)).await < millis(200));
+    assert!(cluster.get_status(0).skipped_leaders.contains(ReplicaId(2)));
+    let (_, &(last, _)) = cluster.world.lock().order.last_key_value().unwrap();
+    assert!(last.time.0 < 10_000_000);
+}

@@ -1,0 +1,152 @@
+//! Restarts from current, old and empty disks, and catching up.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use selex_types::{Digest, Height};
+
+use super::cluster::Cluster;
+use super::millis;
+use crate::Error;
+use crate::log::Log;
+use crate::wire::Message;
+
+#[tokio::test(start_paused = true)]
+async fn power_loss_on_all_replicas_loses_no_delivered_block() {
+    let mut cluster = Cluster::start(4, 1).await;
+    // The crashes fall on every phase of a view. Delivery checks the order against the first one.
+    for offset in 0..12 {
+        cluster.run_for(millis(100 + 2 * offset)).await;
+        (0..4).for_each(|index| cluster.restart(index));
+        cluster.wait_for_recovery(millis(1500)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn block_is_on_the_disks_of_a_quorum_when_it_is_first_delivered() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.instances.iter().for_each(|instance| instance.disk.0.lock().latency = millis(15));
+    for _ in 0..10 {
+        let previous = cluster.get_height();
+        cluster.wait_until(millis(500), "a block", |cluster| cluster.get_height() > previous).await;
+        let digest = cluster.world.lock().order.last_key_value().unwrap().1.0.digest;
+        let holder_count = (0..4).filter(|&index| has_block(&cluster, index, digest)).count();
+        assert!(holder_count >= 3, "{holder_count} holders");
+    }
+}
+
+fn has_block(cluster: &Cluster, index: usize, digest: Digest) -> bool {
+    let mut disk = cluster.instances[index].disk.copy();
+    let owner = cluster.create_config(index, Vec::new()).compute_log_owner();
+    let (_, blocks) = Log::recover(&mut disk, owner, Height(0), StdRng::seed_from_u64(0)).unwrap();
+    blocks.iter().any(|block| block.compute_digest() == digest)
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_with_a_stalled_disk_sends_no_vote() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.instances[0].disk.0.lock().latency = millis(10_000);
+    cluster.run_for(millis(10)).await;
+    let vote_count = cluster.update_endpoint(0, |endpoint| endpoint.vote_count);
+    assert!(cluster.measure_max_latency(millis(2000)).await < millis(200));
+    assert_eq!(cluster.update_endpoint(0, |endpoint| endpoint.vote_count), vote_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_replica_redelivers_from_its_disk_but_does_not_vote() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.checkpoint_interval = u64::MAX;
+    cluster.run_for(millis(500)).await;
+    let height = cluster.get_applied_height(0);
+    cluster.update_endpoint(0, |endpoint| (endpoint.side, endpoint.vote_count) = (1, 0));
+    cluster.restart(0);
+    cluster.run_for(millis(5000)).await;
+    assert!(cluster.get_applied_height(0).0 + 1 >= height.0);
+    assert_eq!(cluster.update_endpoint(0, |endpoint| endpoint.vote_count), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_replica_in_turn_is_wiped_and_votes_again() {
+    let mut cluster = Cluster::start(4, 1).await;
+    for index in (0..4).chain(0..4) {
+        cluster.run_for(millis(500 + 3 * index as u64)).await;
+        cluster.wipe(index);
+        cluster.restart(index);
+        cluster.wait_for_recovery(millis(1000)).await;
+    }
+    assert!(cluster.instances[0].checkpoint.height > Height(100), "peers pruned");
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_with_a_rolled_back_disk_casts_no_conflicting_vote() {
+    let mut cluster = Cluster::start(4, 1).await;
+    for age in [4, 10, 30, 1000] {
+        let leader = cluster.get_status(0).leader.unwrap().index();
+        let instance = &cluster.instances[leader];
+        let (disk, checkpoint) = (instance.disk.copy(), instance.checkpoint);
+        cluster.run_for(millis(age)).await;
+        cluster.crash(leader);
+        (cluster.instances[leader].disk, cluster.instances[leader].checkpoint) = (disk, checkpoint);
+        cluster.restart(leader);
+        cluster.wait_for_recovery(millis(1000)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordering_resumes_when_one_of_f_plus_one_absent_replicas_returns() {
+    let mut cluster = Cluster::start(10, 1).await;
+    (0..3).for_each(|index| cluster.crash(index));
+    cluster.run_for(millis(2000)).await;
+    cluster.crash(3);
+    cluster.run_for(millis(3000)).await;
+    cluster.restart(0);
+    cluster.wait_for_recovery(millis(2000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn catch_up_ignores_false_views_and_a_peer_that_serves_nothing() {
+    let mut cluster = Cluster::start(7, 1).await;
+    cluster.checkpoint_interval = u64::MAX;
+    cluster.world.lock().padding_bytes = 100 << 10;
+    cluster.crash(0);
+    cluster.update_endpoint(1, |endpoint| {
+        endpoint.rewrite = Some(Box::new(|header, messages| {
+            header.position.view += 1_000_000;
+            messages.retain(|message| !matches!(message, Message::BlockResponse { .. }));
+        }));
+    });
+    cluster.run_for(millis(2000)).await;
+    let height = cluster.get_height();
+    cluster.restart(0);
+    let has_caught_up = |cluster: &Cluster| cluster.get_applied_height(0) >= height;
+    cluster.wait_until(millis(200), "the catch-up", has_caught_up).await;
+    cluster.wait_for_recovery(millis(1000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disk_stops_the_replica_and_a_restart_recovers() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.instances[0].disk.0.lock().is_full = true;
+    cluster.run_for(millis(200)).await;
+    let result = cluster.instances[0].task.take().unwrap().await.unwrap();
+    assert!(matches!(result, Err(Error::Disk { .. })), "{result:?}");
+    cluster.instances[0].disk.0.lock().is_full = false;
+    cluster.restart(0);
+    cluster.wait_for_recovery(millis(1000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_without_any_log_continues_from_a_shared_checkpoint() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.run_for(millis(1000)).await;
+    let checkpoint = cluster.instances[0].checkpoint;
+    assert!(checkpoint.height > Height(0));
+    cluster.world.lock().order.split_off(&checkpoint.height.next());
+    for index in 0..4 {
+        // The views start again from 1.
+        cluster.update_endpoint(index, |endpoint| endpoint.is_faulty = true);
+        cluster.wipe(index);
+        cluster.instances[index].checkpoint = checkpoint;
+        cluster.restart(index);
+    }
+    cluster.wait_for_recovery(millis(2000)).await;
+}

@@ -1,0 +1,120 @@
+//! The messages between replicas.
+//!
+//! A frame is a version, a [`Header`], and up to [`MAX_FRAME_MESSAGE_COUNT`] messages. Every frame
+//! thus tells the receiver where the sender stands, at no extra cost in system calls.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use selex_types::limits::WIRE_VERSION;
+use selex_types::{Digest, ReplicaSet};
+
+use crate::BlockId;
+use crate::block::BlockBody;
+
+const MAX_FRAME_MESSAGE_COUNT: usize = 8;
+/// Exceeds the size of a certificate of the largest membership.
+const MAX_ENGINE_MESSAGE_BYTES: usize = 8 << 10;
+
+/// A view of an epoch. The default precedes every view.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Position {
+    pub epoch: u64,
+    pub view: u64,
+}
+
+/// Unsigned claims of the sender. They affect timing, and never what is final.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub position: Position,
+    /// The replicas that should not lead. It includes the sender while that cannot lead.
+    pub suspects: ReplicaSet,
+    /// The sender wants to abandon the term of `position`.
+    pub is_abandoning: bool,
+    /// The sender needs views to pass before it may vote.
+    pub is_rejoining: bool,
+}
+
+/// The library's network channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Channel {
+    Vote,
+    Certificate,
+    Resolver,
+}
+
+/// An epoch, and the block that its first block extends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Origin {
+    pub epoch: u64,
+    pub genesis: BlockId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Engine {
+        epoch: u64,
+        channel: Channel,
+        bytes: Bytes,
+    },
+    Proposal(BlockBody),
+    /// Asks for the block `digest` and its nearest ancestors, `count` blocks at most.
+    BlockRequest {
+        digest: Digest,
+        count: u64,
+    },
+    /// Newest first. Empty if the sender lacks the block.
+    BlockResponse {
+        digest: Digest,
+        blocks: Vec<BlockBody>,
+    },
+    /// Asks for a summary.
+    Probe {
+        nonce: u64,
+    },
+    /// The sender's epoch, or the one that it would start. Its newest certificates precede it.
+    Summary {
+        nonce: Option<u64>,
+        origin: Origin,
+    },
+}
+
+pub fn encode_frame(header: Header, messages: &[Message]) -> Bytes {
+    assert!(messages.len() <= MAX_FRAME_MESSAGE_COUNT, "{} messages in a frame", messages.len());
+    selex_types::encode(&(WIRE_VERSION, header, messages))
+}
+
+pub fn decode_frame(mut bytes: &[u8]) -> io::Result<(Header, Vec<Message>)> {
+    let reject = |reason: String| Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+    let version = u16::deserialize(&mut bytes)?;
+    if version != WIRE_VERSION {
+        return reject(format!("wire version {version} is not {WIRE_VERSION}"));
+    }
+    let (header, count) = <(Header, u32)>::deserialize(&mut bytes)?;
+    if count as usize > MAX_FRAME_MESSAGE_COUNT {
+        return reject(format!("{count} messages exceed the limit of {MAX_FRAME_MESSAGE_COUNT}"));
+    }
+    let messages =
+        (0..count).map(|_| Message::deserialize(&mut bytes)).collect::<io::Result<Vec<_>>>()?;
+    if !bytes.is_empty() {
+        return reject(format!("{} bytes follow the last message", bytes.len()));
+    }
+    if !messages.iter().all(Message::is_within_limits) {
+        return reject("a block, vote or certificate exceeds its size limit".to_owned());
+    }
+    Ok((header, messages))
+}
+
+impl Message {
+    fn is_within_limits(&self) -> bool {
+        match self {
+            Self::Engine { bytes, .. } => bytes.len() <= MAX_ENGINE_MESSAGE_BYTES,
+            Self::Proposal(block) => block.is_within_limits(),
+            Self::BlockResponse { blocks, .. } => blocks.iter().all(BlockBody::is_within_limits),
+            Self::BlockRequest { .. } | Self::Probe { .. } | Self::Summary { .. } => true,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use selex_operations::{Archiver, Backup, OperationError, audit_archive, reexecute_archive};
+use selex_service::ServiceFactory;
+use selex_types::{Failure, Sequence};
+use tempfile::{TempDir, tempdir};
+
+use crate::backup::run_backup;
+use crate::flip_bit;
+use crate::ledger::AppendService;
+use crate::mock_cluster::{Behavior, FAULTY_BEHAVIORS, MockCluster};
+
+/// Starts an archiver, executes `request_count` requests, and archives them.
+async fn archive_requests(cluster: &MockCluster, directory: &Path, request_count: usize) {
+    let mut archiver = Archiver::open(&cluster.connect(), directory).await.unwrap();
+    cluster.execute_requests(request_count);
+    archiver.archive_records().await.unwrap();
+}
+
+fn get_file_path(directory: &TempDir, sequence: u64) -> PathBuf {
+    directory.path().join(format!("{sequence:020}.history"))
+}
+
+fn get_audited_range(directory: &TempDir) -> Result<(u64, u64), OperationError> {
+    let summary = audit_archive(directory.path(), None, |_, _| ())?;
+    Ok((summary.base_sequence.0, summary.last_sequence.0))
+}
+
+#[tokio::test]
+async fn archive_is_complete_across_a_restart_while_three_replicas_misbehave() {
+    let run_scenario = |behavior| async move {
+        let (cluster, directory) =
+            (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+        // A new archiver asks these replicas first.
+        cluster.lock_state().behaviors[..3].fill(behavior);
+        archive_requests(&cluster, directory.path(), 100).await;
+        cluster.execute_requests(30);
+        archive_requests(&cluster, directory.path(), 100).await;
+        assert_eq!(get_audited_range(&directory).unwrap(), (50, 280), "{behavior:?}");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 4);
+    };
+    futures::future::join_all(FAULTY_BEHAVIORS.map(run_scenario)).await;
+}
+
+#[tokio::test]
+async fn archive_and_audit_follow_the_replacement_of_every_replica() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let first_config = cluster.get_config();
+    let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();
+    for index in 0..10 {
+        cluster.replace_replica(index).await;
+        cluster.execute_requests(5);
+        archiver.archive_records().await.unwrap();
+    }
+    let summary = audit_archive(directory.path(), Some(&first_config), |_, _| ()).unwrap();
+    assert_eq!((summary.last_sequence, summary.last_epoch), (Sequence(100), 10));
+}
+
+#[tokio::test]
+async fn archiver_reports_a_gap_a_second_archiver_and_another_cluster() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Corrupting).await, tempdir().unwrap());
+    let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();
+    cluster.execute_requests(10);
+    cluster.lock_state().oldest_retained = Sequence(52);
+    let result = archiver.archive_records().await;
+    assert!(matches!(
+        result,
+        Err(OperationError::HistoryDiscarded { first_missing: Sequence(51) })
+    ));
+
+    let result = Archiver::open(&cluster.connect(), directory.path()).await;
+    assert!(matches!(result, Err(OperationError::ArchiveLocked { .. })));
+    drop(archiver);
+    let other = MockCluster::start(Behavior::Correct).await;
+    let result = Archiver::open(&other.connect(), directory.path()).await;
+    assert!(matches!(result, Err(OperationError::InvalidFile { .. })));
+}
+
+#[tokio::test]
+async fn audit_detects_a_changed_truncated_or_missing_file() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    for _ in 0..3 {
+        archive_requests(&cluster, directory.path(), 10).await;
+    }
+    let path = get_file_path(&directory, 70);
+    let original = fs::read(&path).unwrap();
+    for offset in (0..original.len()).step_by(97) {
+        flip_bit(&path, offset);
+        assert!(get_audited_range(&directory).is_err(), "flipped a bit at -{offset}");
+        fs::write(&path, &original[..offset]).unwrap();
+        assert!(get_audited_range(&directory).is_err(), "truncated to {offset} bytes");
+        fs::write(&path, &original).unwrap();
+    }
+    fs::remove_file(path).unwrap();
+    let message = get_audited_range(&directory).unwrap_err().to_string();
+    assert!(message.contains("requests 61 to 70 are missing"), "{message}");
+
+    [50, 60].iter().for_each(|&old| fs::remove_file(get_file_path(&directory, old)).unwrap());
+    assert_eq!(get_audited_range(&directory).unwrap(), (70, 80));
+}
+
+#[tokio::test]
+async fn reexecution_from_a_backup_repeats_every_outcome_or_names_a_difference() {
+    let cluster = MockCluster::start(Behavior::Correct).await;
+    let [archive, early_backup, backup] = [(); 3].map(|()| tempdir().unwrap());
+    run_backup(&cluster.connect(), early_backup.path()).await.unwrap();
+    cluster.execute_requests(10);
+    archive_requests(&cluster, archive.path(), 40).await;
+    cluster.execute_requests(20);
+    run_backup(&cluster.connect(), backup.path()).await.unwrap();
+    archive_requests(&cluster, archive.path(), 1500).await;
+
+    let audit = audit_archive(archive.path(), None, |_, _| ()).unwrap();
+    let reexecute = |backup: &TempDir, create_service: ServiceFactory| {
+        let (backup, scratch) = (Backup::open(backup.path(), None)?, tempdir().unwrap());
+        reexecute_archive(
+            archive.path(),
+            &audit,
+            &backup,
+            create_service,
+            scratch.path(),
+            |_, _| (),
+        )
+    };
+    let same_service: ServiceFactory = |_| Ok(Arc::new(AppendService { divergence: u64::MAX }));
+    let history = cluster.lock_state().ledger.history.split_off(120);
+    let results = history.iter().map(|record| &record.outcome.result);
+    let expected_count =
+        results.filter(|result| !matches!(result, Err(Failure::UnknownObject(_)))).count();
+    assert!(expected_count < 1500);
+    assert_eq!(reexecute(&backup, same_service).unwrap(), expected_count as u64);
+
+    let result = reexecute(&early_backup, same_service);
+    assert!(matches!(result, Err(OperationError::BackupOutsideArchive { .. })), "{result:?}");
+    let result = reexecute(&backup, |_| Ok(Arc::new(AppendService { divergence: 1300 })));
+    assert!(
+        matches!(result, Err(OperationError::OutcomeMismatch { sequence, .. }) if sequence.0 >= 1300)
+    );
+}

@@ -1,0 +1,132 @@
+use std::fs;
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterDirectory, ProcessId};
+use selex_operations::{Backup, OperationError, RemoteCluster, create_backup, restore_cluster};
+use selex_replica::Topology;
+use selex_store::CheckpointStore;
+use selex_types::{ClientId, ReplicaId, SecretKey, Sequence, SessionId, StableCheckpoint};
+use tempfile::tempdir;
+
+use crate::flip_bit;
+use crate::mock_cluster::{Behavior, FAULTY_BEHAVIORS, MockCluster};
+
+pub async fn run_backup(
+    cluster: &RemoteCluster,
+    path: &Path,
+) -> Result<StableCheckpoint, OperationError> {
+    create_backup(cluster, Sequence(0), path, |_, _| ()).await
+}
+
+fn run_restore(
+    backup: &Path,
+    path: &Path,
+    keys: Option<&ClusterDirectory>,
+) -> Result<ClusterDirectory, OperationError> {
+    restore_cluster(
+        &Backup::open(backup, None)?,
+        path,
+        &Topology::create_local(4, 0, None)?,
+        keys,
+        || (),
+    )
+}
+
+#[tokio::test]
+async fn backup_has_the_latest_state_while_three_replicas_misbehave() {
+    for behavior in FAULTY_BEHAVIORS {
+        let (cluster, directory) = (MockCluster::start(behavior).await, tempdir().unwrap());
+        run_backup(&cluster.connect(), directory.path()).await.unwrap();
+
+        let backup = Backup::open(directory.path(), Some(&cluster.get_config())).unwrap();
+        let ledger = &cluster.lock_state().ledger;
+        let expected = &ledger.checkpoints[1].snapshot;
+        assert_eq!(backup.checkpoint().snapshot.root(), expected.root(), "{behavior:?}");
+        let objects = Mutex::new(Vec::new());
+        let result = backup.read_objects(|entry, object| {
+            objects.lock().unwrap().push((entry, object));
+            Ok(())
+        });
+        result.unwrap();
+        let objects = objects.into_inner().unwrap();
+        assert_eq!(objects.len(), expected.iter_objects().count());
+        assert!(objects.iter().all(|(entry, object)| ledger.versions[&entry.key()] == *object));
+    }
+}
+
+#[tokio::test]
+async fn failed_backup_leaves_nothing() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let path = directory.path().join("backup");
+    let unauthorized = RemoteCluster::connect(&cluster.get_config(), &SecretKey::generate());
+    assert!(matches!(run_backup(&unauthorized, &path).await, Err(OperationError::Unauthorized)));
+
+    cluster.lock_state().ledger.versions.retain(|key, _| key.object.0 != 7);
+    let result = run_backup(&cluster.connect().with_timeout(Duration::from_secs(3)), &path).await;
+    assert!(matches!(result, Err(OperationError::ObjectUnavailable { .. })), "{result:?}");
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn checkpoint_fetch_waits_for_the_requested_sequence() {
+    let cluster = MockCluster::start(Behavior::Correct).await;
+    let remote = cluster.connect();
+    let with_short_timeout = remote.clone().with_timeout(Duration::from_millis(200));
+    let result = with_short_timeout.fetch_checkpoint(Sequence(51)).await;
+    assert!(matches!(result, Err(OperationError::CheckpointUnavailable { .. })), "{result:?}");
+    cluster.execute_requests(1);
+    let checkpoint = remote.fetch_checkpoint(Sequence(51)).await.unwrap();
+    assert_eq!(checkpoint.snapshot.position().sequence, Sequence(51));
+}
+
+#[tokio::test]
+async fn restore_creates_a_new_cluster_with_the_same_objects_and_clients() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let backup = directory.path().join("backup");
+    let original = run_backup(&cluster.connect(), &backup).await.unwrap().snapshot;
+    let previous = ClusterDirectory::new(directory.path().join("previous"));
+    let key =
+        ClientKey { client: ClientId(1), key: cluster.lock_state().ledger.administrator.clone() };
+    previous.write_client_keys([(ADMINISTRATOR_NAME, &key)]).unwrap();
+
+    let restored = run_restore(&backup, &directory.path().join("new"), Some(&previous)).unwrap();
+    assert_ne!(restored.load_cluster().unwrap().id, cluster.get_config().id);
+    assert_eq!(
+        restored.load_client_key(ADMINISTRATOR_NAME).unwrap().key.to_seed(),
+        key.key.to_seed()
+    );
+    let data = &restored.list_data_directories(ProcessId::coordinator(ReplicaId(0))).unwrap()[0];
+    let store = CheckpointStore::open(&data.join("checkpoints")).unwrap();
+    let genesis = store.load().unwrap().unwrap().snapshot;
+    assert_eq!(genesis.position().sequence, Sequence(50));
+    assert!(genesis.iter_objects().eq(original.iter_objects()));
+    let client = &genesis.decode_client_tables().unwrap()[1][&ClientId(1)];
+    assert_eq!((client.sessions.len(), client.session_floor), (0, SessionId(6)));
+}
+
+#[tokio::test]
+async fn restore_refuses_a_damaged_or_foreign_backup_and_leaves_nothing() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let backup = directory.path().join("backup");
+    run_backup(&cluster.connect(), &backup).await.unwrap();
+    let other_config = MockCluster::start(Behavior::Correct).await.get_config();
+    assert!(Backup::open(&backup, Some(&other_config)).is_err());
+
+    for path in ["checkpoint.bin", "objects.bin"].map(|name| backup.join(name)) {
+        let original = fs::read(&path).unwrap();
+        let assert_refused = || {
+            let result = run_restore(&backup, &directory.path().join("new"), None);
+            assert!(matches!(result, Err(OperationError::InvalidFile { .. })), "{result:?}");
+            assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+            fs::write(&path, &original).unwrap();
+        };
+        for offset in (0..8).map(|step| (original.len() - 1) * step / 7) {
+            flip_bit(&path, offset);
+            assert_refused();
+            fs::write(&path, &original[..offset]).unwrap();
+            assert_refused();
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Ten replicas on loopback that answer queries and fetches from a [`Ledger`].
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use selex_config::ClusterConfig;
+use selex_operations::RemoteCluster;
+use selex_transport::{Connection, Endpoint, Limits, Listener, Priority, Purpose};
+use selex_types::*;
+
+use crate::ledger::Ledger;
+
+const REPLICA_COUNT: usize = 10;
+const CHUNK_BYTES: usize = 250;
+const HISTORY_CHUNK_RECORD_COUNT: usize = 70;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Correct,
+    Silent,
+    /// Offers a checkpoint and grants leases, then delivers nothing.
+    Stalling,
+    /// Sends wrong tables, objects and records.
+    Corrupting,
+    /// Offers its first checkpoint, refuses leases, and claims to have discarded the history.
+    Outdated,
+    /// Offers a higher checkpoint that only it has signed.
+    Forging,
+}
+
+pub const FAULTY_BEHAVIORS: [Behavior; 5] = [
+    Behavior::Silent,
+    Behavior::Stalling,
+    Behavior::Corrupting,
+    Behavior::Outdated,
+    Behavior::Forging,
+];
+
+pub struct MockState {
+    pub ledger: Ledger,
+    pub behaviors: [Behavior; REPLICA_COUNT],
+    pub oldest_retained: Sequence,
+}
+
+#[derive(Clone)]
+pub struct MockCluster(Arc<Mutex<MockState>>);
+
+impl MockCluster {
+    /// Starts a cluster with two checkpoints, the second after 50 requests. Three of the four
+    /// maintainers of bucket 1 have `behavior`.
+    pub async fn start(behavior: Behavior) -> Self {
+        let behaviors = [Behavior::Correct; REPLICA_COUNT];
+        let state = MockState { ledger: Ledger::new(), behaviors, oldest_retained: Sequence(1) };
+        let cluster = Self(Arc::new(Mutex::new(state)));
+        for index in 0..REPLICA_COUNT {
+            let (key, member) = cluster.start_replica(index).await;
+            let ledger = &mut cluster.lock_state().ledger;
+            ledger.keys.push(key);
+            ledger.control.membership.members.push(member);
+            ledger.control.standings.push(Standing::default());
+        }
+        let placement = cluster.lock_state().ledger.control.create_placement();
+        for replica in placement.get_maintainers(BucketId(1), ReplicaSet::EMPTY).iter().take(3) {
+            cluster.lock_state().behaviors[replica.index()] = behavior;
+        }
+        cluster.execute_requests(0);
+        cluster.execute_requests(50);
+        cluster
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, MockState> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn get_config(&self) -> ClusterConfig {
+        let ledger = &self.lock_state().ledger;
+        let ControlState { parameters, membership, .. } = ledger.control.clone();
+        ClusterConfig { id: ledger.cluster, parameters, membership }
+    }
+
+    pub fn connect(&self) -> RemoteCluster {
+        RemoteCluster::connect(&self.get_config(), &self.lock_state().ledger.administrator)
+    }
+
+    /// Executes requests, and then cuts a checkpoint.
+    pub fn execute_requests(&self, request_count: usize) {
+        let ledger = &mut self.lock_state().ledger;
+        (0..request_count).for_each(|_| ledger.execute_request());
+        ledger.cut_checkpoint();
+    }
+
+    /// Gives a slot to a new key and address. The old member falls silent.
+    pub async fn replace_replica(&self, index: usize) {
+        let (key, member) = self.start_replica(index).await;
+        let ledger = &mut self.lock_state().ledger;
+        ledger.keys[index] = key;
+        ledger.control.membership.members[index] = member;
+        ledger.control.membership.epoch += 1;
+    }
+
+    async fn start_replica(&self, index: usize) -> (SecretKey, Member) {
+        let key = SecretKey::generate();
+        let endpoint = Endpoint::new(self.lock_state().ledger.cluster, Some(&key));
+        let mut listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
+        let client_address = listener.local_address().to_string();
+        let peer_address = format!("unused.invalid:{}", listener.local_address().port());
+        let (cluster, public_key) = (self.clone(), key.public_key());
+        tokio::spawn(async move {
+            loop {
+                tokio::spawn(cluster.clone().serve_connection(
+                    index,
+                    public_key,
+                    listener.accept().await,
+                ));
+            }
+        });
+        (key, Member { key: public_key, peer_address, client_address })
+    }
+
+    async fn serve_connection(self, index: usize, key: PublicKey, connection: Connection) {
+        let (purpose, peer_key) = (connection.purpose(), connection.peer_key());
+        let (sender, mut receiver) = connection.split(Limits::new(1 << 20, 64 << 20));
+        while let Ok(frame) = receiver.receive().await {
+            let state = self.lock_state();
+            let response = match purpose {
+                _ if state.ledger.keys[index].public_key() != key => None,
+                _ if state.behaviors[index] == Behavior::Silent => None,
+                Purpose::Fetch => state.answer_fetch(index, decode(&frame).unwrap()),
+                _ => {
+                    let Ok(ClientMessage::Query { query_id, query }) = decode(&frame) else {
+                        return;
+                    };
+                    let is_authorized = peer_key == Some(state.ledger.administrator.public_key());
+                    let response = match is_authorized {
+                        true => state.answer_query(index, query),
+                        false => Some(QueryResponse::Unauthorized),
+                    };
+                    response.map(|response| {
+                        encode(&ServerMessage::QueryResponse { query_id, response })
+                    })
+                }
+            };
+            if let Some(frame) = response {
+                let _ = sender.send(frame, Priority::Immediate);
+            }
+        }
+    }
+}
+
+impl MockState {
+    fn answer_fetch(&self, index: usize, message: FetchMessage) -> Option<Bytes> {
+        let FetchMessage::Request { fetch_id, key, .. } = message else { return None };
+        let placement = self.ledger.control.create_placement();
+        let maintainers =
+            placement.get_maintainers(placement.get_bucket(key.object), ReplicaSet::EMPTY);
+        let delta = match self.behaviors[index] {
+            Behavior::Stalling => return None,
+            Behavior::Corrupting => Some(ObjectDelta { pages: vec![Some("wrong".into())] }),
+            Behavior::Correct if maintainers.contains(ReplicaId(index as u8)) => {
+                self.ledger.versions.get(&key).map(|object| object.compute_delta(&[]))
+            }
+            _ => None,
+        };
+        Some(encode(&FetchMessage::Response { fetch_id, delta }))
+    }
+
+    fn answer_query(&self, index: usize, query: Query) -> Option<QueryResponse> {
+        let behavior = self.behaviors[index];
+        Some(match query {
+            Query::Sync(SyncRequest::Checkpoint) => {
+                QueryResponse::Sync(self.offer_checkpoint(index))
+            }
+            Query::LeaseObjects(_) => {
+                QueryResponse::LeaseObjects { is_granted: behavior != Behavior::Outdated }
+            }
+            Query::Workers => {
+                let member = self.ledger.control.membership.members[index].clone();
+                let (key, address) = (member.key, member.client_address);
+                QueryResponse::Workers(vec![WorkerInfo {
+                    id: WorkerId(0),
+                    key,
+                    address,
+                    thread_count: 1,
+                }])
+            }
+            _ if behavior == Behavior::Stalling => return None,
+            Query::Sync(SyncRequest::Chunk(id)) => {
+                let snapshot = &self.ledger.checkpoints[id.height.0 as usize - 1].snapshot;
+                let rest = &snapshot.partitions()[id.partition as usize][id.offset as usize..];
+                let mut bytes = rest[..rest.len().min(CHUNK_BYTES)].to_vec();
+                bytes[0] ^= u8::from(behavior == Behavior::Corrupting);
+                QueryResponse::Sync(SyncResponse::Chunk { id, bytes: Some(bytes.into()) })
+            }
+            Query::History { first } => {
+                let rest = self.ledger.history.iter().skip(first.0 as usize - 1);
+                let mut records: Vec<_> = rest.take(HISTORY_CHUNK_RECORD_COUNT).cloned().collect();
+                records[0].time.0 += u64::from(behavior == Behavior::Corrupting);
+                let is_outdated = behavior == Behavior::Outdated;
+                let oldest_retained =
+                    if is_outdated { Sequence(u64::MAX) } else { self.oldest_retained };
+                QueryResponse::History { oldest_retained, records }
+            }
+            Query::Status | Query::Membership => return None,
+        })
+    }
+
+    fn offer_checkpoint(&self, index: usize) -> SyncResponse {
+        let Ledger { checkpoints, keys, cluster, .. } = &self.ledger;
+        let is_outdated = self.behaviors[index] == Behavior::Outdated;
+        let checkpoint = &checkpoints[if is_outdated { 0 } else { checkpoints.len() - 1 }];
+        let mut certificate = Certificate::clone(&checkpoint.certificate);
+        let mut manifest = Box::new(checkpoint.snapshot.manifest().clone());
+        if self.behaviors[index] == Behavior::Forging {
+            // The certificate is valid under the forged manifest's own membership.
+            manifest.position.height = Height(1000);
+            for member in &mut manifest.control.membership.members {
+                member.key = keys[index].public_key();
+            }
+            (certificate.height, certificate.root) = (Height(1000), manifest.compute_root());
+            for vote in &mut certificate.votes {
+                (vote.body.height, vote.body.root) = (certificate.height, certificate.root);
+                *vote = keys[index].sign(*cluster, vote.body.clone());
+            }
+        }
+        SyncResponse::Checkpoint { certificate, manifest }
+    }
+}

@@ -1,0 +1,118 @@
+//! The service. Each account is one object, and only its owner can read or spend its balance.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_service::{Access, AccessMode, ClientId, Context, ObjectId, ObjectView, Plan, Service};
+
+/// The role bit of a client that may deposit into any account.
+pub const ROLE_BANK: u32 = 1;
+
+/// The reply to each operation is the balance of its first account, as a `u64`.
+#[derive(BorshSerialize, BorshDeserialize, clap::Subcommand)]
+pub enum Operation {
+    /// Create an empty account that the caller owns
+    Open { account: u32 },
+    /// Add money to an account (the bank only)
+    Deposit { account: u32, amount: u64 },
+    /// Move money from one of the caller's accounts to any other, atomically
+    Transfer { source: u32, destination: u32, amount: u64 },
+    /// Read one of the caller's accounts
+    GetBalance { account: u32 },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Account {
+    owner: ClientId,
+    balance: u64,
+}
+
+impl Account {
+    fn load(object: &ObjectView) -> Result<Self, String> {
+        let mut bytes = vec![0; object.len()];
+        object.read_at(0, &mut bytes);
+        borsh::from_slice(&bytes).map_err(|_| format!("account {} is not open", object.id()))
+    }
+
+    fn load_as_owner(object: &ObjectView, client: ClientId) -> Result<Self, String> {
+        let account = Self::load(object)?;
+        if account.owner != client {
+            return Err(format!("client {client} does not own account {}", object.id()));
+        }
+        Ok(account)
+    }
+
+    /// Writes the account and returns its balance.
+    fn store(&self, object: &mut ObjectView) -> u64 {
+        object.resize(0);
+        object.append(&borsh::to_vec(self).expect("encoding to memory cannot fail"));
+        self.balance
+    }
+}
+
+fn credit_account(object: &mut ObjectView, amount: u64) -> Result<u64, String> {
+    let account = Account::load(object)?;
+    let balance = account.balance.checked_add(amount);
+    let balance = balance.ok_or_else(|| format!("account {} would overflow", object.id()))?;
+    Ok(Account { balance, ..account }.store(object))
+}
+
+fn debit_account(object: &mut ObjectView, client: ClientId, amount: u64) -> Result<u64, String> {
+    let Account { owner, balance } = Account::load_as_owner(object, client)?;
+    let remainder = balance.checked_sub(amount);
+    let balance = remainder.ok_or_else(|| format!("amount {amount} exceeds balance {balance}"))?;
+    Ok(Account { owner, balance }.store(object))
+}
+
+fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
+    borsh::from_slice(payload).map_err(|error| format!("malformed operation: {error}"))
+}
+
+struct AccountService;
+
+/// The factory that replicas and workers call. This service has no settings.
+pub fn create_service(_settings: &[u8]) -> Result<Arc<dyn Service>, String> {
+    Ok(Arc::new(AccountService))
+}
+
+impl Service for AccountService {
+    fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
+        let (accounts, mode) = match decode_operation(payload)? {
+            Operation::Open { account } => (vec![account], AccessMode::Create),
+            Operation::Deposit { account, .. } => (vec![account], AccessMode::Write),
+            Operation::Transfer { source, destination, .. } => {
+                (vec![source, destination], AccessMode::Write)
+            }
+            Operation::GetBalance { account } => (vec![account], AccessMode::Read),
+        };
+        let accesses = accounts.into_iter().map(|id| Access { object: ObjectId(id.into()), mode });
+        Ok(Plan { accesses: accesses.collect(), cost_us: 10, max_reply_bytes: 8 })
+    }
+
+    fn execute(
+        &self,
+        context: &Context,
+        payload: &[u8],
+        objects: &mut [ObjectView],
+    ) -> Result<Vec<u8>, String> {
+        let client = context.caller.client;
+        let balance = match decode_operation(payload)? {
+            Operation::Open { account } if !objects[0].is_empty() => {
+                return Err(format!("account {account} is already open"));
+            }
+            Operation::Open { .. } => Account { owner: client, balance: 0 }.store(&mut objects[0]),
+            Operation::Deposit { .. } if context.caller.roles & ROLE_BANK == 0 => {
+                return Err(format!("client {client} is not the bank, so it cannot deposit"));
+            }
+            Operation::Deposit { amount, .. } => credit_account(&mut objects[0], amount)?,
+            Operation::Transfer { amount, .. } => {
+                let balance = debit_account(&mut objects[0], client, amount)?;
+                // An error here discards the debit too.
+                credit_account(&mut objects[1], amount)?;
+                balance
+            }
+            Operation::GetBalance { .. } => Account::load_as_owner(&objects[0], client)?.balance,
+        };
+        Ok(balance.to_le_bytes().into())
+    }
+}

@@ -8,10 +8,12 @@ use selex_types::*;
 use crate::mock::*;
 
 fn create_status() -> ReplicaStatus {
-    // Zero bytes encode zero counters and empty lists.
-    let zeros = &mut &[0; 1024][..];
-    let status = borsh::BorshDeserialize::deserialize(zeros).unwrap();
-    ReplicaStatus { is_voting: true, is_ready: true, stable_height: Height(9), ..status }
+    ReplicaStatus {
+        is_voting: true,
+        is_ready: true,
+        stable_height: Height(9),
+        ..Default::default()
+    }
 }
 
 #[tokio::test]

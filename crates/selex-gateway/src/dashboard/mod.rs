@@ -1,0 +1,71 @@
+//! The status page: static files, and the JSON that they display.
+
+mod overview;
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
+use axum::{Json, Router, middleware};
+use parking_lot::Mutex;
+use selex_client::Client;
+use selex_types::Timestamp;
+use tokio::time::MissedTickBehavior;
+
+use self::overview::Overview;
+use crate::access::{Access, check_access};
+use crate::{Server, StartError};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(800);
+
+#[derive(Default)]
+pub struct Dashboard {
+    overview: Mutex<Overview>,
+}
+
+impl Dashboard {
+    /// Starts to sample the cluster, and to listen. The page is read-only and shows only what any
+    /// replica tells anyone, so it has no authentication.
+    pub async fn bind(client: Client, address: SocketAddr) -> Result<Server, StartError> {
+        let dashboard = Arc::new(Self::default());
+        tokio::spawn(sample_cluster(client, Arc::downgrade(&dashboard)));
+        let mut router = Router::new()
+            .route("/", serve_file("text/html; charset=utf-8", include_str!("index.html")))
+            .route("/page.css", serve_file("text/css", include_str!("page.css")))
+            .route("/page.js", serve_file("text/javascript", include_str!("page.js")))
+            .route("/overview.json", get(get_overview))
+            .with_state(dashboard);
+        if address.ip().is_loopback() {
+            router = router.layer(middleware::from_fn_with_state(Access::Local, check_access));
+        }
+        Server::bind(address, router).await
+    }
+}
+
+fn serve_file(content_type: &'static str, body: &'static str) -> MethodRouter<Arc<Dashboard>> {
+    let policy = "default-src 'self'; img-src data:";
+    let headers = [(header::CONTENT_TYPE, content_type), (header::CONTENT_SECURITY_POLICY, policy)];
+    get((headers, body))
+}
+
+async fn get_overview(State(dashboard): State<Arc<Dashboard>>) -> Response {
+    ([(header::CACHE_CONTROL, "no-store")], Json(&*dashboard.overview.lock())).into_response()
+}
+
+async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>) {
+    let mut timer = tokio::time::interval(SAMPLE_INTERVAL);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        timer.tick().await;
+        // Replicas that respond do so at once, however long the others take.
+        let sampled_at = Timestamp::now();
+        let status = client.get_cluster_status(QUERY_TIMEOUT).await;
+        let Some(dashboard) = dashboard.upgrade() else { return };
+        dashboard.overview.lock().add_sample(status, sampled_at);
+    }
+}

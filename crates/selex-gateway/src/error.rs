@@ -1,0 +1,37 @@
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+/// Why a server did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {address}: {cause}; choose another address with --listen")]
+    Bind { address: SocketAddr, cause: io::Error },
+    #[error(
+        "{0} is not a loopback address, and anyone who reaches it could act with this key; \
+         pass --token-file"
+    )]
+    TokenRequired(SocketAddr),
+    #[error(
+        "{} must hold a token of at least {minimum} visible ASCII characters; \
+         create one with `openssl rand -hex 32`",
+        path.display()
+    )]
+    WeakToken { path: PathBuf, minimum: usize },
+    #[error("cannot access {}: {cause}", path.display())]
+    File { path: PathBuf, cause: io::Error },
+    #[error("another gateway uses {}; stop it, or pass another --state-directory", .0.display())]
+    StateLocked(PathBuf),
+    #[error(
+        "{} is damaged at byte {offset}, or was written by another release; delete it to start \
+         without the idempotency keys in it",
+        path.display()
+    )]
+    DamagedLog { path: PathBuf, offset: usize },
+}
+
+impl StartError {
+    pub(crate) fn from_io(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::File { path: path.into(), cause }
+    }
+}

@@ -1,0 +1,19 @@
+//! The HTTP interfaces of selex.
+//!
+//! The [`Gateway`] turns JSON into signed requests of the margin service. It holds one client's key
+//! and applies the f + 1 rule, so it runs on that client's side. The [`Dashboard`] serves a status
+//! page that compares the replicas' reports.
+
+mod access;
+mod dashboard;
+mod error;
+mod gateway;
+mod idempotency;
+mod response;
+mod server;
+
+pub use access::Token;
+pub use dashboard::Dashboard;
+pub use error::StartError;
+pub use gateway::{Gateway, GatewayOptions};
+pub use server::Server;

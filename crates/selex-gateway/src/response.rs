@@ -1,0 +1,134 @@
+//! The gateway's responses, and the status code of each outcome.
+
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use selex_client::{Accepted, CallError, Rejection};
+use selex_margin::Reply;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ErrorCode {
+    Invalid,
+    Unauthenticated,
+    Forbidden,
+    Unauthorized,
+    IdempotencyConflict,
+    TooLarge,
+    UnsupportedMediaType,
+    Rejected,
+    Busy,
+    Internal,
+    Overloaded,
+    OutcomeUnknown,
+}
+
+impl ErrorCode {
+    pub fn with_message(self, message: impl ToString) -> ErrorBody {
+        ErrorBody { code: self, message: message.to_string(), sequence: None }
+    }
+
+    fn to_status(self) -> StatusCode {
+        match self {
+            Self::Invalid => StatusCode::BAD_REQUEST,
+            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Forbidden | Self::Unauthorized => StatusCode::FORBIDDEN,
+            Self::IdempotencyConflict => StatusCode::CONFLICT,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Self::Rejected => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
+            Self::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+#[schema(as = Error)]
+pub(crate) struct ErrorBody {
+    code: ErrorCode,
+    message: String,
+    /// Present if the request was ordered, and failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sequence: Option<u64>,
+}
+
+impl From<CallError> for ErrorBody {
+    fn from(error: CallError) -> Self {
+        let (code, sequence) = match error {
+            CallError::Rejected(Rejection::Invalid(_)) => (ErrorCode::Invalid, None),
+            CallError::Rejected(Rejection::NumberReused) => (ErrorCode::Rejected, None),
+            CallError::Rejected(Rejection::Failed { sequence, .. }) => {
+                (ErrorCode::Rejected, Some(sequence.0))
+            }
+            CallError::Unauthorized { .. } => (ErrorCode::Unauthorized, None),
+            CallError::Overloaded { .. } => (ErrorCode::Overloaded, None),
+            CallError::OutcomeUnknown(_) => (ErrorCode::OutcomeUnknown, None),
+        };
+        Self { sequence, ..code.with_message(error) }
+    }
+}
+
+impl IntoResponse for ErrorBody {
+    fn into_response(self) -> Response {
+        JsonResponse::from(self).into_response()
+    }
+}
+
+/// A response in the form in which it is stored and repeated.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct JsonResponse {
+    pub status: u16,
+    pub body: Bytes,
+}
+
+impl JsonResponse {
+    fn new(status: StatusCode, body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).expect("a response has only string keys");
+        Self { status: status.as_u16(), body: body.into_boxed_slice().into() }
+    }
+}
+
+impl From<ErrorBody> for JsonResponse {
+    fn from(error: ErrorBody) -> Self {
+        Self::new(error.code.to_status(), &error)
+    }
+}
+
+impl From<Result<Accepted, CallError>> for JsonResponse {
+    fn from(result: Result<Accepted, CallError>) -> Self {
+        match result.map(|accepted| Reply::decode(&accepted.reply)) {
+            Ok(Ok(reply)) => Self::new(StatusCode::OK, &reply),
+            Ok(Err(error)) => ErrorCode::Internal
+                .with_message(format!(
+                    "the request took effect, but its reply is unreadable: {error}"
+                ))
+                .into(),
+            Err(error) => ErrorBody::from(error).into(),
+        }
+    }
+}
+
+impl IntoResponse for JsonResponse {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let mut response = Response::new(self.body.into());
+        *response.status_mut() = status;
+        let mut add_header =
+            |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
+        add_header(header::CONTENT_TYPE, "application/json");
+        match status {
+            StatusCode::UNAUTHORIZED => add_header(header::WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                add_header(header::RETRY_AFTER, "1")
+            }
+            _ => None,
+        };
+        response
+    }
+}

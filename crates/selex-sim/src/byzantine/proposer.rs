@@ -1,0 +1,76 @@
+//! Behaviors of a leader.
+
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use selex_types::{
+    BlockPayload, ClientId, Command, ObjectId, Request, RequestBody, RequestId, RequestNumber,
+    SessionId, encode,
+};
+
+use super::{Behavior, Sender};
+use crate::Operation;
+
+/// Leaves one client's requests out of its proposals.
+#[derive(Debug)]
+pub struct Censor(pub ClientId);
+
+impl Behavior for Censor {
+    fn rewrite_proposal(&self, _: &mut Sender, payload: Bytes) -> Bytes {
+        let Ok(mut payload) = BlockPayload::decode(&payload) else { return payload };
+        payload.requests.retain(|request| request.body.id.client != self.0);
+        payload.encode()
+    }
+}
+
+/// Always proposes these requests, whatever admission would allow.
+pub struct ForcedProposal(pub Vec<Request>);
+
+impl std::fmt::Debug for ForcedProposal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "ForcedProposal({} requests)", self.0.len())
+    }
+}
+
+impl Behavior for ForcedProposal {
+    fn rewrite_proposal(&self, _: &mut Sender, _: Bytes) -> Bytes {
+        BlockPayload { reports: Vec::new(), requests: self.0.clone() }.encode()
+    }
+}
+
+/// Reorders and repeats requests, replays old blocks, and proposes garbage and impersonations.
+#[derive(Debug)]
+pub struct HostileProposer;
+
+impl Behavior for HostileProposer {
+    fn rewrite_proposal(&self, sender: &mut Sender, payload: Bytes) -> Bytes {
+        let mut payload = BlockPayload::decode(&payload).unwrap_or_default();
+        match sender.random.random_range(0..6) {
+            0 => return Bytes::from_static(b"garbage"),
+            1 => payload.requests.extend_from_within(..),
+            2 => payload.requests.push(create_impersonation(sender)),
+            3 => payload.requests.iter_mut().for_each(|request| request.signature.0[0] ^= 1),
+            _ => {
+                for block in sender.chain.choose_multiple(sender.random, 4) {
+                    let old = BlockPayload::decode(&block.payload).unwrap_or_default();
+                    payload.reports.extend(old.reports);
+                    payload.requests.extend(old.requests);
+                }
+            }
+        }
+        payload.requests.shuffle(sender.random);
+        payload.encode()
+    }
+}
+
+/// Returns a request in a client's name, validly signed with the replica's own key.
+fn create_impersonation(sender: &mut Sender) -> Request {
+    let (client, session) = (ClientId(sender.random.random_range(0..8)), SessionId(sender.now.0));
+    let payload = encode(&(sender.random.random::<u64>(), Operation::write(ObjectId(0))));
+    sender.sign(RequestBody {
+        id: RequestId { client, session, number: RequestNumber(0) },
+        key: sender.key.public_key(),
+        acknowledged: RequestNumber(0),
+        command: Command::Service(payload),
+    })
+}

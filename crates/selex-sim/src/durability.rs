@@ -1,0 +1,66 @@
+//! The safety checks on what is on disk.
+
+use selex_types::{CheckpointVote, ObjectEntry, ObjectId, ReplicaSet};
+
+use crate::Cluster;
+use crate::node::{Node, NodeId};
+
+impl Node {
+    fn holds_intact_copy(&self, entry: ObjectEntry) -> bool {
+        let mut copies = self.disks.iter_durable_copies(entry.key());
+        copies.any(|copy| copy.damage.is_none() && copy.object.digest() == entry.digest)
+    }
+}
+
+impl Cluster {
+    /// Returns the replicas that durably hold the version of `object` in the stable checkpoint.
+    pub fn get_holders(&self, object: ObjectId) -> ReplicaSet {
+        let entry = self.get_stable_snapshot().find_object(object).expect("the object exists");
+        let nodes = self.members.iter().map(|&node| &self.nodes[node]);
+        nodes.filter(|node| node.holds_intact_copy(entry)).map(|node| node.replica).collect()
+    }
+
+    /// Returns the replicas that count among the f: Byzantine ones, and those that lost data.
+    pub fn get_faulty(&self) -> ReplicaSet {
+        self.get_replicas().iter().filter(|&replica| self.get_node(replica).is_faulty()).collect()
+    }
+
+    /// Checks that each version of the stable checkpoint would still have a correct holder if
+    /// further replicas, up to f in all, became faulty.
+    pub(crate) fn check_durability(&self) {
+        let (snapshot, faulty) = (self.get_stable_snapshot(), self.get_faulty());
+        for entry in snapshot.iter_objects() {
+            let holders = self.get_holders(entry.object).difference(faulty);
+            assert!(
+                !holders.is_empty() && holders.len() + faulty.len() > self.options.max_faults,
+                "{entry:?} of stable checkpoint {} is durable only on {holders:?}; {faulty:?} are faulty",
+                snapshot.position().height,
+            );
+        }
+    }
+
+    /// Checks that `vote` claims only versions that are durable on the voter's disks.
+    pub(crate) fn check_claims(&mut self, node: NodeId, vote: &CheckpointVote) {
+        let entries = self.oracle.get_entries(vote.height);
+        let (stable, voter) = (self.get_stable_snapshot(), &self.nodes[node]);
+        let block_time = self.agreement.chain[vote.height.0 as usize - 1].time;
+        for entry in entries {
+            let bucket = self.placement.get_bucket(entry.object);
+            let stable_version = stable.find_object(entry.object).map(|stable| stable.version);
+            let is_claimed = match stable_version.cmp(&Some(entry.version)) {
+                std::cmp::Ordering::Less => {
+                    vote.holds_changes.contains(bucket) || vote.holds_all.contains(bucket)
+                }
+                std::cmp::Ordering::Equal => vote.holds_all.contains(bucket),
+                std::cmp::Ordering::Greater => false,
+            };
+            assert!(
+                !is_claimed
+                    || voter.holds_intact_copy(entry)
+                    || voter.may_have_lost(entry.key(), block_time),
+                "node {node} claims {entry:?} in checkpoint {}, but it is not durable there",
+                vote.height,
+            );
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The faults that a test can inject. The test keeps the number of faulty replicas within f.
+
+use std::time::Duration;
+
+use rand::Rng;
+use selex_types::{
+    Member, Object, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Timestamp, WorkerId,
+};
+
+use crate::byzantine::Behavior;
+use crate::genesis::create_member;
+use crate::node::{Node, NodeId};
+use crate::{Cluster, Conditions};
+
+/// Covers the clock skew, and the time until a coordinator learns of a loss on a worker's disk.
+const LOSS_DETECTION_TIME: Duration = Duration::from_millis(200);
+
+/// What a crash destroys besides memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DataLoss {
+    None,
+    /// A power loss: most writes that were not synced.
+    UnsyncedWrites,
+    /// Everything since the last [`Cluster::back_up`].
+    Rollback,
+    Wipe,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Unreadable,
+    /// A read succeeds and returns other bytes.
+    WrongBytes,
+}
+
+impl Node {
+    /// Returns whether a fault may have destroyed `key` after the coordinator had claimed it for
+    /// the checkpoint of the block from `block_time`.
+    pub(crate) fn may_have_lost(&self, key: ObjectVersion, block_time: Timestamp) -> bool {
+        self.disks.iter_durable_copies(key).any(|copy| copy.damage.is_some())
+            || self.destroyed_at.is_some_and(|time| block_time <= time + LOSS_DETECTION_TIME)
+    }
+}
+
+impl Cluster {
+    pub fn set_conditions(&mut self, conditions: Conditions) {
+        self.conditions = conditions;
+    }
+
+    /// Cuts all links between `side` and the other replicas.
+    pub fn partition(&mut self, side: ReplicaSet) {
+        let others = self.get_replicas().difference(side);
+        self.cut_links(side, others);
+        self.cut_links(others, side);
+    }
+
+    /// Drops what `senders` send to `recipients`.
+    pub fn cut_links(&mut self, senders: ReplicaSet, recipients: ReplicaSet) {
+        for sender in senders.iter() {
+            let node = self.get_node_mut(sender);
+            node.unreachable = node.unreachable.union(recipients);
+        }
+    }
+
+    pub fn restore_links(&mut self) {
+        for replica in self.get_replicas().iter() {
+            self.get_node_mut(replica).unreachable = ReplicaSet::EMPTY;
+        }
+    }
+
+    pub fn pause(&mut self, replica: ReplicaId) {
+        if let Some(process) = &mut self.get_node_mut(replica).process {
+            process.paused_events.get_or_insert_default();
+        }
+    }
+
+    /// Ends a pause, or starts a stopped replica. Also starts its stopped workers.
+    pub fn resume(&mut self, replica: ReplicaId) {
+        let node = self.members[replica.index()];
+        let Some(process) = &mut self.nodes[node].process else { return self.start_node(node) };
+        for event in process.paused_events.take().unwrap_or_default() {
+            self.handle_node_event(node, event);
+        }
+        for worker in self.get_workers(replica) {
+            if !self.get_process(node).workers.contains_key(&worker) {
+                self.start_worker(node, worker);
+            }
+        }
+    }
+
+    /// Stops all of a replica's processes until [`Self::resume`].
+    pub fn crash(&mut self, replica: ReplicaId, loss: DataLoss) {
+        let now = self.now();
+        let node = &mut self.nodes[self.members[replica.index()]];
+        node.process = None;
+        match loss {
+            DataLoss::None => return,
+            DataLoss::UnsyncedWrites => {
+                for store in node.disks.stores.values_mut() {
+                    store
+                        .versions
+                        .retain(|_, stored| stored.is_synced || self.random.random_bool(0.2));
+                }
+                return;
+            }
+            DataLoss::Rollback => {
+                node.disks = node.backup.clone().expect("the replica has a backup")
+            }
+            DataLoss::Wipe => node.disks.erase(),
+        }
+        node.lost_data_at = Some(now);
+    }
+
+    pub fn back_up(&mut self, replica: ReplicaId) {
+        let node = self.get_node_mut(replica);
+        node.backup = Some(node.disks.clone());
+    }
+
+    /// Damages every stored version of `object` on `replica`.
+    pub fn damage_object(&mut self, replica: ReplicaId, object: ObjectId, damage: Damage) {
+        let now = self.now();
+        let node = self.get_node_mut(replica);
+        node.lost_data_at = Some(now);
+        let versions = node.disks.stores.values_mut().flat_map(|store| &mut store.versions);
+        for (_, stored) in versions.filter(|(key, _)| key.object == object) {
+            stored.damage = Some(damage);
+            if damage == Damage::WrongBytes {
+                stored.object = Object::default();
+            }
+        }
+    }
+
+    pub fn get_workers(&self, replica: ReplicaId) -> Vec<WorkerId> {
+        self.get_node(replica).disks.stores.keys().copied().collect()
+    }
+
+    /// Stops one worker until [`Self::resume`]. Its unsynced writes are lost.
+    pub fn crash_worker(&mut self, replica: ReplicaId, worker: WorkerId) {
+        let node = self.members[replica.index()];
+        if self.nodes[node].process.is_some() {
+            self.stop_worker(node, worker);
+        }
+        self.nodes[node].disks.get_store(worker).versions.retain(|_, stored| stored.is_synced);
+    }
+
+    /// Removes one worker with its disk.
+    pub fn destroy_worker(&mut self, replica: ReplicaId, worker: WorkerId) {
+        self.crash_worker(replica, worker);
+        let now = self.now();
+        let node = self.get_node_mut(replica);
+        node.disks.stores.remove(&worker);
+        (node.lost_data_at, node.destroyed_at) = (Some(now), Some(now));
+    }
+
+    pub fn add_worker(&mut self, replica: ReplicaId) {
+        let node = self.members[replica.index()];
+        let worker = self.nodes[node].disks.add_store(self.options.thread_count);
+        if self.nodes[node].process.is_some() {
+            self.start_worker(node, worker);
+        }
+    }
+
+    pub fn add_behavior(&mut self, replica: ReplicaId, behavior: impl Behavior + 'static) {
+        let node = self.get_node_mut(replica);
+        node.behaviors.push(Box::new(behavior));
+        node.is_byzantine = true;
+    }
+
+    /// Starts a second copy of `replica`, with its key and a copy of its disks. The copy sends
+    /// only to `audience`.
+    pub fn add_twin(&mut self, replica: ReplicaId, audience: ReplicaSet) {
+        let original = self.members[replica.index()];
+        let disks = self.nodes[original].disks.clone();
+        let twin = self.add_node(replica, original, disks.membership.clone());
+        self.nodes[twin].disks = disks;
+        self.nodes[twin].unreachable = self.get_replicas().difference(audience);
+        self.nodes[twin].is_byzantine = true;
+        self.nodes[original].is_byzantine = true;
+        self.start_node(twin);
+    }
+
+    /// Ends a replica's behaviors and stops its twins. It may have made false claims, so it counts
+    /// as faulty until the cluster is repaired.
+    pub fn make_correct(&mut self, replica: ReplicaId) {
+        let (now, member) = (self.now(), self.members[replica.index()]);
+        for (id, node) in
+            self.nodes.iter_mut().enumerate().filter(|(_, node)| node.replica == replica)
+        {
+            node.behaviors.clear();
+            if id != member {
+                node.process = None;
+            } else if std::mem::take(&mut node.is_byzantine) {
+                node.lost_data_at = Some(now);
+            }
+        }
+    }
+
+    /// Returns the member that the next [`Self::start_replacement`] starts.
+    pub fn get_next_member(&self) -> Member {
+        create_member(self.nodes.len())
+    }
+
+    /// Gives the slot `replica` to a new node with an empty disk and the current membership. The
+    /// former member keeps running.
+    pub fn start_replacement(&mut self, replica: ReplicaId) {
+        let node: NodeId = self.nodes.len();
+        self.add_node(replica, node, self.get_membership().clone());
+        self.nodes[node].lost_data_at = Some(self.now());
+        self.members[replica.index()] = node;
+        self.start_node(node);
+    }
+}

@@ -1,0 +1,31 @@
+//! A seeded, single-threaded simulation of a whole cluster.
+//!
+//! A [`Cluster`] runs the production coordinator and worker state machines. It simulates what
+//! surrounds them: the clock, the network, disks, execution threads, agreement and clients. An
+//! oracle checks safety at every step and panics on a violation. [`run_seed`] draws a cluster, a
+//! workload and faults from a seed, and checks liveness once the faults have healed.
+
+mod agreement;
+pub mod byzantine;
+mod client;
+mod cluster;
+mod durability;
+mod faults;
+mod genesis;
+mod liveness;
+mod network;
+mod node;
+mod oracle;
+mod queue;
+mod random_faults;
+mod random_run;
+mod service;
+mod workload;
+
+pub use client::{RequestHandle, Submission};
+pub use cluster::Cluster;
+pub use faults::{Damage, DataLoss};
+pub use genesis::{ADMINISTRATOR, Options, SHARED_OBJECT, create_client_key, create_profile};
+pub use network::Conditions;
+pub use random_run::{RunSummary, run_seed};
+pub use service::{Ending, Operation};

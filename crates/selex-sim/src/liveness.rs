@@ -1,0 +1,153 @@
+//! What a cluster must reach in bounded simulated time.
+
+use std::time::Duration;
+
+use selex_types::{ReplicaId, ReplicaSet, ReplicaStatus, Timestamp};
+
+use crate::{Cluster, RequestHandle, Submission};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// Replicas keep the blocks of a few stable checkpoints for peers that are catching up.
+const MAX_BLOCK_AGE: Duration = Duration::from_secs(12);
+/// Repeated demotions have a long backoff.
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(300);
+
+fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), String> {
+    if condition { Ok(()) } else { Err(describe()) }
+}
+
+impl Cluster {
+    #[track_caller]
+    pub fn wait_until_ready(&mut self, replicas: ReplicaSet) -> Duration {
+        self.run_until(TIMEOUT, |cluster| {
+            cluster.check_statuses(replicas, "is not ready", |status| {
+                status.is_ready && status.is_voting
+            })
+        })
+    }
+
+    #[track_caller]
+    pub fn wait_for_answer(&mut self, handle: RequestHandle) -> &Submission {
+        self.run_until(TIMEOUT, |cluster| cluster.check_answer(handle));
+        self.get_submission(handle)
+    }
+
+    #[track_caller]
+    pub fn wait_for_all_answers(&mut self) -> Duration {
+        self.run_until(TIMEOUT, |cluster| {
+            cluster.clients.pending.first().map_or(Ok(()), |&handle| cluster.check_answer(handle))
+        })
+    }
+
+    /// Runs until a checkpoint that covers every block so far is stable on some replica.
+    #[track_caller]
+    pub fn wait_for_checkpoint(&mut self) -> Duration {
+        let height = self.agreement.get_height();
+        self.run_until(TIMEOUT, |cluster| {
+            let stable_height = cluster.get_stable_snapshot().position().height;
+            require(stable_height > height, || format!("no checkpoint after {height} is stable"))
+        })
+    }
+
+    #[track_caller]
+    pub fn wait_until_repaired(&mut self) -> Duration {
+        self.run_until(TIMEOUT, Self::check_repair)
+    }
+
+    #[track_caller]
+    pub fn wait_until_demoted(&mut self, expected: ReplicaSet) -> Duration {
+        self.run_until(RESTORATION_TIMEOUT, |cluster| {
+            let actual = cluster.get_demoted();
+            require(actual == expected, || format!("{actual:?} are demoted; expected {expected:?}"))
+        })
+    }
+
+    /// Runs an idle, correct cluster until it is repaired, no replica is demoted, and each replica
+    /// stores only the current versions of the objects that it maintains.
+    #[track_caller]
+    pub fn wait_until_settled(&mut self) {
+        self.wait_for_all_answers();
+        self.wait_until_demoted(ReplicaSet::EMPTY);
+        self.wait_until_repaired();
+        self.run_until(TIMEOUT, |cluster| {
+            cluster.check_statuses(cluster.get_replicas(), "retains requests", |status| {
+                status.stored_request_count
+                    + status.uncertified_request_count
+                    + status.pooled_request_count
+                    == 0
+            })?;
+            cluster.get_replicas().iter().try_for_each(|replica| cluster.check_disk_usage(replica))
+        });
+    }
+
+    /// Stops counting lost data as a fault once the replicas' own statuses show that a checkpoint
+    /// after the loss is complete on all of them, except the Byzantine ones.
+    pub(crate) fn check_repair(&mut self) -> Result<(), String> {
+        let nodes = self.members.iter().map(|&node| &self.nodes[node]);
+        let correct: ReplicaSet =
+            nodes.clone().filter(|node| !node.is_byzantine).map(|node| node.replica).collect();
+        let last_loss =
+            nodes.clone().flat_map(|node| [node.lost_data_at, node.destroyed_at]).max().flatten();
+        // Block times may be ahead of the simulation's clock.
+        let skew = Duration::from_millis(self.options.max_clock_skew_ms);
+        let minimum_time = last_loss.map_or(Timestamp(0), |time| time + skew);
+        let mut versions = nodes
+            .flat_map(|node| node.disks.stores.values())
+            .flat_map(|store| store.versions.values());
+        require(!versions.any(|stored| stored.damage.is_some()), || "damage is undetected".into())?;
+        let demoted = self.get_demoted();
+        self.check_statuses(correct, "reports an unfinished repair", |status| {
+            status.is_ready
+                && status.stable_time > minimum_time
+                && status.incomplete_bucket_count == 0
+                && status.repairing.intersection(correct).is_empty()
+                && status.demoted.iter().map(|(replica, _)| *replica).collect::<ReplicaSet>()
+                    == demoted
+        })?;
+        correct.iter().for_each(|replica| self.get_node_mut(replica).lost_data_at = None);
+        self.check_durability();
+        Ok(())
+    }
+
+    fn check_answer(&self, handle: RequestHandle) -> Result<(), String> {
+        let Submission { request, accepted, replies, refusals, .. } = self.get_submission(handle);
+        require(accepted.is_some(), || {
+            let (id, refusal) = (request.body.id, refusals.last());
+            format!("{id:?} has no answer; replies: {replies:?}; last refusal: {refusal:?}")
+        })
+    }
+
+    fn check_statuses(
+        &self,
+        replicas: ReplicaSet,
+        complaint: &str,
+        is_expected: impl Fn(&ReplicaStatus) -> bool,
+    ) -> Result<(), String> {
+        replicas.iter().try_for_each(|replica| {
+            let status = self.get_node(replica).get_status();
+            require(status.as_ref().is_some_and(&is_expected), || {
+                format!("replica {replica} {complaint}")
+            })
+        })
+    }
+
+    fn check_disk_usage(&self, replica: ReplicaId) -> Result<(), String> {
+        let (disks, snapshot) = (&self.get_node(replica).disks, self.get_stable_snapshot());
+        let oldest_block = disks.block_heights.first();
+        let oldest_time = oldest_block
+            .map_or(self.now(), |height| self.agreement.chain[height.0 as usize - 1].time);
+        require(self.now() < oldest_time + MAX_BLOCK_AGE, || {
+            format!("replica {replica} retains block {oldest_block:?}")
+        })?;
+        let mut actual: Vec<_> =
+            disks.stores.values().flat_map(|store| store.versions.keys().copied()).collect();
+        let maintained = snapshot
+            .iter_objects()
+            .filter(|entry| self.get_maintainers(entry.object).contains(replica));
+        for key in maintained.map(|entry| entry.key()) {
+            let index = actual.iter().position(|stored| *stored == key);
+            actual.swap_remove(index.ok_or_else(|| format!("replica {replica} lacks {key:?}"))?);
+        }
+        require(actual.is_empty(), || format!("replica {replica} retains {actual:?}"))
+    }
+}

@@ -1,0 +1,126 @@
+//! Authenticated links that lose, delay, duplicate and reorder messages.
+
+use std::time::Duration;
+
+use rand::Rng;
+use selex_faults::Delivery;
+use selex_protocol::coordinator::{ConnectionId, Input, TICK_INTERVAL};
+use selex_protocol::worker::{self, Peer};
+use selex_types::{FetchMessage, PeerMessage, ReplicaId, ServerMessage, WorkerAddress, WorkerId};
+
+use crate::Cluster;
+use crate::client::ClientEvent;
+use crate::cluster::Event;
+use crate::node::{NodeEvent, NodeId, WorkerStep};
+
+/// The quality of all links and disks.
+#[derive(Clone, Copy, Debug)]
+pub struct Conditions {
+    pub loss_probability: f64,
+    pub duplication_probability: f64,
+    pub max_message_delay: Duration,
+    pub max_disk_delay: Duration,
+}
+
+impl Default for Conditions {
+    fn default() -> Self {
+        Self {
+            loss_probability: 0.0,
+            duplication_probability: 0.0,
+            max_message_delay: Duration::from_millis(1),
+            max_disk_delay: Duration::from_millis(4),
+        }
+    }
+}
+
+impl Cluster {
+    /// Returns whether `sender` reaches `recipient`, and each accepts the other's key.
+    pub(crate) fn is_linked(&self, sender: NodeId, recipient: NodeId) -> bool {
+        let (sender, recipient) = (&self.nodes[sender], &self.nodes[recipient]);
+        !sender.unreachable.contains(recipient.replica)
+            && sender.accepts_key_of(recipient)
+            && recipient.accepts_key_of(sender)
+    }
+
+    /// Returns the delay of each copy of a message that arrives.
+    pub(crate) fn draw_arrivals(&mut self) -> impl Iterator<Item = Duration> + use<> {
+        let Conditions { loss_probability, duplication_probability, max_message_delay, .. } =
+            self.conditions;
+        let probabilities = [1.0 - loss_probability, duplication_probability];
+        let arrivals = probabilities.map(|probability| {
+            self.random.random_bool(probability).then(|| self.draw_delay(max_message_delay))
+        });
+        arrivals.into_iter().flatten()
+    }
+
+    pub(crate) fn send_to_peer(
+        &mut self,
+        node: NodeId,
+        recipient: ReplicaId,
+        message: PeerMessage,
+        is_urgent: bool,
+    ) {
+        let delivery = self.apply_behaviors(node, message, |behavior, sender, message| {
+            behavior.rewrite_peer_message(sender, recipient, message)
+        });
+        let Some(Delivery { message, mut delay }) = delivery else { return };
+        if !is_urgent {
+            delay += self.draw_delay(TICK_INTERVAL);
+        }
+        let sender = self.nodes[node].replica;
+        for target in self.find_linked_nodes(node, recipient) {
+            for arrival in self.draw_arrivals() {
+                let input = Input::Peer { sender, message: message.clone() };
+                self.schedule_on_node(target, delay + arrival, NodeEvent::Input(input));
+            }
+        }
+    }
+
+    pub(crate) fn send_to_client(
+        &mut self,
+        node: NodeId,
+        connection: ConnectionId,
+        message: ServerMessage,
+    ) {
+        let delivery = self.apply_behaviors(node, message, |behavior, sender, message| {
+            behavior.rewrite_client_message(sender, connection, message)
+        });
+        let Some(Delivery { message, delay }) = delivery else { return };
+        let sender = self.nodes[node].replica;
+        for arrival in self.draw_arrivals() {
+            let event = ClientEvent::Message { sender, message: message.clone() };
+            self.schedule(delay + arrival, Event::Client(event));
+        }
+    }
+
+    pub(crate) fn send_to_worker(
+        &mut self,
+        node: NodeId,
+        worker: WorkerId,
+        recipient: WorkerAddress,
+        message: FetchMessage,
+    ) {
+        let sender = WorkerAddress { replica: self.nodes[node].replica, worker };
+        let (delivery, targets) = if recipient.replica == sender.replica {
+            (Some(Delivery { message, delay: Duration::ZERO }), vec![node])
+        } else {
+            let delivery = self.apply_behaviors(node, message, |behavior, sender, message| {
+                behavior.rewrite_fetch_message(sender, recipient.replica, message)
+            });
+            (delivery, self.find_linked_nodes(node, recipient.replica))
+        };
+        let Some(Delivery { message, delay }) = delivery else { return };
+        for target in targets {
+            for arrival in self.draw_arrivals() {
+                let (sender, message) = (Peer::Worker(sender), message.clone());
+                let step = WorkerStep::Input(worker::Input::Message { sender, message });
+                self.schedule_on_worker(target, recipient.worker, delay + arrival, step);
+            }
+        }
+    }
+
+    fn find_linked_nodes(&self, sender: NodeId, replica: ReplicaId) -> Vec<NodeId> {
+        let nodes = (0..self.nodes.len()).filter(|&node| self.nodes[node].replica == replica);
+        nodes.filter(|&node| self.is_linked(sender, node)).collect()
+    }
+}

@@ -1,0 +1,144 @@
+//! Drives a coordinator. The oracle sees its outputs before any Byzantine behavior rewrites them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selex_protocol::coordinator::{Action, Coordinator, CoordinatorConfig, Input, TICK_INTERVAL};
+use selex_types::{PeerMessage, ServerMessage, StableCheckpoint, Timestamp, WorkerCommand};
+
+use super::{NodeEvent, NodeId, Process};
+use crate::Cluster;
+use crate::agreement::Participant;
+use crate::genesis::CLUSTER;
+use crate::service::DigestService;
+
+const MAX_JOB_DURATION: Duration = Duration::from_millis(5);
+
+impl Cluster {
+    /// Starts the coordinator and the workers of a stopped node from its disks.
+    pub(crate) fn start_node(&mut self, node: NodeId) {
+        let id = self.create_process_id();
+        let now = self.get_clock(node);
+        let state = &mut self.nodes[node];
+        let config = CoordinatorConfig {
+            cluster: CLUSTER,
+            replica: state.replica,
+            key: state.key.clone(),
+            parameters: self.oracle.get_stable_snapshot().control().parameters.clone(),
+            membership: state.disks.membership.clone(),
+            expected_worker_count: state.disks.stores.len(),
+            receipt_timeout: CoordinatorConfig::DEFAULT_RECEIPT_TIMEOUT,
+        };
+        let checkpoint = state.disks.checkpoint.clone();
+        let participant = Participant::new(checkpoint.as_ref());
+        let coordinator = Coordinator::new(config, Arc::new(DigestService), checkpoint, now)
+            .expect("a saved checkpoint is decodable");
+        state.process = Some(Process {
+            id,
+            coordinator,
+            participant,
+            workers: BTreeMap::new(),
+            paused_events: None,
+            is_saving: false,
+            link_time: Timestamp(0),
+        });
+        let workers: Vec<_> = state.disks.stores.keys().copied().collect();
+        workers.into_iter().for_each(|worker| self.start_worker(node, worker));
+        let delay = self.draw_delay(TICK_INTERVAL);
+        self.schedule_on_node(node, delay, NodeEvent::Tick);
+    }
+
+    pub(super) fn handle_tick(&mut self, node: NodeId) {
+        self.schedule_on_node(node, TICK_INTERVAL, NodeEvent::Tick);
+        self.give_input(node, Input::Tick);
+        self.catch_up_on_blocks(node);
+        self.send_unprompted_messages(node);
+        self.scrub_stores(node);
+    }
+
+    pub(crate) fn give_input(&mut self, node: NodeId, input: Input) {
+        if !matches!(input, Input::Tick | Input::Peer { message: PeerMessage::Heartbeat(_), .. }) {
+            tracing::trace!(?input);
+        }
+        self.call_coordinator(node, |coordinator, now| coordinator.handle_input(now, input));
+    }
+
+    /// Calls the coordinator unless it is stopped, and performs its actions.
+    pub(crate) fn call_coordinator<T>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(&mut Coordinator, Timestamp) -> T,
+    ) -> Option<T> {
+        let now = self.get_clock(node);
+        let coordinator = &mut self.nodes[node].process.as_mut()?.coordinator;
+        let result = call(coordinator, now);
+        for action in coordinator.drain_actions() {
+            self.perform_action(node, action);
+        }
+        Some(result)
+    }
+
+    fn perform_action(&mut self, node: NodeId, action: Action) {
+        match action {
+            Action::SendToPeers { recipients, message, is_urgent } => {
+                self.check_peer_message(node, &message);
+                for recipient in recipients.without(self.nodes[node].replica).iter() {
+                    self.send_to_peer(node, recipient, message.clone(), is_urgent);
+                }
+            }
+            Action::FlushPeers(_) => {}
+            Action::SendToClient { connection, message } => {
+                if let ServerMessage::Reply { request_digest, answer } = &message {
+                    self.oracle.record_answer(*request_digest, answer);
+                }
+                self.send_to_client(node, connection, message);
+            }
+            Action::SendToWorker { worker, command } => {
+                if let WorkerCommand::Execute(task) = &command {
+                    self.oracle.record_task(task);
+                }
+                self.send_command(node, worker, command);
+            }
+            Action::Agreement(command) => self.handle_agreement_command(node, command),
+            Action::SetMembership(membership) => self.nodes[node].disks.membership = membership,
+            Action::RunJob(job) => {
+                let delay = self.draw_delay(MAX_JOB_DURATION);
+                self.schedule_on_node(node, delay, NodeEvent::FinishJob(job));
+            }
+            Action::SaveCheckpoint(checkpoint) => self.start_save(node, checkpoint),
+            Action::Halt(message) => panic!("node {node} halted: {message}"),
+        }
+    }
+
+    fn check_peer_message(&mut self, node: NodeId, message: &PeerMessage) {
+        match message {
+            PeerMessage::Receipts(receipts) => {
+                receipts.iter().for_each(|receipt| self.oracle.record_receipt(receipt));
+            }
+            PeerMessage::CheckpointVote(vote) if vote.body.voter == self.nodes[node].replica => {
+                self.oracle.record_root(vote.body.height, vote.body.root);
+                self.check_claims(node, &vote.body);
+            }
+            _ => {}
+        }
+    }
+
+    fn start_save(&mut self, node: NodeId, checkpoint: StableCheckpoint) {
+        let was_saving = std::mem::replace(&mut self.get_process(node).is_saving, true);
+        assert!(!was_saving, "node {node} saves two checkpoints at once");
+        self.oracle.record_stable_checkpoint(&checkpoint);
+        self.check_durability();
+        let delay = self.draw_delay(3 * self.conditions.max_disk_delay);
+        self.schedule_on_node(node, delay, NodeEvent::FinishSave(checkpoint));
+    }
+
+    pub(super) fn finish_save(&mut self, node: NodeId, checkpoint: StableCheckpoint) {
+        let height = checkpoint.certificate.height;
+        let disks = &mut self.nodes[node].disks;
+        assert!(height >= disks.get_stable_height(), "node {node} saved older checkpoint {height}");
+        disks.checkpoint = Some(checkpoint);
+        self.get_process(node).is_saving = false;
+        self.give_input(node, Input::CheckpointSaved(height));
+    }
+}

@@ -1,0 +1,231 @@
+//! One replica's machines: its processes, which end at a crash, and its disks, which remain.
+
+mod coordinator;
+mod disk;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selex_protocol::coordinator::{Coordinator, Input, Job};
+use selex_types::{
+    Membership, Placement, PublicKey, ReplicaId, ReplicaSet, ReplicaStatus, SecretKey,
+    StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
+};
+
+pub(crate) use self::disk::Disks;
+use self::worker::WorkerProcess;
+pub(crate) use self::worker::WorkerStep;
+use crate::Cluster;
+use crate::agreement::Participant;
+use crate::byzantine::Behavior;
+use crate::cluster::Event;
+use crate::genesis::{Genesis, create_node_key};
+
+/// Messages from the network beyond this many waiting events are lost to a paused process.
+const MAX_PAUSED_EVENT_COUNT: usize = 2000;
+
+/// An index into [`Cluster::nodes`].
+pub(crate) type NodeId = usize;
+
+/// One run of a coordinator or a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ProcessId(u64);
+
+#[derive(Debug)]
+pub(crate) enum NodeEvent {
+    Tick,
+    Input(Input),
+    DeliverBlocks,
+    FinishJob(Job),
+    FinishSave(StableCheckpoint),
+    /// Dropped if the worker process `process` has ended.
+    Worker {
+        worker: WorkerId,
+        process: ProcessId,
+        step: WorkerStep,
+    },
+}
+
+pub(crate) struct Node {
+    pub replica: ReplicaId,
+    pub key: SecretKey,
+    pub public_key: PublicKey,
+    pub clock_skew: Duration,
+    /// What the node sends to these replicas is lost.
+    pub unreachable: ReplicaSet,
+    pub behaviors: Vec<Box<dyn Behavior>>,
+    /// The node has a twin or a Byzantine behavior.
+    pub is_byzantine: bool,
+    /// When the node last lost data, if the cluster has not been repaired since.
+    pub lost_data_at: Option<Timestamp>,
+    /// When a worker's disk, or a damaged version on it, was last removed.
+    pub destroyed_at: Option<Timestamp>,
+    pub disks: Disks,
+    /// What a rollback restores.
+    pub backup: Option<Disks>,
+    pub process: Option<Process>,
+}
+
+/// A running coordinator with the workers that are connected to it.
+pub(crate) struct Process {
+    id: ProcessId,
+    coordinator: Coordinator,
+    pub participant: Participant,
+    pub workers: BTreeMap<WorkerId, WorkerProcess>,
+    /// The events that wait for the end of a pause.
+    pub paused_events: Option<Vec<NodeEvent>>,
+    is_saving: bool,
+    /// When the latest message on any link between the coordinator and a worker arrives.
+    link_time: Timestamp,
+}
+
+impl Node {
+    pub fn is_faulty(&self) -> bool {
+        self.is_byzantine || self.lost_data_at.is_some()
+    }
+
+    /// Returns the process if it runs and is not paused.
+    pub fn get_active_process(&self) -> Option<&Process> {
+        self.process.as_ref().filter(|process| process.paused_events.is_none())
+    }
+
+    pub fn get_status(&self) -> Option<ReplicaStatus> {
+        let process = self.process.as_ref()?;
+        let mut status = process.coordinator.get_status();
+        status.worker_counters = Default::default();
+        process.workers.values().for_each(|worker| status.worker_counters += worker.get_counters());
+        Some(status)
+    }
+
+    pub fn is_member_of(&self, membership: &Membership) -> bool {
+        membership.members[self.replica.index()].key == self.public_key
+    }
+
+    pub fn accepts_key_of(&self, other: &Node) -> bool {
+        other.is_member_of(&self.disks.membership)
+    }
+
+    pub fn load_genesis(&mut self, genesis: &Genesis, placement: &Placement) {
+        self.disks.checkpoint = Some(genesis.checkpoint.clone());
+        let workers: Vec<_> = self.disks.stores.values().map(|store| store.info.clone()).collect();
+        for (id, object) in &genesis.objects {
+            let bucket = placement.get_bucket(*id);
+            if placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(self.replica) {
+                let owner = find_bucket_owner(bucket, &workers).expect("the node has a worker");
+                self.disks.get_store(owner).insert_initial_object(*id, object.clone());
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for Node {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "replica {} {:?}: ", self.replica, self.behaviors)?;
+        let Some(status) = self.get_status() else { return write!(formatter, "stopped") };
+        write!(
+            formatter,
+            "ready {}, voting {}, applied {}/{}, stable {}/{}, uncertified {}, pooled {}, \
+             incomplete {}, repairing {:?}, suspected {:?}, demoted {:?}",
+            status.is_ready,
+            status.is_voting,
+            status.applied_height,
+            status.applied_sequence,
+            status.stable_height,
+            status.stable_sequence,
+            status.uncertified_request_count,
+            status.pooled_request_count,
+            status.incomplete_bucket_count,
+            status.repairing,
+            status.suspected,
+            status.demoted,
+        )
+    }
+}
+
+impl Cluster {
+    /// Adds a stopped node with empty disks, and with the key of node `key_owner`.
+    pub(crate) fn add_node(
+        &mut self,
+        replica: ReplicaId,
+        key_owner: NodeId,
+        membership: Membership,
+    ) -> NodeId {
+        let key = create_node_key(key_owner);
+        let mut disks = Disks::new(membership);
+        for _ in 0..self.options.worker_count {
+            disks.add_store(self.options.thread_count);
+        }
+        let clock_skew = self.draw_delay(Duration::from_millis(self.options.max_clock_skew_ms));
+        self.nodes.push(Node {
+            replica,
+            public_key: key.public_key(),
+            key,
+            clock_skew,
+            unreachable: ReplicaSet::EMPTY,
+            behaviors: Vec::new(),
+            is_byzantine: false,
+            lost_data_at: None,
+            destroyed_at: None,
+            disks,
+            backup: None,
+            process: None,
+        });
+        self.nodes.len() - 1
+    }
+
+    pub(crate) fn get_clock(&self, node: NodeId) -> Timestamp {
+        self.now() + self.nodes[node].clock_skew
+    }
+
+    /// Does nothing if the node is stopped.
+    pub(crate) fn schedule_on_node(&mut self, node: NodeId, delay: Duration, event: NodeEvent) {
+        if let Some(process) = &self.nodes[node].process {
+            self.schedule(delay, Event::Node { node, process: process.id, event });
+        }
+    }
+
+    pub(crate) fn dispatch_to_node(&mut self, node: NodeId, id: ProcessId, event: NodeEvent) {
+        let process = self.nodes[node].process.as_mut();
+        let Some(process) = process.filter(|process| process.id == id) else { return };
+        match &mut process.paused_events {
+            None => self.handle_node_event(node, event),
+            Some(events) if events.len() >= MAX_PAUSED_EVENT_COUNT && event.is_from_network() => {}
+            Some(events) => events.push(event),
+        }
+    }
+
+    pub(crate) fn handle_node_event(&mut self, node: NodeId, event: NodeEvent) {
+        let _span = tracing::info_span!("node", id = node).entered();
+        match event {
+            NodeEvent::Tick => self.handle_tick(node),
+            NodeEvent::Input(input) => self.give_input(node, input),
+            NodeEvent::DeliverBlocks => self.deliver_blocks(node),
+            NodeEvent::FinishJob(job) => self.give_input(node, Input::JobFinished(job.run())),
+            NodeEvent::FinishSave(checkpoint) => self.finish_save(node, checkpoint),
+            NodeEvent::Worker { worker, process, step } => {
+                self.handle_worker_step(node, worker, process, step);
+            }
+        }
+    }
+
+    pub(crate) fn get_process(&mut self, node: NodeId) -> &mut Process {
+        self.nodes[node].process.as_mut().expect("the node is running")
+    }
+
+    fn create_process_id(&mut self) -> ProcessId {
+        self.process_count += 1;
+        ProcessId(self.process_count)
+    }
+}
+
+impl NodeEvent {
+    fn is_from_network(&self) -> bool {
+        use selex_protocol::worker::Input::Message;
+        matches!(
+            self,
+            Self::Input(Input::Peer { .. } | Input::Submit { .. } | Input::Poll { .. })
+                | Self::Worker { step: WorkerStep::Input(Message { .. }), .. }
+        )
+    }
+}

@@ -1,0 +1,277 @@
+//! Drives a worker: its link to the coordinator, its execution threads and its disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use selex_protocol::coordinator;
+use selex_protocol::worker::{
+    Action, Execution, Input, LoadId, Peer, StoreOperation, Worker, WorkerConfig,
+};
+use selex_types::{
+    FetchMessage, ObjectVersion, Timestamp, WorkerAddress, WorkerCommand, WorkerCounters,
+    WorkerEvent, WorkerId,
+};
+
+use super::{NodeEvent, NodeId, ProcessId};
+use crate::Cluster;
+use crate::service::DigestService;
+
+const MAX_LINK_DELAY: Duration = Duration::from_micros(300);
+/// The chance per coordinator tick that the scrubber reads a worker's whole disk.
+const SCRUB_PROBABILITY: f64 = 0.01;
+
+#[derive(Debug)]
+pub(crate) enum WorkerStep {
+    Join,
+    Input(Input),
+    Timeout,
+    FinishExecution(Execution),
+    FinishLoad(LoadId, ObjectVersion),
+    FinishStoreOperation(StoreOperation),
+}
+
+pub(crate) struct WorkerProcess {
+    id: ProcessId,
+    worker: Worker,
+    has_joined: bool,
+    /// When each execution thread has finished its queue.
+    thread_times: Vec<Timestamp>,
+    /// When the last queued store operation finishes.
+    store_time: Timestamp,
+    /// The earliest scheduled [`WorkerStep::Timeout`], on the node's clock.
+    timeout: Option<Timestamp>,
+    /// The version that each unanswered fetch request names.
+    fetch_keys: BTreeMap<u64, ObjectVersion>,
+}
+
+impl WorkerProcess {
+    pub fn get_counters(&self) -> WorkerCounters {
+        self.worker.get_counters()
+    }
+}
+
+impl Cluster {
+    pub(crate) fn start_worker(&mut self, node: NodeId, worker: WorkerId) {
+        let thread_count = self.nodes[node].disks.get_store(worker).info.thread_count.into();
+        let config = WorkerConfig {
+            address: WorkerAddress { replica: self.nodes[node].replica, worker },
+            thread_count,
+            cache_bytes: self.options.cache_bytes,
+            repair_bytes_per_second: WorkerConfig::DEFAULT_REPAIR_BYTES_PER_SECOND,
+        };
+        let process = WorkerProcess {
+            id: self.create_process_id(),
+            worker: Worker::new(config),
+            has_joined: false,
+            thread_times: vec![Timestamp(0); thread_count],
+            store_time: Timestamp(0),
+            timeout: None,
+            fetch_keys: BTreeMap::new(),
+        };
+        self.get_process(node).workers.insert(worker, process);
+        let delay = self.draw_link_delay(node);
+        self.schedule_on_worker(node, worker, delay, WorkerStep::Join);
+    }
+
+    pub(crate) fn stop_worker(&mut self, node: NodeId, worker: WorkerId) {
+        if self.get_process(node).workers.remove(&worker).is_some_and(|process| process.has_joined)
+        {
+            self.send_to_coordinator(node, coordinator::Input::WorkerLeft(worker));
+        }
+    }
+
+    pub(super) fn send_command(&mut self, node: NodeId, worker: WorkerId, command: WorkerCommand) {
+        // A command for an earlier process of the worker must not reach its successor.
+        if self.find_worker(node, worker).is_some_and(|process| process.has_joined) {
+            let delay = self.draw_link_delay(node);
+            self.schedule_on_worker(
+                node,
+                worker,
+                delay,
+                WorkerStep::Input(Input::Command(command)),
+            );
+        }
+    }
+
+    /// Does nothing if the worker is stopped.
+    pub(crate) fn schedule_on_worker(
+        &mut self,
+        node: NodeId,
+        worker: WorkerId,
+        delay: Duration,
+        step: WorkerStep,
+    ) {
+        if let Some(process) = self.find_worker(node, worker).map(|process| process.id) {
+            self.schedule_on_node(node, delay, NodeEvent::Worker { worker, process, step });
+        }
+    }
+
+    pub(super) fn scrub_stores(&mut self, node: NodeId) {
+        if self.nodes[node].lost_data_at.is_none() || !self.random.random_bool(SCRUB_PROBABILITY) {
+            return;
+        }
+        let workers: Vec<_> = self.get_process(node).workers.keys().copied().collect();
+        let mut damaged = Vec::new();
+        for worker in workers {
+            let store = self.nodes[node].disks.get_store(worker);
+            damaged.extend(store.scrub().into_iter().map(|object| (worker, object)));
+        }
+        for (worker, object) in damaged {
+            let step = WorkerStep::Input(Input::Damaged(object));
+            self.schedule_on_worker(node, worker, Duration::ZERO, step);
+        }
+    }
+
+    pub(super) fn handle_worker_step(
+        &mut self,
+        node: NodeId,
+        worker: WorkerId,
+        id: ProcessId,
+        step: WorkerStep,
+    ) {
+        if self.find_worker(node, worker).is_none_or(|process| process.id != id) {
+            return;
+        }
+        let _span = tracing::info_span!("worker", id = worker.0).entered();
+        let input = self.complete_step(node, worker, step);
+        let now = self.get_clock(node);
+        let process = self.get_worker(node, worker);
+        if let Some(input) = input {
+            process.worker.handle(now, input);
+        }
+        let mut actions = Vec::new();
+        process.worker.poll_actions(now, &mut actions);
+        process.timeout.take_if(|timeout| *timeout <= now);
+        if let Some(deadline) = process.worker.get_deadline()
+            && process.timeout.is_none_or(|timeout| deadline < timeout)
+        {
+            assert!(deadline > now, "worker {worker} of node {node} would poll in a busy loop");
+            process.timeout = Some(deadline);
+            let delay = deadline.duration_since(now);
+            self.schedule_on_worker(node, worker, delay, WorkerStep::Timeout);
+        }
+        actions.into_iter().for_each(|action| self.perform_worker_action(node, worker, action));
+    }
+
+    fn complete_step(&mut self, node: NodeId, worker: WorkerId, step: WorkerStep) -> Option<Input> {
+        let store = self.nodes[node].disks.get_store(worker);
+        Some(match step {
+            WorkerStep::Timeout => return None,
+            WorkerStep::Join => {
+                let input = coordinator::Input::WorkerJoined(store.info.clone());
+                self.get_worker(node, worker).has_joined = true;
+                self.give_input(node, input);
+                return None;
+            }
+            WorkerStep::Input(input) => {
+                self.record_worker_input(node, worker, &input);
+                input
+            }
+            WorkerStep::FinishExecution(execution) => {
+                let cpu_us = execution.task().plan.cost_us;
+                Input::Executed { output: execution.run(&DigestService), cpu_us }
+            }
+            WorkerStep::FinishLoad(id, key) => {
+                Input::Loaded { id, result: store.load_version(key) }
+            }
+            WorkerStep::FinishStoreOperation(operation) => {
+                tracing::trace!(?operation);
+                Input::Stored(store.run_operation(operation, self.options.bucket_count))
+            }
+        })
+    }
+
+    fn record_worker_input(&mut self, node: NodeId, worker: WorkerId, input: &Input) {
+        let replica = self.nodes[node].replica;
+        match input {
+            Input::Command(command) => tracing::trace!(?command),
+            Input::Message {
+                sender: Peer::Worker(sender),
+                message: FetchMessage::Response { fetch_id, delta },
+            } => {
+                let key = self.get_worker(node, worker).fetch_keys.remove(fetch_id);
+                tracing::trace!(?sender, ?key, is_delivered = delta.is_some(), "fetch response");
+                let key = key.filter(|_| delta.is_some() && sender.replica != replica);
+                self.fetches.extend(key.map(|key| (replica, key)));
+            }
+            _ => {}
+        }
+    }
+
+    fn perform_worker_action(&mut self, node: NodeId, worker: WorkerId, action: Action) {
+        let now = self.now();
+        match action {
+            Action::Report(event) => {
+                if let WorkerEvent::Executed { sequence, outcome, .. } = &event {
+                    self.oracle.record_outcome(*sequence, outcome);
+                } else if matches!(event, WorkerEvent::Damaged(_)) {
+                    self.nodes[node].destroyed_at = Some(now);
+                }
+                self.send_to_coordinator(node, coordinator::Input::Worker { worker, event });
+            }
+            Action::Send { recipient, message } => {
+                let Peer::Worker(recipient) = recipient else {
+                    panic!("a worker sent to {recipient:?}, which asked nothing");
+                };
+                if let FetchMessage::Request { fetch_id, key, .. } = message {
+                    self.get_worker(node, worker).fetch_keys.insert(fetch_id, key);
+                }
+                self.send_to_worker(node, worker, recipient, message);
+            }
+            Action::Execute(execution) => {
+                let behaviors = self.nodes[node].behaviors.iter();
+                let factor: u32 = behaviors.map(|behavior| behavior.get_slowdown()).product();
+                let duration = factor * Duration::from_micros(execution.task().plan.cost_us.into());
+                let threads = self.get_worker(node, worker).thread_times.iter_mut();
+                let delay = enqueue(threads.min().expect("a worker has a thread"), now, duration);
+                self.schedule_on_worker(
+                    node,
+                    worker,
+                    delay,
+                    WorkerStep::FinishExecution(execution),
+                );
+            }
+            Action::Load { id, key, .. } => {
+                let delay = self.draw_delay(self.conditions.max_disk_delay / 4);
+                self.schedule_on_worker(node, worker, delay, WorkerStep::FinishLoad(id, key));
+            }
+            Action::Store(operation) => {
+                let divisor = if matches!(operation, StoreOperation::Sync) { 1 } else { 20 };
+                let duration = self.draw_delay(self.conditions.max_disk_delay / divisor);
+                let delay = enqueue(&mut self.get_worker(node, worker).store_time, now, duration);
+                let step = WorkerStep::FinishStoreOperation(operation);
+                self.schedule_on_worker(node, worker, delay, step);
+            }
+        }
+    }
+
+    fn send_to_coordinator(&mut self, node: NodeId, input: coordinator::Input) {
+        let delay = self.draw_link_delay(node);
+        self.schedule_on_node(node, delay, NodeEvent::Input(input));
+    }
+
+    /// Returns a delay that keeps the messages between a coordinator and its workers in order.
+    fn draw_link_delay(&mut self, node: NodeId) -> Duration {
+        let now = self.now();
+        let arrival = now + self.draw_delay(MAX_LINK_DELAY);
+        let link_time = &mut self.get_process(node).link_time;
+        *link_time = arrival.max(*link_time);
+        link_time.duration_since(now)
+    }
+
+    fn find_worker(&mut self, node: NodeId, worker: WorkerId) -> Option<&mut WorkerProcess> {
+        self.nodes[node].process.as_mut()?.workers.get_mut(&worker)
+    }
+
+    fn get_worker(&mut self, node: NodeId, worker: WorkerId) -> &mut WorkerProcess {
+        self.find_worker(node, worker).expect("the worker is running")
+    }
+}
+
+/// Queues work of `duration` on a resource that is busy until `free_time`. Returns the delay until
+/// the work finishes.
+fn enqueue(free_time: &mut Timestamp, now: Timestamp, duration: Duration) -> Duration {
+    *free_time = now.max(*free_time) + duration;
+    free_time.duration_since(now)
+}

@@ -1,0 +1,252 @@
+//! The safety checks on everything that a coordinator, a worker or a client believes.
+//!
+//! All statements about one sequence number or one checkpoint must agree with each other and with
+//! the serial [`Model`]. Sequence numbers must follow the final blocks, and no request identifier
+//! may have two of them.
+
+mod model;
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use selex_service::plan_request;
+use selex_types::{
+    AccessMode, Answer, Block, Command, Digest, Failure, Height, ObjectEntry, Outcome, Receipt,
+    Request, RequestId, RequestResult, Sequence, Snapshot, StableCheckpoint, Task, TaskInput,
+    Timestamp,
+};
+
+use self::model::Model;
+use crate::genesis::Genesis;
+use crate::service::DigestService;
+
+/// What has been stated about one sequence number.
+#[derive(Default)]
+struct Record {
+    request_digest: Option<Digest>,
+    /// Without locations, which differ between replicas.
+    task: Option<Task>,
+    result: Option<RequestResult>,
+    write_digests: Option<Vec<Digest>>,
+}
+
+/// A request in the final blocks.
+struct FinalRequest {
+    request: Request,
+    /// The block time and the index in the block of each occurrence.
+    positions: Vec<(Timestamp, usize)>,
+}
+
+pub(crate) struct Oracle {
+    model: Model,
+    /// The model has executed every task up to this sequence.
+    modeled_sequence: Sequence,
+    records: BTreeMap<Sequence, Record>,
+    final_requests: BTreeMap<Digest, FinalRequest>,
+    digests_by_payload: BTreeMap<Bytes, Digest>,
+    latest_block_time: Timestamp,
+    sequences: BTreeMap<RequestId, Option<Sequence>>,
+    /// For each request with a negative answer, the last block time at which it may take effect.
+    deadlines: BTreeMap<Digest, Timestamp>,
+    /// The last sequence of each block.
+    positions: BTreeMap<Height, Sequence>,
+    roots: BTreeMap<Height, Option<Digest>>,
+    stable: Arc<Snapshot>,
+}
+
+/// Stores the first statement of a fact, and compares every later one with it.
+fn check_agreement<T: Clone + Debug + PartialEq>(
+    known: &mut Option<T>,
+    stated: &T,
+    subject: impl Debug,
+) {
+    let known = known.get_or_insert_with(|| stated.clone());
+    assert!(known == stated, "contradiction about {subject:?}: {known:?} and {stated:?}");
+}
+
+impl Oracle {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            model: Model::new(&genesis.objects),
+            modeled_sequence: Sequence(0),
+            records: BTreeMap::new(),
+            final_requests: BTreeMap::new(),
+            digests_by_payload: BTreeMap::new(),
+            latest_block_time: Timestamp(0),
+            sequences: BTreeMap::new(),
+            deadlines: BTreeMap::new(),
+            positions: BTreeMap::from([(Height(0), Sequence(0))]),
+            roots: BTreeMap::new(),
+            stable: genesis.checkpoint.snapshot.clone(),
+        }
+    }
+
+    pub fn get_stable_snapshot(&self) -> &Snapshot {
+        &self.stable
+    }
+
+    pub fn record_block(&mut self, block: &Block, requests: Vec<Request>) {
+        self.latest_block_time = block.time;
+        for (index, request) in requests.into_iter().enumerate() {
+            let digest = request.compute_digest();
+            if let Command::Service(payload) = &request.body.command {
+                self.digests_by_payload.insert(payload.clone(), digest);
+            }
+            let entry = self.final_requests.entry(digest);
+            let entry = entry.or_insert(FinalRequest { request, positions: Vec::new() });
+            entry.positions.push((block.time, index));
+        }
+    }
+
+    pub fn needs_position(&self, height: Height) -> bool {
+        !self.positions.contains_key(&height)
+    }
+
+    pub fn record_position(&mut self, height: Height, sequence: Sequence) {
+        self.positions.insert(height, sequence);
+    }
+
+    pub fn record_task(&mut self, task: &Task) {
+        let (mut task, sequence) = (task.clone(), task.sequence);
+        for input in &mut task.inputs {
+            if let TaskInput::Version { location, .. } = input {
+                *location = None;
+            }
+        }
+        let digest = self.digests_by_payload.get(&task.payload).copied();
+        self.record_request(sequence, digest.expect("a task's payload is in a final block"));
+        let record = self.records.entry(sequence).or_default();
+        let is_late = record.task.is_none() && sequence <= self.modeled_sequence;
+        assert!(!is_late, "a checkpoint covered request {sequence} before any replica executed it");
+        check_agreement(&mut record.task, &task, sequence);
+    }
+
+    pub fn record_outcome(&mut self, sequence: Sequence, outcome: &Outcome) {
+        let record = self.records.entry(sequence).or_default();
+        check_agreement(&mut record.result, &outcome.result, sequence);
+        check_agreement(&mut record.write_digests, &outcome.write_digests, sequence);
+    }
+
+    pub fn record_receipt(&mut self, receipt: &Receipt) {
+        self.record_request(receipt.sequence, receipt.request_digest);
+        self.record_outcome(receipt.sequence, &receipt.outcome);
+    }
+
+    pub fn record_answer(&mut self, request_digest: Digest, answer: &Answer) {
+        let deadline = match answer {
+            Answer::Ordered { sequence, result } => {
+                self.record_request(*sequence, request_digest);
+                let record = self.records.entry(*sequence).or_default();
+                return check_agreement(&mut record.result, result, sequence);
+            }
+            Answer::Invalid(_) | Answer::NumberReused => Timestamp(0),
+            Answer::Acknowledged | Answer::SessionExpired => self.latest_block_time,
+        };
+        let known = self.deadlines.entry(request_digest).or_insert(deadline);
+        *known = deadline.min(*known);
+    }
+
+    fn record_request(&mut self, sequence: Sequence, digest: Digest) {
+        let record = self.records.entry(sequence).or_default();
+        check_agreement(&mut record.request_digest, &digest, sequence);
+        let Some(FinalRequest { request, .. }) = self.final_requests.get(&digest) else {
+            panic!("request {sequence} is in no final block");
+        };
+        let id = request.body.id;
+        check_agreement(self.sequences.entry(id).or_default(), &sequence, id);
+    }
+
+    pub fn record_root(&mut self, height: Height, root: Digest) {
+        check_agreement(self.roots.entry(height).or_default(), &root, height);
+    }
+
+    pub fn record_stable_checkpoint(&mut self, checkpoint: &StableCheckpoint) {
+        let StableCheckpoint { snapshot, certificate } = checkpoint;
+        let height = snapshot.position().height;
+        assert_eq!((certificate.height, certificate.root), (height, snapshot.root()));
+        self.record_root(height, snapshot.root());
+        if height <= self.stable.position().height {
+            return;
+        }
+        let quorums = snapshot.control().membership.quorums();
+        let result = certificate.check_quorums(quorums, snapshot.bucket_count());
+        result.unwrap_or_else(|error| panic!("checkpoint {height} is not stable: {error}"));
+        let mut actual: Vec<ObjectEntry> = snapshot.iter_objects().collect();
+        actual.sort_by_key(|entry| entry.object);
+        assert_eq!(actual, self.get_entries(height), "checkpoint {height} differs from the model");
+        self.stable = snapshot.clone();
+    }
+
+    /// Returns the state at `height`. Some replica must believe every outcome up to there.
+    pub fn get_entries(&mut self, height: Height) -> Vec<ObjectEntry> {
+        let sequence = self.positions[&height];
+        while self.modeled_sequence < sequence {
+            self.advance_model();
+        }
+        self.model.iter_entries(sequence).collect()
+    }
+
+    fn advance_model(&mut self) {
+        self.modeled_sequence = self.modeled_sequence.next();
+        let record = self.records.get(&self.modeled_sequence);
+        if let Some(task) = record.and_then(|record| record.task.as_ref()) {
+            let outcome = self.model.execute_task(task);
+            self.record_outcome(self.modeled_sequence, &outcome);
+        }
+    }
+
+    /// Runs the checks that need the whole history.
+    pub fn check_remaining_records(&mut self) {
+        let answered = self.records.iter().rev().find(|(_, record)| record.result.is_some());
+        let last_answered = answered.map_or(Sequence(0), |(sequence, _)| *sequence);
+        while self.modeled_sequence < last_answered {
+            self.advance_model();
+        }
+        let mut previous = None;
+        for (&sequence, record) in &self.records {
+            let Some(digest) = record.request_digest else { continue };
+            let FinalRequest { request, positions } = &self.final_requests[&digest];
+            let is_possible = |&position: &(Timestamp, usize)| {
+                Some(position) > previous
+                    && record.task.as_ref().is_none_or(|task| task.time == position.0)
+                    && self.deadlines.get(&digest).is_none_or(|deadline| position.0 <= *deadline)
+            };
+            previous = positions.iter().copied().find(is_possible);
+            assert!(
+                previous.is_some(),
+                "request {sequence} is out of order, or follows its rejection"
+            );
+            if let (None, Some(result)) = (&record.task, &record.result) {
+                let is_justified = self.is_result_of_order(sequence, request, result);
+                assert!(is_justified, "request {sequence} has {result:?} without an execution");
+            }
+        }
+    }
+
+    /// Returns whether `request` can have `result` without being executed.
+    fn is_result_of_order(
+        &self,
+        sequence: Sequence,
+        request: &Request,
+        result: &RequestResult,
+    ) -> bool {
+        let Command::Service(payload) = &request.body.command else {
+            return matches!(result, Ok(_) | Err(Failure::Admin(_)));
+        };
+        let plan = plan_request(&DigestService, payload).expect("an ordered payload is valid");
+        let accesses = plan.accesses.iter();
+        let mut absent =
+            accesses.filter(|access| self.model.find_version(access.object, sequence).is_none());
+        match result {
+            Err(Failure::UnknownObject(object)) => {
+                absent.any(|access| access.object == *object && access.mode != AccessMode::Create)
+            }
+            Err(Failure::ObjectQuotaExceeded { .. }) => {
+                absent.any(|access| access.mode == AccessMode::Create)
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The serial execution that every result must equal.
+
+use std::collections::BTreeMap;
+
+use selex_service::{Context, plan_request, run_request};
+use selex_types::{
+    AccessMode, Digest, Object, ObjectEntry, ObjectId, Outcome, Sequence, Task, TaskInput,
+};
+
+use crate::service::DigestService;
+
+pub(crate) struct Model {
+    /// Every version of every object, oldest first.
+    objects: BTreeMap<ObjectId, Vec<(Sequence, Object)>>,
+}
+
+impl Model {
+    pub fn new(objects: &[(ObjectId, Object)]) -> Self {
+        let objects = objects.iter().map(|(id, object)| (*id, vec![(Sequence(0), object.clone())]));
+        Self { objects: objects.collect() }
+    }
+
+    /// Executes the next task on the latest versions, which must be the ones that it names.
+    pub fn execute_task(&mut self, task: &Task) -> Outcome {
+        let Task { sequence, time, caller, .. } = *task;
+        let plan =
+            plan_request(&DigestService, &task.payload).expect("an ordered payload is valid");
+        let mut inputs = Vec::new();
+        for (access, input) in plan.accesses.iter().zip(&task.inputs) {
+            let latest = self.objects.get(&access.object).and_then(|versions| versions.last());
+            inputs.push(match (input, latest) {
+                (TaskInput::Absent, None) if access.mode == AccessMode::Create => Object::default(),
+                (TaskInput::Version { version, .. }, Some(latest)) if *version == latest.0 => {
+                    latest.1.clone()
+                }
+                _ => {
+                    panic!("task {sequence} has {input:?} for {access:?}; the model has {latest:?}")
+                }
+            });
+        }
+        let context = Context { sequence, time, caller };
+        let (outcome, outputs) =
+            run_request(&DigestService, &context, &task.payload, &plan, &inputs);
+        for (object, output) in plan.iter_writes().zip(outputs) {
+            self.objects.entry(object).or_default().push((sequence, output));
+        }
+        outcome
+    }
+
+    /// Returns the object's version and digest after the request `sequence`.
+    pub fn find_version(&self, object: ObjectId, sequence: Sequence) -> Option<(Sequence, Digest)> {
+        let versions = self.objects.get(&object)?;
+        let count = versions.partition_point(|(version, _)| *version <= sequence);
+        versions[..count].last().map(|(version, object)| (*version, object.digest()))
+    }
+
+    /// Iterates over the state after the request `sequence`, in object order.
+    pub fn iter_entries(&self, sequence: Sequence) -> impl Iterator<Item = ObjectEntry> + '_ {
+        self.objects.keys().filter_map(move |&object| {
+            let (version, digest) = self.find_version(object, sequence)?;
+            Some(ObjectEntry { object, version, digest })
+        })
+    }
+}

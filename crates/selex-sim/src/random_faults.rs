@@ -1,0 +1,171 @@
+//! Random faults. Any number of replicas may crash, pause or be cut off, but at most f are
+//! Byzantine or have lost data at a time.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use selex_faults::Faults;
+use selex_types::{ClientId, ReplicaId, ReplicaSet};
+
+use crate::byzantine::{
+    Censor, FalseClaims, FalseHeights, FalseReports, HostileProposer, Mutation, Traffic, Withhold,
+};
+use crate::{Cluster, Conditions, Damage, DataLoss};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum FaultClass {
+    Network,
+    Partition,
+    Pause,
+    Crash,
+    PowerLossOnAll,
+    WorkerChange,
+    DataLoss,
+    Byzantine,
+}
+
+impl FaultClass {
+    pub const ALL: [Self; 8] = [
+        Self::Network,
+        Self::Partition,
+        Self::Pause,
+        Self::Crash,
+        Self::PowerLossOnAll,
+        Self::WorkerChange,
+        Self::DataLoss,
+        Self::Byzantine,
+    ];
+}
+
+impl Cluster {
+    pub(crate) fn inject_fault(&mut self, class: FaultClass) {
+        let replica = self.draw_replica(self.get_replicas());
+        tracing::info!(?class, %replica, "injecting a fault");
+        match class {
+            FaultClass::Network => self.conditions = self.draw_conditions(),
+            FaultClass::Partition => match (self.draw_replica_set(), self.draw_replica_set()) {
+                (side, _) if self.random.random() => self.partition(side),
+                (senders, recipients) => self.cut_links(senders, recipients),
+            },
+            FaultClass::Pause => self.pause(replica),
+            FaultClass::Crash => {
+                let loss =
+                    if self.random.random() { DataLoss::None } else { DataLoss::UnsyncedWrites };
+                self.crash(replica, loss);
+            }
+            FaultClass::PowerLossOnAll => {
+                for replica in self.get_replicas().iter() {
+                    self.crash(replica, DataLoss::UnsyncedWrites);
+                }
+                self.get_replicas().iter().for_each(|replica| self.resume(replica));
+            }
+            FaultClass::WorkerChange => {
+                let workers = self.get_workers(replica);
+                if workers.len() < 4 && self.random.random() {
+                    self.add_worker(replica);
+                } else {
+                    let worker = *workers.choose(&mut self.random).expect("a replica has a worker");
+                    self.crash_worker(replica, worker);
+                }
+            }
+            FaultClass::DataLoss => self.inject_data_loss(),
+            FaultClass::Byzantine => self.inject_behavior(),
+        }
+    }
+
+    /// Ends some of the current faults.
+    pub(crate) fn heal_some_faults(&mut self) {
+        for replica in self.get_replicas().iter() {
+            if self.random.random_bool(0.4) {
+                self.resume(replica);
+            }
+            if self.random.random_bool(0.05) {
+                self.make_correct(replica);
+            }
+            if self.random.random_bool(0.1) {
+                self.back_up(replica);
+            }
+        }
+        if self.random.random_bool(0.4) {
+            self.restore_links();
+        }
+        if self.random.random_bool(0.3) {
+            self.conditions = Conditions::default();
+        }
+        // An unfinished repair only keeps the replicas that lost data counted as faulty.
+        let _ = self.check_repair();
+    }
+
+    fn inject_data_loss(&mut self) {
+        let replica = self.draw_replica_within_budget();
+        let workers = self.get_workers(replica);
+        let kind = self.random.random_range(0..4);
+        tracing::info!(%replica, kind, "losing data");
+        match kind {
+            0 if self.get_node(replica).backup.is_some() => self.crash(replica, DataLoss::Rollback),
+            1 if workers.len() > 1 => self.destroy_worker(replica, workers[0]),
+            2 => {
+                for damage in [Damage::Unreadable, Damage::WrongBytes].repeat(3) {
+                    let object = self.draw_object();
+                    self.damage_object(replica, object, damage);
+                }
+            }
+            _ => self.crash(replica, DataLoss::Wipe),
+        }
+    }
+
+    fn inject_behavior(&mut self) {
+        let replica = self.draw_replica_within_budget();
+        let (replicas, correct) = (self.draw_replica_set(), Faults::default());
+        match self.random.random_range(0..14) {
+            0 | 1 => self.add_behavior(replica, Faults { wrong_result: true, ..correct }),
+            2 => self.add_behavior(replica, Faults { wrong_object: true, ..correct }),
+            3 => self.add_behavior(replica, Faults { withhold: true, ..correct }),
+            4 => self.add_behavior(replica, Faults { equivocate: true, ..correct }),
+            5 => self.add_behavior(replica, Faults { slow: true, ..correct }),
+            6 => self.add_behavior(replica, FalseClaims),
+            7 => self.add_behavior(replica, FalseHeights),
+            8 => self.add_behavior(replica, FalseReports),
+            9 => self.add_behavior(replica, HostileProposer),
+            10 => self.add_behavior(replica, Censor(ClientId(1))),
+            11 => self.add_behavior(replica, Mutation),
+            12 => {
+                let traffic = *Traffic::ALL.choose(&mut self.random).expect("ALL is not empty");
+                let delay = self
+                    .random
+                    .random::<bool>()
+                    .then(|| self.draw_delay(Duration::from_millis(300)));
+                self.add_behavior(replica, Withhold { traffic, recipients: replicas, delay });
+            }
+            _ => self.add_twin(replica, replicas),
+        }
+        tracing::info!(%replica, behaviors = ?self.get_node(replica).behaviors, "made Byzantine");
+    }
+
+    /// Returns a replica that can become faulty without exceeding f.
+    fn draw_replica_within_budget(&mut self) -> ReplicaId {
+        let faulty = self.get_faulty();
+        let has_room = faulty.len() < self.options.max_faults;
+        self.draw_replica(if has_room { self.get_replicas() } else { faulty })
+    }
+
+    fn draw_replica(&mut self, replicas: ReplicaSet) -> ReplicaId {
+        replicas.iter().choose(&mut self.random).expect("the set is not empty")
+    }
+
+    fn draw_replica_set(&mut self) -> ReplicaSet {
+        let probability = self.random.random_range(0.1..0.9);
+        self.get_replicas().iter().filter(|_| self.random.random_bool(probability)).collect()
+    }
+
+    fn draw_conditions(&mut self) -> Conditions {
+        let mut draw_value = |values: [u64; 4]| values[self.random.random_range(0..4)];
+        Conditions {
+            loss_probability: draw_value([0, 2, 10, 40]) as f64 / 100.0,
+            duplication_probability: draw_value([0, 0, 5, 30]) as f64 / 100.0,
+            max_message_delay: Duration::from_millis(draw_value([1, 10, 50, 300])),
+            max_disk_delay: Duration::from_millis(draw_value([4, 4, 50, 500])),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! One run whose cluster, workload and faults all follow from a seed.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use selex_types::{Digest, ExecutionMode};
+
+use crate::random_faults::FaultClass;
+use crate::{Cluster, Conditions, Options};
+
+const FAULT_STEP_COUNT: usize = 16;
+const MAX_STEP_DURATION: Duration = Duration::from_millis(1000);
+
+/// What a run did. Equal seeds give equal summaries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunSummary {
+    pub request_count: usize,
+    pub duration: Duration,
+    pub final_root: Digest,
+}
+
+/// Runs `seed` on a cluster with f = 1 + `seed` % 3, and panics on any violation.
+pub fn run_seed(seed: u64) -> RunSummary {
+    let mut random = SmallRng::seed_from_u64(!seed);
+    let mut cluster = Cluster::start(draw_options(seed, &mut random));
+    let start = cluster.now();
+    let rate = random.random_range(10..60);
+
+    // Each run has its own mix of classes, so that a disruptive one does not mask the others.
+    let classes: Vec<FaultClass> = (0..random.random_range(1..8))
+        .flat_map(|_| FaultClass::ALL.choose(&mut random).copied())
+        .collect();
+    for _ in 0..FAULT_STEP_COUNT {
+        cluster.inject_fault(*classes.choose(&mut random).expect("a run has a class"));
+        if random.random_bool(0.3) {
+            cluster.send_unusual_request();
+        }
+        let duration = cluster.draw_delay(MAX_STEP_DURATION);
+        cluster.run_workload(duration, rate);
+        cluster.heal_some_faults();
+    }
+
+    tracing::info!("healing everything but the Byzantine replicas");
+    cluster.set_conditions(Conditions::default());
+    cluster.restore_links();
+    cluster.get_replicas().iter().for_each(|replica| cluster.resume(replica));
+    cluster.run_workload(MAX_STEP_DURATION, rate);
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    cluster.wait_until_repaired();
+
+    tracing::info!("making every replica correct");
+    cluster.get_replicas().iter().for_each(|replica| cluster.make_correct(replica));
+    cluster.run_workload(MAX_STEP_DURATION, rate);
+    cluster.wait_until_settled();
+    RunSummary {
+        request_count: cluster.get_submissions().len(),
+        duration: cluster.now().duration_since(start),
+        final_root: cluster.get_stable_snapshot().root(),
+    }
+}
+
+fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
+    Options {
+        seed,
+        execution: match random.random_range(0..10) {
+            0 => ExecutionMode::Full,
+            1 => ExecutionMode::Replay,
+            _ => ExecutionMode::Selective,
+        },
+        object_count: random.random_range(4..40),
+        bucket_count: random.random_range(2..16),
+        checkpoint_interval_ms: if random.random_bool(0.2) { 300 } else { 1000 },
+        worker_count: random.random_range(1..=3),
+        thread_count: random.random_range(1..=3),
+        cache_bytes: if random.random() { 1 << 20 } else { 1 << 10 },
+        max_clock_skew_ms: if random.random() { 0 } else { 100 },
+        ..Options::new(1 + (seed % 3) as usize)
+    }
+}

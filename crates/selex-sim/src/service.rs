@@ -1,0 +1,83 @@
+//! A small service whose replies and writes depend on everything that an execution can see.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_service::{Context, ObjectView, Service};
+use selex_types::{Access, AccessMode, Digest, ObjectId, Plan, decode};
+
+/// The payload of a request, apart from a number that makes it unique.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Operation {
+    pub accesses: Vec<Access>,
+    pub cost_us: u32,
+    pub max_reply_bytes: u32,
+    /// The new size of each written object.
+    pub resize_to: Option<u32>,
+    pub ending: Ending,
+}
+
+/// How an execution ends, after it has written its objects.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Ending {
+    Reply,
+    Error,
+    Panic,
+}
+
+impl Operation {
+    pub fn new(mode: AccessMode, objects: impl IntoIterator<Item = ObjectId>) -> Self {
+        Self {
+            accesses: objects.into_iter().map(|object| Access { object, mode }).collect(),
+            cost_us: 1000,
+            max_reply_bytes: 32,
+            resize_to: None,
+            ending: Ending::Reply,
+        }
+    }
+
+    pub fn read(object: ObjectId) -> Self {
+        Self::new(AccessMode::Read, [object])
+    }
+
+    pub fn write(object: ObjectId) -> Self {
+        Self::new(AccessMode::Write, [object])
+    }
+}
+
+fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
+    decode::<(u64, Operation)>(payload).map(|pair| pair.1).map_err(|error| error.to_string())
+}
+
+pub(crate) struct DigestService;
+
+impl Service for DigestService {
+    fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
+        let Operation { accesses, cost_us, max_reply_bytes, .. } = decode_operation(payload)?;
+        Ok(Plan { accesses, cost_us, max_reply_bytes })
+    }
+
+    fn execute(
+        &self,
+        context: &Context,
+        payload: &[u8],
+        objects: &mut [ObjectView],
+    ) -> Result<Vec<u8>, String> {
+        let operation = decode_operation(payload)?;
+        let inputs: Vec<Digest> = objects.iter().map(ObjectView::input_digest).collect();
+        let visible = (context.sequence, context.time, context.caller, payload, inputs);
+        let digest = Digest::of_value("selex simulation", &visible).0;
+        for (object, access) in objects.iter_mut().zip(&operation.accesses) {
+            if access.is_write() {
+                let byte_count = operation.resize_to.map_or(object.len(), |size| size as usize);
+                object.resize(byte_count.max(digest.len()));
+                let offset = usize::from(u16::from_le_bytes([digest[0], digest[1]]));
+                object.write_at(offset % (object.len() - digest.len() + 1), &digest);
+            }
+        }
+        match operation.ending {
+            Ending::Reply => Ok(digest.to_vec()),
+            Ending::Error => Err(format!("error {}", digest[0])),
+            // Unlike `panic!`, this prints nothing.
+            Ending::Panic => std::panic::resume_unwind(Box::new(())),
+        }
+    }
+}

@@ -3,7 +3,10 @@
 //! Short probes bracket the capacity, and long ones then confirm it. A probe stops as soon as it
 //! can no longer pass, so that failures cost little time.
 
-use crate::report::{Capacity, PhaseReport};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::report::PhaseReport;
 
 pub const MAX_P99_MS: f64 = 50.0;
 const WARM_UP_S: f64 = 3.0;
@@ -18,6 +21,12 @@ const RESOLUTION: f64 = 1.031;
 const MIN_RATE_SHARE: f64 = 0.02;
 /// A cluster that accepts more than this share of the offered rate is not saturated.
 const MAX_SATURATED_SHARE: f64 = 0.92;
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Capacity {
+    pub capacity_per_s: f64,
+    pub saturated_per_s: f64,
+}
 
 /// Consecutive phases at one rate, on an idle cluster. Only the last one is reported.
 #[derive(Clone, Copy, Debug)]

@@ -28,8 +28,12 @@ impl CoreAssignment {
         }
     }
 
-    pub fn create_unpinned(replica_core_count: usize) -> Self {
+    fn create_unpinned(replica_core_count: usize) -> Self {
         Self { replicas: Vec::new(), generator: Vec::new(), replica_core_count }
+    }
+
+    pub fn into_unpinned(self) -> Self {
+        Self::create_unpinned(self.replica_core_count)
     }
 
     pub fn is_pinned(&self) -> bool {

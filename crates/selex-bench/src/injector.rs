@@ -110,8 +110,11 @@ impl Injector {
         self.faults.iter().any(|entry| entry.stage == Stage::Pending && entry.fault.at_s <= time_s)
     }
 
-    pub fn has_ended(&self) -> bool {
-        self.faults.iter().all(|scheduled| scheduled.stage == Stage::Ended)
+    /// Makes every fault end no later than `time_s`.
+    pub fn shorten_faults(&mut self, time_s: f64) {
+        for ScheduledFault { fault, .. } in &mut self.faults {
+            fault.duration_s = fault.duration_s.min((time_s - fault.at_s).max(0.0));
+        }
     }
 
     /// Starts and ends the faults that are due. Without `processes`, only fault switches are set.
@@ -206,9 +209,11 @@ impl Injector {
             }
         }
     }
+}
 
-    /// Clears every fault switch, for a cluster that outlives an interrupted run.
-    pub fn clear_switches(&mut self) {
+/// Clears every fault switch, for a cluster that outlives an interrupted run.
+impl Drop for Injector {
+    fn drop(&mut self) {
         for replica in ReplicaSet::all(self.replicas.len()).iter() {
             self.update_switch(replica, ReplicaState::default());
         }

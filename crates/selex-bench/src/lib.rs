@@ -1,15 +1,36 @@
 //! Runs a workload against a cluster, injects its faults, checks the history and reports.
+//!
+//! [`Bench::prepare`] gives a cluster that is ready, [`Bench::run`] measures it, and
+//! [`UncheckedReport::check`] checks the history. Drop the [`Bench`] before the check, so that the
+//! checker has all cores.
 
-pub mod capacity;
-pub mod cores;
+mod capacity;
+mod clock;
+mod cluster;
+mod connection;
+mod cores;
 mod creation;
-pub mod injector;
+mod injector;
 pub mod interrupt;
-pub mod recording;
+mod measurement;
+mod monitor;
+mod part;
+mod progress;
+mod recording;
 pub mod report;
-pub mod resources;
-pub mod traffic;
+mod resources;
+mod run;
+mod sender;
+mod share;
+mod state;
+mod traffic;
 pub mod workload;
 
+pub use capacity::Capacity;
+pub use cluster::{Cluster, ClusterSource, TemporaryCluster};
 pub use creation::{create_cluster, generate_state, load_state_generator};
+pub use progress::{Progress, SecondProgress};
+pub use report::Report;
+pub use run::{Bench, BenchOptions, Load, UncheckedReport};
+pub use share::Share;
 pub use workload::{Workload, WorkloadError};

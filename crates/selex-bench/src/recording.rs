@@ -5,7 +5,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_types::{ReplicaId, ReplicaStatus};
+use selex_types::{ReplicaId, ReplicaStatus, Sequence};
+
+use crate::capacity::Capacity;
+use crate::workload::Fault;
 
 pub const MICROSECONDS_PER_S: u64 = 1_000_000;
 
@@ -26,6 +29,23 @@ pub struct Recording {
     pub resources: Vec<ResourceSample>,
     /// The CPU time of the load generators.
     pub generator_cpu_us: u64,
+    /// Each scheduled fault, and whether it was injected rather than left to the operator.
+    pub faults: Vec<(Fault, bool)>,
+    pub capacity: Option<Capacity>,
+    /// The highest sequence number that was accepted.
+    pub last_sequence: Sequence,
+    /// Failures that are not wrong answers, such as a process that exited by itself.
+    pub errors: Vec<String>,
+}
+
+impl Recording {
+    /// Adds what another generator of the same run recorded. Only the first observes the replicas.
+    pub fn add_requests_of(&mut self, other: Self) {
+        self.requests.extend(other.requests);
+        self.errors.extend(other.errors);
+        self.generator_cpu_us += other.generator_cpu_us;
+        self.last_sequence = self.last_sequence.max(other.last_sequence);
+    }
 }
 
 /// The half-open range from `start_us` to `end_us`.

@@ -17,8 +17,9 @@ use anyhow::Context;
 use selex_types::ExecutionMode;
 use serde::Serialize;
 
+use crate::capacity::Capacity;
 use crate::recording::{Interval, Recording, RequestKind, convert_to_s};
-use crate::workload::{Fault, Workload};
+use crate::workload::Workload;
 use counters::CounterTotals;
 pub(crate) use recovery::Recovery;
 pub use replicas::ReplicaReport;
@@ -29,8 +30,6 @@ pub(crate) use waits::Waits;
 #[derive(Clone, Debug)]
 pub struct RunDescription {
     pub workload: Workload,
-    /// Each scheduled fault, and whether it was injected rather than left to the operator.
-    pub faults: Vec<(Fault, bool)>,
     pub execution: ExecutionMode,
     pub replica_count: usize,
     pub is_pinned: bool,
@@ -42,16 +41,12 @@ pub struct CheckReport {
     /// Accepted replies of the workload that were checked.
     pub checked_count: u64,
     pub violation_count: u64,
+    /// Further checked replies, which read a sample of the final portfolios in full.
+    pub read_back_count: u64,
     /// Objects whose digest in a stable checkpoint was compared with the serial execution.
     pub final_object_count: u64,
     /// The first violations.
     pub violations: Vec<String>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Capacity {
-    pub capacity_per_s: f64,
-    pub saturated_per_s: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -92,7 +87,7 @@ fn divide(numerator: u64, denominator: u64) -> f64 {
 }
 
 impl Report {
-    /// Computes every field except `check`, `errors` and `capacity`.
+    /// Computes every field except `check`.
     pub fn compute(run: &RunDescription, recording: &Recording) -> Self {
         let requests = &recording.requests;
         let accepted = requests.iter().filter(|sample| sample.is_accepted);
@@ -116,7 +111,7 @@ impl Report {
             accepted_count,
             unanswered_count: requests.len() as u64 - accepted_count,
             check: CheckReport::default(),
-            errors: Vec::new(),
+            errors: recording.errors.clone(),
             executions_per_request: divide(execution_count, mix_count),
             cross_object_share: divide(
                 counters.get_total("cross_object_request_count"),
@@ -124,14 +119,14 @@ impl Report {
             ),
             network_bytes_per_request: get_per_request("network_sent_bytes"),
             disk_bytes_per_request: get_per_request("disk_written_bytes"),
-            capacity: None,
+            capacity: recording.capacity,
             send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
             generator_cpu_s: convert_to_s(recording.generator_cpu_us),
             phases: Vec::from_iter(
                 recording.phases.iter().map(|&phase| PhaseReport::compute(recording, phase)),
             ),
             faults: Vec::from_iter(
-                run.faults.iter().map(|(fault, is_injected)| {
+                recording.faults.iter().map(|(fault, is_injected)| {
                     FaultReport::compute(recording, fault, *is_injected)
                 }),
             ),

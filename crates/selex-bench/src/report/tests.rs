@@ -2,8 +2,8 @@ use selex_types::{FaultKind, ReplicaId, ReplicaStatus, Sequence, Timestamp};
 
 use super::*;
 use crate::recording::{RequestSample, StatusSample, convert_to_us};
-use crate::workload::InjectedFault;
 use crate::workload::tests::build_workload;
+use crate::workload::{Fault, InjectedFault};
 
 fn create_request(scheduled_s: f64, wait_ms: u32) -> RequestSample {
     RequestSample {
@@ -28,19 +28,25 @@ fn create_status(time_s: f64, replica: u8, edit: impl FnOnce(&mut ReplicaStatus)
 /// Reports on one phase of 20 s, in which replica 1 is paused from 5 s to 10 s.
 fn compute_report(requests: Vec<RequestSample>, statuses: Vec<StatusSample>) -> Report {
     let replicas = vec![ReplicaId(1)];
+    let fault = Fault { kind: InjectedFault::Pause, replicas, at_s: 5.0, duration_s: 5.0 };
     let run = RunDescription {
         workload: build_workload(&[]),
-        faults: vec![(
-            Fault { kind: InjectedFault::Pause, replicas, at_s: 5., duration_s: 5. },
-            true,
-        )],
         execution: ExecutionMode::Selective,
         replica_count: 4,
         is_pinned: false,
         roofline_per_s: 1875.0,
     };
     let phases = vec![Interval { start_us: 0, end_us: convert_to_us(20.0) }];
-    Report::compute(&run, &Recording { phases, requests, statuses, ..Recording::default() })
+    Report::compute(
+        &run,
+        &Recording {
+            phases,
+            requests,
+            statuses,
+            faults: vec![(fault, true)],
+            ..Recording::default()
+        },
+    )
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The faults of a workload: listed ones, and ones drawn from its seed.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::validation::Section;
 use super::{Workload, WorkloadError};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     pub kind: InjectedFault,
@@ -18,7 +19,9 @@ pub struct Fault {
     pub duration_s: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum InjectedFault {
     Pause,
@@ -35,7 +38,9 @@ pub enum InjectedFault {
 
 /// One fault in every period, on 1 to f replicas. Kinds are drawn without replacement, and wipes
 /// are added until they reach every replica.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct RandomFaults {
     pub period_s: f64,
@@ -72,7 +77,7 @@ impl InjectedFault {
 
 impl std::fmt::Display for InjectedFault {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(formatter)
+        Serialize::serialize(self, formatter)
     }
 }
 

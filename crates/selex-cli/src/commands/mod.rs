@@ -1,8 +1,11 @@
 //! One module per command, each with an `Arguments` type and a `run` function.
 
 mod add_worker;
+mod bench;
 mod call;
+mod check;
 mod client;
+mod demo;
 mod init;
 mod keygen;
 mod load;
@@ -14,6 +17,8 @@ use selex_margin::create_service;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run ten replicas under load while one goes silent and another lies, and check every result
+    Demo(demo::Arguments),
     /// Write the keys, configuration and initial state of a new cluster
     Init(init::Arguments),
     /// Run all of a cluster's processes on this machine, until Ctrl-C
@@ -22,6 +27,10 @@ pub enum Command {
     Call(call::Arguments),
     /// Print each replica's state, and how many more faults the cluster tolerates
     Status(status::Arguments),
+    /// Run a workload with its faults, check the history and write a report
+    Bench(Box<bench::Arguments>),
+    /// Check recorded histories offline
+    Check(check::Arguments),
     /// Run one replica's coordinator, with its embedded worker if it has one
     Replica(selex_replica::ReplicaArguments),
     /// Run one separate worker of a replica
@@ -41,10 +50,13 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Up(arguments) => up::run(arguments),
             Self::Call(arguments) => call::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Bench(arguments) => bench::run(*arguments),
+            Self::Check(arguments) => check::run(arguments),
             Self::Replica(arguments) => selex_replica::run_replica(arguments, create_service),
             Self::Worker(arguments) => selex_replica::run_worker(arguments, create_service),
             Self::Load(arguments) => load::run(arguments),

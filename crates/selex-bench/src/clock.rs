@@ -1,0 +1,38 @@
+//! The monotonic clock of a run.
+
+use std::time::{Duration, Instant};
+
+use selex_types::Timestamp;
+
+#[derive(Clone, Copy, Debug)]
+pub struct RunClock {
+    reference: Instant,
+    reference_time: Timestamp,
+    start_time: Timestamp,
+}
+
+impl RunClock {
+    /// The run's time 0 is `start_time`, which may be in the future.
+    pub fn new(start_time: Timestamp) -> Self {
+        Self { reference: Instant::now(), reference_time: Timestamp::now(), start_time }
+    }
+
+    /// Returns the time of day, unaffected by steps of the system clock.
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.reference_time + self.reference.elapsed()
+    }
+
+    /// Returns the time since the start of the run, or 0 before it.
+    pub fn get_time_us(&self) -> u64 {
+        self.convert_to_run_time(self.get_timestamp())
+    }
+
+    pub fn convert_to_run_time(&self, timestamp: Timestamp) -> u64 {
+        timestamp.0.saturating_sub(self.start_time.0)
+    }
+
+    /// Returns how long it is until `time_us` after the start of the run.
+    pub fn get_duration_until(&self, time_us: u64) -> Duration {
+        (self.start_time + Duration::from_micros(time_us)).duration_since(self.get_timestamp())
+    }
+}

@@ -1,0 +1,109 @@
+//! A connection to a running cluster, for blocking callers.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use selex_client::{Client, ClientOptions, ClusterStatus};
+use selex_config::ADMINISTRATOR_NAME;
+use selex_types::{Query, QueryResponse, ReplicaStatus};
+use tokio::runtime::Runtime;
+
+use crate::cluster::Cluster;
+use crate::cores::pin_thread;
+use crate::interrupt::{check_interrupt, wait_for_interrupt};
+
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long to wait for the last f replicas of a cluster that something else runs.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
+/// One thread drives the connections, and the others sign requests.
+const MAX_THREAD_COUNT: usize = 4;
+
+pub struct Connection {
+    pub client: Client,
+    pub runtime: Runtime,
+}
+
+impl Connection {
+    pub fn open(cluster: &Cluster) -> anyhow::Result<Self> {
+        let cores = cluster.cores.generator.clone();
+        let core_count = std::thread::available_parallelism()?.get();
+        let core_count = if cores.is_empty() { core_count / 2 } else { cores.len() };
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(core_count.clamp(1, MAX_THREAD_COUNT))
+            .thread_name("generator")
+            .on_thread_start(move || pin_thread(&cores))
+            .enable_all()
+            .build()?;
+        let administrator_key = Some(cluster.directory.load_client_key(ADMINISTRATOR_NAME)?.key);
+        let options = ClientOptions { administrator_key, ..ClientOptions::default() };
+        let (id, membership) = (cluster.config.id, cluster.config.membership.clone());
+        let client = runtime.block_on(async { Client::with_options(id, membership, options) });
+        Ok(Self { client, runtime })
+    }
+
+    /// Runs `future` until it ends or a termination signal arrives.
+    pub fn block_on<T>(
+        &self,
+        future: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        self.runtime.block_on(async {
+            tokio::select! {
+                result = future => result,
+                error = wait_for_interrupt() => Err(error),
+            }
+        })
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        self.runtime.block_on(self.client.get_cluster_status(QUERY_TIMEOUT))
+    }
+
+    /// Waits until every replica votes, answers and holds all its objects.
+    pub fn wait_until_ready(&self, cluster: &mut Cluster) -> anyhow::Result<ClusterStatus> {
+        let is_ready = |status: &ReplicaStatus| {
+            status.is_ready && status.is_voting && status.incomplete_bucket_count == 0
+        };
+        let started_at = Instant::now();
+        loop {
+            check_interrupt()?;
+            cluster.check_processes()?;
+            let status = self.get_status();
+            let reports = status.replicas.iter();
+            let unready =
+                Vec::from_iter(reports.filter(|r| !r.status.as_ref().is_some_and(is_ready)));
+            let Some(first) = unready.first() else { return Ok(status) };
+            let cause = first.error.clone().unwrap_or_else(|| format!("{:?}", first.status));
+            let is_tolerable =
+                cluster.processes.is_none() && unready.len() <= status.max_fault_count;
+            if is_tolerable && started_at.elapsed() > STRAGGLER_TIMEOUT {
+                tracing::warn!(
+                    "starting although {} replicas are not ready: {cause}",
+                    unready.len()
+                );
+                return Ok(status);
+            }
+            if started_at.elapsed() > READINESS_TIMEOUT {
+                bail!(
+                    "replica {} is not ready after {READINESS_TIMEOUT:?}: {cause}",
+                    first.replica
+                );
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Returns the execution threads of all replicas. One that does not answer counts as the mean.
+    pub fn count_execution_threads(&self, cluster: &Cluster) -> anyhow::Result<usize> {
+        let mut counts = Vec::new();
+        for replica in cluster.quorums().all().iter() {
+            let query = self.client.query_replica(replica, Query::Workers, QUERY_TIMEOUT);
+            if let Ok(QueryResponse::Workers(workers)) = self.runtime.block_on(query) {
+                counts.push(workers.iter().map(|worker| usize::from(worker.thread_count)).sum());
+            }
+        }
+        let total = counts.iter().sum::<usize>() * cluster.quorums().replica_count;
+        total.checked_div(counts.len()).context("no replica lists its workers")
+    }
+}

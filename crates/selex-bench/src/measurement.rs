@@ -1,0 +1,289 @@
+//! The measured part of a run: sends traffic, injects faults and records what happens.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, TryRecvError, channel};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use selex_checker::{HistoryWriter, Record};
+use selex_types::{Digest, ReplicaSet};
+use tokio_util::sync::CancellationToken;
+
+use crate::capacity::{MAX_P99_MS, Probe, find_capacity};
+use crate::clock::RunClock;
+use crate::cluster::Cluster;
+use crate::connection::Connection;
+use crate::injector::Injector;
+use crate::interrupt::check_interrupt;
+use crate::monitor::{POLL_INTERVAL, StatusMonitor};
+use crate::progress::{Progress, ProgressHandler, SecondProgress};
+use crate::recording::{
+    Interval, MICROSECONDS_PER_S, Recording, RequestSample, convert_to_s, convert_to_us,
+};
+use crate::report::{PhaseReport, Recovery};
+use crate::resources::{ResourceMonitor, get_own_cpu_us};
+use crate::sender::{Completion, RequestSender};
+use crate::share::Share;
+use crate::traffic::{ScheduledPhase, Traffic};
+use crate::workload::Phase;
+
+/// Faults start and end within this time of their schedule.
+const STEP_INTERVAL: Duration = Duration::from_millis(5);
+/// How long before the onset of a fault the replicas' counters are read once more.
+const ONSET_POLL_LEAD_S: f64 = 0.015;
+/// The idle time before a probe, in which the slowest executors finish the previous one's work.
+const PROBE_GAP_US: u64 = 300_000;
+/// How long after the traffic faulty replicas may take to be repaired. The report omits later times.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_ERROR_COUNT: usize = 20;
+
+/// What a measurement needs besides its cluster.
+pub struct MeasurementSetup<'a> {
+    pub connection: &'a Connection,
+    pub sender: &'a Arc<RequestSender>,
+    pub history: &'a mut HistoryWriter,
+    pub injector: &'a mut Injector,
+    pub clock: RunClock,
+    pub share: Share,
+    /// Determines all requests.
+    pub seed: Digest,
+    /// The requests are abandoned once none is accepted for this long while no fault is active.
+    pub stall_timeout: Duration,
+    pub report_progress: ProgressHandler<'a>,
+}
+
+pub struct Measurement<'a> {
+    cluster: &'a mut Cluster,
+    setup: MeasurementSetup<'a>,
+    statuses: StatusMonitor,
+    resources: ResourceMonitor,
+    recording: Recording,
+    next_second: u64,
+    scheduled_phase_count: u64,
+    last_progress_at: Instant,
+    initial_cpu_us: u64,
+}
+
+impl<'a> Measurement<'a> {
+    pub fn start(cluster: &'a mut Cluster, setup: MeasurementSetup<'a>) -> Self {
+        let observed =
+            if setup.share.index == 0 { cluster.quorums().all() } else { ReplicaSet::EMPTY };
+        Self {
+            statuses: StatusMonitor::start(setup.connection, observed, setup.clock),
+            cluster,
+            setup,
+            resources: ResourceMonitor::default(),
+            recording: Recording::default(),
+            next_second: 0,
+            scheduled_phase_count: 0,
+            last_progress_at: Instant::now(),
+            initial_cpu_us: get_own_cpu_us(),
+        }
+    }
+
+    /// Runs the phases from time 0, and returns once all their requests are accepted or abandoned.
+    pub fn run_phases(&mut self, phases: &[Phase], roofline_per_s: f64) -> anyhow::Result<()> {
+        let phases = phases.iter().map(|phase| (phase.clone(), phase.get_rate(roofline_per_s)));
+        let schedule = self.schedule_phases(phases, 0);
+        self.recording.phases.extend(schedule.iter().map(|phase| phase.interval));
+        self.send_traffic(&schedule, u64::MAX).map(drop)
+    }
+
+    /// Runs the traffic of `phase` at various rates. Unanswered requests end it without a result.
+    pub fn run_capacity_search(
+        &mut self,
+        phase: &Phase,
+        expected_limit_per_s: f64,
+    ) -> anyhow::Result<()> {
+        match find_capacity(expected_limit_per_s, |probe| self.run_probe(phase, probe)) {
+            Ok(capacity) => self.recording.capacity = Some(capacity),
+            Err(error) if self.is_abandoned() => self.record_error(format!("{error:#}")),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn run_probe(&mut self, phase: &Phase, probe: Probe) -> anyhow::Result<PhaseReport> {
+        let phases = probe.durations_s.iter();
+        let phases = phases.map(|&duration_s| (Phase { duration_s, ..phase.clone() }, probe.rate));
+        let schedule = self.schedule_phases(phases, self.setup.clock.get_time_us() + PROBE_GAP_US);
+        let mut interval = schedule.last().expect("a probe has a phase").interval;
+        let max_late_count = match probe.stops_early {
+            // Twice the 1% that a p99 allows, since the number of requests is random.
+            true => (0.02 * probe.rate * interval.get_duration_s()).ceil() as u64,
+            false => u64::MAX,
+        };
+        if let Some(stop_us) = self.send_traffic(&schedule, max_late_count)? {
+            interval.end_us = interval.end_us.min(stop_us);
+        }
+        self.recording.phases.push(interval);
+        let report = PhaseReport::compute(&self.recording, interval);
+        (self.setup.report_progress)(Progress::Probe(report.clone()));
+        ensure!(!self.is_abandoned(), "the capacity search ended, since requests were unanswered");
+        Ok(report)
+    }
+
+    fn is_abandoned(&self) -> bool {
+        self.setup.sender.abandonment.is_cancelled()
+    }
+
+    fn schedule_phases(
+        &mut self,
+        phases: impl Iterator<Item = (Phase, f64)>,
+        mut start_us: u64,
+    ) -> Vec<ScheduledPhase> {
+        let schedule_phase = |(phase, rate): (Phase, f64)| {
+            let interval =
+                Interval { start_us, end_us: start_us + convert_to_us(phase.duration_s) };
+            start_us = interval.end_us;
+            self.scheduled_phase_count += 1;
+            let seed = Digest::of_value("phase", &(self.setup.seed, self.scheduled_phase_count));
+            ScheduledPhase { phase, interval, rate, seed }
+        };
+        phases.map(schedule_phase).collect()
+    }
+
+    /// Returns the time at which it stopped sending, if more than `max_late_count` requests were
+    /// slower than the capacity search allows.
+    fn send_traffic(
+        &mut self,
+        schedule: &[ScheduledPhase],
+        max_late_count: u64,
+    ) -> anyhow::Result<Option<u64>> {
+        let MeasurementSetup { sender, connection, share, .. } = self.setup;
+        let state = self.cluster.state.clone();
+        let requests = schedule.iter().flat_map(|phase| Traffic::new(phase, &state));
+        let requests = requests.filter(|request| share.contains(request.client));
+        let end_us = schedule.last().map_or(0, |phase| phase.interval.end_us);
+        let (results, receiver) = channel();
+        let stop = sender.abandonment.child_token();
+        std::thread::scope(|scope| {
+            let runtime = connection.runtime.handle();
+            scope.spawn(|| sender.send_on_schedule(requests, runtime, &stop, results));
+            let _stop_on_error = stop.drop_guard_ref();
+            self.collect_results(&receiver, end_us, max_late_count, &stop)
+        })
+    }
+
+    /// The channel closes once the last request has ended.
+    fn collect_results(
+        &mut self,
+        receiver: &Receiver<(RequestSample, Completion)>,
+        end_us: u64,
+        max_late_count: u64,
+        stop: &CancellationToken,
+    ) -> anyhow::Result<Option<u64>> {
+        let (mut late_count, mut stop_us) = (0, None);
+        loop {
+            match receiver.try_recv() {
+                Ok((sample, completion)) => {
+                    self.record_result(sample, completion)?;
+                    late_count += u64::from(f64::from(sample.wait_us) > MAX_P99_MS * 1e3);
+                    if late_count > max_late_count && !stop.is_cancelled() {
+                        stop.cancel();
+                        stop_us = Some(self.setup.clock.get_time_us());
+                    }
+                }
+                Err(TryRecvError::Disconnected)
+                    if stop.is_cancelled() || self.setup.clock.get_time_us() >= end_us =>
+                {
+                    return Ok(stop_us);
+                }
+                Err(_) => self.run_step()?,
+            }
+        }
+    }
+
+    fn record_result(
+        &mut self,
+        sample: RequestSample,
+        completion: Completion,
+    ) -> anyhow::Result<()> {
+        if let Some(error) = completion.error {
+            let client = completion.record.caller.client;
+            self.record_error(format!("a request of client {client} failed: {error}"));
+        }
+        self.last_progress_at = Instant::now();
+        self.recording.requests.push(sample);
+        if let Some(acceptance) = &completion.record.acceptance {
+            self.recording.last_sequence = self.recording.last_sequence.max(acceptance.sequence);
+        }
+        Ok(self.setup.history.write_record(&Record::Request(completion.record))?)
+    }
+
+    fn record_error(&mut self, error: String) {
+        if self.recording.errors.len() < MAX_ERROR_COUNT {
+            (self.setup.report_progress)(Progress::Error(error.clone()));
+            self.recording.errors.push(error);
+        }
+    }
+
+    /// Sleeps briefly, then does all that is due.
+    fn run_step(&mut self) -> anyhow::Result<()> {
+        std::thread::sleep(STEP_INTERVAL);
+        check_interrupt()?;
+        self.recording.statuses.extend(self.statuses.drain_samples());
+        if !self.setup.clock.get_duration_until(0).is_zero() {
+            return Ok(());
+        }
+        let time_us = self.setup.clock.get_time_us();
+        if self.setup.injector.has_due_onset(convert_to_s(time_us) + ONSET_POLL_LEAD_S) {
+            self.statuses.request_poll();
+        }
+        self.setup.injector.advance_to(convert_to_s(time_us), self.cluster.processes.as_mut())?;
+        if time_us >= self.next_second * MICROSECONDS_PER_S {
+            self.end_second(time_us / MICROSECONDS_PER_S);
+        }
+        Ok(())
+    }
+
+    fn end_second(&mut self, elapsed_s: u64) {
+        self.next_second = elapsed_s + 1;
+        while let Err(error) = self.cluster.check_processes() {
+            self.record_error(format!("{error:#}"));
+        }
+        self.sample_resources((elapsed_s * MICROSECONDS_PER_S).saturating_sub(1));
+        let outstanding_count = self.setup.sender.get_outstanding_count();
+        let faults = self.setup.injector.list_active_faults();
+        if outstanding_count == 0 || !faults.is_empty() {
+            self.last_progress_at = Instant::now();
+        } else if self.last_progress_at.elapsed() > self.setup.stall_timeout {
+            let timeout = self.setup.stall_timeout;
+            self.record_error(format!("no request was accepted for {timeout:?}"));
+            self.setup.sender.abandonment.cancel();
+        }
+        if elapsed_s > 0 {
+            let second =
+                SecondProgress::compute(&self.recording, elapsed_s, outstanding_count, faults);
+            (self.setup.report_progress)(Progress::Second(second));
+        }
+    }
+
+    fn sample_resources(&mut self, time_us: u64) {
+        if let Some(processes) = &self.cluster.processes {
+            self.recording.resources.extend(self.resources.sample_replicas(processes, time_us));
+        }
+    }
+
+    /// Ends the remaining faults and waits for their replicas.
+    pub fn finish(mut self) -> anyhow::Result<Recording> {
+        self.recording.generator_cpu_us = get_own_cpu_us() - self.initial_cpu_us;
+        self.setup.injector.shorten_faults(convert_to_s(self.setup.clock.get_time_us()));
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        loop {
+            let next_check = Instant::now() + 2 * POLL_INTERVAL;
+            while Instant::now() < next_check {
+                self.run_step()?;
+            }
+            let is_repaired = self.setup.injector.list_faults().iter().all(|(fault, _)| {
+                Recovery::compute(fault, &self.recording.statuses).repair_s.is_some()
+            });
+            if is_repaired || self.is_abandoned() || next_check > deadline {
+                self.sample_resources(self.setup.clock.get_time_us());
+                self.recording.statuses.sort_by_key(|sample| sample.time_us);
+                self.recording.faults = self.setup.injector.list_faults();
+                return Ok(self.recording);
+            }
+        }
+    }
+}

@@ -1,0 +1,328 @@
+//! A whole benchmark: prepares a cluster, measures it, checks the history and writes the report.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use selex_checker::{CheckOptions, Header, HistoryWriter, check_histories};
+use selex_types::{Digest, ExecutionMode, Sequence, Timestamp};
+
+use crate::Workload;
+use crate::clock::RunClock;
+use crate::cluster::{Cluster, ClusterSource};
+use crate::connection::Connection;
+use crate::cores::pin_thread;
+use crate::injector::Injector;
+use crate::interrupt::check_interrupt;
+use crate::measurement::{Measurement, MeasurementSetup};
+use crate::part::{Part, RunIdentity};
+use crate::progress::{Progress, ProgressHandler};
+use crate::recording::Recording;
+use crate::report::{CheckReport, Report, RunDescription, get_sibling_path};
+use crate::sender::RequestSender;
+use crate::share::Share;
+use crate::state::{record_final_state, record_initial_state};
+
+/// Time to load the clients' keys and to read the replicas' counters before the traffic starts.
+const START_DELAY: Duration = Duration::from_millis(500);
+const HISTORY_EXTENSION: &str = "history";
+const SAMPLES_EXTENSION: &str = "samples";
+
+#[derive(Clone, Debug)]
+pub struct BenchOptions {
+    pub workload: Workload,
+    pub cluster: ClusterSource,
+    /// The history and the plots are written beside it.
+    pub report_path: PathBuf,
+    /// Whether to pin replicas and the load generator, if there are enough cores.
+    pub pins_cores: bool,
+    /// The requests are abandoned once none is accepted for this long while no fault is active.
+    pub stall_timeout: Duration,
+    /// The histories of all of the cluster's earlier traffic. Without them, the objects that this
+    /// traffic changed are copied into the new history.
+    pub earlier_histories: Vec<PathBuf>,
+    pub check: CheckOptions,
+}
+
+/// A cluster that is ready for traffic.
+pub struct Bench<'a> {
+    options: &'a BenchOptions,
+    report_progress: ProgressHandler<'a>,
+    // Dropped before the cluster, whose directory holds the injector's copies.
+    injector: Injector,
+    connection: Connection,
+    cluster: Cluster,
+    start_sequence: Sequence,
+    roofline_per_s: f64,
+}
+
+/// A report whose history has not been checked yet.
+pub struct UncheckedReport {
+    report: Report,
+    histories: Vec<PathBuf>,
+    /// The requests that read the final state back, if it was recorded.
+    read_back_count: Option<u64>,
+}
+
+/// What a measurement sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Load {
+    /// The workload's phases and faults.
+    Phases,
+    /// The first phase's traffic at the rates of a capacity search, without faults.
+    CapacitySearch,
+}
+
+impl<'a> Bench<'a> {
+    /// Creates or opens the cluster, starts it unless it is running, and waits until it is ready.
+    /// `injects_faults` is false for a capacity search, a merge, and all generators but the first.
+    pub fn prepare(
+        options: &'a BenchOptions,
+        injects_faults: bool,
+        report_progress: ProgressHandler<'a>,
+    ) -> anyhow::Result<Self> {
+        let workload = &options.workload;
+        let parent = options.report_path.parent().unwrap_or(".".as_ref());
+        std::fs::create_dir_all(parent)
+            .with_context(|| format!("cannot create {}", parent.display()))?;
+        if let ClusterSource::Temporary(_) = options.cluster {
+            let count = workload.state.portfolio_count;
+            report_progress(Progress::Stage(format!("generating {count} portfolios")));
+        }
+        let mut cluster = Cluster::open(&options.cluster, workload, options.pins_cores)?;
+        let replica_count = cluster.quorums().replica_count;
+        let faults = if injects_faults { workload.list_faults(replica_count)? } else { Vec::new() };
+        let mut injector = Injector::new(cluster.directory.clone(), replica_count, faults);
+        let is_on_loopback = cluster.is_on_loopback();
+        let starts_processes = is_on_loopback && !cluster.is_running();
+        let verb = if starts_processes { "starting" } else { "connecting to" };
+        let path = cluster.directory.path().display();
+        report_progress(Progress::Stage(format!("{verb} {replica_count} replicas of {path}")));
+        if starts_processes {
+            injector.prepare_rollbacks()?;
+            cluster.start_processes()?;
+        } else {
+            cluster.cores = cluster.cores.into_unpinned();
+        }
+        let connection = Connection::open(&cluster)?;
+        let start_sequence = connection.wait_until_ready(&mut cluster)?.applied_sequence;
+        injector.check_switches()?;
+        let core_count = match is_on_loopback {
+            true => cluster.cores.replica_core_count,
+            false => connection.count_execution_threads(&cluster)?,
+        };
+        // A cost of 0 has no roofline, and its workload has only absolute rates.
+        let request_cost_s = cluster.quorums().weak() as f64 * workload.cost.get_mean_ms() / 1e3;
+        let roofline_per_s =
+            if request_cost_s > 0.0 { core_count as f64 / request_cost_s } else { 0.0 };
+        Ok(Self {
+            options,
+            report_progress,
+            injector,
+            connection,
+            cluster,
+            start_sequence,
+            roofline_per_s,
+        })
+    }
+
+    pub fn cluster(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+
+    /// Sends all traffic from this process.
+    pub fn run(&mut self, load: Load) -> anyhow::Result<UncheckedReport> {
+        let mut history = self.create_history()?;
+        if self.start_sequence != Sequence(0) && self.options.earlier_histories.is_empty() {
+            self.report_stage("recording the objects that earlier requests changed");
+            let recording = record_initial_state(&self.cluster, self.start_sequence, &mut history);
+            self.connection.block_on(recording)?;
+        }
+        let clock = RunClock::new(Timestamp::now() + START_DELAY);
+        let sender = self.create_sender(clock)?;
+        let recording = self.measure(load, Share::WHOLE, clock, &sender, &mut history)?;
+        self.complete_history(recording, &sender, history, Vec::new())
+    }
+
+    /// Sends one share of the traffic from `start_time` on, and saves the measurements beside the
+    /// history for [`Self::merge`]. Returns the report of this share alone.
+    pub fn run_share(&mut self, share: Share, start_time: Timestamp) -> anyhow::Result<Report> {
+        let mut history = self.create_history()?;
+        let clock = RunClock::new(start_time);
+        let sender = self.create_sender(clock)?;
+        let late_by = Timestamp::now().duration_since(start_time);
+        ensure!(late_by.is_zero(), "the generator was ready {late_by:?} after its start time");
+        let recording = self.measure(Load::Phases, share, clock, &sender, &mut history)?;
+        history.finish()?;
+        let run = RunIdentity {
+            workload_digest: self.compute_workload_digest()?,
+            start_time,
+            start_sequence: self.start_sequence,
+            roofline_per_s: self.roofline_per_s,
+        };
+        let part = Part { run, share, recording };
+        part.save(&get_sibling_path(&self.options.report_path, SAMPLES_EXTENSION))?;
+        Ok(self.compute_report(&part.recording))
+    }
+
+    /// Combines the `histories` of all generators of one run with the cluster's final state.
+    pub fn merge(&mut self, histories: &[PathBuf]) -> anyhow::Result<UncheckedReport> {
+        ensure!(
+            !histories.contains(&self.get_history_path()),
+            "the merge needs its own report path"
+        );
+        let parts =
+            histories.iter().map(|path| Part::load(&path.with_extension(SAMPLES_EXTENSION)));
+        let Part { run, recording, .. } = Part::merge(parts.collect::<anyhow::Result<_>>()?)?;
+        ensure!(
+            run.workload_digest == self.compute_workload_digest()?,
+            "the generators ran another workload, seed or override than the merge was given"
+        );
+        ensure!(
+            run.start_sequence == Sequence(0) || !self.options.earlier_histories.is_empty(),
+            "the cluster had ordered {} requests before the run; pass the histories of all \
+             earlier runs with --earlier-history",
+            run.start_sequence
+        );
+        self.roofline_per_s = run.roofline_per_s;
+        let sender = self.create_sender(RunClock::new(run.start_time))?;
+        self.complete_history(recording, &sender, self.create_history()?, histories.to_vec())
+    }
+
+    fn report_stage(&self, text: &str) {
+        (self.report_progress)(Progress::Stage(text.into()));
+    }
+
+    fn compute_workload_digest(&self) -> anyhow::Result<Digest> {
+        Ok(Digest::of_bytes(&serde_json::to_vec(&self.options.workload)?))
+    }
+
+    fn get_history_path(&self) -> PathBuf {
+        get_sibling_path(&self.options.report_path, HISTORY_EXTENSION)
+    }
+
+    fn create_history(&self) -> anyhow::Result<HistoryWriter> {
+        let path = self.get_history_path();
+        let is_new = !self.options.earlier_histories.contains(&path);
+        ensure!(is_new, "{} is an earlier history; choose another report path", path.display());
+        let header = Header::new(self.cluster.settings, *self.cluster.state.description());
+        Ok(HistoryWriter::create(&path, &Header { start_sequence: self.start_sequence, ..header })?)
+    }
+
+    fn create_sender(&self, clock: RunClock) -> anyhow::Result<Arc<RequestSender>> {
+        RequestSender::new(&self.cluster, self.connection.client.clone(), clock).map(Arc::new)
+    }
+
+    fn estimate_saturated_rate(&self) -> f64 {
+        let quorums = self.cluster.quorums();
+        let executor_count = match self.cluster.config.parameters.execution {
+            ExecutionMode::Full => quorums.replica_count,
+            ExecutionMode::Selective | ExecutionMode::Replay => quorums.weak(),
+        };
+        let limit = self.roofline_per_s * quorums.weak() as f64 / executor_count as f64;
+        // With a small cost the protocol is the limit, and the workload's own rate is a better guess.
+        let guess = 4.0 * self.options.workload.phases[0].rate.unwrap_or(f64::INFINITY);
+        if limit > 0.0 { limit.min(guess) } else { guess }.max(10.0)
+    }
+
+    /// Measures on a thread of its own, so that the caller's thread stays unpinned.
+    fn measure(
+        &mut self,
+        load: Load,
+        share: Share,
+        clock: RunClock,
+        sender: &Arc<RequestSender>,
+        history: &mut HistoryWriter,
+    ) -> anyhow::Result<Recording> {
+        let (phases, expected_limit) =
+            (&self.options.workload.phases, self.estimate_saturated_rate());
+        let setup = MeasurementSetup {
+            connection: &self.connection,
+            sender,
+            history,
+            injector: &mut self.injector,
+            clock,
+            share,
+            // Trade identifiers must not repeat in a second run on the same cluster.
+            seed: Digest::of_value("traffic", &(self.options.workload.seed, self.start_sequence)),
+            stall_timeout: self.options.stall_timeout,
+            report_progress: self.report_progress,
+        };
+        let (cluster, roofline_per_s) = (&mut self.cluster, self.roofline_per_s);
+        let run_measurement = move || {
+            pin_thread(&cluster.cores.generator);
+            let mut measurement = Measurement::start(cluster, setup);
+            match load {
+                Load::Phases => measurement.run_phases(phases, roofline_per_s)?,
+                Load::CapacitySearch => {
+                    measurement.run_capacity_search(&phases[0], expected_limit)?
+                }
+            }
+            measurement.finish()
+        };
+        let result = std::thread::scope(|scope| scope.spawn(run_measurement).join());
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    fn compute_report(&self, recording: &Recording) -> Report {
+        let run = RunDescription {
+            workload: self.options.workload.clone(),
+            execution: self.cluster.config.parameters.execution,
+            replica_count: self.cluster.quorums().replica_count,
+            is_pinned: self.cluster.cores.is_pinned(),
+            roofline_per_s: self.roofline_per_s,
+        };
+        Report::compute(&run, recording)
+    }
+
+    /// A failure to read the final state is reported, and the rest is still checked.
+    fn complete_history(
+        &self,
+        recording: Recording,
+        sender: &RequestSender,
+        mut history: HistoryWriter,
+        mut histories: Vec<PathBuf>,
+    ) -> anyhow::Result<UncheckedReport> {
+        let mut report = self.compute_report(&recording);
+        let mut read_back_count = None;
+        if !sender.abandonment.is_cancelled() {
+            self.report_stage("reading the final state");
+            let reading =
+                record_final_state(&self.cluster, recording.last_sequence, sender, &mut history);
+            match self.connection.block_on(reading) {
+                Ok(request_count) => read_back_count = Some(request_count),
+                Err(error) => report.errors.push(format!("cannot read the final state: {error:#}")),
+            }
+        }
+        check_interrupt()?;
+        history.finish()?;
+        histories.push(self.get_history_path());
+        histories.extend(self.options.earlier_histories.iter().cloned());
+        Ok(UncheckedReport { report, histories, read_back_count })
+    }
+}
+
+impl UncheckedReport {
+    /// Checks the histories on all cores, and saves the report.
+    pub fn check(
+        mut self,
+        options: &BenchOptions,
+        report_progress: impl Fn(u64, u64),
+    ) -> anyhow::Result<Report> {
+        let require_final_state = self.read_back_count.is_some();
+        let check_options = CheckOptions { require_final_state, ..options.check };
+        let result = check_histories(&self.histories, &check_options, report_progress)?;
+        let read_back_count = self.read_back_count.unwrap_or(0);
+        self.report.check = CheckReport {
+            checked_count: (result.checked_count + result.duplicate_count)
+                .saturating_sub(read_back_count),
+            violation_count: result.violation_count,
+            read_back_count,
+            final_object_count: result.checked_object_count,
+            violations: result.violations.iter().map(ToString::to_string).collect(),
+        };
+        self.report.save(&options.report_path)?;
+        Ok(self.report)
+    }
+}

@@ -1,0 +1,91 @@
+//! `selex demo`: a short benchmark in which one replica goes silent and another lies.
+
+use std::path::Path;
+use std::time::Duration;
+
+use selex_bench::interrupt::check_interrupt;
+use selex_bench::{
+    Bench, BenchOptions, Cluster, ClusterSource, Load, Progress, TemporaryCluster, Workload,
+};
+use selex_checker::CheckOptions;
+use selex_types::ExecutionMode;
+
+use super::bench::check_and_print;
+
+const WORKLOAD: &str = include_str!("demo.toml");
+const REPLICA_COUNT: usize = 10;
+const CACHE_BYTES: u64 = 128 << 20;
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
+/// With fewer cores than replicas, agreement takes most of them, so requests are fewer and cheaper.
+const SMALL_MACHINE_RATE_PER_CORE: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Leave the cluster running until Ctrl-C, and print how to call it
+    #[arg(long)]
+    keep_running: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let report_directory = tempfile::tempdir()?;
+    let options = create_options(report_directory.path())?;
+    let print_progress = |progress: Progress| println!("{progress}");
+    println!(
+        "selex demo: {REPLICA_COUNT} replicas order every request and 4 execute it. \
+         One will go silent, and another will lie."
+    );
+    let mut bench = Bench::prepare(&options, true, &print_progress)?;
+    let unchecked = bench.run(Load::Phases)?;
+    // The check takes seconds. Holding the cluster through it defers Ctrl-C until all is deleted.
+    check_and_print(unchecked, &options)?;
+    println!("Every request was answered, and every answer equals that of a serial execution.");
+    if arguments.keep_running {
+        supervise_cluster(bench.cluster())?;
+    }
+    Ok(())
+}
+
+fn create_options(report_directory: &Path) -> anyhow::Result<BenchOptions> {
+    let mut workload = Workload::parse(WORKLOAD, &[])?;
+    let core_count = std::thread::available_parallelism()?.get();
+    if core_count <= REPLICA_COUNT {
+        (workload.cost.min_ms, workload.cost.max_ms) = (0.2, 0.6);
+        let phase = &mut workload.phases[0];
+        (phase.load, phase.rate) = (None, Some((SMALL_MACHINE_RATE_PER_CORE * core_count) as f64));
+    }
+    Ok(BenchOptions {
+        workload,
+        cluster: ClusterSource::Temporary(TemporaryCluster {
+            replica_count: REPLICA_COUNT,
+            worker_count: 0,
+            execution: ExecutionMode::Selective,
+            cache_bytes: Some(CACHE_BYTES),
+            work_directory: None,
+            is_kept: false,
+        }),
+        report_path: report_directory.join("demo.json"),
+        pins_cores: true,
+        stall_timeout: STALL_TIMEOUT,
+        earlier_histories: Vec::new(),
+        check: CheckOptions::default(),
+    })
+}
+
+/// Prints how to use the cluster, and returns after Ctrl-C.
+fn supervise_cluster(cluster: &mut Cluster) -> anyhow::Result<()> {
+    let program = std::env::current_exe()?;
+    let (program, directory) = (program.display(), cluster.directory.path().display());
+    println!("\nThe cluster runs until Ctrl-C, and is then deleted. In another terminal:\n");
+    for (command, arguments) in [("status", ""), ("call", " get_margin 7")] {
+        println!("  {program} {command} --cluster {directory}{arguments}");
+    }
+    while check_interrupt().is_ok() {
+        // Users may kill replicas to see what happens, and the cluster goes on.
+        if let Err(error) = cluster.check_processes() {
+            eprintln!("{error:#}");
+        }
+        std::thread::sleep(SUPERVISION_INTERVAL);
+    }
+    Ok(())
+}

@@ -75,11 +75,12 @@ impl CheckpointHeader {
             let (actual, epoch) = (signers.len(), trusted.epoch);
             return Err(TrustError::TooFewTrustedVotes { actual, required, epoch, cluster });
         }
-        Ok(certificate.verify(
-            cluster,
-            self.membership(),
-            manifest.control.parameters.bucket_count,
-        )?)
+        let verify_under = |membership| {
+            certificate.verify(cluster, membership, manifest.control.parameters.bucket_count)
+        };
+        // The votes may have been cast after an ordered replacement took effect.
+        let next_membership = manifest.control.next_membership.as_ref();
+        Ok(verify_under(self.membership()).or_else(|error| next_membership.map_or(Err(error), verify_under))?)
     }
 
     pub fn membership(&self) -> &Membership {

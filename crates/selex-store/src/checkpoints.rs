@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::{
-    Certificate, Manifest, ObjectEntry, PartitionInfo, Snapshot, StableCheckpoint, decode, encode,
+    Certificate, Manifest, ObjectEntry, ObjectId, PartitionInfo, Snapshot, StableCheckpoint, decode, encode,
     iter_object_table, update_object_table,
 };
 
@@ -146,11 +146,16 @@ fn compute_updates(base: &Snapshot, snapshot: &Snapshot) -> Vec<PartitionUpdate>
 
 /// Returns the rows of `table` that `base` lacks, or `None` if `table` lacks an object of `base`.
 fn find_changed_rows(base: &[u8], table: &[u8]) -> Option<Bytes> {
-    let mut base_entries = iter_object_table(base).peekable();
-    let changes = iter_object_table(table)
-        .filter(|entry| base_entries.next_if(|old| old.object == entry.object) != Some(*entry));
-    let rows = update_object_table(&[], &changes.collect::<Vec<_>>());
-    base_entries.next().is_none().then_some(rows)
+    let mut base_rows = base.as_chunks::<{ ObjectEntry::BYTE_COUNT }>().0.iter().peekable();
+    let mut changed_rows = Vec::new();
+    for row in table.as_chunks().0 {
+        if base_rows.next_if_eq(&row).is_none() {
+            // A row starts with its object's identifier.
+            base_rows.next_if(|old| old.starts_with(&row[..size_of::<ObjectId>()]));
+            changed_rows.extend_from_slice(row);
+        }
+    }
+    base_rows.next().is_none().then(|| changed_rows.into())
 }
 
 /// The state after the frames so far. It is verified only at the end: the first frames may update

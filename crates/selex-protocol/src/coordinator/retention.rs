@@ -19,8 +19,10 @@ use super::{AgreementCommand, Coordinator};
 const RETAINED_BLOCK_INTERVALS: usize = 8;
 const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
 const OBJECT_LEASE: Duration = Duration::from_secs(60);
-/// Leases for all administrators together. A peer has one.
+/// Snapshot leases for all administrators together. A peer has one.
 const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;
+/// Only the oldest object lease costs disk space, and each outlives its reader by a minute.
+const MAX_OBJECT_LEASE_COUNT: usize = 1024;
 /// Object leases end early when this many superseded versions wait for deletion.
 const MAX_UNPRUNED_ENTRY_COUNT: usize = 16 << 20;
 const MAX_VERSIONS_PER_COMMAND: usize = 65_536;
@@ -69,7 +71,7 @@ impl Retention {
 
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
     pub fn lease_objects(&mut self, height: Height, now: Timestamp) -> bool {
-        let has_room = self.object_leases.len() < MAX_ADMINISTRATOR_LEASE_COUNT
+        let has_room = self.object_leases.len() < MAX_OBJECT_LEASE_COUNT
             || self.object_leases.contains_key(&height);
         let is_granted = has_room && height >= self.pruned_height;
         if is_granted {

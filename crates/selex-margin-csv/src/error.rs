@@ -15,8 +15,6 @@ pub enum CsvError {
     InvalidRow { path: PathBuf, row: u64, cause: String },
     #[error("{path}: {cause}")]
     InvalidFile { path: PathBuf, cause: String },
-    #[error("{0} exists and is not an empty directory; an export never overwrites files")]
-    OutputExists(PathBuf),
     #[error("object {object} is not of the margin service: {cause}")]
     InvalidObject { object: ObjectId, cause: MarginError },
     #[error("the checkpoint's client table is invalid: {0}")]

@@ -1,4 +1,4 @@
-//! Writes a checkpoint's state to a temporary directory, which is renamed once it is complete.
+//! Writes a checkpoint's state as CSV files, one object at a time.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use selex_margin::{MARKET_OBJECT, MarginError, MarketData, Portfolio};
 use selex_types::{ClientTable, Object, ObjectId, Position, Snapshot};
-use tempfile::TempDir;
 
 use crate::CsvError;
 use crate::schema::{
@@ -16,34 +15,20 @@ use crate::schema::{
 
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// An export in progress. It leaves nothing if it is dropped.
 pub struct Exporter {
-    output_directory: PathBuf,
-    staging: TempDir,
+    directory: PathBuf,
     portfolios: IntegerFile,
     positions: IntegerFile,
     price_version: Option<u64>,
 }
 
 impl Exporter {
-    /// `output_directory` must be absent or empty.
-    pub fn create(output_directory: &Path) -> Result<Self, CsvError> {
-        let to_error = CsvError::for_io(output_directory);
-        let is_empty = fs::read_dir(output_directory).is_ok_and(|mut list| list.next().is_none());
-        if output_directory.exists() && !is_empty {
-            return Err(CsvError::OutputExists(output_directory.into()));
-        }
-        let path = fs::canonicalize(output_directory);
-        let path = path.or_else(|_| std::path::absolute(output_directory)).map_err(&to_error)?;
-        let parent = path.parent().unwrap_or(&path);
-        fs::create_dir_all(parent).map_err(&to_error)?;
-        let staging =
-            TempDir::with_prefix_in("selex-export-partial-", parent).map_err(&to_error)?;
+    /// Writes into `directory`, which the caller makes durable and publishes after [`Self::finish`].
+    pub fn create(directory: &Path) -> Result<Self, CsvError> {
         Ok(Self {
-            portfolios: IntegerFile::create(staging.path(), &PORTFOLIOS)?,
-            positions: IntegerFile::create(staging.path(), &POSITIONS)?,
-            output_directory: path,
-            staging,
+            directory: directory.into(),
+            portfolios: IntegerFile::create(directory, &PORTFOLIOS)?,
+            positions: IntegerFile::create(directory, &POSITIONS)?,
             price_version: None,
         })
     }
@@ -78,7 +63,7 @@ impl Exporter {
     }
 
     fn write_market(&mut self, market: &MarketData) -> Result<(), CsvError> {
-        let mut prices = IntegerFile::create(self.staging.path(), &PRICES)?;
+        let mut prices = IntegerFile::create(&self.directory, &PRICES)?;
         for (id, instrument) in market.instruments.iter().enumerate() {
             prices
                 .add_cell(id)
@@ -86,7 +71,7 @@ impl Exporter {
                 .add_cell(instrument.risk_class)
                 .end_row()?;
         }
-        let mut scenarios = IntegerFile::create(self.staging.path(), &SCENARIOS)?;
+        let mut scenarios = IntegerFile::create(&self.directory, &SCENARIOS)?;
         for (risk_class, shocks) in market.shocks.iter().enumerate() {
             shocks
                 .iter()
@@ -97,8 +82,7 @@ impl Exporter {
         prices.finish().and(scenarios.finish())
     }
 
-    /// Adds the clients and the manifest of `snapshot`, whose objects have all been written, and
-    /// makes the export durable at its path.
+    /// Adds the clients and the manifest of `snapshot`, whose objects have all been written.
     pub fn finish(self, snapshot: &Snapshot) -> Result<(), CsvError> {
         let price_version = self.price_version.ok_or(CsvError::MissingMarketData)?;
         let (Position { height, sequence, .. }, root) = (snapshot.position(), snapshot.root());
@@ -110,18 +94,12 @@ impl Exporter {
             price_version,
         };
         let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
-        self.portfolios.finish().and(self.positions.finish())?;
-        let (staging, output) = (self.staging.path(), &self.output_directory);
-        let publish_directory = || {
-            write_clients(&staging.join(CLIENTS.file_name), &clients)?;
-            let manifest = toml::to_string(&manifest).map_err(std::io::Error::other)?;
-            fs::write(staging.join(MANIFEST_FILE_NAME), manifest)?;
-            fs::read_dir(staging)?.try_for_each(|entry| File::open(entry?.path())?.sync_all())?;
-            File::open(staging)?.sync_all()?;
-            fs::rename(staging, output)?;
-            output.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
-        };
-        publish_directory().map_err(CsvError::for_io(output))
+        let path = self.directory.join(CLIENTS.file_name);
+        write_clients(&path, &clients).map_err(CsvError::for_io(&path))?;
+        let path = self.directory.join(MANIFEST_FILE_NAME);
+        let text = toml::to_string(&manifest).map_err(|error| CsvError::for_file(&path, error))?;
+        fs::write(&path, text).map_err(CsvError::for_io(&path))?;
+        self.portfolios.finish().and(self.positions.finish())
     }
 }
 

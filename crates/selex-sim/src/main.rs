@@ -62,7 +62,11 @@ fn run_seeds(arguments: &Arguments) -> Vec<(u64, Option<RunSummary>)> {
             && offset < arguments.count
         {
             let seed = arguments.seed.wrapping_add(offset);
-            let summary = catch_unwind(|| run_seed(seed)).ok();
+            let summary = catch_unwind(|| run_seed(seed)).inspect_err(|panic| {
+                let message = panic.downcast_ref::<String>().and_then(|text| text.lines().next());
+                println!("seed {seed} failed: {}", message.unwrap_or("see the panic above"));
+            });
+            let summary = summary.ok();
             results.lock().expect("no thread panics with the lock").push((seed, summary));
         }
     };

@@ -102,6 +102,9 @@ impl Coordinator {
                 continue;
             }
             let after = self.holdings.get_complete_through(bucket);
+            if after.is_none() {
+                self.prune_bucket(bucket);
+            }
             let entries =
                 self.state.base.iter_bucket(bucket).filter(|entry| Some(entry.version) > after);
             let entries = entries.map(|entry| (entry, Vec::new())).collect();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    ChunkId, Height, ObjectVersion, ReplicaId, Sequence, Snapshot, StableCheckpoint, SyncRequest,
+    BucketId, ChunkId, Height, ObjectVersion, Position, ReplicaId, Sequence, Snapshot, StableCheckpoint, SyncRequest,
     SyncResponse, Timestamp, WorkerCommand, WorkerId,
 };
 
@@ -42,8 +42,9 @@ pub(super) struct Retention {
     snapshot_leases: Vec<SnapshotLease>,
     object_leases: BTreeMap<Height, Timestamp>,
     /// Stable checkpoints whose superseded versions are still on disk.
-    unpruned: VecDeque<(Height, Arc<Changes>)>,
-    pruned_height: Height,
+    unpruned: VecDeque<(Position, Arc<Changes>)>,
+    /// The versions that this checkpoint superseded may be deleted.
+    pruned: Position,
 }
 
 impl Retention {
@@ -54,7 +55,7 @@ impl Retention {
             snapshot_leases: Vec::new(),
             object_leases: BTreeMap::new(),
             unpruned: VecDeque::new(),
-            pruned_height: stable.position().height,
+            pruned: stable.position(),
             previous: stable,
         }
     }
@@ -73,7 +74,7 @@ impl Retention {
     pub fn lease_objects(&mut self, height: Height, now: Timestamp) -> bool {
         let has_room = self.object_leases.len() < MAX_OBJECT_LEASE_COUNT
             || self.object_leases.contains_key(&height);
-        let is_granted = has_room && height >= self.pruned_height;
+        let is_granted = has_room && height >= self.pruned.height;
         if is_granted {
             self.object_leases.insert(height, now + OBJECT_LEASE);
         }
@@ -156,7 +157,7 @@ impl Coordinator {
         }
         let retention = &mut self.retention;
         retention.previous = previous.snapshot;
-        retention.unpruned.push_back((position.height, changes));
+        retention.unpruned.push_back((position, changes));
         retention.stable_heights.push_back(position.height);
         if retention.stable_heights.len() > RETAINED_BLOCK_INTERVALS
             && let Some(height) = retention.stable_heights.pop_front()
@@ -172,15 +173,28 @@ impl Coordinator {
     fn prune_versions(&mut self, height: Height) {
         self.retention.expire_leases(self.clock);
         let last = self.retention.object_leases.keys().copied().fold(height, Height::min);
-        while let Some((height, changes)) =
-            self.retention.unpruned.pop_front_if(|(height, _)| *height <= last)
+        while let Some((position, changes)) =
+            self.retention.unpruned.pop_front_if(|(position, _)| position.height <= last)
         {
-            self.retention.pruned_height = height;
+            self.retention.pruned = position;
             for (worker, versions) in self.group_by_holder(&changes) {
-                for chunk in versions.chunks(MAX_VERSIONS_PER_COMMAND) {
-                    self.outbox.send_to_worker(worker, WorkerCommand::Prune(chunk.to_vec()));
-                }
+self.send_prune_commands(worker, &versions);
             }
+        }
+    }
+
+    /// Repeats the deletions in `bucket` that its owner may have missed while it was not running.
+    pub(super) fn prune_bucket(&mut self, bucket: BucketId) {
+        let Some(owner) = self.workers.get_owner(bucket) else { return };
+        let versions = Sequence(1)..=self.retention.pruned.sequence;
+        let entries = self.state.base.iter_bucket(bucket);
+        let keys: Vec<_> = entries.filter(|entry| versions.contains(&entry.version)).map(|entry| entry.key()).collect();
+        self.send_prune_commands(owner, &keys);
+    }
+
+    fn send_prune_commands(&mut self, worker: WorkerId, keys: &[ObjectVersion]) {
+        for chunk in keys.chunks(MAX_VERSIONS_PER_COMMAND) {
+            self.outbox.send_to_worker(worker, WorkerCommand::Prune(chunk.to_vec()));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The vote on one checkpoint that this replica has built.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use selex_types::{
@@ -38,12 +38,13 @@ impl Round {
     }
 }
 
-/// Each replica's verified votes for its newest checkpoints.
-pub(super) struct Votes(Vec<BTreeMap<Height, Signed<CheckpointVote>>>);
+/// Each replica's latest verified votes, one per height. They are kept in order of arrival, so that
+/// votes for false heights do not displace the voter's later ones.
+pub(super) struct Votes(Vec<VecDeque<Signed<CheckpointVote>>>);
 
 impl Votes {
     pub fn new(replica_count: usize) -> Self {
-        Self(vec![BTreeMap::new(); replica_count])
+        Self(vec![VecDeque::new(); replica_count])
     }
 
     pub fn insert(&mut self, vote: Signed<CheckpointVote>) {
@@ -52,15 +53,15 @@ impl Votes {
         let count_claims = |vote: &CheckpointVote| {
             vote.holds_changes.count_members() + vote.holds_all.count_members()
         };
-        let is_older = votes.get(&vote.body.height).is_some_and(|known| {
-            known.body.root == vote.body.root
-                && count_claims(&known.body) > count_claims(&vote.body)
-        });
-        if !is_older {
-            votes.insert(vote.body.height, vote);
+        match votes.iter_mut().find(|known| known.body.height == vote.body.height) {
+            Some(known)
+                if known.body.root == vote.body.root
+                    && count_claims(&known.body) > count_claims(&vote.body) => {}
+            Some(known) => *known = vote,
+            None => votes.push_back(vote),
         }
         if votes.len() > MAX_VOTES_PER_VOTER {
-            votes.pop_first();
+            votes.pop_front();
         }
     }
 
@@ -73,8 +74,8 @@ impl Votes {
         &'a self,
         round: &'a Round,
     ) -> impl Iterator<Item = &'a Signed<CheckpointVote>> {
-        let votes = self.0.iter().filter_map(|votes| votes.get(&round.height()));
-        votes.filter(|vote| vote.body.root == round.vote.root)
+        let votes = self.0.iter().flatten();
+        votes.filter(|vote| (vote.body.height, vote.body.root) == (round.height(), round.vote.root))
     }
 
     /// Returns, for each bucket, the matching voters whose bitmap from `select` has it.

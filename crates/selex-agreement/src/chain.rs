@@ -195,8 +195,8 @@ impl Chain {
     }
 
     /// Returns the absent block that delivery waits for, or the nearest known descendant of it.
-    pub fn get_first_gap(&self) -> Option<Digest> {
-        self.gaps.values().next().copied()
+    pub fn get_first_absent(&self) -> Option<Digest> {
+        self.gaps.values().next().or(self.unresolved.back()).copied()
     }
 
     pub fn has_discarded_backlog(&self) -> bool {

@@ -36,6 +36,8 @@ pub struct Status {
     pub timeout_count: u64,
     /// Durable writes of the log since this replica started.
     pub sync_count: u64,
+    /// The size of those writes.
+    pub written_bytes: u64,
 }
 
 pub(crate) enum Command {

@@ -148,8 +148,7 @@ impl Pacemaker {
     pub fn record_own_proposal(&mut self, started_at: Instant, has_payload: bool, now: Instant) {
         (self.view.proposed_at, self.last_proposal_at) = (Some(now), started_at);
         if has_payload {
-            // The application may have had more than fits in one block.
-            self.record_work(now);
+            self.record_activity(now);
         }
     }
 
@@ -252,10 +251,13 @@ impl Pacemaker {
         true
     }
 
-    /// Counts a timeout once per term, unless this replica only follows its peers.
+    /// Counts a timeout once per term. Long before this replica's deadline it only follows its
+    /// peers, and long after it the cause was the lack of a quorum.
     fn blame_leader(&mut self, now: Instant) {
         let term = Some((self.view.position.epoch, get_term(self.view.position.view)));
-        if now + self.get_timeout() / 2 >= self.get_view_deadline() && self.failed_term != term {
+        let (deadline, timeout) = (self.get_view_deadline(), self.get_timeout());
+        if now + timeout / 2 >= deadline && now < deadline + timeout * 4 && self.failed_term != term
+        {
             self.failed_term = term;
             self.timeout_count += 1;
             self.backoff.record_timeout(now);
@@ -267,7 +269,9 @@ impl Pacemaker {
     pub fn is_leader_skipped(&self, own: Header) -> bool {
         let failed_term_count =
             get_term(self.view.position.view) - get_term(self.finalized.view + 1);
-        failed_term_count <= self.quorums.max_faults() as u64
+        // A block that has arrived may finish, unless a peer has already voted against it.
+        (self.view.proposed_at.is_none() || self.suspicion.count_abandoning(own.position) > 0)
+            && failed_term_count <= self.quorums.max_faults() as u64
             && self.suspicion.compute_skipped(own).contains(self.get_leader())
     }
 

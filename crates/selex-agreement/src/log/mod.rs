@@ -65,6 +65,7 @@ pub struct Log {
     required_write: WriteNumber,
     started_write: WriteNumber,
     durable_write: WriteNumber,
+    written_bytes: u64,
 }
 
 impl Log {
@@ -89,6 +90,7 @@ impl Log {
             required_write: 1,
             started_write: 0,
             durable_write: 0,
+            written_bytes: 0,
         };
         let mut blocks = Vec::new();
         while let Some(bytes) = disk.read_file(log.file_heights.len())? {
@@ -155,6 +157,10 @@ impl Log {
         self.durable_write
     }
 
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
     pub fn complete_write(&mut self) {
         self.durable_write = self.started_write;
     }
@@ -182,6 +188,7 @@ impl Log {
         }
         let bytes = format::encode_batch(self.segment, offset, &records);
         self.offset = Some(offset + bytes.len());
+        self.written_bytes += bytes.len() as u64;
         if offset + bytes.len() > SEGMENT_BYTES / 2 {
             self.reserve_free_file();
         }

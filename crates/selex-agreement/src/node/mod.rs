@@ -304,19 +304,23 @@ impl Node {
 
     pub fn get_status(&self) -> Status {
         let header = self.create_header();
-        let is_unavailable = |digest| self.fetcher.is_exhausted(digest);
+        let needs_checkpoint = self.chain.has_discarded_backlog()
+            || self
+                .chain
+                .get_first_absent()
+                .is_some_and(|digest| self.fetcher.is_exhausted(digest));
         Status {
-            is_voting: self.may_sign() && self.chain.has_all_blocks(),
+            is_voting: self.may_sign() && self.chain.has_all_blocks() && !needs_checkpoint,
             epoch: header.position.epoch,
             view: header.position.view,
             leader: self.engine.as_ref().map(|_| self.pacemaker.get_leader()),
             finalized_height: self.chain.get_finalized_height(),
-            needs_checkpoint: self.chain.has_discarded_backlog()
-                || self.chain.get_first_gap().is_some_and(is_unavailable),
+            needs_checkpoint,
             skipped_leaders: self.pacemaker.suspicion.compute_skipped(header),
             view_timeout: self.pacemaker.get_timeout(),
             timeout_count: self.pacemaker.get_timeout_count(),
             sync_count: self.log.get_durable_write(),
+            written_bytes: self.log.get_written_bytes(),
         }
     }
 }

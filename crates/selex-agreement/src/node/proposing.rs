@@ -22,6 +22,8 @@ pub struct Proposal {
     request: ProposeRequest,
     /// Present while the application builds the payload.
     build: Option<Build>,
+    /// The application has been asked, and is asked again only for new work or when a block is due.
+    is_drained: bool,
 }
 
 struct Build {
@@ -32,15 +34,17 @@ struct Build {
 
 impl Proposal {
     pub fn new(request: ProposeRequest) -> Self {
-        Self { request, build: None }
+        Self { request, build: None, is_drained: false }
     }
 }
 
 impl Node {
     /// Advances the proposal, and returns whether the engine got an answer.
     pub(super) fn poll_proposal(&mut self) -> bool {
-        let Some(Proposal { request, build: None }) = &self.proposal else { return false };
-        let parent = request.parent;
+        let Some(Proposal { request, build: None, is_drained }) = &self.proposal else {
+            return false;
+        };
+        let (parent, is_drained) = (request.parent, *is_drained);
         let is_due = self.now >= self.get_latest_proposal(request);
         let Some(ancestry) = self.find_ancestry(parent) else { return false };
         if self.now < self.pacemaker.get_earliest_proposal() || self.is_leader_replaced() {
@@ -54,11 +58,12 @@ impl Node {
             }
             return is_past_epoch || is_due;
         }
-        if (self.pacemaker.take_work() || is_due)
+        if (self.pacemaker.take_work() || is_due || !is_drained)
             && let Some(proposal) = &mut self.proposal
         {
             let time = self.wall_time.max(Timestamp(ancestry.tip.time.0.saturating_add(1)));
             proposal.build = Some(Build { height, time, started_at: self.now });
+            proposal.is_drained = true;
             self.actions.push(Action::Propose { height, time, ancestors: ancestry.blocks });
         }
         false

@@ -246,7 +246,7 @@ impl Cluster {
                     .into_iter()
                     .map(|index| (index, self.get_status(index)))
                     .collect();
-                panic!("{timeout:?} passed without {goal}: {statuses:#?}");
+                panic!("{timeout:?} passed without {goal}: {statuses:?}");
             }
             if self.is_loaded {
                 self.submit_request();

@@ -52,7 +52,18 @@ pub struct Object {
 /// An object as the pages that differ from a base. `None` is the base's page at the same index.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ObjectDelta {
+    #[borsh(deserialize_with = "decode_delta_pages")]
     pub pages: Vec<Option<Bytes>>,
+}
+
+/// Checks the page count first, because a page takes 32 times more memory than its encoding may.
+fn decode_delta_pages(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Option<Bytes>>> {
+    let page_count = u32::deserialize_reader(reader)? as usize;
+    if page_count > MAX_OBJECT_BYTES / PAGE_BYTES {
+        let byte_count = page_count.saturating_mul(PAGE_BYTES);
+        return Err(std::io::Error::other(ObjectError::TooLarge { byte_count }));
+    }
+    (0..page_count).map(|_| Option::deserialize_reader(reader)).collect()
 }
 
 impl Object {

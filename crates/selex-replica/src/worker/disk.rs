@@ -1,7 +1,7 @@
 //! The threads that call the blocking object store.
 //!
 //! One thread runs the changes in order, across sessions. The others run loads by priority, and
-//! scrub when there are none. All of them end when the last handle is dropped.
+//! the scrubber's steps. All of them end when the last handle is dropped.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -43,12 +43,16 @@ impl DiskThreads {
         spawn_thread("disk-write".into(), Box::new(move || change_queue.recv().ok()))?;
         let channels: [(Sender<Job>, Receiver<Job>); 3] = std::array::from_fn(|_| unbounded());
         for index in 0..(execution_thread_count + 1).clamp(2, 16) {
-            let [foreground, serving, background] = channels.clone().map(|(_, queue)| queue);
+            let mut queues = channels.clone().map(|(_, queue)| queue);
+            if index == 0 {
+                // Otherwise peers that keep the disk busy would starve repair and scrubbing.
+                queues.swap(1, 2);
+            }
             let receive_job = move || {
                 select_biased! {
-                    recv(foreground) -> job => job.ok(),
-                    recv(serving) -> job => job.ok(),
-                    recv(background) -> job => job.ok(),
+                    recv(queues[0]) -> job => job.ok(),
+                    recv(queues[1]) -> job => job.ok(),
+                    recv(queues[2]) -> job => job.ok(),
                 }
             };
             spawn_thread(format!("disk-read-{index}"), Box::new(receive_job))?;

@@ -26,6 +26,8 @@ use crate::directory::Directory;
 use crate::error::{FailStop, Result};
 use crate::journal::Journal;
 
+/// The least that a version counts for against a scrub's budget: about the cost of one random read.
+const MIN_SCRUB_BYTES: u64 = 16 << 10;
 const FORMAT: &str = "selex objects 1";
 
 /// The result of [`ObjectStore::load`].
@@ -167,7 +169,8 @@ impl ObjectStore {
                 let loaded = self.load(ObjectVersion { object, version: stored.sequence })?;
                 damaged_objects.extend((loaded == Loaded::Damaged).then_some(object));
                 let page_bytes = stored.pages.iter().map(|page| u64::from(page.extent.length));
-                byte_budget = byte_budget.saturating_sub(page_bytes.sum::<u64>().max(1));
+                byte_budget =
+                    byte_budget.saturating_sub(page_bytes.sum::<u64>().max(MIN_SCRUB_BYTES));
             }
         }
         damaged_objects.dedup();

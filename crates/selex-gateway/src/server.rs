@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use axum::Router;
 use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::StartError;
 
@@ -25,6 +26,16 @@ impl Server {
         self.local_address
     }
 
+    /// Serves until SIGINT or SIGTERM. The requests in progress then get until their timeout, or
+    /// until a second signal.
+    pub async fn serve_until_signal(self) -> std::io::Result<()> {
+        let (first_signal, second_signal) = (wait_for_signals(1)?, wait_for_signals(2)?);
+        tokio::select! {
+            result = self.serve(first_signal) => result,
+            () = second_signal => Ok(()),
+        }
+    }
+
     /// Serves until `shutdown` completes and the requests in progress are answered.
     pub async fn serve(
         self,
@@ -34,4 +45,17 @@ impl Server {
         let listener = self.listener.tap_io(|socket| drop(socket.set_nodelay(true)));
         axum::serve(listener, self.router).with_graceful_shutdown(shutdown).await
     }
+}
+
+fn wait_for_signals(count: usize) -> std::io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        for _ in 0..count {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+        }
+    })
 }

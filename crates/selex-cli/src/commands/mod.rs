@@ -5,7 +5,9 @@ mod bench;
 mod call;
 mod check;
 mod client;
+mod dashboard;
 mod demo;
+mod gateway;
 mod init;
 mod keygen;
 mod load;
@@ -27,6 +29,10 @@ pub enum Command {
     Call(call::Arguments),
     /// Print each replica's state, and how many more faults the cluster tolerates
     Status(status::Arguments),
+    /// Serve HTTP and JSON for one client, with that client's key
+    Gateway(gateway::Arguments),
+    /// Serve a status page
+    Dashboard(dashboard::Arguments),
     /// Run a workload with its faults, check the history and write a report
     Bench(Box<bench::Arguments>),
     /// Check recorded histories offline
@@ -55,6 +61,8 @@ impl Command {
             Self::Up(arguments) => up::run(arguments),
             Self::Call(arguments) => call::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Gateway(arguments) => gateway::run(arguments),
+            Self::Dashboard(arguments) => dashboard::run(arguments),
             Self::Bench(arguments) => bench::run(*arguments),
             Self::Check(arguments) => check::run(arguments),
             Self::Replica(arguments) => selex_replica::run_replica(arguments, create_service),

@@ -1,0 +1,29 @@
+from os import PathLike
+from typing import final
+
+from typing_extensions import Self
+
+__all__ = ["Call", "Completions", "Connection", "Request"]
+
+@final
+class Request: ...
+
+@final
+class Call:
+    def cancel(self) -> None: ...
+
+@final
+class Completions:
+    def fileno(self) -> int: ...
+    def take_outcomes(self) -> list[tuple[int, str]]: ...
+
+@final
+class Connection:
+    def __new__(
+        cls, cluster_directory: str | PathLike[str], key_file: str | PathLike[str]
+    ) -> Self: ...
+    def prepare_request(self, operation: str) -> Request: ...
+    def start_call(
+        self, request: Request, timeout: float, completions: Completions, call_id: int
+    ) -> Call: ...
+    def close(self) -> None: ...

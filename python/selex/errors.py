@@ -1,0 +1,36 @@
+"""Why a call has no reply."""
+
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from selex.client import PreparedRequest
+
+
+class SelexError(Exception):
+    """The base class of this package's errors."""
+
+
+class ConfigurationError(SelexError):
+    """The cluster directory or the key file is missing or invalid."""
+
+
+class RejectedError(SelexError):
+    """The request changed nothing, and never will. It has a `sequence` if it was ordered."""
+
+    def __init__(self, message: str, sequence: int | None = None) -> None:
+        super().__init__(message)
+        self.sequence = sequence
+
+
+class UnauthorizedError(SelexError):
+    """The cluster does not accept the key."""
+
+
+class OutcomeUnknownError(SelexError):
+    """The request may have taken effect. Pass `request` to `call` to find out safely."""
+
+    request: "PreparedRequest[Any]"
+
+
+class OverloadedError(OutcomeUnknownError):
+    """The cluster refused the request until the timeout. It may still take effect."""

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use selex_client::{Client, ClientOptions, Identity};
-use selex_config::{ClientKey, ClusterConfig, ClusterDirectory};
+use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
+use selex_operations::RemoteCluster;
+use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct ClusterArgument {
@@ -51,6 +53,30 @@ impl CallerArguments {
     }
 }
 
+/// For commands that read a cluster's state or history.
+#[derive(clap::Args)]
+pub struct AdministratorArguments {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// An administrator's key file [default: clients/administrator.key in the cluster directory]
+    #[arg(long, env = "SELEX_KEY_FILE", value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// How long to try for a checkpoint, and for each object
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+impl AdministratorArguments {
+    pub fn connect(&self) -> anyhow::Result<RemoteCluster> {
+        let directory = self.cluster.get_directory();
+        let config = directory.load_cluster_for_client()?;
+        let default_path = directory.get_client_key_path(ADMINISTRATOR_NAME);
+        let key = ClientKey::load(self.key_file.as_ref().unwrap_or(&default_path))?.key;
+        Ok(RemoteCluster::connect(&config, &key)
+            .with_timeout(Duration::from_secs(self.timeout.into())))
+    }
+}
+
 /// A client of the cluster in a directory. On drop, it stores a newer membership there.
 pub struct Connection {
     pub client: Client,
@@ -85,4 +111,20 @@ impl Drop for Connection {
 /// Runs an asynchronous command on the calling thread.
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// Runs a command that may block the calling thread, with other threads for its tasks. On SIGINT or
+/// SIGTERM it drops the command, so that its temporary files are removed, and returns `None`.
+pub fn block_on_until_signal<T>(
+    command: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            result = command => result.map(Some),
+            _ = interrupt.recv() => Ok(None),
+            _ = terminate.recv() => Ok(None),
+        }
+    })
 }

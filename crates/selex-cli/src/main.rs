@@ -2,6 +2,8 @@
 
 mod commands;
 mod connection;
+mod progress;
+mod topology;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

@@ -5,6 +5,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use selex_config::{ClusterDirectory, ConfigError};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
@@ -14,7 +15,8 @@ use crate::Backup;
 use crate::error::{OperationError, Result};
 
 /// Creates the cluster in `directory`, completely or not at all. It receives the private keys that
-/// `key_source` has of registered clients. `report_object` is called once per object.
+/// `key_source` has of registered clients. `report_progress` receives the objects done and their
+/// total.
 ///
 /// If `topology` is not local, each machine then loads its share with [`load_backup`].
 pub fn restore_cluster(
@@ -22,7 +24,7 @@ pub fn restore_cluster(
     directory: &Path,
     topology: &Topology,
     key_source: Option<&ClusterDirectory>,
-    report_object: impl Fn() + Sync,
+    report_progress: impl Fn(u64, u64) + Sync,
 ) -> Result<ClusterDirectory> {
     let snapshot = &backup.checkpoint().snapshot;
     let parameters = snapshot.control().parameters.clone();
@@ -31,7 +33,7 @@ pub fn restore_cluster(
         let key = key_source.map(|source| find_client_key(source, &record)).transpose()?;
         builder.add_client(client, record, key.flatten());
     }
-    add_objects(backup, builder.loader(), report_object)?;
+    add_objects(backup, builder.loader(), report_progress)?;
     Ok(builder.finish(snapshot.position().sequence)?)
 }
 
@@ -39,19 +41,21 @@ pub fn restore_cluster(
 pub fn load_backup(
     backup: &Backup,
     loader: StateLoader,
-    report_object: impl Fn() + Sync,
+    report_progress: impl Fn(u64, u64) + Sync,
 ) -> Result<Option<Digest>> {
-    add_objects(backup, &loader, report_object)?;
+    add_objects(backup, &loader, report_progress)?;
     Ok(loader.finish(backup.checkpoint().snapshot.position().sequence, list_clients(backup)?)?)
 }
 
 fn add_objects(
     backup: &Backup,
     loader: &StateLoader,
-    report_object: impl Fn() + Sync,
+    report_progress: impl Fn(u64, u64) + Sync,
 ) -> Result<()> {
+    let total_count = backup.checkpoint().snapshot.iter_objects().count() as u64;
+    let done_count = AtomicU64::new(0);
     backup.read_objects(|entry, object| {
-        report_object();
+        report_progress(done_count.fetch_add(1, Ordering::Relaxed), total_count);
         Ok(loader.add_object(entry.object, entry.version, &object)?)
     })
 }

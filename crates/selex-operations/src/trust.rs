@@ -80,7 +80,8 @@ impl CheckpointHeader {
         };
         // The votes may have been cast after an ordered replacement took effect.
         let next_membership = manifest.control.next_membership.as_ref();
-        Ok(verify_under(self.membership()).or_else(|error| next_membership.map_or(Err(error), verify_under))?)
+        Ok(verify_under(self.membership())
+            .or_else(|error| next_membership.map_or(Err(error), verify_under))?)
     }
 
     pub fn membership(&self) -> &Membership {

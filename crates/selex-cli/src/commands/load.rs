@@ -1,14 +1,18 @@
-//! `selex load`: generates one process's share of the initial state of a cluster from a host list.
+//! `selex load`: writes one process's share of the initial state of a cluster from a host list.
 
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Context;
 use selex_bench::{generate_state, load_state_generator};
 use selex_config::ProcessId;
+use selex_operations::load_backup;
 use selex_replica::StateLoader;
 use selex_types::{ClientRecord, ReplicaId, Sequence, WorkerId};
 
+use super::restore::SourceArgument;
 use crate::connection::ClusterArgument;
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,19 +24,31 @@ pub struct Arguments {
     /// Load this worker's objects instead of the coordinator's state
     #[arg(long, env = "SELEX_WORKER", value_name = "ID")]
     worker: Option<WorkerId>,
+    /// Load from this backup, after `selex restore --hosts`
+    #[arg(long, value_name = "DIR")]
+    backup: Option<PathBuf>,
+    #[command(flatten)]
+    source: SourceArgument,
 }
 
-pub fn run(Arguments { cluster, replica, worker }: Arguments) -> anyhow::Result<()> {
+pub fn run(
+    Arguments { cluster, replica, worker, backup, source }: Arguments,
+) -> anyhow::Result<()> {
     let (directory, process) = (cluster.get_directory(), ProcessId { replica, worker });
     let started_at = Instant::now();
     directory.load_cluster()?.get_member(replica)?;
     let genesis = directory.load_genesis().context("only `selex init --hosts` needs a load")?;
-    let generator = load_state_generator(&directory)?;
-    let loader = StateLoader::open(&directory, &genesis.workers, &[process])?;
-    generate_state(&loader, &generator)?;
-    let clients = genesis.clients.into_iter();
-    let clients = clients.map(|client| (client.id, ClientRecord::new(client.profile)));
-    let root = loader.finish(Sequence(0), clients)?;
+    let open_loader = || StateLoader::open(&directory, &genesis.workers, &[process]);
+    let root = if let Some(path) = backup {
+        let (backup, progress) = (source.open_backup(&path)?, Progress::new("objects"));
+        load_backup(&backup, open_loader()?, |done, total| progress.set_counts(done, total))?
+    } else {
+        let (generator, loader) = (load_state_generator(&directory)?, open_loader()?);
+        generate_state(&loader, &generator)?;
+        let clients = genesis.clients.iter();
+        let clients = clients.map(|client| (client.id, ClientRecord::new(client.profile.clone())));
+        loader.finish(Sequence(0), clients)?
+    };
     println!("Loaded {process} in {:.1?}.", started_at.elapsed());
     if let Some(root) = root {
         println!("The genesis root, which is the same on every coordinator, is {root}.");

@@ -1,6 +1,9 @@
 //! One module per command, each with an `Arguments` type and a `run` function.
 
 mod add_worker;
+mod archive;
+mod audit;
+mod backup;
 mod bench;
 mod call;
 mod check;
@@ -12,6 +15,7 @@ mod init;
 mod keygen;
 mod load;
 mod replace;
+mod restore;
 mod status;
 mod up;
 
@@ -49,6 +53,14 @@ pub enum Command {
     Replace(replace::Arguments),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
+    /// Write one verified checkpoint of a running cluster to a directory
+    Backup(backup::Arguments),
+    /// Create a new cluster from a backup
+    Restore(restore::Arguments),
+    /// Follow the order, and write requests and outcomes to verifiable files
+    Archive(archive::Arguments),
+    /// Verify an archive offline, and execute it again from a backup
+    Audit(audit::Arguments),
     /// Create a private key file and print its public key
     Keygen(keygen::Arguments),
 }
@@ -71,6 +83,10 @@ impl Command {
             Self::Replace(arguments) => replace::run(arguments),
             Self::AddWorker(arguments) => add_worker::run(arguments),
             Self::Client(arguments) => client::run(arguments),
+            Self::Backup(arguments) => backup::run(arguments),
+            Self::Restore(arguments) => restore::run(arguments),
+            Self::Archive(arguments) => archive::run(arguments),
+            Self::Audit(arguments) => audit::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
         }
     }

@@ -30,7 +30,7 @@ fn run_restore(
         path,
         &Topology::create_local(4, 0, None)?,
         keys,
-        || (),
+        |_, _| (),
     )
 }
 

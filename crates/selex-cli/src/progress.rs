@@ -1,0 +1,21 @@
+//! A progress bar on standard error, shown only on a terminal.
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+/// The bar disappears when this is dropped.
+pub struct Progress(ProgressBar);
+
+impl Progress {
+    /// `unit` names what is counted, in the plural.
+    pub fn new(unit: &'static str) -> Self {
+        let style =
+            ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} {msg}, {eta} left");
+        let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
+        Self(bar.with_message(unit).with_finish(ProgressFinish::AndClear))
+    }
+
+    pub fn set_counts(&self, done_count: u64, total_count: u64) {
+        self.0.set_length(total_count);
+        self.0.set_position(done_count);
+    }
+}

@@ -1,0 +1,42 @@
+//! Where the processes of a new cluster run.
+
+use std::path::PathBuf;
+
+use selex_config::ClusterDirectory;
+use selex_replica::Topology;
+
+#[derive(clap::Args)]
+pub struct TopologyArguments {
+    /// Replicas on this machine: 3f + 1, to tolerate f faulty ones
+    #[arg(long, default_value_t = 10, value_name = "N")]
+    replicas: usize,
+    /// Separate worker processes per replica; with 0, each replica is one process
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    workers: usize,
+    /// Use consecutive ports from this one on [default: any that are free]
+    #[arg(long, value_name = "PORT")]
+    first_port: Option<u16>,
+    /// Place the processes on the machines of this host list; each then runs `selex load`
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "workers", "first_port"])]
+    hosts: Option<PathBuf>,
+}
+
+impl TopologyArguments {
+    pub fn create_topology(&self) -> anyhow::Result<Topology> {
+        match &self.hosts {
+            Some(path) => Topology::load_host_list(path),
+            None => Topology::create_local(self.replicas, self.workers, self.first_port),
+        }
+    }
+}
+
+/// Says how to start the new cluster. Each remote machine first runs `load_command`.
+pub fn print_next_steps(directory: &ClusterDirectory, topology: &Topology, load_command: &str) {
+    let path = directory.path().display();
+    if topology.is_local {
+        println!("Run it with: selex up --cluster {path}");
+    } else {
+        println!("Copy {path}/*.toml and its own replica-* directory to each machine.");
+        println!("There, run `{load_command}` and then `selex replica` or `selex worker`.");
+    }
+}

@@ -13,7 +13,12 @@ const HTTP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Fails with the reasons unless `/readyz` succeeds at `metrics_address`.
 pub fn check_readiness(metrics_address: &str) -> anyhow::Result<()> {
-    check_response(create_agent().get(format!("http://{metrics_address}/readyz")).call())
+    check_response(create_agent().get(format!("http://{metrics_address}/readyz")).call()).map(drop)
+}
+
+/// Returns the text of `/metrics`.
+pub fn get_metrics(metrics_address: &str) -> anyhow::Result<String> {
+    check_response(create_agent().get(format!("http://{metrics_address}/metrics")).call())
 }
 
 /// Replaces the faults of every process of `replica`, which must run with
@@ -29,6 +34,7 @@ pub fn set_faults(
         let address = address.with_context(|| format!("{process} has no metrics_address"))?;
         let request = create_agent().put(format!("http://{address}/faults"));
         check_response(request.content_type("application/json").send(&body))
+            .map(drop)
             .with_context(|| format!("cannot set the faults of {process} at {address}"))
     };
     let processes = directory.list_processes(replica)?;
@@ -40,9 +46,9 @@ fn create_agent() -> Agent {
     config.proxy(None).http_status_as_error(false).build().into()
 }
 
-fn check_response(response: Result<Response<Body>, ureq::Error>) -> anyhow::Result<()> {
+fn check_response(response: Result<Response<Body>, ureq::Error>) -> anyhow::Result<String> {
     let mut response = response?;
     let text = response.body_mut().read_to_string()?;
     ensure!(response.status().is_success(), "{}", text.trim_end());
-    Ok(())
+    Ok(text)
 }

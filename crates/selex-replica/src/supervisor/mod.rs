@@ -19,7 +19,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use selex_config::{ClusterDirectory, ProcessId};
 use selex_types::ReplicaId;
 
-pub use control::{check_readiness, set_faults};
+pub use control::{check_readiness, get_metrics, set_faults};
 use spawner::Spawner;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);

@@ -1,0 +1,48 @@
+//! Changes to the client registry and the membership.
+
+use selex_types::ReplicaId;
+
+use crate::common::deposits::Deposits;
+use crate::common::{Workspace, wait_until};
+
+#[test]
+fn clients_are_added_revoked_and_rekeyed() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("client add 5000 --new-key-file first.key");
+    assert_eq!(workspace.call_operation("--key-file first.key open_portfolio 700")["owner"], 5000);
+    workspace.assert_error("client add 5000 --new-key-file unused.key", "already registered");
+    assert!(!workspace.get_path("unused.key").exists());
+    workspace.assert_error("client revoke 5000 --as firm-100", "error");
+    workspace.call_operation("--key-file first.key get_margin 700");
+
+    workspace.run_command("client revoke 5000");
+    workspace.assert_error("call --key-file first.key get_margin 700", "unauthorized");
+    let public_key = workspace.run_command("keygen second.key --client 5000");
+    workspace.run_command(&format!("client rekey 5000 --public-key {public_key}"));
+    workspace.call_operation("--key-file second.key get_margin 700");
+    workspace.assert_error("call --key-file first.key get_margin 700", "unauthorized");
+}
+
+#[test]
+fn replica_is_replaced_under_load() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    deposits.wait_for_progress();
+    workspace.run_command("replace --replica 1 --output new");
+    let _replacement = workspace.start_process("replica --cluster new --replica 1");
+    deposits.wait_for_progress();
+    workspace.wait_for_status("the new epoch", |status| {
+        status["epoch"] == 1 && status["faulty_count"] == 0
+    });
+    cluster.kill(ReplicaId(1)).unwrap();
+    workspace.assert_error("replica --replica 1", "is not the key of replica 1 in epoch 1");
+
+    // The new replica is now needed for every quorum.
+    cluster.kill(ReplicaId(2)).unwrap();
+    deposits.wait_for_progress();
+    cluster.restart(ReplicaId(2)).unwrap();
+    wait_until("readiness", || cluster.check_readiness().is_ok());
+    deposits.finish();
+}

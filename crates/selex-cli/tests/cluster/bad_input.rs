@@ -1,0 +1,112 @@
+//! Bad configuration and bad requests get a clear error and harm nothing.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+
+use bytes::Bytes;
+use selex_config::ClusterConfig;
+use selex_margin::Operation;
+use selex_transport::{Endpoint, Limits, Priority, Purpose};
+use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
+use selex_types::{Answer, ClientMessage, ServerMessage, decode, encode};
+
+use crate::common::{TIMEOUT, Workspace};
+
+#[test]
+fn init_refuses_bad_arguments_and_existing_clusters() {
+    let workspace = Workspace::new();
+    workspace.assert_error("init --replicas 5", "expected 3f + 1");
+    workspace.assert_error("init --execution partial", "expected one of `selective`");
+    workspace.assert_error("init --workload absent.toml", "absent.toml");
+    workspace.assert_error("init --first-port 65530", "exceed 65535");
+    workspace.assert_error("init --first-port 0", "expected host:port");
+    workspace.assert_error("status", "has no cluster.toml");
+    assert_eq!(fs::read_dir(workspace.get_path(".")).unwrap().count(), 0);
+    workspace.run_command("init --replicas 4");
+    let cluster = workspace.get_directory().load_cluster().unwrap();
+    workspace.assert_error("init --replicas 4", "never overwritten");
+    assert_eq!(workspace.get_directory().load_cluster().unwrap(), cluster);
+}
+
+#[test]
+fn replica_refuses_bad_configuration() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let assert_error_after_edit = |path: &str, old: &str, new: &str, expected_message: &str| {
+        let path = workspace.get_path("cluster").join(path);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replacen(old, new, 1)).unwrap();
+        workspace.assert_error("replica --replica 0", expected_message);
+        fs::write(&path, text).unwrap();
+    };
+    let settings = "replica-0/replica.toml";
+    assert_error_after_edit(settings, "cache_bytes", "cache_size", "unknown field `cache_size`");
+    assert_error_after_edit(settings, "_ms = 80", "_ms = 0", "receipt_timeout_ms is 0; expected");
+    assert_error_after_edit(settings, "version = 1", "version = 2", "version is 2");
+    assert_error_after_edit(
+        "cluster.toml",
+        "\"selective",
+        "\"full",
+        "differ from those of the checkpoint",
+    );
+    workspace.assert_error("replica --replica 4", "no replica 4");
+    workspace.assert_error("replica --replica 0 --cache-bytes 5", "cache_bytes is 5");
+
+    let key_path = workspace.get_path("cluster/replica-0/private.key");
+    fs::copy(workspace.get_path("cluster/replica-1/private.key"), &key_path).unwrap();
+    workspace.assert_error("replica --replica 0", "is not the key of replica 0");
+    fs::set_permissions(&key_path, fs::Permissions::from_mode(0o644)).unwrap();
+    workspace.assert_error("replica --replica 0", "chmod it 600");
+}
+
+#[test]
+fn port_in_use_is_reported_with_its_address() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.get_directory().load_cluster().unwrap();
+    let address = &cluster.membership.members[2].client_address;
+    let _listener = TcpListener::bind(address).unwrap();
+    workspace.assert_error("up", &format!("cannot listen on {address}"));
+}
+
+/// Sends `frame` to replica 0 on a new connection, and returns why it is invalid.
+async fn get_rejection(cluster: &ClusterConfig, frame: Bytes) -> String {
+    let (member, endpoint) = (&cluster.membership.members[0], Endpoint::new(cluster.id, None));
+    let connection = endpoint.connect(&member.client_address, member.key, Purpose::Client).await;
+    let (sender, mut receiver) = connection.unwrap().split(Limits::new(1 << 20, 1 << 20));
+    sender.send(frame, Priority::Immediate).unwrap();
+    let response = tokio::time::timeout(TIMEOUT, receiver.receive()).await.unwrap().unwrap();
+    match decode(&response).unwrap() {
+        ServerMessage::Reply { answer: Answer::Invalid(reason), .. } => reason,
+        message => panic!("unexpected response {message:?}"),
+    }
+}
+
+#[tokio::test]
+async fn bad_requests_are_rejected_without_being_ordered() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut processes = workspace.start_cluster();
+    let cluster = workspace.get_directory().load_cluster().unwrap();
+    let key = workspace.get_directory().load_client_key("firm-100").unwrap();
+    let identity = selex_client::Identity::new(cluster.id, key.client, key.key);
+    let sign_request = |payload: Bytes| identity.prepare_request(payload).request().clone();
+    let mut unsigned = sign_request(Operation::GetMargin { portfolio: 0 }.encode());
+    unsigned.signature.0 = [0; 64];
+    let submit = |request| encode(&ClientMessage::Submit(request));
+    for (frame, expected_reason) in [
+        (Bytes::from_static(b"\xff not a message"), "malformed"),
+        (vec![0; MAX_CLIENT_MESSAGE_BYTES + 1].into(), "the limit is"),
+        (submit(unsigned), "the signature is not valid"),
+        (submit(sign_request(vec![1; MAX_PAYLOAD_BYTES + 1].into())), "payload size"),
+        (submit(sign_request(Bytes::from_static(b"\x01\xff"))), "malformed"),
+    ] {
+        let reason = get_rejection(&cluster, frame).await;
+        assert!(reason.contains(expected_reason), "{reason}");
+    }
+    workspace.run_command("keygen stranger.key --client 9999");
+    workspace.assert_error("call --key-file stranger.key get_margin 0", "unauthorized");
+    workspace.assert_error("call get_group_margin 1 1", "invalid request");
+    assert_eq!(workspace.call_operation("get_margin 0")["sequence"], 1);
+    workspace.assert_error("call --as firm-101 get_margin 0", "rejected");
+    workspace.assert_error("call get_margin 999999", "does not exist");
+    processes.check_processes().unwrap();
+}

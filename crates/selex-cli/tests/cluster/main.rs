@@ -1,0 +1,10 @@
+//! End-to-end tests of the commands that create, run and administer a cluster.
+
+mod administration;
+mod bad_input;
+#[path = "../common/mod.rs"]
+mod common;
+mod deployment;
+mod lifecycle;
+mod recovery;
+mod workers;

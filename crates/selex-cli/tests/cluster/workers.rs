@@ -1,0 +1,76 @@
+//! Replicas with separate worker processes.
+
+use selex_config::ProcessId;
+use selex_replica::check_readiness;
+use selex_types::{ReplicaId, WorkerId};
+
+use crate::common::deposits::Deposits;
+use crate::common::{TIMEOUT, Workspace, wait_until};
+
+fn get_worker(replica: u8, worker: u16) -> ProcessId {
+    ProcessId::worker(ReplicaId(replica), WorkerId(worker))
+}
+
+fn wait_for_worker_counts(workspace: &Workspace, expected_counts: [u16; 4]) {
+    workspace.wait_for_status(&format!("worker counts {expected_counts:?}"), |status| {
+        (0..4).all(|index| {
+            status["replicas"][index]["status"]["worker_count"] == expected_counts[index]
+        })
+    });
+}
+
+#[test]
+fn service_continues_with_a_failed_worker_in_three_of_four_replicas() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    deposits.wait_for_progress();
+    // With f = 1 an object has two copies, so each failure is repaired before the next.
+    cluster.kill(get_worker(0, 1)).unwrap();
+    wait_for_worker_counts(&workspace, [1, 2, 2, 2]);
+    workspace.wait_until_healthy();
+    cluster.wipe(get_worker(1, 2)).unwrap();
+    wait_for_worker_counts(&workspace, [1, 1, 2, 2]);
+    workspace.wait_until_healthy();
+    cluster.pause(get_worker(2, 1)).unwrap();
+    wait_for_worker_counts(&workspace, [1, 1, 1, 2]);
+    deposits.wait_for_progress();
+
+    cluster.restart(get_worker(0, 1)).unwrap();
+    cluster.restart(get_worker(1, 2)).unwrap();
+    cluster.resume(get_worker(2, 1)).unwrap();
+    wait_for_worker_counts(&workspace, [2, 2, 2, 2]);
+    workspace.wait_until_healthy();
+    deposits.finish();
+    cluster.check_processes().unwrap();
+}
+
+#[test]
+fn workers_rejoin_a_restarted_coordinator_and_can_be_added() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
+    let mut cluster = workspace.start_cluster();
+    let deposits = Deposits::start(&workspace);
+    deposits.wait_for_progress();
+    cluster.restart(ProcessId::coordinator(ReplicaId(0))).unwrap();
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+    workspace.run_command("add-worker --replica 1");
+    cluster.start_process(get_worker(1, 2)).unwrap();
+    wait_for_worker_counts(&workspace, [1, 2, 1, 1]);
+    workspace.wait_until_healthy();
+    deposits.finish();
+    cluster.check_processes().unwrap();
+}
+
+#[test]
+fn coordinator_refuses_a_worker_with_another_key() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
+    std::fs::remove_file(workspace.get_directory().get_key_path(get_worker(0, 1))).unwrap();
+    workspace.run_command("keygen cluster/replica-0-worker-1/private.key");
+    let _coordinator = workspace.start_process("replica --replica 0");
+    let _worker = workspace.start_process("worker --replica 0 --worker 1");
+    let address =
+        workspace.get_directory().load_metrics_address(get_worker(0, 1)).unwrap().unwrap();
+    wait_until("the refusal", || {
+        check_readiness(&address).unwrap_err().to_string().contains("not among the `workers`")
+    });
+}

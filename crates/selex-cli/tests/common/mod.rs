@@ -1,0 +1,134 @@
+//! Runs the `selex` binary, and small clusters of it, in temporary directories.
+
+// Each test binary uses a different part of this module.
+#![allow(dead_code)]
+
+pub mod deposits;
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use selex_config::ClusterDirectory;
+use selex_replica::{LocalCluster, LocalClusterOptions};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_selex");
+/// Only a failing test waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A temporary working directory, whose subdirectory `cluster` is the default cluster directory.
+pub struct Workspace(TempDir);
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    /// Runs `selex init` with `arguments`.
+    pub fn with_cluster(arguments: &str) -> Self {
+        let workspace = Self::new();
+        workspace.run_command(&format!("init {arguments}"));
+        workspace
+    }
+
+    pub fn get_path(&self, relative_path: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(relative_path)
+    }
+
+    pub fn get_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::new(self.get_path("cluster"))
+    }
+
+    /// `arguments` are separated by spaces.
+    pub fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(self.0.path()).env("SELEX_CLUSTER", "cluster");
+        command.args(arguments.split_whitespace());
+        command
+    }
+
+    /// Returns the standard output of a command that must succeed.
+    pub fn run_command(&self, arguments: &str) -> String {
+        let Output { status, stdout, stderr } = self.create_command(arguments).output().unwrap();
+        assert!(status.success(), "selex {arguments}: {}", String::from_utf8_lossy(&stderr));
+        String::from_utf8(stdout).unwrap()
+    }
+
+    pub fn assert_error(&self, arguments: &str, expected_message: &str) {
+        let Output { status, stderr, .. } = self.create_command(arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&stderr);
+        assert!(!status.success(), "selex {arguments} succeeded");
+        assert!(message.contains(expected_message), "selex {arguments}: {message}");
+    }
+
+    pub fn call_operation(&self, arguments: &str) -> Value {
+        let arguments = format!("call --json --timeout {} {arguments}", TIMEOUT.as_secs());
+        serde_json::from_str(&self.run_command(&arguments)).unwrap()
+    }
+
+    pub fn get_status(&self) -> Value {
+        let output = self.create_command("status --json").output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    pub fn wait_for_status(&self, description: &str, condition: impl Fn(&Value) -> bool) {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let status = self.get_status();
+            if condition(&status) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "timed out waiting for {description}: {status:#}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    pub fn wait_until_healthy(&self) {
+        self.wait_for_status("no faulty replica", |status| status["faulty_count"] == 0);
+    }
+
+    /// Starts all processes with fault injection enabled, and waits until they are ready.
+    pub fn start_cluster(&self) -> LocalCluster {
+        let program = Some(PROGRAM.into());
+        let options =
+            LocalClusterOptions { program, enable_fault_injection: true, ..Default::default() };
+        let mut cluster = LocalCluster::start(self.get_directory(), options).unwrap();
+        cluster.wait_until_ready(TIMEOUT).unwrap();
+        cluster
+    }
+
+    /// Starts a `replica` or `worker` command that the returned guard kills.
+    pub fn start_process(&self, arguments: &str) -> ChildGuard {
+        ChildGuard(self.create_command(&format!("{arguments} --core-count 1")).spawn().unwrap())
+    }
+}
+
+/// Prints the logs of a failed test's processes.
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        let entries = std::fs::read_dir(self.get_path("cluster")).into_iter().flatten().flatten();
+        for entry in entries.filter(|_| std::thread::panicking()) {
+            if let Ok(log) = std::fs::read_to_string(entry.path().join("process.log")) {
+                eprintln!("--- {}\n{log}", entry.file_name().display());
+            }
+        }
+    }
+}
+
+pub struct ChildGuard(pub std::process::Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        drop((self.0.kill(), self.0.wait()));
+    }
+}
+
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting for {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use selex_client::{Client, ClientOptions, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
 use selex_operations::RemoteCluster;
+use selex_types::Sequence;
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -74,6 +75,19 @@ impl AdministratorArguments {
         let key = ClientKey::load(self.key_file.as_ref().unwrap_or(&default_path))?.key;
         Ok(RemoteCluster::connect(&config, &key)
             .with_timeout(Duration::from_secs(self.timeout.into())))
+    }
+
+    /// Returns `min_sequence`, or by default the highest sequence that f + 1 replicas report.
+    pub async fn resolve_min_sequence(
+        &self,
+        min_sequence: Option<Sequence>,
+    ) -> anyhow::Result<Sequence> {
+        const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+        if let Some(sequence) = min_sequence {
+            return Ok(sequence);
+        }
+        let connection = Connection::open(self.cluster.get_directory(), STATUS_TIMEOUT)?;
+        Ok(connection.client.get_cluster_status(STATUS_TIMEOUT).await.applied_sequence)
     }
 }
 

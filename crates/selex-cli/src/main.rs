@@ -2,6 +2,7 @@
 
 mod commands;
 mod connection;
+mod import;
 mod progress;
 mod topology;
 

@@ -12,6 +12,7 @@ use selex_types::{ClientRecord, ReplicaId, Sequence, WorkerId};
 
 use super::restore::SourceArgument;
 use crate::connection::ClusterArgument;
+use crate::import::{import_objects, open_import};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -27,12 +28,15 @@ pub struct Arguments {
     /// Load from this backup, after `selex restore --hosts`
     #[arg(long, value_name = "DIR")]
     backup: Option<PathBuf>,
+    /// Load from these CSV files, after `selex init --hosts --import`
+    #[arg(long, value_name = "DIR", conflicts_with = "backup")]
+    import: Option<PathBuf>,
     #[command(flatten)]
     source: SourceArgument,
 }
 
 pub fn run(
-    Arguments { cluster, replica, worker, backup, source }: Arguments,
+    Arguments { cluster, replica, worker, backup, import, source }: Arguments,
 ) -> anyhow::Result<()> {
     let (directory, process) = (cluster.get_directory(), ProcessId { replica, worker });
     let started_at = Instant::now();
@@ -43,8 +47,11 @@ pub fn run(
         let (backup, progress) = (source.open_backup(&path)?, Progress::new("objects"));
         load_backup(&backup, open_loader()?, |done, total| progress.set_counts(done, total))?
     } else {
-        let (generator, loader) = (load_state_generator(&directory)?, open_loader()?);
-        generate_state(&loader, &generator)?;
+        let loader = open_loader()?;
+        match import {
+            Some(path) => import_objects(open_import(&path)?, &loader, directory.path())?,
+            None => generate_state(&loader, &load_state_generator(&directory)?)?,
+        }
         let clients = genesis.clients.iter();
         let clients = clients.map(|client| (client.id, ClientRecord::new(client.profile.clone())));
         loader.finish(Sequence(0), clients)?

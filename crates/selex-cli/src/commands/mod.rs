@@ -10,6 +10,7 @@ mod check;
 mod client;
 mod dashboard;
 mod demo;
+mod export;
 mod gateway;
 mod init;
 mod keygen;
@@ -55,6 +56,8 @@ pub enum Command {
     AddWorker(add_worker::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory
     Backup(backup::Arguments),
+    /// Write the state at one verified checkpoint as CSV files, which `init --import` reads
+    Export(export::Arguments),
     /// Create a new cluster from a backup
     Restore(restore::Arguments),
     /// Follow the order, and write requests and outcomes to verifiable files
@@ -83,6 +86,7 @@ impl Command {
             Self::Replace(arguments) => replace::run(arguments),
             Self::AddWorker(arguments) => add_worker::run(arguments),
             Self::Client(arguments) => client::run(arguments),
+            Self::Export(arguments) => export::run(arguments),
             Self::Backup(arguments) => backup::run(arguments),
             Self::Restore(arguments) => restore::run(arguments),
             Self::Archive(arguments) => archive::run(arguments),

@@ -11,7 +11,7 @@ use std::path::Path;
 pub use clients::ImportedClient;
 pub use positions::SortedPortfolios;
 use selex_margin::limits::MAX_PORTFOLIO_ID;
-use selex_margin::{MarketData, PortfolioSummary};
+use selex_margin::{MarketData, PortfolioSummary, ROLE_FIRM};
 use selex_types::ClientId;
 
 use crate::CsvError;
@@ -58,6 +58,11 @@ impl Import {
 
     pub fn portfolio_count(&self) -> u64 {
         self.summaries.len() as u64
+    }
+
+    pub fn count_firms(&self) -> u32 {
+        let is_firm = |client: &&ImportedClient| client.registration.roles & ROLE_FIRM != 0;
+        self.clients.values().filter(is_firm).count() as u32
     }
 
     pub fn positions_path(&self) -> &Path {

@@ -1,0 +1,86 @@
+//! `--import` of `selex init` and `selex load`: the initial state from CSV files.
+
+use std::collections::{BTreeMap, HashSet};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use selex_bench::interrupt::{InterruptGuard, check_interrupt};
+use selex_config::{ClientKey, check_client_name};
+use selex_margin::{MARKET_OBJECT, Settings};
+use selex_margin_csv::{Import, ImportedClient};
+use selex_replica::{ClusterBuilder, StateLoader, Topology};
+use selex_types::{ClientId, ExecutionMode, Object, ObjectId, Parameters, SecretKey, Sequence};
+
+use crate::progress::Progress;
+
+/// Reads the small files of `source`, and prints their warnings.
+pub fn open_import(source: &Path) -> anyhow::Result<Import> {
+    let import = Import::open(source)?;
+    import.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(import)
+}
+
+/// Creates the cluster at `path`, completely or not at all.
+pub fn import_cluster(
+    path: &Path,
+    topology: &Topology,
+    mut import: Import,
+    execution: ExecutionMode,
+) -> anyhow::Result<()> {
+    let _guard = InterruptGuard::acquire();
+    let settings = Settings::without_filler(import.market.instruments.len() as u32);
+    let parameters = Parameters::new(execution, import.portfolio_count(), settings.encode());
+    let mut builder = ClusterBuilder::create(path, topology, parameters)?;
+    let clients = std::mem::take(&mut import.clients);
+    import_objects(import, builder.loader(), builder.directory().path())?;
+    add_clients(&mut builder, clients)?;
+    builder.finish(Sequence(0))?;
+    Ok(())
+}
+
+/// Validates all positions, and gives `loader` the objects that it needs.
+pub fn import_objects(
+    import: Import,
+    loader: &StateLoader,
+    temporary_directory: &Path,
+) -> anyhow::Result<()> {
+    let add_object = |id, bytes| loader.add_object(id, Sequence(0), &Object::from_bytes(bytes)?);
+    add_object(MARKET_OBJECT, import.market.encode()?)?;
+    let portfolio_count = import.portfolio_count();
+    let file_bytes = import.positions_path().metadata()?.len();
+    let (progress, mut read_bytes) = (Progress::new("bytes of positions"), 0);
+    let portfolios = import.sort_positions(temporary_directory, move |byte_count| {
+        read_bytes += byte_count;
+        progress.set_counts(read_bytes, file_bytes);
+        check_interrupt()
+    })?;
+    let (progress, done_count) = (Progress::new("portfolios"), AtomicU64::new(0));
+    portfolios.read_portfolios(|id, portfolio| {
+        if loader.needs_object(ObjectId(id)) {
+            add_object(ObjectId(id), portfolio.encode())?;
+        }
+        progress.set_counts(done_count.fetch_add(1, Ordering::Relaxed) + 1, portfolio_count);
+        check_interrupt()
+    })
+}
+
+/// Registers each client with a new key, which is saved unless the client is revoked. A client
+/// whose name is not a usable or unique file name gets `client-ID.key`.
+fn add_clients(
+    builder: &mut ClusterBuilder,
+    clients: BTreeMap<ClientId, ImportedClient>,
+) -> anyhow::Result<()> {
+    let mut used_names: HashSet<String> = clients.keys().map(|id| format!("client-{id}")).collect();
+    for (id, client) in clients {
+        let key = SecretKey::generate();
+        let record = client.into_record(key.public_key());
+        if !record.is_revoked {
+            let name = &record.profile.name;
+            let is_usable = check_client_name(name).is_ok() && used_names.insert(name.clone());
+            let name = if is_usable { name.clone() } else { format!("client-{id}") };
+            builder.directory().write_client_keys([(&name[..], &ClientKey { client: id, key })])?;
+        }
+        builder.add_client(id, record, None);
+    }
+    Ok(())
+}

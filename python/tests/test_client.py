@@ -1,0 +1,145 @@
+"""The Python package against a running cluster."""
+
+import asyncio
+import os
+import re
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+
+import selex
+
+DEPOSIT = selex.AdjustCollateral(portfolio=0, amount=1)
+
+
+def get_collateral(client: selex.Client) -> int:
+    return client.call(selex.GetMargin(portfolio=0)).margin.collateral
+
+
+def test_every_operation_has_a_typed_reply(cluster: Cluster, client: selex.Client) -> None:
+    for portfolio in (1000, 1001):
+        assert client.call(selex.OpenPortfolio(portfolio=portfolio)).owner == 100
+        deposit = client.call(selex.AdjustCollateral(portfolio=portfolio, amount=10**12))
+        assert deposit.margin == selex.Margin(requirement=0, collateral=10**12, excess=10**12)
+    assert client.call(selex.CheckOrder(portfolio=1000, instrument=3, quantity=5)).would_pass
+    trade = selex.BookTrade(portfolio=1000, trade_id=1, instrument=3, quantity=5, price=100)
+    assert [client.call(trade).status for _ in range(2)] == ["applied", "duplicate_trade"]
+    lots = client.call(selex.GetPositions(portfolio=1000)).lots
+    assert lots == [selex.Lot(instrument=3, quantity=5, price=100, trade_id=1)]
+    transfer = selex.TransferPosition(source=1000, destination=1001, instrument=3, quantity=5)
+    assert client.call(transfer).source_margin.requirement == 0
+    group = client.call(selex.GetGroupMargin(portfolios=range(1000, 1002)))
+    assert group.margin.collateral == 2 * 10**12
+    with selex.Client(cluster.directory, cluster.get_key_path("prices")) as publisher:
+        update = selex.UpdatePrices(prices=[selex.PriceUpdate(instrument=3, price=101)])
+        assert publisher.call(update).price_version == group.price_version + 1
+
+
+def test_rejections_have_a_sequence_only_if_ordered(client: selex.Client) -> None:
+    with pytest.raises(selex.RejectedError) as foreign:
+        client.call(selex.GetMargin(portfolio=1))
+    assert foreign.value.sequence is not None
+    for invalid in (selex.GetMargin(portfolio=-1), selex.GetGroupMargin(portfolios=[0])):
+        with pytest.raises(selex.RejectedError) as rejection:
+            client.call(invalid)
+        assert rejection.value.sequence is None
+
+
+def test_misuse_has_clear_errors(cluster: Cluster, client: selex.Client, tmp_path: Path) -> None:
+    with pytest.raises(selex.ConfigurationError, match=r"has no cluster\.toml"):
+        selex.Client(tmp_path, cluster.get_key_path())
+    with pytest.raises(TypeError, match="expected an operation"):
+        client.call("get_margin")  # type: ignore[arg-type]
+    with pytest.raises(ValueError, match="timeout is -1"):
+        client.call(DEPOSIT, timeout=-1)
+    client.close()
+    with pytest.raises(RuntimeError, match="closed"):
+        client.call(DEPOSIT)
+
+
+def test_unregistered_key_is_unauthorized(cluster: Cluster, tmp_path: Path) -> None:
+    key_path = tmp_path / "unregistered.key"
+    key_path.touch(mode=0o600)
+    key_path.write_text(re.sub("[0-9a-f]{64}", "7" * 64, cluster.get_key_path().read_text()))
+    with pytest.raises(selex.UnauthorizedError):
+        selex.Client(cluster.directory, key_path).call(DEPOSIT)
+
+
+def test_forked_process_cannot_reuse_the_session(client: selex.Client) -> None:
+    process_id = os.fork()
+    if process_id == 0:
+        try:
+            client.call(DEPOSIT, timeout=1)
+        except RuntimeError:
+            client.close()
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(process_id, 0)[1] == 0
+
+
+def test_threads_share_a_client(client: selex.Client) -> None:
+    collateral = get_collateral(client)
+    with ThreadPoolExecutor(8) as pool:
+        sequences = set(pool.map(lambda _: client.call(DEPOSIT).sequence, range(64)))
+    assert (len(sequences), get_collateral(client)) == (64, collateral + 64)
+
+
+def test_concurrent_asyncio_calls_execute_once(cluster: Cluster, client: selex.Client) -> None:
+    async def deposit_concurrently() -> set[int]:
+        async with selex.AsyncClient(cluster.directory, cluster.get_key_path()) as client:
+            replies = await asyncio.gather(*(client.call(DEPOSIT) for _ in range(200)))
+            return {reply.margin.collateral for reply in replies}
+
+    for _ in range(2):
+        collateral = get_collateral(client)
+        assert asyncio.run(deposit_concurrently()) == set(range(collateral + 1, collateral + 201))
+
+
+def test_burst_over_the_reply_quota_completes(cluster: Cluster) -> None:
+    async def list_concurrently() -> list[selex.PositionsReply]:
+        async with selex.AsyncClient(cluster.directory, cluster.get_key_path("firm-101")) as client:
+            listing = selex.GetPositions(portfolio=1, limit=2000)
+            return await asyncio.gather(*(client.call(listing) for _ in range(200)))
+
+    assert len({reply.sequence for reply in asyncio.run(list_concurrently())}) == 200
+
+
+def test_unknown_outcome_is_resolved_by_the_same_request(
+    cluster: Cluster, client: selex.Client
+) -> None:
+    collateral = get_collateral(client)
+    with cluster.pause_replicas([0, 1]), pytest.raises(selex.OutcomeUnknownError) as unknown:
+        client.call(DEPOSIT, timeout=0.3)
+    assert client.call(unknown.value.request) == client.call(unknown.value.request)
+    assert get_collateral(client) == collateral + 1
+
+
+def test_waiting_calls_can_be_ended(cluster: Cluster, client: selex.Client) -> None:
+    read = selex.GetMargin(portfolio=0)
+
+    async def cancel_and_close() -> None:
+        client = selex.AsyncClient(cluster.directory, cluster.get_key_path())
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(client.call(read), 0.05)
+        asyncio.get_running_loop().call_later(0.05, client.close)
+        with pytest.raises(selex.OutcomeUnknownError):
+            await client.call(read)
+
+    with cluster.pause_replicas([0, 1]):
+        asyncio.run(cancel_and_close())
+        with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.1, os.kill, [os.getpid(), signal.SIGINT]).start()
+            client.call(read)
+
+
+def test_lying_replica_changes_no_reply(cluster: Cluster, client: selex.Client) -> None:
+    reads = [selex.GetMargin(portfolio=portfolio) for portfolio in range(0, 100, 10)]
+    expected = [client.call(read).margin for read in reads]
+    cluster.set_faults(2, wrong_result=True)
+    assert [client.call(read).margin for read in reads] == expected
+    cluster.set_faults(2)

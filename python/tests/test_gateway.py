@@ -1,0 +1,138 @@
+"""`selex gateway`, through an HTTP client, against a running cluster."""
+
+import json
+import secrets
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, closing
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+import jsonschema
+import openapi_spec_validator
+import pytest
+from harness import Cluster, wait_until
+
+READ = {"operation": "get_margin", "portfolio": 0}
+DEPOSIT = {"operation": "adjust_collateral", "portfolio": 0, "amount": 1}
+
+Response = tuple[int, dict[str, Any]]
+
+
+def start_gateway(cluster: Cluster, state: Path, *arguments: object) -> AbstractContextManager[int]:
+    common = ["--key-file", cluster.get_key_path(), "--state-directory", state]
+    return cluster.start_server("gateway", *common, *arguments)
+
+
+@pytest.fixture
+def port(cluster: Cluster, tmp_path: Path) -> Iterator[int]:
+    with start_gateway(cluster, tmp_path) as port:
+        yield port
+
+
+def send_request(port: int, path: str, body: str | None, headers: dict[str, str]) -> Response:
+    with closing(HTTPConnection("127.0.0.1", port, timeout=60)) as connection:
+        connection.request("GET" if body is None else "POST", path, body, headers)
+        response = connection.getresponse()
+        return response.status, json.load(response)
+
+
+def post_operation(port: int, operation: object, **headers: str) -> Response:
+    headers = {"content_type": "application/json", **headers}
+    headers = {name.replace("_", "-"): value for name, value in headers.items()}
+    return send_request(port, "/v1/call", json.dumps(operation), headers)
+
+
+def get_collateral(port: int) -> int:
+    return int(post_operation(port, READ)[1]["margin"]["collateral"])
+
+
+def test_responses_match_the_openapi_document(port: int) -> None:
+    _, document = send_request(port, "/openapi.json", None, {})
+    openapi_spec_validator.validate(document)
+    responses = document["paths"]["/v1/call"]["post"]["responses"]
+    cases: list[tuple[object, dict[str, str], int]] = [
+        (READ, {}, 200),
+        (DEPOSIT, {}, 200),
+        ({"operation": "get_positions", "portfolio": 0}, {}, 200),
+        ({"operation": "get_group_margin", "portfolios": [0]}, {}, 400),
+        ({**READ, "unknown": 1}, {}, 400),
+        (READ, {"idempotency_key": "k" * 256}, 400),
+        (READ, {"origin": "https://example.invalid"}, 403),
+        (READ, {"host": "rebound.example.invalid"}, 403),
+        ("x" * (512 << 10), {}, 413),
+        (READ, {"content_type": "text/plain"}, 415),
+        ({**READ, "portfolio": 1}, {}, 422),
+    ]
+    for operation, headers, expected_status in cases:
+        status, body = post_operation(port, operation, **headers)
+        assert status == expected_status, body
+        schema = responses[str(status)]["content"]["application/json"]["schema"]
+        jsonschema.validate(body, {**schema, "components": document["components"]})
+
+
+def test_token_is_required_once_configured(cluster: Cluster, tmp_path: Path) -> None:
+    token, token_path = secrets.token_hex(32), tmp_path / "token"
+    token_path.write_text(f"{token}\n")
+    with start_gateway(cluster, tmp_path / "state", "--token-file", token_path) as port:
+        assert post_operation(port, READ)[0] == 401
+        assert post_operation(port, READ, authorization=f"Bearer {token[::-1]}")[0] == 401
+        assert post_operation(port, READ, authorization=f"Bearer {token}")[0] == 200
+
+
+def test_unsafe_starts_are_refused(cluster: Cluster, port: int, tmp_path: Path) -> None:
+    (tmp_path / "token").write_text("short")
+    cases: list[tuple[list[object], str]] = [
+        (["--listen", "0.0.0.0:0"], "pass --token-file"),
+        (["--listen", "127.0.0.1:0", "--token-file", tmp_path / "token"], "at least 32"),
+        (["--listen", "127.0.0.1:0", "--state-directory", tmp_path], "another gateway uses"),
+        (["--listen", f"127.0.0.1:{port}"], "cannot listen"),
+    ]
+    for arguments, expected in cases:
+        result = cluster.run_command("gateway", "--key-file", cluster.get_key_path(), *arguments)
+        assert result.returncode == 1 and expected in result.stderr
+
+
+def test_concurrent_repeats_execute_once(port: int) -> None:
+    collateral = get_collateral(port)
+    with ThreadPoolExecutor(8) as pool:
+        responses = list(
+            pool.map(lambda _: post_operation(port, DEPOSIT, idempotency_key="a"), range(32))
+        )
+    assert responses == [(200, responses[0][1])] * 32
+    assert post_operation(port, {**DEPOSIT, "amount": 2}, idempotency_key="a")[0] == 409
+    assert get_collateral(port) == collateral + 1
+
+
+def test_repeats_after_a_crash_execute_once(cluster: Cluster, tmp_path: Path) -> None:
+    with start_gateway(cluster, tmp_path) as port:
+        collateral = get_collateral(port)
+        settled = post_operation(port, DEPOSIT, idempotency_key="settled")
+    with cluster.pause_replicas([0, 1]), start_gateway(cluster, tmp_path, "--timeout", 1) as port:
+        status, body = post_operation(port, DEPOSIT, idempotency_key="unknown")
+        assert (status, body["code"]) == (504, "outcome_unknown")
+    for _ in range(2):
+        with start_gateway(cluster, tmp_path, "--timeout", 30) as port:
+            assert post_operation(port, DEPOSIT, idempotency_key="settled") == settled
+            assert post_operation(port, DEPOSIT, idempotency_key="unknown")[0] == 200
+            assert post_operation(port, READ, idempotency_key="unknown")[0] == 409
+            assert get_collateral(port) == collateral + 2
+
+
+def test_full_table_refuses_new_keys_and_forgets_none(cluster: Cluster, tmp_path: Path) -> None:
+    def list_positions(port: int, key: int) -> Response:
+        listing = {"operation": "get_positions", "portfolio": 0, "limit": 500}
+        return post_operation(port, listing, idempotency_key=str(key))
+
+    with start_gateway(cluster, tmp_path, "--retention-memory", 1) as port:
+        with ThreadPoolExecutor(16) as pool:
+            responses = list(pool.map(lambda key: list_positions(port, key), range(1000)))
+        assert {status for status, _ in responses} == {200, 429}
+        assert list_positions(port, 0) == responses[0]
+
+
+def test_key_is_free_after_its_retention(cluster: Cluster, tmp_path: Path) -> None:
+    with start_gateway(cluster, tmp_path, "--retention", 1) as port:
+        assert post_operation(port, DEPOSIT, idempotency_key="a")[0] == 200
+        wait_until(lambda: post_operation(port, READ, idempotency_key="a")[0] == 200)

@@ -215,7 +215,8 @@ impl Cluster {
     }
 
     pub(crate) fn deliver_blocks(&mut self, node: NodeId) {
-        while let Some(delivered) = self.get_participant(node).delivered_height
+        while let Some(process) = &self.nodes[node].process
+            && let Some(delivered) = process.participant.delivered_height
             && self.nodes[node].disks.block_heights.contains(&delivered.next())
         {
             let block = self.agreement.chain[delivered.0 as usize].clone();
@@ -277,7 +278,7 @@ impl Cluster {
     fn can_vote(&self, node: NodeId) -> bool {
         let state = &self.nodes[node];
         state.get_active_process().is_some_and(|process| process.participant.is_voting)
-            && state.is_member_of(self.agreement.get_membership())
+            && !self.is_replaced(node)
             && self
                 .get_ancestors(node)
                 .iter()

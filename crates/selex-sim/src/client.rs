@@ -207,7 +207,7 @@ impl Cluster {
         let (id, request_digest, verified) = (request.body.id, *digest, verified.clone());
         let connection = ConnectionId(id.client.0.into());
         for node in 0..self.nodes.len() {
-            if !self.nodes[node].is_member_of(self.agreement.get_membership()) {
+            if self.is_replaced(node) {
                 continue;
             }
             for delay in self.draw_arrivals() {

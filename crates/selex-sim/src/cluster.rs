@@ -40,6 +40,8 @@ pub struct Cluster {
     /// The node of each slot. `nodes` also has twins and former members.
     pub(crate) members: Vec<NodeId>,
     pub(crate) nodes: Vec<Node>,
+    /// The node that is about to become a member.
+    pub(crate) replacement: Option<NodeId>,
     pub(crate) process_count: u64,
     pub(crate) placement: Placement,
     pub(crate) agreement: Agreement,
@@ -60,6 +62,7 @@ impl Cluster {
             conditions: Conditions::default(),
             members: (0..options.replica_count()).collect(),
             nodes: Vec::new(),
+            replacement: None,
             process_count: 0,
             placement: control.create_placement(),
             agreement: Agreement::new(control.membership.clone()),

@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use rand::Rng;
-use selex_types::{
-    Member, Object, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Timestamp, WorkerId,
-};
+use selex_types::{Object, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Timestamp, WorkerId};
 
 use crate::byzantine::Behavior;
-use crate::genesis::create_member;
-use crate::node::{Node, NodeId};
+use crate::node::Node;
 use crate::{Cluster, Conditions};
 
 /// Covers the clock skew, and the time until a coordinator learns of a loss on a worker's disk.
@@ -78,11 +75,11 @@ impl Cluster {
     pub fn resume(&mut self, replica: ReplicaId) {
         let node = self.members[replica.index()];
         let Some(process) = &mut self.nodes[node].process else { return self.start_node(node) };
-        for event in process.paused_events.take().unwrap_or_default() {
-            self.handle_node_event(node, event);
-        }
+        let (id, events) = (process.id, process.paused_events.take().unwrap_or_default());
+        events.into_iter().for_each(|event| self.dispatch_to_node(node, id, event));
         for worker in self.get_workers(replica) {
-            if !self.get_process(node).workers.contains_key(&worker) {
+            let process = self.nodes[node].process.as_ref();
+            if process.is_some_and(|process| !process.workers.contains_key(&worker)) {
                 self.start_worker(node, worker);
             }
         }
@@ -180,8 +177,11 @@ impl Cluster {
     }
 
     /// Ends a replica's behaviors and stops its twins. It may have made false claims, so it counts
-    /// as faulty until the cluster is repaired.
+    /// as faulty until the cluster is repaired. A replica that is being replaced stays as it is.
     pub fn make_correct(&mut self, replica: ReplicaId) {
+        if self.replacement.is_some_and(|node| self.nodes[node].replica == replica) {
+            return;
+        }
         let (now, member) = (self.now(), self.members[replica.index()]);
         for (id, node) in
             self.nodes.iter_mut().enumerate().filter(|(_, node)| node.replica == replica)
@@ -193,20 +193,5 @@ impl Cluster {
                 node.lost_data_at = Some(now);
             }
         }
-    }
-
-    /// Returns the member that the next [`Self::start_replacement`] starts.
-    pub fn get_next_member(&self) -> Member {
-        create_member(self.nodes.len())
-    }
-
-    /// Gives the slot `replica` to a new node with an empty disk and the current membership. The
-    /// former member keeps running.
-    pub fn start_replacement(&mut self, replica: ReplicaId) {
-        let node: NodeId = self.nodes.len();
-        self.add_node(replica, node, self.get_membership().clone());
-        self.nodes[node].lost_data_at = Some(self.now());
-        self.members[replica.index()] = node;
-        self.start_node(node);
     }
 }

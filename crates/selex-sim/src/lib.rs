@@ -19,6 +19,7 @@ mod oracle;
 mod queue;
 mod random_faults;
 mod random_run;
+mod replacement;
 mod service;
 mod workload;
 

@@ -92,6 +92,7 @@ impl Cluster {
         let skew = Duration::from_millis(self.options.max_clock_skew_ms);
         let minimum_time = last_loss.map_or(Timestamp(0), |time| time + skew);
         let mut versions = nodes
+            .filter(|node| !node.is_byzantine)
             .flat_map(|node| node.disks.stores.values())
             .flat_map(|store| store.versions.values());
         require(!versions.any(|stored| stored.damage.is_some()), || "damage is undetected".into())?;

@@ -23,10 +23,11 @@ pub(crate) enum FaultClass {
     WorkerChange,
     DataLoss,
     Byzantine,
+    Replacement,
 }
 
 impl FaultClass {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Network,
         Self::Partition,
         Self::Pause,
@@ -35,6 +36,7 @@ impl FaultClass {
         Self::WorkerChange,
         Self::DataLoss,
         Self::Byzantine,
+        Self::Replacement,
     ];
 }
 
@@ -71,6 +73,11 @@ impl Cluster {
             }
             FaultClass::DataLoss => self.inject_data_loss(),
             FaultClass::Byzantine => self.inject_behavior(),
+            FaultClass::Replacement if self.replacement.is_some() => {}
+            FaultClass::Replacement => {
+                let replica = self.draw_replica_within_budget();
+                self.replace_replica(replica);
+            }
         }
     }
 
@@ -93,8 +100,19 @@ impl Cluster {
         if self.random.random_bool(0.3) {
             self.conditions = Conditions::default();
         }
+        self.advance_replacement();
         // An unfinished repair only keeps the replicas that lost data counted as faulty.
         let _ = self.check_repair();
+    }
+
+    /// Stops some replicas, while at most f are faulty. They count as Byzantine from then on.
+    pub(crate) fn stop_tolerated_replicas(&mut self) {
+        for _ in 0..self.random.random_range(0..=self.options.max_faults) {
+            let replica = self.draw_replica_within_budget();
+            tracing::info!(%replica, "stopping");
+            self.crash(replica, DataLoss::None);
+            self.get_node_mut(replica).is_byzantine = true;
+        }
     }
 
     fn inject_data_loss(&mut self) {

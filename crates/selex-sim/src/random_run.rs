@@ -11,6 +11,9 @@ use crate::random_faults::FaultClass;
 use crate::{Cluster, Conditions, Options};
 
 const FAULT_STEP_COUNT: usize = 16;
+/// More requests per second than most simulated clusters can execute.
+const BURST_RATE: u32 = 4000;
+const BURST_DURATION: Duration = Duration::from_millis(100);
 const MAX_STEP_DURATION: Duration = Duration::from_millis(1000);
 
 /// What a run did. Equal seeds give equal summaries.
@@ -39,20 +42,28 @@ pub fn run_seed(seed: u64) -> RunSummary {
         }
         let duration = cluster.draw_delay(MAX_STEP_DURATION);
         cluster.run_workload(duration, rate);
+        if random.random_bool(0.02) {
+            cluster.run_workload(BURST_DURATION, BURST_RATE);
+        }
         cluster.heal_some_faults();
     }
 
-    tracing::info!("healing everything but the Byzantine replicas");
+    tracing::info!("healing all but f replicas");
     cluster.set_conditions(Conditions::default());
     cluster.restore_links();
     cluster.get_replicas().iter().for_each(|replica| cluster.resume(replica));
+    cluster.finish_replacement();
+    cluster.stop_tolerated_replicas();
     cluster.run_workload(MAX_STEP_DURATION, rate);
     cluster.wait_for_all_answers();
     cluster.wait_for_checkpoint();
     cluster.wait_until_repaired();
 
     tracing::info!("making every replica correct");
-    cluster.get_replicas().iter().for_each(|replica| cluster.make_correct(replica));
+    for replica in cluster.get_replicas().iter() {
+        cluster.make_correct(replica);
+        cluster.resume(replica);
+    }
     cluster.run_workload(MAX_STEP_DURATION, rate);
     cluster.wait_until_settled();
     RunSummary {

@@ -34,6 +34,12 @@ impl Membership {
         Some(ReplicaId(index as u8))
     }
 
+    /// Returns the slots that have the same key in `other`.
+    pub fn find_common_replicas(&self, other: &Self) -> ReplicaSet {
+        let pairs = self.quorums().all().iter().zip(self.members.iter().zip(&other.members));
+        pairs.filter(|(_, (own, other))| own.key == other.key).map(|(replica, _)| replica).collect()
+    }
+
     pub fn quorums(&self) -> Quorums {
         Quorums { replica_count: self.members.len() }
     }

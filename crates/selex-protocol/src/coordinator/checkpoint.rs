@@ -287,7 +287,11 @@ impl Coordinator {
         if round.certificate.is_some() {
             return;
         }
-        let votes = self.checkpoints.votes.iter_matching(round).cloned().collect();
+        // Votes have present members' signatures, and a certificate needs those of its own epoch.
+        let signers =
+            self.config.membership.find_common_replicas(&round.snapshot.control().membership);
+        let votes = self.checkpoints.votes.iter_matching(round);
+        let votes = votes.filter(|vote| signers.contains(vote.body.voter)).cloned().collect();
         let certificate = Certificate { height: round.height(), root: round.vote.root, votes };
         if certificate.check_quorums(self.quorums, round.snapshot.bucket_count()).is_ok() {
             self.checkpoints.rounds[index].certificate = Some(certificate);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    BucketId, ChunkId, Height, ObjectVersion, Position, ReplicaId, Sequence, Snapshot, StableCheckpoint, SyncRequest,
-    SyncResponse, Timestamp, WorkerCommand, WorkerId,
+    BucketId, ChunkId, Height, ObjectVersion, Position, ReplicaId, Sequence, Snapshot,
+    StableCheckpoint, SyncRequest, SyncResponse, Timestamp, WorkerCommand, WorkerId,
 };
 
 use super::history::History;
@@ -178,7 +178,7 @@ impl Coordinator {
         {
             self.retention.pruned = position;
             for (worker, versions) in self.group_by_holder(&changes) {
-self.send_prune_commands(worker, &versions);
+                self.send_prune_commands(worker, &versions);
             }
         }
     }
@@ -188,7 +188,10 @@ self.send_prune_commands(worker, &versions);
         let Some(owner) = self.workers.get_owner(bucket) else { return };
         let versions = Sequence(1)..=self.retention.pruned.sequence;
         let entries = self.state.base.iter_bucket(bucket);
-        let keys: Vec<_> = entries.filter(|entry| versions.contains(&entry.version)).map(|entry| entry.key()).collect();
+        let keys: Vec<_> = entries
+            .filter(|entry| versions.contains(&entry.version))
+            .map(|entry| entry.key())
+            .collect();
         self.send_prune_commands(owner, &keys);
     }
 

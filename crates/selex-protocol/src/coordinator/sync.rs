@@ -143,13 +143,9 @@ impl Coordinator {
     }
 
     fn handle_certificate(&mut self, certificate: Certificate, manifest: Manifest) {
-        let (config, height) = (&self.config, certificate.height);
+        let height = certificate.height;
         if height <= self.checkpoints.stable_height().max(self.sync.get_newest_height())
-            || manifest.position.height != height
-            || manifest.compute_root() != certificate.root
-            || certificate
-                .verify(config.cluster, &config.membership, config.parameters.bucket_count)
-                .is_err()
+            || !self.is_certified(&certificate, &manifest)
         {
             return;
         }
@@ -160,6 +156,19 @@ impl Coordinator {
         } else {
             self.sync.candidate = Some(Target { certificate, manifest });
         }
+    }
+
+    /// A certificate is signed by the members of its checkpoint's epoch, of whom some may have been
+    /// replaced since. Votes of f + 1 present members show that the manifest names them truthfully.
+    fn is_certified(&self, certificate: &Certificate, manifest: &Manifest) -> bool {
+        let (config, signers) = (&self.config, &manifest.control.membership);
+        let voters: ReplicaSet = certificate.votes.iter().map(|vote| vote.body.voter).collect();
+        let known_voters = voters.intersection(config.membership.find_common_replicas(signers));
+        signers.quorums() == self.quorums
+            && known_voters.len() >= self.quorums.weak()
+            && (manifest.position.height, manifest.compute_root())
+                == (certificate.height, certificate.root)
+            && certificate.verify(config.cluster, signers, config.parameters.bucket_count).is_ok()
     }
 
     fn is_about_to_build(&self, manifest: &Manifest) -> bool {

@@ -51,10 +51,10 @@ impl Cluster {
 
     pub(super) fn handle_tick(&mut self, node: NodeId) {
         self.schedule_on_node(node, TICK_INTERVAL, NodeEvent::Tick);
-        self.give_input(node, Input::Tick);
-        self.catch_up_on_blocks(node);
         self.send_unprompted_messages(node);
         self.scrub_stores(node);
+        self.catch_up_on_blocks(node);
+        self.give_input(node, Input::Tick);
     }
 
     pub(crate) fn give_input(&mut self, node: NodeId, input: Input) {
@@ -74,7 +74,9 @@ impl Cluster {
         let coordinator = &mut self.nodes[node].process.as_mut()?.coordinator;
         let result = call(coordinator, now);
         for action in coordinator.drain_actions() {
-            self.perform_action(node, action);
+            if self.nodes[node].process.is_some() {
+                self.perform_action(node, action);
+            }
         }
         Some(result)
     }
@@ -107,6 +109,7 @@ impl Cluster {
                 self.schedule_on_node(node, delay, NodeEvent::FinishJob(job));
             }
             Action::SaveCheckpoint(checkpoint) => self.start_save(node, checkpoint),
+            Action::Halt(_) if self.is_replaced(node) => self.nodes[node].process = None,
             Action::Halt(message) => panic!("node {node} halted: {message}"),
         }
     }

@@ -69,7 +69,7 @@ pub(crate) struct Node {
 
 /// A running coordinator with the workers that are connected to it.
 pub(crate) struct Process {
-    id: ProcessId,
+    pub id: ProcessId,
     coordinator: Coordinator,
     pub participant: Participant,
     pub workers: BTreeMap<WorkerId, WorkerProcess>,
@@ -195,7 +195,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn handle_node_event(&mut self, node: NodeId, event: NodeEvent) {
+    fn handle_node_event(&mut self, node: NodeId, event: NodeEvent) {
         let _span = tracing::info_span!("node", id = node).entered();
         match event {
             NodeEvent::Tick => self.handle_tick(node),

@@ -19,7 +19,7 @@ use selex_types::{
 };
 
 use self::model::Model;
-use crate::genesis::Genesis;
+use crate::genesis::{CLUSTER, Genesis};
 use crate::service::DigestService;
 
 /// What has been stated about one sequence number.
@@ -170,8 +170,8 @@ impl Oracle {
         if height <= self.stable.position().height {
             return;
         }
-        let quorums = snapshot.control().membership.quorums();
-        let result = certificate.check_quorums(quorums, snapshot.bucket_count());
+        let result =
+            certificate.verify(CLUSTER, &snapshot.control().membership, snapshot.bucket_count());
         result.unwrap_or_else(|error| panic!("checkpoint {height} is not stable: {error}"));
         let mut actual: Vec<ObjectEntry> = snapshot.iter_objects().collect();
         actual.sort_by_key(|entry| entry.object);

@@ -62,7 +62,8 @@ pub struct Timeouts {
     pub max_view: Duration,
     /// The time between the empty blocks of an idle cluster.
     pub idle_block_interval: Duration,
-    /// A replica whose votes or proposals are this late on average is skipped as a leader.
+    /// A replica is skipped as a leader if its votes, or the views that it leads, take this much
+    /// longer than twice the median of the replicas.
     pub slow_leader: Duration,
     /// How long ordering must be stuck before a restarted replica votes in the view that it found.
     pub rejoin: Duration,

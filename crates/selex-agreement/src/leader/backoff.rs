@@ -1,10 +1,10 @@
-//! The view timeout: the configured one, raised by consecutive timeouts and by slow views.
+//! The view timeout: the configured one, raised by consecutive timeouts and by a slow network.
 
 use std::time::{Duration, Instant};
 
 use crate::Timeouts;
 
-/// The timeout is at least this multiple of the average time from proposal to notarization.
+/// The timeout is at least this multiple of the typical duration of a view.
 const VIEW_DURATION_FACTOR: u32 = 6;
 /// The backoff halves after this long without a timeout.
 const DECAY_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,7 +16,7 @@ pub struct Backoff {
     changed_at: Instant,
     /// A term timed out, and no view was finalized since.
     is_failing: bool,
-    average_view_duration: Duration,
+    typical_view_duration: Duration,
 }
 
 impl Backoff {
@@ -27,12 +27,12 @@ impl Backoff {
             backoff: timeouts.view,
             changed_at: now,
             is_failing: false,
-            average_view_duration: Duration::ZERO,
+            typical_view_duration: Duration::ZERO,
         }
     }
 
     pub fn get_timeout(&self) -> Duration {
-        self.backoff.max(self.average_view_duration * VIEW_DURATION_FACTOR).min(self.maximum)
+        self.backoff.max(self.typical_view_duration * VIEW_DURATION_FACTOR).min(self.maximum)
     }
 
     /// One timeout is blamed on the leader. A second in a row doubles the timeout.
@@ -50,8 +50,7 @@ impl Backoff {
         }
     }
 
-    pub fn record_view_duration(&mut self, duration: Duration) {
-        let sample = duration.min(self.get_timeout());
-        super::suspicion::update_average(&mut self.average_view_duration, sample);
+    pub fn set_typical_view_duration(&mut self, duration: Duration) {
+        self.typical_view_duration = duration;
     }
 }

@@ -46,7 +46,8 @@ pub struct Pacemaker {
 struct View {
     position: Position,
     entered_at: Instant,
-    proposed_at: Option<Instant>,
+    /// Present once there is a proposal: since when it was due, or when it came if that is earlier.
+    proposal_due_at: Option<Instant>,
     /// The leader's proposal is invalid, or conflicts with another of its proposals.
     is_leader_faulty: bool,
     nullified_at: Option<Instant>,
@@ -57,7 +58,7 @@ impl View {
         Self {
             position,
             entered_at,
-            proposed_at: None,
+            proposal_due_at: None,
             is_leader_faulty: false,
             nullified_at: None,
         }
@@ -107,10 +108,12 @@ impl Pacemaker {
 
     fn enter_view(&mut self, position: Position, now: Instant) {
         let previous = std::mem::replace(&mut self.view, View::new(position, now));
-        if let Some(proposed_at) = previous.proposed_at
+        if let Some(due_at) = previous.proposal_due_at
             && previous.position.view + 1 == position.view
         {
-            self.backoff.record_view_duration(now - proposed_at);
+            let leader = get_leader(previous.position.view, self.quorums.replica_count);
+            self.suspicion.record_view_duration(leader, now - due_at, now);
+            self.backoff.set_typical_view_duration(self.suspicion.compute_typical_view_duration());
         }
         let is_same_epoch = previous.position.epoch == position.epoch;
         self.votes.retain(|&(view, _), _| is_same_epoch && view >= position.view);
@@ -146,22 +149,21 @@ impl Pacemaker {
 
     /// Records this replica's own proposal, which it started to build at `started_at`.
     pub fn record_own_proposal(&mut self, started_at: Instant, has_payload: bool, now: Instant) {
-        (self.view.proposed_at, self.last_proposal_at) = (Some(now), started_at);
+        (self.view.proposal_due_at, self.last_proposal_at) = (Some(started_at), started_at);
         if has_payload {
             self.record_activity(now);
         }
     }
 
-    /// Records the leader's proposal, and judges how long work had to wait for it.
+    /// Records the leader's proposal, and how long work had to wait for it.
     pub fn record_peer_proposal(&mut self, has_payload: bool, now: Instant) {
-        if let Some(work_since) = self.work_since.take() {
-            let expected_at = self.get_earliest_proposal().max(work_since);
-            // An empty block leaves the work waiting.
-            let omission = if has_payload { Duration::ZERO } else { self.get_busy_interval() };
-            let delay = now.saturating_duration_since(expected_at).max(omission);
-            self.suspicion.record_proposal_delay(self.get_leader(), delay, now);
-        }
-        (self.view.proposed_at, self.last_proposal_at) = (Some(now), now);
+        // An empty block leaves the work waiting, so it counts as late.
+        let omission = if has_payload { Duration::ZERO } else { self.get_busy_interval() };
+        let due_at = self.work_since.take().map_or(now, |work_since| {
+            let latest = now.checked_sub(omission).unwrap_or(now);
+            self.get_earliest_proposal().max(work_since).min(latest)
+        });
+        (self.view.proposal_due_at, self.last_proposal_at) = (Some(due_at), now);
         if has_payload {
             self.record_activity(now);
         }
@@ -270,7 +272,7 @@ impl Pacemaker {
         let failed_term_count =
             get_term(self.view.position.view) - get_term(self.finalized.view + 1);
         // A block that has arrived may finish, unless a peer has already voted against it.
-        (self.view.proposed_at.is_none() || self.suspicion.count_abandoning(own.position) > 0)
+        (self.view.proposal_due_at.is_none() || self.suspicion.count_abandoning(own.position) > 0)
             && failed_term_count <= self.quorums.max_faults() as u64
             && self.suspicion.compute_skipped(own).contains(self.get_leader())
     }

@@ -16,7 +16,7 @@ use crate::wire::{Header, Position};
 /// The first penalty of a replica. Each further one doubles, up to `MAX_PENALTY_EXPONENT` times.
 const PENALTY_DURATION: Duration = Duration::from_secs(20);
 const MAX_PENALTY_EXPONENT: u32 = 4;
-/// A lag sample counts for at most this many times the limit, so one pause is soon forgotten.
+/// A sample counts for at most this many times the limit, so one pause is soon forgotten.
 const MAX_SAMPLE_FACTOR: u32 = 4;
 const VIEW_HISTORY_LENGTH: usize = 64;
 
@@ -41,8 +41,8 @@ struct Peer {
     is_silent: bool,
     /// How long after this replica the peer reports each view, on average.
     lag: Duration,
-    /// How late its proposals are, on average.
-    proposal_delay: Duration,
+    /// How long its views take from the time that a block is due, on average.
+    view_duration: Duration,
     penalty: Option<Penalty>,
 }
 
@@ -59,7 +59,7 @@ impl Penalty {
 }
 
 /// Moves an exponentially weighted average an eighth of the way to `sample`.
-pub fn update_average(average: &mut Duration, sample: Duration) {
+fn update_average(average: &mut Duration, sample: Duration) {
     *average = (*average * 7 + sample) / 8;
 }
 
@@ -75,7 +75,7 @@ impl Suspicion {
             heard_at: now,
             is_silent: false,
             lag: Duration::ZERO,
-            proposal_delay: Duration::ZERO,
+            view_duration: Duration::ZERO,
             penalty: None,
         };
         Self {
@@ -111,7 +111,7 @@ impl Suspicion {
     /// Judges the peers anew. One is silent if it sent nothing for `silence_limit`, although the
     /// previous view gave it cause to.
     pub fn enter_view(&mut self, position: Position, silence_limit: Duration, now: Instant) {
-        // Every correct replica speaks up before a term is cut short.
+        // Every correct replica sends a nullify vote before a term ends early.
         let previous = self.view_history.back().filter(|entry| entry.0.view + 1 == position.view);
         let expected_after = previous.map_or(now, |&(_, entered_at)| entered_at);
         for peer in &mut self.peers {
@@ -125,22 +125,30 @@ impl Suspicion {
         self.select_suspects(now);
     }
 
-    /// Penalizes `leader` if its proposals are much later than those of the others.
-    pub fn record_proposal_delay(&mut self, leader: ReplicaId, delay: Duration, now: Instant) {
-        let limit = self.compute_limit(|peer| peer.proposal_delay);
-        let average = &mut self.peers[leader.index()].proposal_delay;
-        update_average(average, delay.min(limit * MAX_SAMPLE_FACTOR));
+    /// Penalizes `leader` if its views take much longer than those of the others.
+    pub fn record_view_duration(&mut self, leader: ReplicaId, duration: Duration, now: Instant) {
+        let limit = self.compute_limit(|peer| peer.view_duration);
+        let average = &mut self.peers[leader.index()].view_duration;
+        update_average(average, duration.min(limit * MAX_SAMPLE_FACTOR));
         if *average > limit {
             self.penalize(leader, now);
         }
     }
 
+    /// Returns the median over the leaders, which f faulty ones cannot inflate.
+    pub fn compute_typical_view_duration(&self) -> Duration {
+        self.compute_median(|peer| peer.view_duration)
+    }
+
     /// Returns the value beyond which a peer is slow. The median keeps general overload or a wide
     /// network from making every peer slow.
     fn compute_limit(&self, get_value: impl Fn(&Peer) -> Duration) -> Duration {
+        self.slow_threshold + self.compute_median(get_value) * 2
+    }
+
+    fn compute_median(&self, get_value: impl Fn(&Peer) -> Duration) -> Duration {
         let mut values: Vec<Duration> = self.peers.iter().map(get_value).collect();
-        let (_, median, _) = values.select_nth_unstable(self.peers.len() / 2);
-        self.slow_threshold + *median * 2
+        *values.select_nth_unstable(self.peers.len() / 2).1
     }
 
     pub fn penalize(&mut self, replica: ReplicaId, now: Instant) {

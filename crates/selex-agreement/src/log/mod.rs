@@ -189,7 +189,7 @@ impl Log {
         let bytes = format::encode_batch(self.segment, offset, &records);
         self.offset = Some(offset + bytes.len());
         self.written_bytes += bytes.len() as u64;
-        if offset + bytes.len() > SEGMENT_BYTES / 2 {
+        if offset + bytes.len() > SEGMENT_BYTES / 4 {
             self.reserve_free_file();
         }
         Some(Write { file_index, offset, bytes, file_count: self.file_heights.len() })

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use selex_types::ReplicaId;
+use selex_types::{ReplicaId, ReplicaSet};
 
 use super::Node;
 use crate::Urgency;
@@ -146,6 +146,6 @@ impl Node {
     }
 
     fn reply(&mut self, peer: ReplicaId, messages: Vec<Message>) {
-        self.send(selex_types::ReplicaSet::single(peer), messages, Urgency::Immediate);
+        self.send(ReplicaSet::single(peer), messages, Urgency::Immediate);
     }
 }

@@ -5,6 +5,8 @@ use selex_types::{ReplicaId, ReplicaSet};
 use super::application::Behavior;
 use super::cluster::Cluster;
 use super::millis;
+use crate::Timeouts;
+use crate::wire::Message;
 
 /// Applies `inject_fault` to the current leader and the next two, which is the worst case.
 async fn check_three_faulty_leaders(
@@ -49,6 +51,19 @@ async fn leaders_with_slow_links_are_skipped() {
 async fn leaders_that_propose_late_are_skipped() {
     let behavior = Behavior::ProposesLate(millis(60));
     check_three_faulty_leaders(|cluster, index| cluster.set_behavior(index, behavior)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_withholds_blocks_until_they_are_fetched_is_skipped() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.update_endpoint(2, |endpoint| {
+        endpoint.rewrite = Some(Box::new(|_, messages| {
+            messages.retain(|message| !matches!(message, Message::Proposal(_)));
+        }));
+    });
+    assert!(cluster.measure_max_latency(millis(3000)).await < millis(200));
+    assert!(cluster.measure_max_latency(millis(2000)).await <= millis(40));
+    assert_eq!(cluster.get_status(0).view_timeout, Timeouts::default().view);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,11 @@
 //! Ordering without replica faults, and under network faults.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use commonware_utils::sync::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use selex_types::ReplicaId;
 use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
 
@@ -112,6 +117,28 @@ async fn malformed_frames_harm_nothing() {
         }
         assert!(cluster.measure_max_latency(millis(1100)).await < millis(200));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn randomly_damaged_frames_of_one_replica_harm_nothing() {
+    let mut cluster = Cluster::start(4, 1).await;
+    let frames = Arc::new(Mutex::new(Vec::new()));
+    let recorder = frames.clone();
+    cluster.update_endpoint(3, |endpoint| {
+        endpoint.rewrite = Some(Box::new(move |header, messages| {
+            recorder.lock().push(wire::encode_frame(*header, messages).to_vec());
+        }));
+    });
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..300 {
+        cluster.run_for(millis(20)).await;
+        for mut frame in std::mem::take(&mut *frames.lock()) {
+            let index = random.random_range(0..frame.len());
+            frame[index] = [0, 0xff, random.random()][random.random_range(0..3)];
+            cluster.get_handle(random.random_range(0..3)).receive(ReplicaId(3), frame.into());
+        }
+    }
+    assert!(cluster.measure_max_latency(millis(500)).await < millis(200));
 }
 
 #[tokio::test(start_paused = true)]

@@ -99,6 +99,7 @@ impl Outputs {
     /// Fills in the counters that the state machine cannot know.
     pub fn add_io_counters(&self, counters: &mut CoordinatorCounters) {
         counters.network_sent_bytes = self.endpoint.get_sent_bytes();
-        counters.disk_written_bytes = self.store.get_written_bytes();
+        counters.disk_written_bytes =
+            self.store.get_written_bytes() + self.agreement.get_status().written_bytes;
     }
 }

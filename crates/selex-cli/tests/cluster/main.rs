@@ -1,6 +1,7 @@
 //! End-to-end tests of the commands that create, run and administer a cluster.
 
 mod administration;
+mod backup;
 mod bad_input;
 #[path = "../common/mod.rs"]
 mod common;

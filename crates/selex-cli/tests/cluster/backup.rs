@@ -1,0 +1,130 @@
+//! Backup, restore, archive and audit on running clusters.
+
+use std::fs;
+
+use selex_replica::{Faults, find_free_ports, set_faults};
+use selex_types::ReplicaId;
+use serde_json::Value;
+
+use crate::common::deposits::Deposits;
+use crate::common::{ChildGuard, Workspace, wait_until};
+
+/// Deposits into a portfolio that the background load does not use.
+fn make_deposit(workspace: &Workspace) -> Value {
+    workspace.call_operation("adjust_collateral 50 --amount 7")
+}
+
+/// Deletes the cluster, except for its public file and its client keys, which move to `source`.
+fn destroy_replicas(workspace: &Workspace) {
+    fs::create_dir(workspace.get_path("source")).unwrap();
+    for name in ["cluster.toml", "clients"] {
+        let [from, to] = ["cluster", "source"].map(|parent| workspace.get_path(parent).join(name));
+        fs::rename(from, to).unwrap();
+    }
+    fs::remove_dir_all(workspace.get_path("cluster")).unwrap();
+}
+
+fn assert_state_continues(workspace: &Workspace, deposit: &Value) {
+    let reply = workspace.call_operation("get_margin 50");
+    assert!(deposit["margin"].is_object(), "{deposit}");
+    assert_eq!(reply["margin"], deposit["margin"]);
+    assert!(reply["sequence"].as_u64() > deposit["sequence"].as_u64());
+    Deposits::start(workspace).finish();
+}
+
+fn start_archiver(workspace: &Workspace) -> ChildGuard {
+    let archiver =
+        ChildGuard(workspace.create_command("archive --output archive").spawn().unwrap());
+    let mut audit = workspace.create_command("audit --archive archive");
+    wait_until("the archive's first file", || audit.output().unwrap().status.success());
+    archiver
+}
+
+/// Archives up to a new request.
+fn complete_archive(workspace: &Workspace) {
+    let sequence = &make_deposit(workspace)["sequence"];
+    workspace.run_command(&format!("archive --output archive --until-sequence {sequence}"));
+}
+
+#[test]
+fn backup_and_archive_taken_among_three_liars_restore_and_reexecute() {
+    let workspace = Workspace::with_cluster("--replicas 10");
+    let cluster = workspace.start_cluster();
+    let faults = Faults { wrong_result: true, wrong_object: true, ..Faults::default() };
+    for replica in (0..3).map(ReplicaId) {
+        set_faults(cluster.directory(), replica, faults).unwrap();
+    }
+    let archiver = start_archiver(&workspace);
+    let deposits = Deposits::start(&workspace);
+    let deposit = make_deposit(&workspace);
+    workspace
+        .run_command(&format!("backup --output backup --min-sequence {}", deposit["sequence"]));
+    workspace.assert_error("backup --output backup", "never overwritten");
+    workspace.assert_error(
+        "backup --output other --key-file cluster/clients/prices.key",
+        "administrator",
+    );
+    drop(archiver);
+    deposits.finish();
+    complete_archive(&workspace);
+    drop(cluster);
+    destroy_replicas(&workspace);
+
+    let output =
+        workspace.run_command("audit --archive archive --backup backup --source-cluster source");
+    assert!(output.contains("every outcome matches") && !output.contains("Executed 0"), "{output}");
+    workspace.run_command("restore --backup backup --source-cluster source --replicas 4");
+    let _cluster = workspace.start_cluster();
+    assert_state_continues(&workspace, &deposit);
+}
+
+#[test]
+fn backup_of_separate_workers_is_restored_onto_a_host_list() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
+    let cluster = workspace.start_cluster();
+    let deposit = make_deposit(&workspace);
+    workspace
+        .run_command(&format!("backup --output backup --min-sequence {}", deposit["sequence"]));
+    drop(cluster);
+    destroy_replicas(&workspace);
+
+    let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\n".repeat(4);
+    let host_list =
+        format!("[defaults]\nfirst_port = {}\n{replicas}", find_free_ports(16).unwrap());
+    fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
+    workspace.run_command("restore --backup backup --source-cluster source --hosts hosts.toml");
+    for replica in 0..4 {
+        workspace.run_command(&format!("load --replica {replica} --backup backup"));
+    }
+    let _cluster = workspace.start_cluster();
+    assert_state_continues(&workspace, &deposit);
+}
+
+#[test]
+fn archive_spans_a_replacement_and_reports_a_gap() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    let archiver = start_archiver(&workspace);
+    workspace.run_command("backup --output backup");
+    make_deposit(&workspace);
+    workspace.assert_error("call get_margin 9999", "does not exist");
+    workspace.run_command("replace --replica 1 --output new");
+    cluster.kill(ReplicaId(1)).unwrap();
+    workspace.wait_for_status("the new epoch", |status| status["epoch"] == 1);
+    drop(archiver);
+    complete_archive(&workspace);
+    let output = workspace.run_command("audit --archive archive --backup backup");
+    assert!(output.contains("Verified 4 requests") && output.contains("Executed 2"), "{output}");
+
+    // Replicas keep history in memory only, so a restart loses what their checkpoints cover.
+    let sequence = &make_deposit(&workspace)["sequence"];
+    wait_until("a later checkpoint on every replica", || {
+        let status = workspace.get_status();
+        let has_checkpoint = |replica: &&Value| replica["status"]["stable_sequence"] == *sequence;
+        status["replicas"].as_array().unwrap().iter().filter(has_checkpoint).count() == 3
+    });
+    let remaining = [0, 2, 3].map(ReplicaId);
+    remaining.iter().for_each(|&replica| cluster.kill(replica).unwrap());
+    remaining.iter().for_each(|&replica| cluster.restart(replica).unwrap());
+    workspace.assert_error("archive --output archive", "GAP IN THE ARCHIVE");
+}

@@ -74,7 +74,7 @@ impl Cluster {
                 (directory, Some(parent))
             }
         };
-        let config = directory.load_cluster()?;
+        let config = directory.load_cluster_for_client()?;
         let cluster = Self {
             processes: None,
             settings: Settings::decode(&config.parameters.service)?,
@@ -145,6 +145,8 @@ impl TemporaryCluster {
         let thread_count = (cores.replica_core_count / self.replica_count / worker_count).max(1);
         for settings in topology.iter_worker_settings() {
             settings.execution_thread_count = Some(thread_count as u16);
+            // On shared cores, other replicas' protocol threads would starve idle-priority threads.
+            settings.use_idle_priority = cores.is_pinned();
             settings.cache_bytes =
                 self.cache_bytes.unwrap_or(settings.cache_bytes) / worker_count as u64;
         }

@@ -38,8 +38,7 @@ impl Connection {
             .build()?;
         let administrator_key = Some(cluster.directory.load_client_key(ADMINISTRATOR_NAME)?.key);
         let options = ClientOptions { administrator_key, ..ClientOptions::default() };
-        let (id, membership) = (cluster.config.id, cluster.config.membership.clone());
-        let client = runtime.block_on(async { Client::with_options(id, membership, options) });
+        let client = runtime.block_on(async { Client::open(cluster.directory.path(), options) })?;
         Ok(Self { client, runtime })
     }
 

@@ -190,9 +190,12 @@ impl Injector {
     /// A process that is still starting cannot be reached, so a failure is retried at the next step.
     fn update_switch(&mut self, replica: ReplicaId, expected: ReplicaState) {
         let actual = &mut self.replicas[replica.index()];
-        if actual.switch != expected.switch && !expected.is_killed && !expected.is_paused {
+        // If the operator performs a kill, the switch is unknown afterwards and must be set again.
+        actual.is_killed |= expected.is_killed && !actual.switch.is_empty();
+        let is_outdated = actual.switch != expected.switch || actual.is_killed;
+        if is_outdated && !expected.is_killed && !expected.is_paused {
             match set_faults(&self.directory, replica, expected.switch) {
-                Ok(()) => actual.switch = expected.switch,
+                Ok(()) => (actual.switch, actual.is_killed) = (expected.switch, false),
                 Err(error) => tracing::debug!("{error:#}"),
             }
         }

@@ -20,6 +20,7 @@ mod recording;
 pub mod report;
 mod resources;
 mod run;
+mod scraper;
 mod sender;
 mod share;
 mod state;
@@ -28,6 +29,7 @@ pub mod workload;
 
 pub use capacity::Capacity;
 pub use cluster::{Cluster, ClusterSource, TemporaryCluster};
+pub use connection::Connection;
 pub use creation::{create_cluster, generate_state, load_state_generator};
 pub use progress::{Progress, SecondProgress};
 pub use report::Report;

@@ -22,6 +22,7 @@ use crate::recording::{
 };
 use crate::report::{PhaseReport, Recovery};
 use crate::resources::{ResourceMonitor, get_own_cpu_us};
+use crate::scraper::MetricsScraper;
 use crate::sender::{Completion, RequestSender};
 use crate::share::Share;
 use crate::traffic::{ScheduledPhase, Traffic};
@@ -57,6 +58,7 @@ pub struct Measurement<'a> {
     setup: MeasurementSetup<'a>,
     statuses: StatusMonitor,
     resources: ResourceMonitor,
+    scraper: MetricsScraper,
     recording: Recording,
     next_second: u64,
     scheduled_phase_count: u64,
@@ -68,7 +70,9 @@ impl<'a> Measurement<'a> {
     pub fn start(cluster: &'a mut Cluster, setup: MeasurementSetup<'a>) -> Self {
         let observed =
             if setup.share.index == 0 { cluster.quorums().all() } else { ReplicaSet::EMPTY };
+        let scraped = if cluster.processes.is_none() { observed } else { ReplicaSet::EMPTY };
         Self {
+            scraper: MetricsScraper::start(&cluster.directory, scraped, setup.clock),
             statuses: StatusMonitor::start(setup.connection, observed, setup.clock),
             cluster,
             setup,
@@ -260,6 +264,7 @@ impl<'a> Measurement<'a> {
     }
 
     fn sample_resources(&mut self, time_us: u64) {
+        self.recording.resources.extend(self.scraper.drain_samples());
         if let Some(processes) = &self.cluster.processes {
             self.recording.resources.extend(self.resources.sample_replicas(processes, time_us));
         }
@@ -268,6 +273,9 @@ impl<'a> Measurement<'a> {
     /// Ends the remaining faults and waits for their replicas.
     pub fn finish(mut self) -> anyhow::Result<Recording> {
         self.recording.generator_cpu_us = get_own_cpu_us() - self.initial_cpu_us;
+        let statistics = self.setup.connection.client.get_statistics();
+        self.recording.polled_count = statistics.polled_count;
+        self.recording.wrong_answer_count = statistics.wrong_answer_count;
         self.setup.injector.shorten_faults(convert_to_s(self.setup.clock.get_time_us()));
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {

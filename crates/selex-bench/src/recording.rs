@@ -29,6 +29,10 @@ pub struct Recording {
     pub resources: Vec<ResourceSample>,
     /// The CPU time of the load generators.
     pub generator_cpu_us: u64,
+    /// Requests whose reply the client had to poll for.
+    pub polled_count: u64,
+    /// Replies that contradicted the accepted one.
+    pub wrong_answer_count: u64,
     /// Each scheduled fault, and whether it was injected rather than left to the operator.
     pub faults: Vec<(Fault, bool)>,
     pub capacity: Option<Capacity>,
@@ -44,6 +48,8 @@ impl Recording {
         self.requests.extend(other.requests);
         self.errors.extend(other.errors);
         self.generator_cpu_us += other.generator_cpu_us;
+        self.polled_count += other.polled_count;
+        self.wrong_answer_count += other.wrong_answer_count;
         self.last_sequence = self.last_sequence.max(other.last_sequence);
     }
 }
@@ -106,6 +112,7 @@ pub struct ResourceSample {
     pub replica: ReplicaId,
     pub rss_bytes: u64,
     pub disk_bytes: u64,
-    /// CPU time since the previous sample, by thread name without its index.
+    /// CPU time since the previous sample, by thread name without its index. For a replica that
+    /// something else runs, it is by the role of the process instead.
     pub cpu_us_by_thread: BTreeMap<String, u64>,
 }

@@ -127,6 +127,10 @@ impl<'a> Bench<'a> {
         })
     }
 
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
     pub fn cluster(&mut self) -> &mut Cluster {
         &mut self.cluster
     }

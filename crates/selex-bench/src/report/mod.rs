@@ -69,6 +69,10 @@ pub struct Report {
     pub disk_bytes_per_request: u64,
     #[serde(flatten)]
     pub capacity: Option<Capacity>,
+    /// The share of requests whose reply the client had to poll for.
+    pub polled_share: f64,
+    /// Replies of single replicas that the client saw contradicted, and did not accept.
+    pub wrong_answer_count: u64,
     /// How late the load generator sent requests.
     pub send_delay_p99_ms: f64,
     pub generator_cpu_s: f64,
@@ -120,6 +124,8 @@ impl Report {
             network_bytes_per_request: get_per_request("network_sent_bytes"),
             disk_bytes_per_request: get_per_request("disk_written_bytes"),
             capacity: recording.capacity,
+            polled_share: divide(recording.polled_count, accepted_count),
+            wrong_answer_count: recording.wrong_answer_count,
             send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
             generator_cpu_s: convert_to_s(recording.generator_cpu_us),
             phases: Vec::from_iter(

@@ -12,7 +12,7 @@ use crate::recording::{Recording, convert_to_s};
 #[derive(Clone, Debug, Serialize)]
 pub struct ReplicaReport {
     pub replica: ReplicaId,
-    /// The CPU time of the replica's processes. 0 if this program did not start them.
+    /// The CPU time of the replica's processes.
     pub cpu_s: f64,
     /// The part of `cpu_s` that `Service::execute` took.
     pub execution_cpu_s: f64,

@@ -1,13 +1,16 @@
 //! `selex demo`: a short benchmark in which one replica goes silent and another lies.
 
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::time::Duration;
 
 use selex_bench::interrupt::check_interrupt;
 use selex_bench::{
-    Bench, BenchOptions, Cluster, ClusterSource, Load, Progress, TemporaryCluster, Workload,
+    Bench, BenchOptions, Cluster, ClusterSource, Connection, Load, Progress, TemporaryCluster,
+    Workload,
 };
 use selex_checker::CheckOptions;
+use selex_gateway::Dashboard;
 use selex_types::ExecutionMode;
 
 use super::bench::check_and_print;
@@ -36,6 +39,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
          One will go silent, and another will lie."
     );
     let mut bench = Bench::prepare(&options, true, &print_progress)?;
+    serve_dashboard(bench.connection())?;
     let unchecked = bench.run(Load::Phases)?;
     // The check takes seconds. Holding the cluster through it defers Ctrl-C until all is deleted.
     check_and_print(unchecked, &options)?;
@@ -72,12 +76,24 @@ fn create_options(report_directory: &Path) -> anyhow::Result<BenchOptions> {
     })
 }
 
+/// Serves the status page for as long as `connection` exists.
+fn serve_dashboard(connection: &Connection) -> anyhow::Result<()> {
+    let binding = Dashboard::bind(connection.client.clone(), (Ipv4Addr::LOCALHOST, 0).into());
+    let server = connection.runtime.block_on(binding)?;
+    println!("status page: http://{}/", server.local_address());
+    connection.runtime.spawn(server.serve(std::future::pending()));
+    Ok(())
+}
+
 /// Prints how to use the cluster, and returns after Ctrl-C.
 fn supervise_cluster(cluster: &mut Cluster) -> anyhow::Result<()> {
     let program = std::env::current_exe()?;
     let (program, directory) = (program.display(), cluster.directory.path().display());
     println!("\nThe cluster runs until Ctrl-C, and is then deleted. In another terminal:\n");
-    for (command, arguments) in [("status", ""), ("call", " get_margin 7")] {
+    let key_argument = format!(" --key-file {directory}/clients/firm-100.key");
+    let commands =
+        [("status", ""), ("call", " get_margin 7"), ("dashboard", ""), ("gateway", &key_argument)];
+    for (command, arguments) in commands {
         println!("  {program} {command} --cluster {directory}{arguments}");
     }
     while check_interrupt().is_ok() {

@@ -45,20 +45,33 @@ impl Report {
     }
 
     pub fn encode_metrics(&self) -> String {
-        let mut registry = Registry::with_prefix("selex");
+        let mut root = Registry::default();
+        register_process_metrics(&mut root);
+        let registry = root.sub_registry_with_prefix("selex");
         let is_ready = self.unready_reasons.is_empty();
         let readiness = ("ready", "1 if /readyz succeeds.", is_ready.into());
         for &(name, help, value) in self.gauges.iter().chain([&readiness]) {
             registry.register(name, help.trim_end_matches('.'), ConstGauge::new(value));
         }
-        register_counters(&mut registry, &self.counters);
+        register_counters(registry, &self.counters);
         let worker_registry = registry.sub_registry_with_prefix("worker");
         register_counters(worker_registry, &self.worker_counters.list_counters());
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)
+        prometheus_client::encoding::text::encode(&mut text, &root)
             .expect("encoding to a string cannot fail");
         text
     }
+}
+
+/// Registers the process metrics that have conventional Prometheus names.
+fn register_process_metrics(registry: &mut Registry) {
+    let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else {
+        return;
+    };
+    let cpu_s = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+    registry.register("process_cpu_seconds", "User and system CPU time", ConstCounter::new(cpu_s));
+    let resident_bytes = ConstGauge::new(stat.rss * procfs::page_size());
+    registry.register("process_resident_memory_bytes", "Resident memory", resident_bytes);
 }
 
 fn register_counters(registry: &mut Registry, counters: &[Sample]) {

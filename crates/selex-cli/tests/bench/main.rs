@@ -1,0 +1,166 @@
+//! End-to-end tests of `selex bench`, `check` and `demo`. They assert no speed.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use common::{ChildGuard, Workspace};
+use rustix::process::{Pid, Signal, kill_process};
+use selex_bench::workload::InjectedFault;
+use selex_types::Timestamp;
+use serde_json::Value;
+
+const SMALL_WORKLOAD: &str = include_str!("small.toml");
+/// Time for generators to connect before their common start.
+const GENERATOR_START_DELAY_S: u64 = 6;
+
+/// Returns a workspace with `workload.toml`, and a lock that keeps other tests' clusters off the cores.
+fn create_workspace(faults: &str) -> (Workspace, MutexGuard<'static, ()>) {
+    static CORES: Mutex<()> = Mutex::new(());
+    let workspace = Workspace::new();
+    fs::write(workspace.get_path("workload.toml"), format!("{SMALL_WORKLOAD}{faults}")).unwrap();
+    fs::create_dir(workspace.get_path("work")).unwrap();
+    (workspace, CORES.lock().unwrap_or_else(PoisonError::into_inner))
+}
+
+fn format_fault(kind: InjectedFault, replicas: &str, at_s: f64, duration_s: f64) -> String {
+    format!(
+        "[[fault]]\nkind = '{kind}'\nreplicas = [{replicas}]\nat_s = {at_s}\nduration_s = {duration_s}\n"
+    )
+}
+
+fn format_bench(name: &str, arguments: &str) -> String {
+    format!("bench --workload workload.toml --no-pin --report {name}.json {arguments}")
+}
+
+/// Runs a benchmark that must succeed, and returns its report.
+fn run_bench(workspace: &Workspace, name: &str, arguments: &str) -> Value {
+    workspace.run_command(&format_bench(name, arguments));
+    let json = fs::read(workspace.get_path(format!("{name}.json"))).unwrap();
+    let report: Value = serde_json::from_slice(&json).unwrap();
+    assert!(report["sent_count"].as_u64().unwrap() > 50, "{report:#}");
+    assert_eq!(report["accepted_count"], report["sent_count"]);
+    assert_eq!(report["check"]["violation_count"], 0);
+    assert_eq!(report["check"]["final_object_count"], 201);
+    report
+}
+
+fn assert_no_cluster_remains(workspace: &Workspace) {
+    let work_directory = workspace.get_path("work");
+    assert_eq!(fs::read_dir(&work_directory).unwrap().count(), 0);
+    for process in fs::read_dir("/proc").unwrap().flatten() {
+        let command_line = fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
+        assert!(
+            !command_line.contains(work_directory.to_str().unwrap()),
+            "{command_line} still runs"
+        );
+    }
+}
+
+#[test]
+fn every_fault_kind_is_injected_and_survived() {
+    // One replica has all faults, so that there is never more than one faulty replica of four.
+    let faults = (0..).zip(InjectedFault::ALL);
+    let faults =
+        faults.map(|(index, kind)| format_fault(kind, "1", 1.0 + 2.0 * f64::from(index), 1.0));
+    let (workspace, _lock) = create_workspace(&String::from_iter(faults));
+    let work_directory = workspace.get_path("work");
+    let arguments = format!(
+        "--replicas 4 --set phase.duration_s=21 --work-directory {}",
+        work_directory.display()
+    );
+    let report = run_bench(&workspace, "faults", &arguments);
+    assert_eq!(report["check"]["checked_count"], report["accepted_count"]);
+    for fault in report["faults"].as_array().unwrap() {
+        assert!(fault["injected"] == true && fault["rejoin_s"].is_f64(), "{fault}");
+    }
+    assert!(report["seconds"][0]["rss_bytes_max"].as_u64().unwrap() > 0);
+    assert!(workspace.get_path("faults.timeline.svg").exists());
+    assert!(workspace.run_command("check faults.history").contains(" 0 violations"));
+    assert_no_cluster_remains(&workspace);
+}
+
+#[test]
+fn full_execution_runs_on_all_replicas_and_selective_execution_does_not() {
+    let (workspace, _lock) = create_workspace("");
+    let get_execution_count = |arguments| {
+        run_bench(&workspace, "mode", arguments)["executions_per_request"].as_f64().unwrap()
+    };
+    let selective_count = get_execution_count("--replicas 4 --workers 2");
+    assert!((2.0..get_execution_count("--replicas 4 --execution full")).contains(&selective_count));
+}
+
+#[test]
+fn used_cluster_is_checked_from_its_current_state() {
+    let (workspace, _lock) = create_workspace("");
+    workspace.run_command("init --replicas 4 --workload workload.toml");
+    run_bench(&workspace, "first", "--cluster cluster");
+    run_bench(&workspace, "second", "--cluster cluster --seed 2");
+    let _cluster = workspace.start_cluster();
+    workspace.call_operation("adjust_collateral 0 --amount 5");
+    run_bench(&workspace, "third", "--cluster cluster");
+
+    workspace.run_command("check first.history second.history");
+    // The deposit is in no history.
+    workspace.assert_error("check first.history second.history third.history", "violations");
+    let arguments = format_bench("other", "--cluster cluster --set state.firm_count=3");
+    workspace.assert_error(&arguments, "create the cluster from this workload");
+}
+
+#[test]
+fn shares_of_several_generators_merge_into_one_report() {
+    let lie = format_fault(InjectedFault::WrongResult, "2", 0.0, 1.5);
+    let (workspace, _lock) =
+        create_workspace(&(lie + &format_fault(InjectedFault::Kill, "2", 1.5, 0.2)));
+    workspace.run_command("init --replicas 4 --workload workload.toml");
+    let _cluster = workspace.start_cluster();
+    let start_at = Timestamp::now().0 / 1_000_000 + GENERATOR_START_DELAY_S;
+    let generators = [0, 1].map(|index| {
+        let arguments = format!("--cluster cluster --generator {index}/2 --start-at {start_at}");
+        let command = format_bench(&format!("share-{index}"), &arguments);
+        ChildGuard(workspace.create_command(&command).spawn().unwrap())
+    });
+    for mut generator in generators {
+        assert!(generator.0.wait().unwrap().success());
+    }
+    let incomplete = format_bench("merged", "--cluster cluster --merge share-0.history");
+    workspace.assert_error(&incomplete, "each generator exactly once");
+    let report = run_bench(
+        &workspace,
+        "merged",
+        "--cluster cluster --merge share-0.history share-1.history",
+    );
+    assert_eq!([&report["faults"][0]["injected"], &report["faults"][1]["injected"]], [true, false]);
+    assert!(report["replicas"][0]["rss_bytes_max"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn interrupt_leaves_no_process_and_no_directory() {
+    let (workspace, _lock) = create_workspace(&format_fault(InjectedFault::Pause, "0", 0.0, 600.0));
+    let work_directory = workspace.get_path("work");
+    let arguments = format!(
+        "--replicas 4 --set phase.duration_s=600 --work-directory {}",
+        work_directory.display()
+    );
+    let mut command = workspace.create_command(&format_bench("interrupted", &arguments));
+    let mut bench = ChildGuard(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(bench.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("[pause of replica 0]")));
+    kill_process(Pid::from_child(&bench.0), Signal::INT).unwrap();
+    assert!(lines.any(|line| line.contains("interrupted")));
+    assert!(!bench.0.wait().unwrap().success());
+    assert_no_cluster_remains(&workspace);
+}
+
+#[test]
+fn demo_checks_every_result() {
+    let (workspace, _lock) = create_workspace("");
+    let output = workspace.run_command("demo");
+    for expected in ["[pause of replica 2]", "[wrong_result of replica 7]", " 0 violations"] {
+        assert!(output.contains(expected), "{output}");
+    }
+}

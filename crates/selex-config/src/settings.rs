@@ -26,6 +26,8 @@ pub struct ReplicaSettings {
     pub client_listen_address: Option<String>,
     /// Serves `/metrics`, `/livez` and `/readyz`.
     pub metrics_address: Option<String>,
+    /// Defaults to `metrics_address`.
+    pub metrics_listen_address: Option<String>,
     /// Threads for agreement, networking and signature checks. Defaults to 1 per 16 cores with an
     /// embedded worker, and to the core count without one.
     pub protocol_thread_count: Option<u16>,
@@ -46,6 +48,7 @@ impl Default for ReplicaSettings {
             peer_listen_address: None,
             client_listen_address: None,
             metrics_address: None,
+            metrics_listen_address: None,
             protocol_thread_count: None,
             receipt_timeout_ms: 80,
             worker_timeout_ms: 300,
@@ -85,6 +88,8 @@ pub struct WorkerSettings {
     pub listen_address: Option<String>,
     /// Serves `/metrics`, `/livez` and `/readyz`. An embedded worker uses its coordinator's.
     pub metrics_address: Option<String>,
+    /// Defaults to `metrics_address`.
+    pub metrics_listen_address: Option<String>,
     pub data_directory: PathBuf,
     /// Defaults to the number of cores that the process may use.
     pub execution_thread_count: Option<u16>,
@@ -102,6 +107,7 @@ impl Default for WorkerSettings {
             address: String::new(),
             listen_address: None,
             metrics_address: None,
+            metrics_listen_address: None,
             data_directory: "data".into(),
             execution_thread_count: None,
             cache_bytes: 2 << 30,
@@ -131,6 +137,7 @@ impl ConfigFile for ReplicaSettings {
         check_optional_address("peer_listen_address", &self.peer_listen_address)?;
         check_optional_address("client_listen_address", &self.client_listen_address)?;
         check_optional_address("metrics_address", &self.metrics_address)?;
+        check_optional_address("metrics_listen_address", &self.metrics_listen_address)?;
         check_thread_count("protocol_thread_count", self.protocol_thread_count)?;
         check_range("receipt_timeout_ms", self.receipt_timeout_ms, 10, 60_000)?;
         check_range("worker_timeout_ms", self.worker_timeout_ms, 100, 60_000)?;
@@ -152,6 +159,7 @@ impl ConfigFile for WorkerSettings {
         check_address("address", &self.address)?;
         check_optional_address("listen_address", &self.listen_address)?;
         check_optional_address("metrics_address", &self.metrics_address)?;
+        check_optional_address("metrics_listen_address", &self.metrics_listen_address)?;
         check_thread_count("execution_thread_count", self.execution_thread_count)?;
         check_range("repair_bytes_per_second", self.repair_bytes_per_second, 1 << 10, 1 << 40)?;
         check_range("cache_bytes", self.cache_bytes, 1 << 20, 1 << 50)

@@ -45,9 +45,9 @@ pub(crate) struct ProcessArguments {
     /// Store all data of this process here
     #[arg(long, env = "SELEX_DATA_DIRECTORY", value_name = "DIR")]
     data_directory: Option<PathBuf>,
-    /// Serve /metrics, /livez and /readyz here
-    #[arg(long, env = "SELEX_METRICS_ADDRESS", value_name = "HOST:PORT")]
-    metrics_address: Option<String>,
+    /// Serve /metrics, /livez and /readyz here, instead of at the metrics_address
+    #[arg(long, env = "SELEX_METRICS_LISTEN_ADDRESS", value_name = "HOST:PORT")]
+    metrics_listen_address: Option<String>,
     /// Listen for object fetches here, instead of at the worker's address
     #[arg(long, env = "SELEX_FETCH_LISTEN_ADDRESS", value_name = "HOST:PORT")]
     fetch_listen_address: Option<String>,
@@ -88,7 +88,7 @@ impl ProcessArguments {
 
     pub fn override_worker_settings(&self, settings: &mut WorkerSettings) -> anyhow::Result<()> {
         self.override_data_directory(&mut settings.data_directory)?;
-        override_option(&mut settings.metrics_address, &self.metrics_address);
+        override_option(&mut settings.metrics_listen_address, &self.metrics_listen_address);
         override_option(&mut settings.listen_address, &self.fetch_listen_address);
         let thread_count = self.execution_thread_count.map(NonZeroU16::get);
         override_option(&mut settings.execution_thread_count, &thread_count);
@@ -102,7 +102,7 @@ impl ReplicaArguments {
     pub(crate) fn override_settings(&self, settings: &mut ReplicaSettings) -> anyhow::Result<()> {
         let process = &self.process;
         process.override_data_directory(&mut settings.data_directory)?;
-        override_option(&mut settings.metrics_address, &process.metrics_address);
+        override_option(&mut settings.metrics_listen_address, &process.metrics_listen_address);
         override_option(&mut settings.peer_listen_address, &self.peer_listen_address);
         override_option(&mut settings.client_listen_address, &self.client_listen_address);
         let thread_count = self.protocol_thread_count.map(NonZeroU16::get);

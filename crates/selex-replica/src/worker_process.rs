@@ -48,7 +48,9 @@ async fn serve_coordinator(
 ) -> anyhow::Result<()> {
     let failure = Some("the worker is starting".into());
     let status = watch::Sender::new(LinkStatus { failure, counters: WorkerCounters::default() });
-    if let Some(address) = &settings.metrics_address {
+    if let Some(address) =
+        settings.metrics_listen_address.as_ref().or(settings.metrics_address.as_ref())
+    {
         let status = status.subscribe();
         let get_report = move || {
             let LinkStatus { failure, counters } = status.borrow().clone();

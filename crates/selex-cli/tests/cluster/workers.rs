@@ -25,10 +25,8 @@ fn service_continues_with_a_failed_worker_in_three_of_four_replicas() {
     let mut cluster = workspace.start_cluster();
     let deposits = Deposits::start(&workspace);
     deposits.wait_for_progress();
-    // With f = 1 an object has two copies, so each failure is repaired before the next.
+    // Workers 1 and 2 own different buckets, so each object keeps one of its two copies.
     cluster.kill(get_worker(0, 1)).unwrap();
-    wait_for_worker_counts(&workspace, [1, 2, 2, 2]);
-    workspace.wait_until_healthy();
     cluster.wipe(get_worker(1, 2)).unwrap();
     wait_for_worker_counts(&workspace, [1, 1, 2, 2]);
     workspace.wait_until_healthy();

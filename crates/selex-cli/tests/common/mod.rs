@@ -101,7 +101,11 @@ impl Workspace {
 
     /// Starts a `replica` or `worker` command that the returned guard kills.
     pub fn start_process(&self, arguments: &str) -> ChildGuard {
-        ChildGuard(self.create_command(&format!("{arguments} --core-count 1")).spawn().unwrap())
+        let log_path = self.get_path("cluster/unsupervised/process.log");
+        std::fs::create_dir_all(log_path.parent().unwrap()).unwrap();
+        let log = std::fs::File::options().create(true).append(true).open(log_path).unwrap();
+        let mut command = self.create_command(&format!("{arguments} --core-count 1"));
+        ChildGuard(command.stderr(log).spawn().unwrap())
     }
 }
 

@@ -17,7 +17,9 @@ use selex_transport::{
     FrameReceiver, FrameSender, Limits, Listener, Priority, Purpose, TransportError,
 };
 use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
-use selex_types::{Answer, ClientMessage, Digest, PublicKey, ServerMessage, decode, encode};
+use selex_types::{
+    Answer, ClientMessage, Digest, PublicKey, Refusal, ServerMessage, decode, encode,
+};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::events::{ClientEvent, ControlEvent, EventSender};
@@ -32,8 +34,8 @@ const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 const BATCH_BYTES: usize = 32 << 10;
 /// Beyond this many unsent bytes in all, the connection that has the most is closed.
 const MAX_UNSENT_BYTES: usize = 256 << 20;
-/// How long a connection is not read after each invalid request, which can spoil a whole batch of
-/// signature checks.
+/// How long a connection is not read after each invalid or unauthorized request. Anyone can send
+/// those, and a wrong signature makes its whole batch be checked one by one.
 const INVALID_REQUEST_DELAY: Duration = Duration::from_millis(5);
 const MAX_INVALID_REQUEST_DELAY: Duration = Duration::from_secs(1);
 
@@ -56,10 +58,11 @@ impl ClientConnection {
     /// A full queue closes the connection, and the reader reports that.
     pub fn send_message(&self, message: &ServerMessage) {
         let _ = self.sender.send(encode(message), Priority::Immediate);
-    }
-
-    pub fn record_invalid_request(&self) {
-        self.invalid_request_count.fetch_add(1, Ordering::Relaxed);
+        if let ServerMessage::Reply { answer: Answer::Invalid(_), .. }
+        | ServerMessage::Refusal { reason: Refusal::Unauthorized, .. } = message
+        {
+            self.invalid_request_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// Explains why the connection closes. The reply names the frame by the digest of its bytes.

@@ -253,10 +253,7 @@ impl Driver {
             let connection = permit.connection.id;
             match result {
                 Ok(request) => self.handle_input(Input::Submit { connection, request }),
-                Err(invalid) => {
-                    permit.connection.record_invalid_request();
-                    self.outputs.send_to_client(connection, invalid.into_reply());
-                }
+                Err(invalid) => self.outputs.send_to_client(connection, invalid.into_reply()),
             }
         }
     }

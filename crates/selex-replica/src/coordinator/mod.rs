@@ -137,10 +137,12 @@ impl Listeners {
         let member = cluster.get_member(process.replica)?;
         let peer = settings.peer_listen_address.as_ref().unwrap_or(&member.peer_address);
         let client = settings.client_listen_address.as_ref().unwrap_or(&member.client_address);
+        let metrics =
+            settings.metrics_listen_address.as_ref().or(settings.metrics_address.as_ref());
         Ok(Self {
             peer: Listener::bind(endpoint, peer).await?,
             client: Listener::bind(endpoint, client).await?,
-            monitoring: match &settings.metrics_address {
+            monitoring: match metrics {
                 Some(address) => Some(MonitoringServer::bind(address).await?),
                 None => None,
             },

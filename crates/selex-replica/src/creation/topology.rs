@@ -247,6 +247,7 @@ impl AddressAllocator {
             peer_listen_address: peer.listen_address,
             client_listen_address: client.listen_address,
             metrics_address: Some(metrics.address),
+            metrics_listen_address: metrics.listen_address,
             embedded_worker: hosts.workers.is_empty().then_some(embedded_worker),
             ..ReplicaSettings::default()
         };
@@ -255,6 +256,7 @@ impl AddressAllocator {
             let [_, _, fetch, metrics] = self.allocate_endpoints(host)?;
             let mut settings = self.create_worker_settings(ProcessId::worker(replica, id), fetch);
             settings.metrics_address = Some(metrics.address);
+            settings.metrics_listen_address = metrics.listen_address;
             let key = hosts.keys.get(usize::from(id.0)).copied();
             workers.push(WorkerTopology { key, settings });
         }

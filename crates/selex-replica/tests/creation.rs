@@ -1,0 +1,64 @@
+//! Where a new cluster's initial objects are stored.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use selex_config::ProcessId;
+use selex_replica::{ClusterBuilder, Topology};
+use selex_store::{CheckpointStore, ObjectStore};
+use selex_types::{
+    ExecutionMode, Object, ObjectId, Parameters, PublicKey, ReplicaSet, Sequence, WorkerId,
+    WorkerInfo, find_bucket_owner,
+};
+
+const OBJECT_COUNT: u64 = 200;
+
+fn create_builder(path: &Path) -> ClusterBuilder {
+    let parameters = Parameters::new(ExecutionMode::Selective, OBJECT_COUNT, Bytes::new());
+    let builder =
+        ClusterBuilder::create(path, &Topology::create_local(4, 2, None).unwrap(), parameters);
+    let builder = builder.unwrap();
+    let generate_object = |id: ObjectId| Ok(Object::from_bytes(id.to_string().into())?);
+    builder.loader().generate_objects((0..OBJECT_COUNT).map(ObjectId), generate_object).unwrap();
+    builder
+}
+
+#[test]
+fn each_object_is_stored_by_exactly_its_maintainers_owning_workers() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = create_builder(&parent.path().join("cluster")).finish(Sequence(0)).unwrap();
+    let checkpoints = CheckpointStore::open(&directory.path().join("replica-0/data/checkpoints"));
+    let snapshot = checkpoints.unwrap().load().unwrap().unwrap().snapshot;
+    assert_eq!(snapshot.iter_objects().count() as u64, OBJECT_COUNT);
+    let placement = snapshot.control().create_placement();
+    let workers = [1, 2].map(WorkerId).map(|id| WorkerInfo {
+        id,
+        key: PublicKey([1; 32]),
+        address: String::new(),
+        thread_count: 8,
+    });
+    for replica in placement.quorums().all().iter() {
+        for worker in &workers {
+            let path = directory.get_process_path(ProcessId::worker(replica, worker.id));
+            let store =
+                ObjectStore::open(&path.join("data/objects"), placement.bucket_count()).unwrap();
+            for entry in snapshot.iter_objects() {
+                let bucket = placement.get_bucket(entry.object);
+                let is_owner =
+                    placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(replica)
+                        && find_bucket_owner(bucket, &workers) == Some(worker.id);
+                assert_eq!(store.get_digests(&[entry.key()]), [is_owner.then_some(entry.digest)]);
+            }
+        }
+    }
+}
+
+#[test]
+fn failed_creation_leaves_nothing() {
+    let parent = tempfile::tempdir().unwrap();
+    let builder = create_builder(&parent.path().join("cluster"));
+    builder.add_object(ObjectId(7), Sequence(0), &Object::default()).unwrap();
+    let error = builder.finish(Sequence(0)).unwrap_err();
+    assert_eq!(error.to_string(), "the initial state has object 7 twice");
+    assert_eq!(parent.path().read_dir().unwrap().count(), 0);
+}

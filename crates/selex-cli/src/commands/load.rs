@@ -25,6 +25,9 @@ pub struct Arguments {
     /// Load this worker's objects instead of the coordinator's state
     #[arg(long, env = "SELEX_WORKER", value_name = "ID")]
     worker: Option<WorkerId>,
+    /// Store the data here, as the same flag of `selex replica` and `selex worker` does
+    #[arg(long, env = "SELEX_DATA_DIRECTORY", value_name = "DIR")]
+    data_directory: Option<PathBuf>,
     /// Load from this backup, after `selex restore --hosts`
     #[arg(long, value_name = "DIR")]
     backup: Option<PathBuf>,
@@ -36,13 +39,14 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { cluster, replica, worker, backup, import, source }: Arguments,
+    Arguments { cluster, replica, worker, data_directory, backup, import, source }: Arguments,
 ) -> anyhow::Result<()> {
     let (directory, process) = (cluster.get_directory(), ProcessId { replica, worker });
     let started_at = Instant::now();
     directory.load_cluster()?.get_member(replica)?;
     let genesis = directory.load_genesis().context("only `selex init --hosts` needs a load")?;
-    let open_loader = || StateLoader::open(&directory, &genesis.workers, &[process]);
+    let open_loader =
+        || StateLoader::open(&directory, &genesis.workers, &[process], data_directory.as_deref());
     let root = if let Some(path) = backup {
         let (backup, progress) = (source.open_backup(&path)?, Progress::new("objects"));
         load_backup(&backup, open_loader()?, |done, total| progress.set_counts(done, total))?

@@ -47,7 +47,7 @@ impl ClusterBuilder {
         })?;
         let workers: Vec<_> = topology.replicas.iter().map(|r| r.list_initial_workers()).collect();
         Ok(Self {
-            loader: StateLoader::open(directory, &workers, &processes)?,
+            loader: StateLoader::open(directory, &workers, &processes, None)?,
             staging,
             workers,
             is_local: topology.is_local,

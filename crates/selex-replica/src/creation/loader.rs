@@ -1,11 +1,12 @@
 //! Writes initial objects to the workers that own them, and the genesis checkpoint to coordinators.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use selex_config::{ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId, WorkerSettings};
+use selex_config::{ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId};
 use selex_store::{BulkLoader, CheckpointStore};
 use selex_types::{
     BucketId, ClientId, ClientRecord, ControlState, Digest, Object, ObjectEntry, ObjectId,
@@ -27,11 +28,13 @@ pub struct StateLoader {
 }
 
 impl StateLoader {
-    /// `workers` lists the workers of each replica of the cluster.
+    /// `workers` lists the workers of each replica of the cluster. `data_directory` overrides the
+    /// setting of a single process.
     pub fn open(
         directory: &ClusterDirectory,
         workers: &[Vec<InitialWorker>],
         processes: &[ProcessId],
+        data_directory: Option<&Path>,
     ) -> anyhow::Result<Self> {
         let cluster = directory.load_cluster()?;
         let (expected, actual) = (cluster.membership.members.len(), workers.len());
@@ -43,13 +46,15 @@ impl StateLoader {
         let (mut object_stores, mut checkpoint_stores) = (Vec::new(), Vec::new());
         let mut store_indexes = BTreeMap::new();
         for &process in processes {
-            let (checkpoint_store, worker_settings) = open_process(directory, process)?;
-            checkpoint_stores.extend(checkpoint_store);
-            if let Some(settings) = worker_settings {
+            let [coordinator_path, worker_path] =
+                find_data_directories(directory, process, data_directory)?;
+            if let Some(path) = coordinator_path {
+                checkpoint_stores.push(open_empty_store(&path.join(CHECKPOINT_DIRECTORY))?);
+            }
+            if let Some(path) = worker_path {
                 let worker = process.worker.unwrap_or(EMBEDDED_WORKER);
                 let address = WorkerAddress { replica: process.replica, worker };
                 store_indexes.insert(address, object_stores.len());
-                let path = directory.resolve_path(process, &settings.data_directory);
                 let bucket_count = control.parameters.bucket_count;
                 object_stores.push(BulkLoader::create(&path.join(OBJECT_DIRECTORY), bucket_count)?);
             }
@@ -116,20 +121,32 @@ impl StateLoader {
     }
 }
 
-/// Returns the process's empty checkpoint store and its worker's settings, where it has them.
-fn open_process(
+/// Returns the data directories of the process's coordinator and worker, where it has them.
+fn find_data_directories(
     directory: &ClusterDirectory,
     process: ProcessId,
-) -> anyhow::Result<(Option<CheckpointStore>, Option<WorkerSettings>)> {
-    if let Some(worker) = process.worker {
-        return Ok((None, Some(directory.load_worker(process.replica, worker)?)));
-    }
-    let settings = directory.load_replica(process.replica)?;
-    let path = directory.resolve_path(process, &settings.data_directory).join(CHECKPOINT_DIRECTORY);
-    let store = CheckpointStore::open(&path)?;
+    replacement: Option<&Path>,
+) -> anyhow::Result<[Option<PathBuf>; 2]> {
+    let paths = match process.worker {
+        Some(worker) => {
+            [None, Some(directory.load_worker(process.replica, worker)?.data_directory)]
+        }
+        None => {
+            let settings = directory.load_replica(process.replica)?;
+            let worker_path = settings.embedded_worker.map(|worker| worker.data_directory);
+            [Some(settings.data_directory), worker_path]
+        }
+    };
+    let resolve_path =
+        |path: PathBuf| replacement.map_or(directory.resolve_path(process, &path), Into::into);
+    Ok(paths.map(|path| path.map(resolve_path)))
+}
+
+fn open_empty_store(path: &Path) -> anyhow::Result<CheckpointStore> {
+    let store = CheckpointStore::open(path)?;
     let is_empty = store.load().context("the coordinator already has state")?.is_none();
     ensure!(is_empty, "{} already has a checkpoint, which is never overwritten", path.display());
-    Ok((Some(store), settings.embedded_worker))
+    Ok(store)
 }
 
 /// Returns, for each bucket, the values of `store_indexes` whose workers own it.

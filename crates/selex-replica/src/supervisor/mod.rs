@@ -87,9 +87,9 @@ impl LocalCluster {
     /// Starts `process` unless it runs. It may have been added to the directory after the start.
     pub fn start_process(&mut self, process: ProcessId) -> anyhow::Result<()> {
         if self.get_process_id(process).is_none() {
-            let cores = self.options.cores.get(process.replica.index()).cloned();
+            let cores = self.get_cores(process.replica).to_vec();
             let command = self.create_command(process)?;
-            let child = self.spawner.spawn_process(command, cores.unwrap_or_default());
+            let child = self.spawner.spawn_process(command, cores);
             let child = child.with_context(|| format!("cannot start {process}"))?;
             self.children.insert(process, Some(child));
         }
@@ -106,6 +106,10 @@ impl LocalCluster {
             Some(worker) => command.args(["worker", "--worker", &worker.to_string()]),
             None => command.arg("replica"),
         };
+        if self.get_cores(process.replica).is_empty() {
+            // On shared cores, any other busy program would starve execution at idle priority.
+            command.env("SELEX_USE_IDLE_PRIORITY", "false");
+        }
         command
             .arg("--cluster")
             .arg(self.directory.path())
@@ -122,12 +126,17 @@ impl LocalCluster {
         Ok(command)
     }
 
+    /// Returns no cores for a replica that is not pinned.
+    fn get_cores(&self, replica: ReplicaId) -> &[usize] {
+        self.options.cores.get(replica.index()).map_or(&[], Vec::as_slice)
+    }
+
     /// Divides the replica's cores, or its share of the machine, among its workers.
     fn compute_core_share(&self, replica: ReplicaId) -> anyhow::Result<usize> {
         let replica_count = self.directory.load_cluster()?.membership.members.len();
-        let core_count = match self.options.cores.get(replica.index()) {
-            Some(cores) if !cores.is_empty() => cores.len(),
-            _ => self.spawner.get_core_count() / replica_count,
+        let core_count = match self.get_cores(replica) {
+            [] => self.spawner.get_core_count() / replica_count,
+            cores => cores.len(),
         };
         let worker_count = self.directory.load_replica(replica)?.list_worker_ids().len();
         Ok((core_count / worker_count).max(1))

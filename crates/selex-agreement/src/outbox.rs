@@ -53,8 +53,7 @@ const MAX_HELD_COUNT: usize = 4096;
 impl Outbox {
     pub fn add_vote(&mut self, epoch: u64, bytes: Bytes, log: &mut Log) {
         self.last_vote_write = log.request_write();
-        if Statement::decode(Channel::Vote, &bytes).is_some_and(|vote| vote.kind == Kind::Finalize)
-        {
+        if Statement::decode(&bytes).is_some_and(|vote| vote.kind == Kind::Finalize) {
             self.last_finalize_vote_write = self.last_vote_write;
         }
         self.hold(Output::Vote(Message::Engine { epoch, channel: Channel::Vote, bytes }));

@@ -6,8 +6,9 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::Encode;
 use commonware_consensus::simplex::Plan;
-use commonware_consensus::simplex::types::{Activity, Context};
+use commonware_consensus::simplex::types::{Activity, Certificate, Context};
 use commonware_consensus::types::Round;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
@@ -19,7 +20,7 @@ use commonware_utils::channel::{mpsc, oneshot, ring};
 use commonware_utils::sync::Mutex;
 use selex_types::{Digest, ReplicaId, ReplicaSet};
 
-use super::{Certificate, Committee, LibraryDigest, Scheme};
+use super::{Committee, LibraryDigest, Scheme, Statement};
 use crate::wire::Channel;
 
 /// An output of the engine.
@@ -30,7 +31,7 @@ pub enum Event {
         bytes: Bytes,
     },
     /// A verified certificate, once each.
-    Certificate(Certificate),
+    Certificate(Statement, Bytes),
     /// The engine accepted the certification of a view, and moves to the next one.
     Certified {
         view: u64,
@@ -136,13 +137,18 @@ impl Reporter for Adapter {
     type Activity = Activity<Scheme, LibraryDigest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        self.emit(match activity {
-            Activity::Notarization(inner) => Event::Certificate(Certificate::Notarization(inner)),
-            Activity::Nullification(inner) => Event::Certificate(Certificate::Nullification(inner)),
-            Activity::Finalization(inner) => Event::Certificate(Certificate::Finalization(inner)),
-            Activity::Certification(inner) => Event::Certified { view: inner.view().get() },
+        let certificate = match activity {
+            Activity::Notarization(inner) => Certificate::Notarization(inner),
+            Activity::Nullification(inner) => Certificate::Nullification(inner),
+            Activity::Finalization(inner) => Certificate::Finalization(inner),
+            Activity::Certification(inner) => {
+                return self.emit(Event::Certified { view: inner.view().get() });
+            }
             _ => return Feedback::Ok,
-        })
+        };
+        let bytes = certificate.encode();
+        let statement = Statement::decode(&bytes).expect("the engine's own certificate decodes");
+        self.emit(Event::Certificate(statement, bytes))
     }
 }
 

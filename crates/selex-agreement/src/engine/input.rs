@@ -1,12 +1,12 @@
 //! A peer's message for the engine, with the fields that scheduling and filtering need.
 
 use bytes::Bytes;
-use commonware_codec::{Decode, DecodeExt};
-use commonware_consensus::Viewable;
-use selex_types::limits::MAX_REPLICA_COUNT;
+use commonware_codec::{Copying, ReadExt};
+use commonware_consensus::simplex::types::Proposal;
+use commonware_consensus::types::Round;
 use selex_types::{Digest, ReplicaId};
 
-use super::{Certificate, Vote};
+use super::LibraryDigest;
 use crate::wire::Channel;
 
 /// The three kinds of vote, and of certificate.
@@ -27,36 +27,19 @@ pub struct Statement {
 }
 
 impl Statement {
-    pub fn of_vote(vote: &Vote) -> Self {
-        let (kind, proposal) = match vote {
-            Vote::Notarize(vote) => (Kind::Notarize, Some(&vote.proposal)),
-            Vote::Nullify(_) => (Kind::Nullify, None),
-            Vote::Finalize(vote) => (Kind::Finalize, Some(&vote.proposal)),
+    /// Reads the start of an encoded vote or certificate. The signatures that follow are left to the
+    /// engine, since most messages are obsolete when they arrive.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (&tag, fields) = bytes.split_first()?;
+        // The library's stable encoding has the same tags for votes and for certificates.
+        let kind = *[Kind::Notarize, Kind::Nullify, Kind::Finalize].get(usize::from(tag))?;
+        let (round, digest) = if kind == Kind::Nullify {
+            (Round::read(&mut Copying(fields)).ok()?, None)
+        } else {
+            let proposal = Proposal::<LibraryDigest>::read(&mut Copying(fields)).ok()?;
+            (proposal.round, Some(Digest(proposal.payload.0)))
         };
-        let digest = proposal.map(|proposal| Digest(proposal.payload.0));
-        Self { view: vote.view().get(), kind, digest }
-    }
-
-    pub fn of_certificate(certificate: &Certificate) -> Self {
-        let (kind, proposal) = match certificate {
-            Certificate::Notarization(inner) => (Kind::Notarize, Some(&inner.proposal)),
-            Certificate::Nullification(_) => (Kind::Nullify, None),
-            Certificate::Finalization(inner) => (Kind::Finalize, Some(&inner.proposal)),
-        };
-        let digest = proposal.map(|proposal| Digest(proposal.payload.0));
-        Self { view: certificate.view().get(), kind, digest }
-    }
-
-    /// Decodes, without verifying, a message of the vote or the certificate channel.
-    pub fn decode(channel: Channel, bytes: &Bytes) -> Option<Self> {
-        match channel {
-            Channel::Vote => Some(Self::of_vote(&Vote::decode(bytes.clone()).ok()?)),
-            Channel::Certificate => {
-                let certificate = Certificate::decode_cfg(bytes.clone(), &MAX_REPLICA_COUNT);
-                Some(Self::of_certificate(&certificate.ok()?))
-            }
-            Channel::Resolver => None,
-        }
+        Some(Self { view: round.view().get(), kind, digest })
     }
 }
 
@@ -71,7 +54,8 @@ pub struct Input {
 
 impl Input {
     pub fn new(sender: ReplicaId, epoch: u64, channel: Channel, bytes: Bytes) -> Self {
-        Self { sender, epoch, channel, statement: Statement::decode(channel, &bytes), bytes }
+        let statement = Statement::decode(&bytes).filter(|_| channel != Channel::Resolver);
+        Self { sender, epoch, channel, bytes, statement }
     }
 
     /// Orders a backlog so that the engine does the least work: the newest finalization makes all

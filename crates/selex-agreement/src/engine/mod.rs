@@ -36,7 +36,6 @@ use crate::{Config, Error};
 pub type Scheme = simplex::scheme::ed25519::Scheme;
 pub type LibraryDigest = commonware_cryptography::blake3::Digest;
 pub type Vote = simplex::types::Vote<Scheme, LibraryDigest>;
-pub type Certificate = simplex::types::Certificate<Scheme, LibraryDigest>;
 
 const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(256);
 /// One step of the view clock. It expires each view timer that the library is configured with.
@@ -127,9 +126,7 @@ impl Engine {
         for event in &events {
             match event {
                 Event::Certified { view } => self.view = self.view.max(view + 1),
-                Event::Certificate(certificate) => {
-                    self.record_certificate(Statement::of_certificate(certificate));
-                }
+                Event::Certificate(statement, _) => self.record_certificate(*statement),
                 _ => {}
             }
         }

@@ -11,7 +11,7 @@ mod voting;
 use std::time::Instant;
 
 use bytes::Bytes;
-use commonware_codec::Encode;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use selex_types::{Block, Height, ReplicaSet, Timestamp};
@@ -20,7 +20,7 @@ use self::proposing::Proposal;
 use self::receiving::PeerLimits;
 use self::voting::Verification;
 use crate::chain::Chain;
-use crate::engine::{CertifyRequest, Engine, Event, Input, Statement};
+use crate::engine::{CertifyRequest, Engine, Event, Input};
 use crate::epochs::Epochs;
 use crate::equivocation::Equivocator;
 use crate::fetcher::{Fetch, Fetcher};
@@ -213,9 +213,8 @@ impl Node {
             }
             // The outbox and the summaries spread certificates more cheaply than the engine does.
             Event::Send { channel: Channel::Certificate, .. } | Event::Certified { .. } => {}
-            Event::Certificate(certificate) => {
-                let statement = Statement::of_certificate(&certificate);
-                self.outbox.add_certificate(epoch, statement, certificate.encode());
+            Event::Certificate(statement, bytes) => {
+                self.outbox.add_certificate(epoch, statement, bytes);
             }
             Event::Propose(request) => self.proposal = Some(Proposal::new(request)),
             Event::Verify(request) => self.start_verification(request),

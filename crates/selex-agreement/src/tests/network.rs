@@ -64,7 +64,7 @@ impl Links {
 
     fn monitor_vote(&mut self, instance: usize, message: &Message) {
         let Message::Engine { epoch, channel: Channel::Vote, bytes } = message else { return };
-        let vote = Statement::decode(Channel::Vote, bytes).unwrap();
+        let vote = Statement::decode(bytes).unwrap();
         self.endpoints[instance].vote_count += 1;
         let key = |kind| (instance, *epoch, vote.view, kind);
         let is_conflict = *self.votes.entry(key(vote.kind)).or_insert(vote.digest) != vote.digest

@@ -130,9 +130,15 @@ impl AppendFile {
 
     /// Asks the kernel to start writing the file, without waiting.
     pub fn start_writeback(&self) {
-        // Linux starts writeback on this advice, and evicts only pages that are already clean.
+        // POSIX_FADV_DONTNEED would start writeback too, but evicts pages that are read again.
+        // A failure shows in the later sync.
         #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+        #[allow(unsafe_code)]
+        // SAFETY: the descriptor is open, and the call accesses no memory.
+        unsafe {
+            let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
+            libc::sync_file_range(descriptor, 0, 0, libc::SYNC_FILE_RANGE_WRITE);
+        }
     }
 
     /// Makes the file's contents and its directory entry durable.

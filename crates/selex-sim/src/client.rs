@@ -53,6 +53,10 @@ impl Submission {
         }
     }
 
+    pub fn get_answer(&self) -> Option<&Answer> {
+        self.accepted.as_ref().map(|(answer, _)| answer)
+    }
+
     pub fn get_latency(&self) -> Option<Duration> {
         self.accepted.as_ref().map(|(_, time)| time.duration_since(self.sent_at))
     }
@@ -91,6 +95,13 @@ impl Cluster {
         let command = self.create_command(operation);
         let request = self.create_request(client, command);
         self.submit_request(request)
+    }
+
+    /// Submits `operation`, and runs until it is accepted as ordered.
+    #[track_caller]
+    pub fn call(&mut self, client: ClientId, operation: Operation) -> RequestResult {
+        let handle = self.submit(client, operation);
+        self.wait_for_answer(handle).get_result().clone()
     }
 
     pub fn submit_admin(&mut self, client: ClientId, command: AdminCommand) -> RequestHandle {

@@ -1,6 +1,6 @@
 //! The safety checks on what is on disk.
 
-use selex_types::{CheckpointVote, ObjectEntry, ObjectId, ReplicaSet};
+use selex_types::{CheckpointVote, ObjectEntry, ObjectId, ReplicaId, ReplicaSet};
 
 use crate::Cluster;
 use crate::node::{Node, NodeId};
@@ -18,6 +18,10 @@ impl Cluster {
         let entry = self.get_stable_snapshot().find_object(object).expect("the object exists");
         let nodes = self.members.iter().map(|&node| &self.nodes[node]);
         nodes.filter(|node| node.holds_intact_copy(entry)).map(|node| node.replica).collect()
+    }
+
+    pub fn count_stored_versions(&self, replica: ReplicaId) -> usize {
+        self.get_node(replica).disks.stores.values().map(|store| store.versions.len()).sum()
     }
 
     /// Returns the replicas that count among the f: Byzantine ones, and those that lost data.

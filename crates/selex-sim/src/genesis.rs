@@ -26,6 +26,8 @@ pub struct Options {
     /// Execution threads per worker.
     pub thread_count: u16,
     pub cache_bytes: u64,
+    /// Messages beyond this many waiting events are lost to a paused process.
+    pub queue_length: usize,
     /// The weight of each client, from [`ADMINISTRATOR`] on.
     pub client_weights: Vec<u16>,
     /// The most that a replica's clock is ahead.
@@ -44,6 +46,7 @@ impl Options {
             worker_count: 1,
             thread_count: 2,
             cache_bytes: 1 << 20,
+            queue_length: 2000,
             client_weights: vec![1; 4],
             max_clock_skew_ms: 0,
         }

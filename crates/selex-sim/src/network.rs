@@ -6,7 +6,9 @@ use rand::Rng;
 use selex_faults::Delivery;
 use selex_protocol::coordinator::{ConnectionId, Input, TICK_INTERVAL};
 use selex_protocol::worker::{self, Peer};
-use selex_types::{FetchMessage, PeerMessage, ReplicaId, ServerMessage, WorkerAddress, WorkerId};
+use selex_types::{
+    FetchMessage, PeerMessage, ReplicaId, ServerMessage, SyncResponse, WorkerAddress, WorkerId,
+};
 
 use crate::Cluster;
 use crate::client::ClientEvent;
@@ -20,6 +22,8 @@ pub struct Conditions {
     pub duplication_probability: f64,
     pub max_message_delay: Duration,
     pub max_disk_delay: Duration,
+    /// The time that a chunk of checkpoint tables takes, as on a throttled link.
+    pub chunk_delay: Duration,
 }
 
 impl Default for Conditions {
@@ -29,6 +33,7 @@ impl Default for Conditions {
             duplication_probability: 0.0,
             max_message_delay: Duration::from_millis(1),
             max_disk_delay: Duration::from_millis(4),
+            chunk_delay: Duration::ZERO,
         }
     }
 }
@@ -66,6 +71,9 @@ impl Cluster {
         let Some(Delivery { message, mut delay }) = delivery else { return };
         if !is_urgent {
             delay += self.draw_delay(TICK_INTERVAL);
+        }
+        if matches!(message, PeerMessage::SyncResponse(SyncResponse::Chunk { .. })) {
+            delay += self.conditions.chunk_delay;
         }
         let sender = self.nodes[node].replica;
         for target in self.find_linked_nodes(node, recipient) {

@@ -46,6 +46,8 @@ pub(super) struct PooledRequest {
     pub subscribers: Subscribers,
     pub arrived_at: Timestamp,
     tag: Tag,
+    /// The request's cost divided by its client's weight.
+    virtual_duration: u64,
 }
 
 #[derive(Default)]
@@ -116,8 +118,8 @@ impl Pool {
         usage.byte_count += request.get_charged_bytes();
         self.byte_count += request.get_charged_bytes();
         let start = usage.next_start.max(self.virtual_time);
-        usage.next_start =
-            start + request.get_charged_cost_us() * TAG_SCALE / u64::from(weight.max(1));
+        let virtual_duration = request.get_charged_cost_us() * TAG_SCALE / u64::from(weight.max(1));
+        usage.next_start = start + virtual_duration;
         self.arrival_count += 1;
         let tag = (start, self.arrival_count);
         // A client's tags increase, so the request is last in its lane.
@@ -126,7 +128,7 @@ impl Pool {
         }
         self.lanes.insert((lane, tag), digest);
         let (request, subscribers) = (Arc::new(request), Subscribers::default());
-        let pooled = PooledRequest { request, subscribers, arrived_at: now, tag };
+        let pooled = PooledRequest { request, subscribers, arrived_at: now, tag, virtual_duration };
         Some(self.requests.entry(digest).or_insert(pooled))
     }
 
@@ -137,7 +139,10 @@ impl Pool {
         if self.heads.remove(&(pooled.tag, lane, digest)) {
             self.heads.extend(self.find_next(lane, pooled.tag));
         }
-        self.virtual_time = self.virtual_time.max(pooled.tag.0);
+        // A request that passes its client's blocked lane has a late tag. A jump to that tag would
+        // put other clients' next requests behind the whole lane.
+        self.virtual_time =
+            pooled.tag.0.clamp(self.virtual_time, self.virtual_time + pooled.virtual_duration);
         self.byte_count -= pooled.request.get_charged_bytes();
         self.clients.entry(lane.0).or_default().byte_count -= pooled.request.get_charged_bytes();
         Some(pooled)

@@ -20,8 +20,9 @@ use super::{Action, AgreementCommand, Coordinator, Job};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(400);
 const ASK_INTERVAL_WITHOUT_STATE: Duration = Duration::from_millis(100);
-/// A transfer without progress for this long gives way to a newer checkpoint.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A transfer gives way to a newer checkpoint when f + 1 peers lack its own, or after this long
+/// without progress. A shorter time would restart the transfer forever on a slow link.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
 
 #[derive(Default)]

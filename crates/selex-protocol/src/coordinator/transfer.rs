@@ -32,21 +32,29 @@ impl Target {
     }
 }
 
-/// One partition comes from one peer, so that a mismatch identifies the liar.
-struct Download {
-    bytes: Vec<u8>,
-    requested_at: Timestamp,
-}
-
 struct Source {
-    downloads: BTreeMap<usize, Download>,
+    /// The received part of each partition. It all comes from this peer, so that a mismatch
+    /// identifies the liar. A download that has timed out goes on, since the link may just be slow.
+    downloads: BTreeMap<usize, Vec<u8>>,
+    /// The downloads that have not timed out, each with the time of its latest request.
+    requested_at: BTreeMap<usize, Timestamp>,
     timeout: Duration,
     retry_at: Timestamp,
+}
+
+impl Source {
+    fn has_room(&self, infos: &[PartitionInfo], now: Timestamp) -> bool {
+        let byte_counts = self.requested_at.keys().map(|&index| infos[index].byte_count);
+        self.retry_at <= now
+            && self.requested_at.len() < MAX_DOWNLOADS_PER_PEER
+            && byte_counts.sum::<u64>() < MAX_BYTES_IN_FLIGHT_PER_PEER
+    }
 }
 
 pub(super) struct Transfer {
     pub target: Target,
     partitions: Vec<Option<Bytes>>,
+    missing_count: usize,
     queue: VecDeque<usize>,
     sources: BTreeMap<ReplicaId, Source>,
     /// Peers whose last response was that they do not have the checkpoint.
@@ -67,11 +75,17 @@ impl Transfer {
     ) -> Self {
         let infos = target.manifest.partitions.iter().enumerate();
         let partitions: Vec<_> = infos.map(|(index, &info)| find_local(index, info)).collect();
-        let queue = (0..partitions.len()).filter(|&index| partitions[index].is_none()).collect();
-        let create_source =
-            || Source { downloads: BTreeMap::new(), timeout: FIRST_TIMEOUT, retry_at: now };
+        let queue: VecDeque<_> =
+            (0..partitions.len()).filter(|&index| partitions[index].is_none()).collect();
+        let create_source = || Source {
+            downloads: BTreeMap::new(),
+            requested_at: BTreeMap::new(),
+            timeout: FIRST_TIMEOUT,
+            retry_at: now,
+        };
         let sources = peers.iter().map(|peer| (peer, create_source())).collect();
-        Self { target, partitions, queue, sources, lacking: ReplicaSet::EMPTY, progressed_at: now }
+        let (missing_count, lacking) = (queue.len(), ReplicaSet::EMPTY);
+        Self { target, partitions, missing_count, queue, sources, lacking, progressed_at: now }
     }
 
     pub fn find_partition(&self, index: usize, info: PartitionInfo) -> Option<Bytes> {
@@ -80,39 +94,36 @@ impl Transfer {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.queue.is_empty() && self.sources.values().all(|source| source.downloads.is_empty())
+        self.missing_count == 0
     }
 
     pub fn into_parts(self) -> (Target, Vec<Bytes>) {
         (self.target, self.partitions.into_iter().flatten().collect())
     }
 
-    /// Takes back the downloads that timed out, and gives every usable peer its fill of new ones.
+    /// Queues the downloads that timed out again, and spreads the queue over the usable peers.
     pub fn request_chunks(&mut self, now: Timestamp, outbox: &mut Outbox) {
         for source in self.sources.values_mut() {
-            if source
-                .downloads
-                .values()
-                .any(|download| now > download.requested_at + source.timeout)
-            {
-                self.queue.extend(std::mem::take(&mut source.downloads).into_keys());
+            if source.requested_at.values().any(|&time| now > time + source.timeout) {
+                self.queue.extend(std::mem::take(&mut source.requested_at).into_keys());
                 source.timeout = (2 * source.timeout).min(MAX_TIMEOUT);
                 source.retry_at = now + source.timeout;
             }
         }
         let infos = &self.target.manifest.partitions;
-        for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| source.retry_at <= now)
-        {
-            let mut byte_count: u64 =
-                source.downloads.keys().map(|&index| infos[index].byte_count).sum();
-            while source.downloads.len() < MAX_DOWNLOADS_PER_PEER
-                && byte_count < MAX_BYTES_IN_FLIGHT_PER_PEER
-                && let Some(index) = self.queue.pop_front()
-            {
-                byte_count += infos[index].byte_count;
-                source.downloads.insert(index, Download { bytes: Vec::new(), requested_at: now });
-                request_chunk(outbox, peer, self.target.height(), index, 0);
+        while let Some(&index) = self.queue.front() {
+            if self.partitions[index].is_none() {
+                // Peers that have timed out come last, so that silent ones cannot take turns.
+                let usable =
+                    self.sources.iter_mut().filter(|(_, source)| source.has_room(infos, now));
+                let best =
+                    usable.min_by_key(|(_, source)| (source.timeout, source.requested_at.len()));
+                let Some((&peer, source)) = best else { return };
+                source.requested_at.insert(index, now);
+                let offset = source.downloads.entry(index).or_default().len() as u64;
+                request_chunk(outbox, peer, self.target.certificate.height, index, offset);
             }
+            self.queue.pop_front();
         }
     }
 
@@ -126,25 +137,27 @@ impl Transfer {
     ) -> Result<(), WrongChunk> {
         let index = id.partition as usize;
         let Some(source) = self.sources.get_mut(&sender) else { return Ok(()) };
-        let download = source.downloads.get_mut(&index);
-        let is_requested = |download: &&mut Download| {
-            id.height == self.target.height() && id.offset == download.bytes.len() as u64
+        let is_requested = |bytes: &&mut Vec<u8>| {
+            id.height == self.target.height() && id.offset == bytes.len() as u64
         };
-        let Some(download) = download.filter(is_requested) else { return Ok(()) };
+        let Some(bytes) = source.downloads.get_mut(&index).filter(is_requested) else {
+            return Ok(());
+        };
         let info = self.target.manifest.partitions[index];
         let remaining = (info.byte_count - id.offset) as usize;
         let (result, delay) = match chunk {
             Some(chunk) if chunk.len() == remaining.min(SYNC_CHUNK_BYTES) => {
-                download.bytes.extend_from_slice(&chunk);
-                (download.requested_at, self.progressed_at) = (now, now);
+                bytes.extend_from_slice(&chunk);
+                source.requested_at.entry(index).and_modify(|time| *time = now);
+                self.progressed_at = now;
                 self.lacking.remove(sender);
                 if chunk.len() < remaining {
-                    request_chunk(outbox, sender, id.height, index, download.bytes.len() as u64);
+                    request_chunk(outbox, sender, id.height, index, bytes.len() as u64);
                     return Ok(());
                 }
-                if PartitionInfo::compute(&download.bytes) == info {
-                    self.partitions[index] =
-                        source.downloads.remove(&index).map(|done| done.bytes.into());
+                if PartitionInfo::compute(bytes) == info {
+                    let partition = std::mem::take(bytes).into();
+                    self.finish_partition(index, partition);
                     return Ok(());
                 }
                 (Err(WrongChunk), WRONG_BYTES_DELAY)
@@ -156,8 +169,18 @@ impl Transfer {
             }
         };
         source.retry_at = now + delay;
-        self.queue.extend(std::mem::take(&mut source.downloads).into_keys());
+        source.downloads.clear();
+        self.queue.extend(std::mem::take(&mut source.requested_at).into_keys());
         result
+    }
+
+    fn finish_partition(&mut self, index: usize, partition: Bytes) {
+        self.partitions[index] = Some(partition);
+        self.missing_count -= 1;
+        for source in self.sources.values_mut() {
+            source.downloads.remove(&index);
+            source.requested_at.remove(&index);
+        }
     }
 }
 

@@ -22,9 +22,6 @@ use crate::byzantine::Behavior;
 use crate::cluster::Event;
 use crate::genesis::{Genesis, create_node_key};
 
-/// Messages from the network beyond this many waiting events are lost to a paused process.
-const MAX_PAUSED_EVENT_COUNT: usize = 2000;
-
 /// An index into [`Cluster::nodes`].
 pub(crate) type NodeId = usize;
 
@@ -190,7 +187,8 @@ impl Cluster {
         let Some(process) = process.filter(|process| process.id == id) else { return };
         match &mut process.paused_events {
             None => self.handle_node_event(node, event),
-            Some(events) if events.len() >= MAX_PAUSED_EVENT_COUNT && event.is_from_network() => {}
+            Some(events)
+                if events.len() >= self.options.queue_length && event.is_from_network() => {}
             Some(events) => events.push(event),
         }
     }

@@ -1,0 +1,101 @@
+//! Changes to the registry and the membership, and administrators' queries.
+
+use selex_faults::Faults;
+use selex_sim::{Operation, create_profile};
+use selex_types::{AdminCommand, Digest, Failure, Refusal, RequestResult, SecretKey, Sequence};
+
+use crate::*;
+
+fn run_command(cluster: &mut Cluster, caller: ClientId, command: AdminCommand) -> RequestResult {
+    let request = cluster.submit_admin(caller, command);
+    cluster.wait_for_answer(request).get_result().clone()
+}
+
+#[track_caller]
+fn assert_unauthorized(cluster: &mut Cluster, client: ClientId) {
+    let request = cluster.submit(client, Operation::write(OBJECT));
+    cluster.run_for(50 * MILLISECOND);
+    cluster.abandon(request);
+    let submission = cluster.get_submission(request);
+    assert_eq!(submission.get_answer(), None);
+    assert_eq!(
+        submission.refusals.iter().filter(|(_, reason)| *reason == Refusal::Unauthorized).count(),
+        4
+    );
+}
+
+#[test]
+fn client_is_added_revoked_and_given_a_new_key() {
+    let mut cluster = start_cluster(1);
+    let (client, new_key) = (ClientId(300), SecretKey::from_seed([9; 32]));
+    assert_unauthorized(&mut cluster, client);
+    let profile = create_profile(client);
+    run_command(&mut cluster, ADMINISTRATOR, AdminCommand::AddClient { client, profile }).unwrap();
+    cluster.call(client, Operation::write(OBJECT)).unwrap();
+    run_command(&mut cluster, ADMINISTRATOR, AdminCommand::RevokeClient { client }).unwrap();
+    assert_unauthorized(&mut cluster, client);
+    let key = new_key.public_key();
+    run_command(&mut cluster, ADMINISTRATOR, AdminCommand::RekeyClient { client, key }).unwrap();
+    cluster.wait_for_checkpoint();
+    cut_power(&mut cluster);
+    cluster.wait_until_ready(cluster.get_replicas());
+    assert_unauthorized(&mut cluster, client);
+    cluster.open_session(client, new_key);
+    cluster.call(client, Operation::write(OBJECT)).unwrap();
+}
+
+#[test]
+fn commands_and_queries_need_an_administrator() {
+    let mut cluster = start_cluster(1);
+    let result =
+        run_command(&mut cluster, CLIENT, AdminCommand::RevokeClient { client: OTHER_CLIENT });
+    assert!(matches!(result, Err(Failure::Admin(_))));
+    cluster.call(OTHER_CLIENT, Operation::read(OBJECT)).unwrap();
+    for key in [None, Some(create_client_key(CLIENT).public_key())] {
+        let response = cluster.query(ReplicaId(0), key, Query::History { first: Sequence(1) });
+        assert_eq!(response, QueryResponse::Unauthorized);
+    }
+}
+
+#[test]
+fn history_matches_the_digest_in_the_stable_checkpoint() {
+    let mut cluster = start_cluster(1);
+    cluster.run_workload(3 * SECOND, 50);
+    cluster.wait_until_settled();
+    let response =
+        query_as_administrator(&mut cluster, ReplicaId(0), Query::History { first: Sequence(1) });
+    let QueryResponse::History { records, .. } = response else { panic!("{response:?}") };
+    let digest = records.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest));
+    assert_eq!(records.len(), cluster.get_submissions().len());
+    assert_eq!(digest, cluster.get_stable_snapshot().manifest().history_digest);
+}
+
+#[test]
+fn lying_replica_is_replaced_under_load() {
+    let mut cluster = start_cluster(1);
+    cluster.add_behavior(ReplicaId(2), Faults { wrong_result: true, ..Faults::default() });
+    cluster.replace_replica(ReplicaId(2));
+    assert!(measure_max_latency(&mut cluster, 3 * SECOND) < SECOND);
+    cluster.finish_replacement();
+    assert!(measure_max_latency(&mut cluster, 3 * SECOND) < SECOND);
+    cluster.wait_until_settled();
+    assert_eq!(cluster.sum_statuses(|status| status.epoch), 4);
+    cluster.crash(ReplicaId(0), DataLoss::Wipe);
+    assert!(measure_max_latency(&mut cluster, SECOND) < SECOND);
+}
+
+#[test]
+fn certificate_with_the_vote_of_a_replaced_key_is_adopted() {
+    let mut cluster = start_cluster(1);
+    let (laggard, replaced) = (ReplicaId(0), ReplicaId(3));
+    cluster.pause(laggard);
+    cluster.run_workload(12 * SECOND, 20);
+    cluster.replace_replica(replaced);
+    cluster.finish_replacement();
+    // Without the laggard or the new member, no block follows the replaced member's last vote.
+    cluster.crash(replaced, DataLoss::None);
+    cluster.resume(laggard);
+    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    assert!(cluster.get_status(laggard).counters.state_sync_count > 0);
+}

@@ -1,0 +1,125 @@
+//! Replicas that fall behind, and outages.
+
+use selex_faults::Faults;
+use selex_sim::byzantine::FalseHeights;
+use selex_sim::{Conditions, Operation};
+
+use crate::*;
+
+const LAGGARD: ReplicaId = ReplicaId(0);
+
+/// Runs the workload until [`LAGGARD`] is ready and current, and returns how long that took.
+fn measure_rejoin_time(cluster: &mut Cluster) -> Duration {
+    let start = cluster.now();
+    cluster.run_until(10 * SECOND, |cluster| {
+        cluster.run_workload(100 * MILLISECOND, 50);
+        let (status, stable) = (cluster.get_status(LAGGARD), cluster.get_stable_snapshot());
+        let is_current = status.is_ready && status.applied_height >= stable.position().height;
+        is_current.then_some(()).ok_or("the replica is behind".into())
+    });
+    cluster.now().duration_since(start)
+}
+
+fn wipe_laggard_after_workload(cluster: &mut Cluster) {
+    cluster.run_workload(2 * SECOND, 50);
+    restart_replicas(cluster, ReplicaSet::single(LAGGARD), DataLoss::Wipe);
+}
+
+#[test]
+fn long_pause_ends_with_one_sync_and_no_replay() {
+    let mut cluster = start_cluster(1);
+    cluster.pause(LAGGARD);
+    cluster.run_workload(20 * SECOND, 100);
+    cluster.resume(LAGGARD);
+    assert!(measure_rejoin_time(&mut cluster) < 2 * SECOND);
+    let status = cluster.get_status(LAGGARD);
+    assert_eq!(status.counters.state_sync_count, 1);
+    assert!(status.counters.execution_count < 20 && status.stored_request_count < 300);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn deep_lag_with_tiny_queues_and_caches_converges() {
+    let mut cluster =
+        Cluster::start(Options { queue_length: 4, cache_bytes: 1, ..Options::new(1) });
+    cluster.pause(LAGGARD);
+    cluster.run_workload(6 * SECOND, 400);
+    assert_eq!(cluster.get_status(LAGGARD).applied_sequence.0, 0);
+    cluster.resume(LAGGARD);
+    assert!(measure_rejoin_time(&mut cluster) < 2 * SECOND);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn sync_that_outlasts_several_checkpoints_converges() {
+    let mut cluster = start_cluster(1);
+    cluster.set_conditions(Conditions { chunk_delay: 3 * SECOND, ..Conditions::default() });
+    wipe_laggard_after_workload(&mut cluster);
+    assert!(measure_rejoin_time(&mut cluster) > 3 * SECOND);
+}
+
+#[test]
+fn sync_survives_the_crash_of_each_source_in_turn() {
+    let mut cluster = start_cluster(2);
+    cluster.set_conditions(Conditions { chunk_delay: 200 * MILLISECOND, ..Conditions::default() });
+    wipe_laggard_after_workload(&mut cluster);
+    cluster.run_for(100 * MILLISECOND);
+    for source in (1..7).map(ReplicaId) {
+        assert_eq!(cluster.get_status(LAGGARD).counters.state_sync_count, 0);
+        cluster.crash(source, DataLoss::None);
+        cluster.run_for(40 * MILLISECOND);
+        cluster.resume(source);
+    }
+    cluster.crash(ReplicaId(1), DataLoss::None);
+    assert!(measure_rejoin_time(&mut cluster) < 3 * SECOND);
+}
+
+#[test]
+fn false_heights_and_wrong_tables_do_not_stall_a_sync() {
+    let mut cluster = start_cluster(3);
+    cluster.add_behavior(ReplicaId(1), Faults { wrong_object: true, ..Faults::default() });
+    cluster.add_behavior(ReplicaId(2), FalseHeights);
+    wipe_laggard_after_workload(&mut cluster);
+    assert!(measure_rejoin_time(&mut cluster) < 3 * SECOND);
+    assert!(cluster.get_status(LAGGARD).counters.state_sync_count > 0);
+    assert!(cluster.get_replicas().iter().all(|replica| cluster.get_status(replica).is_ready));
+}
+
+#[test]
+fn rolled_back_replica_catches_up() {
+    let mut cluster = start_cluster(1);
+    cluster.back_up(LAGGARD);
+    cluster.run_workload(12 * SECOND, 50);
+    restart_replicas(&mut cluster, ReplicaSet::single(LAGGARD), DataLoss::Rollback);
+    assert!(measure_rejoin_time(&mut cluster) < 2 * SECOND);
+    assert_eq!(cluster.get_status(LAGGARD).counters.state_sync_count, 1);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn service_resumes_when_one_of_three_long_absent_replicas_replaces_a_fourth() {
+    let mut cluster = start_cluster(3);
+    crash_replicas(&mut cluster, ReplicaSet::all(3), DataLoss::UnsyncedWrites);
+    cluster.run_workload(15 * SECOND, 30);
+    cluster.crash(ReplicaId(3), DataLoss::UnsyncedWrites);
+    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_submission(request).get_answer(), None);
+    cluster.resume(LAGGARD);
+    assert!(cluster.wait_for_all_answers() < 3 * SECOND);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn recovery_after_a_long_outage_is_quick() {
+    let mut cluster = start_cluster(1);
+    cluster.run_workload(SECOND, 200);
+    cluster.partition(ReplicaSet::all(2));
+    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(120 * SECOND);
+    assert_eq!(cluster.get_submission(request).get_answer(), None);
+    cluster.restore_links();
+    assert!(cluster.wait_for_all_answers() < SECOND);
+    cluster.crash(LAGGARD, DataLoss::None);
+    assert!(measure_max_latency(&mut cluster, 2 * SECOND) < SECOND);
+}

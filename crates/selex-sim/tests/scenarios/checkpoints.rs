@@ -1,0 +1,121 @@
+//! What checkpoints guarantee to be on disk, and what they discard.
+
+use selex_sim::byzantine::{FalseClaims, Traffic, Withhold};
+use selex_sim::{Conditions, Operation, RequestHandle};
+use selex_types::{FaultKind, SyncRequest, SyncResponse};
+
+use crate::*;
+
+#[test]
+fn substitute_holds_the_changes_of_a_maintainer_that_withholds_its_votes() {
+    let mut cluster = start_cluster(3);
+    let ranking = cluster.rank_replicas(OBJECT);
+    cluster.add_behavior(ranking[0], Withhold::entirely(Traffic::CheckpointVotes));
+    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.get_holders(OBJECT).contains(ranking[4]));
+    cluster.wait_until_demoted(ReplicaSet::single(ranking[0]));
+    let demoted = cluster.get_status(ranking[1]).demoted;
+    assert_eq!(demoted, [(ranking[0], FaultKind::MissingCheckpointVotes)]);
+}
+
+#[test]
+fn false_claims_of_three_maintainers_leave_a_correct_holder() {
+    let mut cluster = start_cluster(3);
+    let (liars, honest) = (get_ranked(&cluster, 0..3), cluster.rank_replicas(OBJECT)[3]);
+    liars.iter().for_each(|liar| cluster.add_behavior(liar, FalseClaims));
+    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    cluster.run_for(100 * MILLISECOND);
+    let response =
+        query_as_administrator(&mut cluster, honest, Query::Sync(SyncRequest::Checkpoint));
+    let QueryResponse::Sync(SyncResponse::Checkpoint { certificate, .. }) = response else {
+        panic!()
+    };
+    assert!(certificate.votes.iter().any(|vote| vote.body.holds_all.count_members() == 11));
+    cut_power(&mut cluster);
+    crash_replicas(&mut cluster, liars, DataLoss::Wipe);
+    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+}
+
+#[test]
+fn power_loss_while_a_checkpoint_is_stable_on_only_some_replicas() {
+    let mut cluster = start_cluster(3);
+    cluster.wait_for_checkpoint();
+    let write = |object| cluster.submit(CLIENT, Operation::write(ObjectId(object)));
+    let requests: Vec<RequestHandle> = (0..20).map(write).collect();
+    cluster.wait_for_all_answers();
+    cluster
+        .set_conditions(Conditions { max_disk_delay: 100 * MILLISECOND, ..Conditions::default() });
+    cluster.run_until(5 * SECOND, |cluster| {
+        match cluster.sum_statuses(|status| u64::from(status.stable_sequence.0 == 20)) {
+            3..=7 => Ok(()),
+            count => Err(format!("the checkpoint is stable on {count} replicas")),
+        }
+    });
+    cut_power(&mut cluster);
+    for request in requests {
+        let expected = cluster.get_submission(request).get_answer().cloned();
+        cluster.resubmit(request);
+        assert_eq!(cluster.wait_for_answer(request).get_answer(), expected.as_ref());
+    }
+    cluster.wait_until_settled();
+}
+
+/// The simulation compares each vote with the voter's synced writes, and each root with the model.
+#[test]
+fn power_loss_at_every_step_of_a_checkpoint_loses_nothing() {
+    let mut cluster = Cluster::start(Options { checkpoint_interval_ms: 300, ..Options::new(1) });
+    cluster
+        .set_conditions(Conditions { max_disk_delay: 50 * MILLISECOND, ..Conditions::default() });
+    for offset in (0..300).step_by(10) {
+        cluster.wait_for_checkpoint();
+        cluster.run_workload((100 + offset) * MILLISECOND, 100);
+        cut_power(&mut cluster);
+    }
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn storage_levels_off_while_one_replica_is_silent() {
+    let mut cluster = start_cluster(1);
+    cluster.pause(ReplicaId(3));
+    for _ in 0..30 {
+        cluster.run_workload(SECOND, 100);
+        for replica in (0..3).map(ReplicaId) {
+            assert!(cluster.get_status(replica).stored_request_count < 300);
+            assert!(cluster.count_stored_versions(replica) < 3 * 50);
+        }
+    }
+    assert!(cluster.get_stable_snapshot().position().sequence.0 > 2500);
+    cluster.resume(ReplicaId(3));
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn crash_before_pruning_leaves_no_superseded_version() {
+    let mut cluster = start_cluster(1);
+    let maintainer = cluster.rank_replicas(OBJECT)[0];
+    let initial_count = cluster.count_stored_versions(maintainer);
+    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(cluster.count_stored_versions(maintainer), initial_count + 1);
+    cut_power(&mut cluster);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn leased_versions_stay_until_the_lease_expires() {
+    let mut cluster = start_cluster(1);
+    let maintainer = cluster.rank_replicas(OBJECT)[0];
+    let initial_count = cluster.count_stored_versions(maintainer);
+    let lease = Query::LeaseObjects(cluster.get_status(maintainer).stable_height);
+    let response = query_as_administrator(&mut cluster, maintainer, lease);
+    assert_eq!(response, QueryResponse::LeaseObjects { is_granted: true });
+    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(55 * SECOND);
+    assert_eq!(cluster.count_stored_versions(maintainer), initial_count + 1);
+    cluster.wait_until_settled();
+}

@@ -1,0 +1,71 @@
+//! Who is demoted, and who returns.
+
+use selex_faults::Faults;
+use selex_sim::byzantine::{FalseHeights, FalseReports};
+
+use crate::*;
+
+#[test]
+fn liar_is_demoted_executes_nothing_and_returns_once_it_is_correct() {
+    let mut cluster = start_cluster(1);
+    let liar = ReplicaId(2);
+    cluster.add_behavior(liar, Faults { wrong_result: true, ..Faults::default() });
+    cluster.run_workload(5 * SECOND, 50);
+    assert_eq!(cluster.get_demoted(), ReplicaSet::single(liar));
+    let execution_count = cluster.get_status(liar).counters.execution_count;
+    cluster.run_workload(2 * SECOND, 50);
+    assert_eq!(cluster.get_status(liar).counters.execution_count, execution_count);
+    cluster.make_correct(liar);
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn replica_that_voted_for_false_heights_returns() {
+    let mut cluster = start_cluster(1);
+    cluster.add_behavior(ReplicaId(2), FalseHeights);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_demoted(), ReplicaSet::single(ReplicaId(2)));
+    cluster.make_correct(ReplicaId(2));
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn f_false_reporters_demote_no_one_until_they_go_silent() {
+    let mut cluster = start_cluster(2);
+    let accusers = ReplicaSet::all(2);
+    accusers.iter().for_each(|accuser| cluster.add_behavior(accuser, FalseReports));
+    cluster.run_workload(6 * SECOND, 20);
+    let standings = &cluster.get_stable_snapshot().control().standings;
+    assert!(standings[2..].iter().all(|standing| standing.reports.len() == 2));
+    assert!(standings[2..].iter().all(|standing| standing.demotion_count == 0));
+    crash_replicas(&mut cluster, accusers, DataLoss::None);
+    cluster.wait_until_demoted(accusers);
+}
+
+#[test]
+fn silent_replicas_displace_demoted_correct_ones() {
+    let mut cluster = start_cluster(2);
+    let (faulty, correct) = (get_ranked(&cluster, 0..2), get_ranked(&cluster, 2..4));
+    // Repeated demotions make the backoff outlast the end of the test.
+    for _ in 0..4 {
+        cluster.wait_until_demoted(ReplicaSet::EMPTY);
+        cluster.partition(correct);
+        cluster.wait_until_demoted(correct);
+        cluster.restore_links();
+    }
+    cluster.run_for(SECOND);
+    crash_replicas(&mut cluster, faulty, DataLoss::None);
+    assert!(cluster.wait_until_demoted(faulty) < 4 * SECOND);
+}
+
+#[test]
+fn two_copies_of_one_key_count_once() {
+    let mut cluster = start_cluster(1);
+    let liar = cluster.rank_replicas(OBJECT)[0];
+    cluster.add_twin(liar, cluster.get_replicas());
+    cluster.add_behavior(liar, Faults { equivocate: true, ..Faults::default() });
+    measure_max_latency(&mut cluster, 5 * SECOND);
+    assert_eq!(cluster.sum_statuses(|status| u64::from(status.counters.execution_count > 0)), 5);
+    cluster.make_correct(liar);
+    cluster.wait_until_settled();
+}

@@ -1,0 +1,135 @@
+//! Executors that are silent, lie or withhold.
+
+use selex_faults::Faults;
+use selex_sim::Operation;
+use selex_sim::byzantine::{Traffic, Withhold};
+use selex_types::AccessMode;
+
+use crate::*;
+
+fn count_escalations(cluster: &Cluster) -> u64 {
+    cluster.sum_statuses(|status| status.counters.escalated_request_count)
+}
+
+#[test]
+fn substitute_fetches_only_the_requested_object() {
+    let mut cluster = start_cluster(3);
+    let ranking = cluster.rank_replicas(OBJECT);
+    cluster.crash(ranking[0], DataLoss::None);
+    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    let key = cluster.get_stable_snapshot().find_object(OBJECT).unwrap().key();
+    assert_eq!(cluster.take_fetches(), [(ranking[4], key)]);
+}
+
+#[test]
+fn three_colluding_maintainers_are_outvoted() {
+    let mut cluster = start_cluster(3);
+    let liars = get_ranked(&cluster, 0..3);
+    for liar in liars.iter() {
+        cluster.add_behavior(liar, Faults { wrong_result: true, ..Faults::default() });
+    }
+    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let submission = cluster.wait_for_answer(request);
+    let wrong_reply = submission.replies.iter().find(|(_, senders)| *senders == liars).unwrap();
+    assert_ne!(submission.get_answer(), Some(&wrong_reply.0));
+    assert!(count_escalations(&cluster) >= 3);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn wrong_object_bytes_are_rejected() {
+    let mut cluster = start_cluster(3);
+    let (liars, distant) = (get_ranked(&cluster, 0..3), find_distant_object(&cluster));
+    for liar in liars.iter() {
+        cluster.add_behavior(liar, Faults { wrong_object: true, ..Faults::default() });
+    }
+    cluster.call(CLIENT, Operation::write(distant)).unwrap();
+    cluster.call(CLIENT, Operation::new(AccessMode::Read, [OBJECT, distant])).unwrap();
+    cluster.run_for(100 * MILLISECOND);
+    assert!(
+        cluster.get_replicas().iter().any(|replica| {
+            !cluster.get_status(replica).suspected.intersection(liars).is_empty()
+        })
+    );
+}
+
+#[test]
+fn receipts_sent_to_only_some_replicas_reach_the_others_by_query() {
+    let mut cluster = start_cluster(3);
+    let recipients = get_ranked(&cluster, 5..10);
+    let withhold = Withhold { traffic: Traffic::Receipts, recipients, delay: None };
+    cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], withhold);
+    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(30 * MILLISECOND);
+    assert_eq!(cluster.sum_statuses(|status| status.uncertified_request_count), 5);
+    cluster.run_for(200 * MILLISECOND);
+    assert_eq!(cluster.sum_statuses(|status| status.uncertified_request_count), 0);
+}
+
+#[test]
+fn withheld_replies_are_replaced_by_polling() {
+    let mut cluster = start_cluster(3);
+    for executor in get_ranked(&cluster, 0..3).iter() {
+        cluster.add_behavior(executor, Withhold::entirely(Traffic::Replies));
+    }
+    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    assert!(cluster.wait_for_answer(request).get_latency() < Some(150 * MILLISECOND));
+    assert_eq!(count_escalations(&cluster), 0);
+}
+
+#[test]
+fn receipts_just_inside_the_timeout_do_not_raise_it() {
+    let mut cluster = start_cluster(3);
+    for laggard in get_ranked(&cluster, 0..2).iter() {
+        let delay = Some(60 * MILLISECOND);
+        cluster.add_behavior(laggard, Withhold { delay, ..Withhold::entirely(Traffic::Receipts) });
+    }
+    assert!(measure_max_latency(&mut cluster, 5 * SECOND) < 400 * MILLISECOND);
+    let counters = cluster.get_status(cluster.rank_replicas(OBJECT)[9]).counters;
+    assert!(counters.certification_wait_us / counters.certified_request_count > 30_000);
+    assert_eq!(counters.demotion_count, 0);
+    cluster.crash(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+    let request = cluster.submit(CLIENT, Operation::read(OBJECT));
+    assert!(cluster.wait_for_answer(request).get_latency() < Some(200 * MILLISECOND));
+}
+
+#[test]
+fn certified_version_that_no_holder_delivers_is_rebuilt() {
+    let mut cluster = start_cluster(1);
+    let ranking = cluster.rank_replicas(OBJECT);
+    cluster.add_behavior(ranking[0], Withhold::entirely(Traffic::Objects));
+    cluster.wait_for_checkpoint();
+    for _ in 0..3 {
+        cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    }
+    cluster.run_for(50 * MILLISECOND);
+    cluster.crash_worker(ranking[1], cluster.get_workers(ranking[1])[0]);
+    cluster.resume(ranking[1]);
+    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    assert!(cluster.sum_statuses(|status| status.counters.replayed_request_count) >= 3);
+}
+
+#[test]
+fn faulty_replicas_add_little_latency_once_they_are_known() {
+    let none = Faults::default();
+    for faults in [
+        None,
+        Some(Faults { slow: true, ..none }),
+        Some(Faults { wrong_result: true, ..none }),
+        Some(Faults { wrong_object: true, ..none }),
+        Some(Faults { withhold: true, ..none }),
+        Some(Faults { equivocate: true, ..none }),
+    ] {
+        let mut cluster = start_cluster(2);
+        cluster.run_workload(3 * SECOND, 20);
+        for replica in get_ranked(&cluster, 0..2).iter() {
+            match faults {
+                Some(faults) => cluster.add_behavior(replica, faults),
+                None => cluster.pause(replica),
+            }
+        }
+        let onset = measure_max_latency(&mut cluster, 3 * SECOND);
+        let steady = measure_max_latency(&mut cluster, 3 * SECOND);
+        assert!(onset < SECOND && steady < 400 * MILLISECOND, "{faults:?}: {onset:?}, {steady:?}");
+    }
+}

@@ -1,0 +1,69 @@
+//! Who executes a request without faults, in each mode.
+
+use selex_sim::{Ending, Operation, SHARED_OBJECT};
+use selex_types::{AccessMode, ExecutionMode, Failure};
+
+use crate::*;
+
+fn start_in_mode(execution: ExecutionMode) -> Cluster {
+    Cluster::start(Options { execution, ..Options::new(2) })
+}
+
+/// Writes two objects with different maintainers, then reads both in one request.
+fn run_cross_object_request(cluster: &mut Cluster) {
+    let objects = [OBJECT, find_distant_object(cluster)];
+    for object in objects {
+        cluster.call(CLIENT, Operation::write(object)).unwrap();
+    }
+    cluster.call(CLIENT, Operation::new(AccessMode::Read, objects)).unwrap();
+    cluster.run_for(100 * MILLISECOND);
+}
+
+#[test]
+fn selective_mode_executes_on_f_plus_1_replicas_and_fetches_other_inputs() {
+    let mut cluster = start_in_mode(ExecutionMode::Selective);
+    run_cross_object_request(&mut cluster);
+    assert_eq!(cluster.sum_statuses(|status| status.counters.execution_count), 3 * 3);
+    assert_eq!(cluster.sum_statuses(|status| status.counters.replayed_request_count), 0);
+    assert_eq!(cluster.take_fetches().len(), 3);
+}
+
+#[test]
+fn replay_mode_executes_on_all_maintainers_and_rebuilds_other_inputs() {
+    let mut cluster = start_in_mode(ExecutionMode::Replay);
+    run_cross_object_request(&mut cluster);
+    assert_eq!(cluster.sum_statuses(|status| status.counters.replayed_request_count), 6);
+    assert_eq!(cluster.sum_statuses(|status| status.counters.execution_count), 3 * 6);
+    assert!(cluster.take_fetches().iter().all(|(_, key)| key.version.0 == 0));
+}
+
+#[test]
+fn full_mode_executes_everywhere_and_fetches_nothing() {
+    let mut cluster = start_in_mode(ExecutionMode::Full);
+    cluster.call(CLIENT, Operation::new(AccessMode::Write, (0..8).map(ObjectId))).unwrap();
+    cluster.wait_for_checkpoint();
+    assert_eq!(cluster.sum_statuses(|status| status.counters.execution_count), 7);
+    assert_eq!(cluster.take_fetches(), []);
+}
+
+#[test]
+fn shared_write_reaches_every_replica_without_a_fetch() {
+    let mut cluster = start_cluster(1);
+    cluster.call(CLIENT, Operation::write(SHARED_OBJECT)).unwrap();
+    cluster.wait_until_settled();
+    assert_eq!(cluster.get_holders(SHARED_OBJECT), cluster.get_replicas());
+    assert_eq!(cluster.take_fetches(), []);
+}
+
+#[test]
+fn service_error_and_panic_are_outcomes_that_change_no_bytes() {
+    let mut cluster = start_cluster(1);
+    let initial = cluster.get_stable_snapshot().find_object(OBJECT).unwrap();
+    for ending in [Ending::Error, Ending::Panic] {
+        let result = cluster.call(CLIENT, Operation { ending, ..Operation::write(OBJECT) });
+        assert!(matches!(result, Err(Failure::Service(_))));
+    }
+    cluster.wait_for_checkpoint();
+    let entry = cluster.get_stable_snapshot().find_object(OBJECT).unwrap();
+    assert_eq!((entry.version.0, entry.digest), (2, initial.digest));
+}

@@ -1,0 +1,72 @@
+//! Scripted scenarios. The simulation checks safety throughout each of them, and all durations are
+//! in simulated time.
+
+mod administration;
+mod admission;
+mod catch_up;
+mod checkpoints;
+mod demotion;
+mod escalation;
+mod execution;
+mod repair;
+mod sessions;
+mod workers;
+
+use std::time::Duration;
+
+use selex_sim::{ADMINISTRATOR, Cluster, DataLoss, Options, Submission, create_client_key};
+use selex_types::{ClientId, ObjectId, Query, QueryResponse, ReplicaId, ReplicaSet};
+
+const CLIENT: ClientId = ClientId(1);
+const OTHER_CLIENT: ClientId = ClientId(2);
+/// An object of three pages.
+const OBJECT: ObjectId = ObjectId(7);
+const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+fn start_cluster(max_faults: usize) -> Cluster {
+    Cluster::start(Options::new(max_faults))
+}
+
+/// Returns the replicas at these positions in the ranking of [`OBJECT`]. Its maintainers are first.
+fn get_ranked(cluster: &Cluster, ranks: std::ops::Range<usize>) -> ReplicaSet {
+    cluster.rank_replicas(OBJECT)[ranks].iter().copied().collect()
+}
+
+/// Returns an object that has no maintainer in common with [`OBJECT`].
+fn find_distant_object(cluster: &Cluster) -> ObjectId {
+    let maintainers = cluster.get_maintainers(OBJECT);
+    let is_distant =
+        |&object: &ObjectId| cluster.get_maintainers(object).intersection(maintainers).is_empty();
+    (0..40).map(ObjectId).find(is_distant).unwrap()
+}
+
+fn crash_replicas(cluster: &mut Cluster, replicas: ReplicaSet, loss: DataLoss) {
+    replicas.iter().for_each(|replica| cluster.crash(replica, loss));
+}
+
+fn restart_replicas(cluster: &mut Cluster, replicas: ReplicaSet, loss: DataLoss) {
+    crash_replicas(cluster, replicas, loss);
+    replicas.iter().for_each(|replica| cluster.resume(replica));
+}
+
+fn cut_power(cluster: &mut Cluster) {
+    let replicas = cluster.get_replicas();
+    restart_replicas(cluster, replicas, DataLoss::UnsyncedWrites);
+}
+
+/// Runs the random workload to its last answer, and returns the longest wait.
+fn measure_max_latency(cluster: &mut Cluster, duration: Duration) -> Duration {
+    let first = cluster.get_submissions().len();
+    cluster.run_workload(duration, 50);
+    cluster.wait_for_all_answers();
+    cluster.get_submissions()[first..].iter().filter_map(Submission::get_latency).max().unwrap()
+}
+
+fn query_as_administrator(
+    cluster: &mut Cluster,
+    replica: ReplicaId,
+    query: Query,
+) -> QueryResponse {
+    cluster.query(replica, Some(create_client_key(ADMINISTRATOR).public_key()), query)
+}

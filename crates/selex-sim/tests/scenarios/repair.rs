@@ -1,0 +1,98 @@
+//! Lost and damaged data.
+
+use selex_sim::byzantine::{Behavior, Rewritten, Sender};
+use selex_sim::{Damage, Operation};
+use selex_types::FetchMessage;
+
+use crate::*;
+
+/// Exchanges no objects, and so never completes a repair.
+#[derive(Debug)]
+struct NoFetches;
+
+impl Behavior for NoFetches {
+    fn rewrite_fetch_message(
+        &self,
+        _: &mut Sender,
+        _: ReplicaId,
+        _: FetchMessage,
+    ) -> Rewritten<FetchMessage> {
+        None
+    }
+}
+
+#[test]
+fn three_of_four_maintainers_lose_their_disks() {
+    let mut cluster = start_cluster(3);
+    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    let wiped = get_ranked(&cluster, 0..3);
+    restart_replicas(&mut cluster, wiped, DataLoss::Wipe);
+    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 3..4));
+    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.wait_until_settled();
+    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 0..4));
+}
+
+#[test]
+fn every_replica_is_wiped_in_turn_under_load() {
+    let mut cluster = start_cluster(3);
+    for group in [0..3, 3..6, 6..9, 9..10] {
+        let wiped = get_ranked(&cluster, group);
+        restart_replicas(&mut cluster, wiped, DataLoss::Wipe);
+        cluster.run_workload(2 * SECOND, 50);
+        cluster.wait_until_repaired();
+        assert!(
+            wiped.iter().all(|replica| cluster.get_status(replica).counters.state_sync_count > 0)
+        );
+    }
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn former_maintainers_keep_their_copies_until_the_present_ones_are_complete() {
+    let mut cluster = start_cluster(2);
+    let (absent, holders) = (get_ranked(&cluster, 0..2), get_ranked(&cluster, 2..5));
+    crash_replicas(&mut cluster, absent, DataLoss::Wipe);
+    cluster.wait_until_demoted(absent);
+    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    for replica in absent.iter() {
+        cluster.add_behavior(replica, NoFetches);
+        cluster.resume(replica);
+    }
+    cluster.wait_until_demoted(ReplicaSet::EMPTY);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_holders(OBJECT), holders);
+    absent.iter().for_each(|replica| cluster.make_correct(replica));
+    cluster.wait_until_settled();
+    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 0..3));
+}
+
+#[test]
+fn buckets_of_a_long_absent_replica_are_replicated_again() {
+    let mut cluster = start_cluster(1);
+    cluster.crash(cluster.rank_replicas(OBJECT)[0], DataLoss::Wipe);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 1..2));
+    cluster.run_for(40 * SECOND);
+    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 1..3));
+}
+
+#[test]
+fn damaged_object_is_found_and_repaired() {
+    for (damage, is_read) in [Damage::Unreadable, Damage::WrongBytes]
+        .map(|damage| [(damage, false), (damage, true)])
+        .concat()
+    {
+        let mut cluster = start_cluster(1);
+        let maintainer = cluster.rank_replicas(OBJECT)[0];
+        cluster.damage_object(maintainer, OBJECT, damage);
+        if is_read {
+            cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+        }
+        cluster.wait_until_settled();
+        assert!(cluster.get_status(maintainer).worker_counters.damaged_object_count > 0);
+        assert!(cluster.get_holders(OBJECT).contains(maintainer));
+    }
+}

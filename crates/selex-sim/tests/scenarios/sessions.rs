@@ -1,0 +1,165 @@
+//! Exactly-once requests, and clients that break the rules.
+
+use selex_sim::byzantine::ForcedProposal;
+use selex_sim::{Conditions, Operation};
+use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REPLY_BYTES, MAX_SESSION_COUNT};
+use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody, RequestNumber};
+
+use crate::*;
+
+fn count_ordered_requests(cluster: &mut Cluster) -> u64 {
+    cluster.wait_for_checkpoint();
+    cluster.get_stable_snapshot().position().sequence.0
+}
+
+#[test]
+fn duplicate_gets_the_first_reply_after_a_checkpoint_a_restart_and_a_placement_change() {
+    let mut cluster = start_cluster(1);
+    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let expected = cluster.wait_for_answer(request).get_result().clone();
+    let demote_maintainer = |cluster: &mut Cluster| {
+        let maintainer = get_ranked(cluster, 0..1);
+        crash_replicas(cluster, maintainer, DataLoss::None);
+        cluster.wait_until_demoted(maintainer);
+    };
+    for change in
+        [|cluster: &mut Cluster| cluster.run_for(3 * SECOND), cut_power, demote_maintainer]
+    {
+        change(&mut cluster);
+        cluster.resubmit(request);
+        assert_eq!(*cluster.wait_for_answer(request).get_result(), expected);
+    }
+    assert_eq!(count_ordered_requests(&mut cluster), 1);
+}
+
+#[test]
+fn request_that_a_leader_proposes_again_takes_effect_once() {
+    let mut cluster = start_cluster(1);
+    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let request = cluster.wait_for_answer(request).request.clone();
+    cluster.add_behavior(ReplicaId(0), ForcedProposal(vec![request; 2]));
+    assert_eq!(count_ordered_requests(&mut cluster), 1);
+    // The second request acknowledges the first, whose reply is then discarded.
+    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    assert_eq!(count_ordered_requests(&mut cluster), 2);
+}
+
+#[test]
+fn retry_after_a_lost_attempt_or_lost_replies_gets_a_result() {
+    let mut cluster = start_cluster(1);
+    let total_loss = Conditions { loss_probability: 1.0, ..Conditions::default() };
+    for is_attempt_lost in [true, false] {
+        cluster.set_conditions(if is_attempt_lost { total_loss } else { Conditions::default() });
+        let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+        cluster.set_conditions(total_loss);
+        cluster.run_for(250 * MILLISECOND);
+        assert_eq!(cluster.get_submission(request).replies, []);
+        cluster.set_conditions(Conditions::default());
+        assert!(cluster.wait_for_answer(request).get_result().is_ok());
+    }
+    assert_eq!(count_ordered_requests(&mut cluster), 2);
+}
+
+#[test]
+fn only_one_of_two_requests_with_one_number_takes_effect() {
+    let mut cluster = start_cluster(1);
+    let first = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let command = cluster.create_command(Operation::write(OBJECT));
+    let second = cluster
+        .submit_body(RequestBody { command, ..cluster.get_submission(first).request.body.clone() });
+    cluster.wait_for_all_answers();
+    let answers = [first, second].map(|request| cluster.get_submission(request).get_answer());
+    assert!(answers.contains(&Some(&Answer::NumberReused)));
+    assert_eq!(count_ordered_requests(&mut cluster), 1);
+}
+
+#[test]
+fn acknowledged_request_does_not_execute_again() {
+    let mut cluster = start_cluster(1);
+    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    cluster.wait_for_answer(request);
+    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.resubmit(request);
+    assert_eq!(cluster.wait_for_answer(request).get_answer(), Some(&Answer::Acknowledged));
+}
+
+#[test]
+fn session_flood_evicts_only_the_flooder_and_its_sessions_never_execute_again() {
+    let mut cluster = start_cluster(1);
+    let [own, other] =
+        [CLIENT, OTHER_CLIENT].map(|client| cluster.submit(client, Operation::write(OBJECT)));
+    cluster.wait_for_all_answers();
+    for _ in 0..2 * MAX_SESSION_COUNT {
+        cluster.open_session(CLIENT, create_client_key(CLIENT));
+        cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    }
+    cluster.resubmit(own);
+    cluster.resubmit(other);
+    assert_eq!(cluster.wait_for_answer(own).get_answer(), Some(&Answer::SessionExpired));
+    assert!(cluster.wait_for_answer(other).get_result().is_ok());
+    let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
+    assert_eq!(tables[CLIENT.0 as usize][&CLIENT].sessions.len(), MAX_SESSION_COUNT);
+}
+
+#[test]
+fn unknown_objects_cost_no_execution_and_no_state() {
+    let mut cluster = start_cluster(1);
+    let objects: Vec<ObjectId> = (1000..33_000).map(ObjectId).collect();
+    for objects in objects.chunks(MAX_ACCESS_COUNT) {
+        cluster.submit(CLIENT, Operation::new(AccessMode::Write, objects.iter().copied()));
+    }
+    cluster.wait_until_settled();
+    let mut results = cluster.get_submissions().iter().map(Submission::get_result);
+    assert!(results.all(|result| matches!(result, Err(Failure::UnknownObject(_)))));
+    assert_eq!(cluster.sum_statuses(|status| status.counters.execution_count), 0);
+    assert_eq!(cluster.get_stable_snapshot().iter_objects().count(), 41);
+}
+
+#[test]
+fn object_creation_ends_at_the_quota() {
+    let mut cluster = start_cluster(1);
+    let create =
+        |objects: std::ops::Range<u64>| Operation::new(AccessMode::Create, objects.map(ObjectId));
+    cluster.call(CLIENT, create(100..104)).unwrap();
+    cluster.call(CLIENT, create(100..104)).unwrap();
+    assert_eq!(
+        cluster.call(CLIENT, create(104..105)),
+        Err(Failure::ObjectQuotaExceeded { quota: 4 })
+    );
+    cluster.call(OTHER_CLIENT, create(104..105)).unwrap();
+}
+
+#[test]
+fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
+    let mut cluster = start_cluster(1);
+    let operation =
+        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
+    let requests: Vec<_> = (0..70).map(|_| cluster.submit(CLIENT, operation.clone())).collect();
+    cluster.run_for(SECOND);
+    let refused = requests.iter().map(|&request| cluster.get_submission(request));
+    let refused: Vec<_> = refused.filter(|submission| submission.accepted.is_none()).collect();
+    assert!(refused.len() >= 6 && refused[0].refusals[0].1 == Refusal::Overloaded);
+    let first_refused: RequestNumber = refused[0].request.body.id.number;
+    let body = RequestBody {
+        acknowledged: first_refused,
+        command: Command::Acknowledge,
+        ..refused[0].request.body.clone()
+    };
+    cluster.submit_body(body);
+    cluster.wait_for_all_answers();
+}
+
+#[test]
+fn forged_or_malformed_request_is_never_ordered() {
+    let mut cluster = start_cluster(1);
+    let command = cluster.create_command(Operation::write(OBJECT));
+    let mut forged = cluster.create_request(CLIENT, command);
+    forged.signature.0[0] ^= 1;
+    let malformed = cluster.create_request(CLIENT, Command::Service("garbage".into()));
+    for request in [forged, malformed] {
+        cluster.add_behavior(ReplicaId(0), ForcedProposal(vec![request.clone()]));
+        let request = cluster.submit_request(request);
+        assert!(matches!(cluster.wait_for_answer(request).get_answer(), Some(Answer::Invalid(_))));
+        assert_eq!(count_ordered_requests(&mut cluster), 0);
+    }
+}

@@ -1,0 +1,30 @@
+//! Replicas that span several workers.
+
+use selex_types::WorkerId;
+
+use crate::*;
+
+#[test]
+fn dead_worker_in_each_of_five_replicas_does_not_stop_the_service() {
+    let mut cluster = Cluster::start(Options { worker_count: 5, ..Options::new(3) });
+    cluster.run_workload(2 * SECOND, 50);
+    for index in 0..5 {
+        cluster.crash_worker(ReplicaId(index), WorkerId(index.into()));
+    }
+    assert!(measure_max_latency(&mut cluster, 3 * SECOND) < 500 * MILLISECOND);
+    cluster.wait_until_repaired();
+    assert_eq!(cluster.sum_statuses(|status| status.worker_count.into()), 45);
+    assert_eq!(cluster.sum_statuses(|status| status.counters.demotion_count), 0);
+}
+
+#[test]
+fn buckets_move_to_an_added_worker_and_survive_the_loss_of_the_first() {
+    let mut cluster = start_cluster(1);
+    cluster.add_worker(ReplicaId(0));
+    cluster.run_workload(2 * SECOND, 50);
+    cluster.wait_until_settled();
+    cluster.destroy_worker(ReplicaId(0), WorkerId(0));
+    assert!(cluster.count_stored_versions(ReplicaId(0)) > 0);
+    assert!(measure_max_latency(&mut cluster, 2 * SECOND) < 500 * MILLISECOND);
+    cluster.wait_until_settled();
+}

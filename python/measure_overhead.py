@@ -1,53 +1,76 @@
-"""Measures the package on the sample state of `selex init`, like the gateway's example of the same
-name. Usage: python -P measure_overhead.py CLUSTER_DIRECTORY
+"""Measures the package on the sample state of `selex init`.
+
+Usage: python -P measure_overhead.py CLUSTER_DIRECTORY
+
+Start it together with the gateway's example of the same name, whose direct calls are the baseline
+for latency. Throughput is measured once that example has finished.
 """
 
 import asyncio
-import contextlib
 import random
 import statistics
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import selex
 
-DURATION_S = 2
+LATENCY_DURATION_S = 15
+PAUSE_S = 10
+THROUGHPUT_DURATION_S = 3
+PACED_CALLER_COUNT = 20
 CONCURRENT_CALL_COUNT = 500
-# Replicas answer an invalid request without ordering it.
-INVALID = selex.GetGroupMargin(portfolios=[])
 
 
-async def measure_latency(client: selex.Client | selex.AsyncClient) -> float:
-    end, latencies = time.perf_counter() + DURATION_S, []
-    while (start := time.perf_counter()) < end:
-        with contextlib.suppress(selex.RejectedError):
-            if isinstance(client, selex.AsyncClient):
-                await client.call(INVALID)
-            else:
-                client.call(INVALID)
-        latencies.append(time.perf_counter() - start)
-    return statistics.median(latencies)
+def choose_operation() -> selex.GetMargin:
+    return selex.GetMargin(portfolio=random.randrange(100))
 
 
-async def count_calls(client: selex.AsyncClient) -> int:
-    end, call_count = time.perf_counter() + DURATION_S, 0
+def repeat_blocking_calls(client: selex.Client) -> list[float]:
+    end, latencies = time.perf_counter() + LATENCY_DURATION_S, []
     while time.perf_counter() < end:
-        await client.call(selex.GetMargin(portfolio=random.randrange(100)))
-        call_count += 1
-    return call_count
-
-
-async def main(directory: Path) -> None:
-    key_file = directory / "clients/clearing-house-2.key"
-    with selex.Client(directory, key_file) as blocking:
-        print(f"blocking: unordered p50 {await measure_latency(blocking) * 1e6:.0f} us")
-    async with selex.AsyncClient(directory, key_file) as client:
-        print(f"asyncio: unordered p50 {await measure_latency(client) * 1e6:.0f} us")
+        time.sleep(random.random() / 10)
         start = time.perf_counter()
-        counts = await asyncio.gather(*(count_calls(client) for _ in range(CONCURRENT_CALL_COUNT)))
-        print(f"asyncio: {sum(counts) / (time.perf_counter() - start):.0f} requests/s")
+        client.call(choose_operation())
+        latencies.append(time.perf_counter() - start)
+    return latencies
+
+
+async def repeat_calls(client: selex.AsyncClient, is_paced: bool) -> list[float]:
+    duration_s = LATENCY_DURATION_S if is_paced else THROUGHPUT_DURATION_S
+    end, latencies = time.perf_counter() + duration_s, []
+    while time.perf_counter() < end:
+        if is_paced:
+            await asyncio.sleep(random.random() / 10)
+        start = time.perf_counter()
+        await client.call(choose_operation())
+        latencies.append(time.perf_counter() - start)
+    return latencies
+
+
+async def run_callers(client: selex.AsyncClient, is_paced: bool) -> list[list[float]]:
+    count = PACED_CALLER_COUNT if is_paced else CONCURRENT_CALL_COUNT
+    return await asyncio.gather(*(repeat_calls(client, is_paced) for _ in range(count)))
+
+
+def print_latency(name: str, runs: list[list[float]]) -> None:
+    latencies = [latency for run in runs for latency in run]
+    print(f"{name}: {len(latencies)} calls, p50 {statistics.median(latencies) * 1e3:.2f}ms")
+
+
+def main(directory: Path) -> None:
+    key_file = directory / "clients/clearing-house-2.key"
+    blocking, client = selex.Client(directory, key_file), selex.AsyncClient(directory, key_file)
+    with ThreadPoolExecutor(PACED_CALLER_COUNT) as pool:
+        blocking_runs = pool.map(repeat_blocking_calls, [blocking] * PACED_CALLER_COUNT)
+        print_latency("asyncio", asyncio.run(run_callers(client, is_paced=True)))
+        print_latency("blocking", list(blocking_runs))
+    time.sleep(PAUSE_S)
+    start = time.perf_counter()
+    call_count = sum(map(len, asyncio.run(run_callers(client, is_paced=False))))
+    print(f"asyncio: {call_count / (time.perf_counter() - start):.0f} requests/s")
 
 
 if __name__ == "__main__":
-    asyncio.run(main(Path(sys.argv[1])))
+    main(Path(sys.argv[1]))

@@ -49,6 +49,7 @@ pub(crate) struct Tracker {
     policy: PollPolicy,
     /// A moving average of the time to acceptance.
     typical_latency: Duration,
+    last_accepted_at: Option<Instant>,
     connected: ReplicaSet,
     /// Describes the latest failure of a connection.
     connection_error: String,
@@ -65,6 +66,7 @@ impl Tracker {
             timers: BTreeSet::new(),
             policy: PollPolicy::new(),
             typical_latency: Duration::ZERO,
+            last_accepted_at: None,
             connected: ReplicaSet::EMPTY,
             connection_error: String::new(),
             statistics: Statistics::default(),
@@ -82,7 +84,7 @@ impl Tracker {
 
     pub fn submit_request(&mut self, request: PreparedRequest, waiter: Waiter, now: Instant) {
         let digest = request.digest();
-        let poll_due_at = now + MIN_SILENCE_DELAY.max(4 * self.typical_latency);
+        let poll_due_at = now + MIN_SILENCE_DELAY;
         let pending = self.pending.entry(digest).or_insert_with(|| {
             self.outbox.push((self.connected, request.submit_frame().clone()));
             Pending::new(request, now, poll_due_at)
@@ -167,6 +169,7 @@ impl Tracker {
             self.policy.adapt_delay(poll_age);
         }
         self.typical_latency = (self.typical_latency * 63 + (now - pending.submitted_at)) / 64;
+        self.last_accepted_at = Some(now);
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(!pending.polled.is_empty());
         self.statistics.wrong_answer_count += liars.len() as u64;
@@ -256,17 +259,30 @@ impl Tracker {
             }
         }
         if pending.poll_due_at <= now {
-            // Later polls include the replicas that have answered, since their answers can change.
-            let is_first = pending.polled_at.is_none();
-            let skipped = if is_first { pending.get_answered() } else { ReplicaSet::EMPTY };
-            let recipients = self.connected.difference(skipped).difference(pending.refusing);
-            self.outbox.push((recipients, encode_poll(&pending.request)));
-            pending.polled = pending.polled.union(recipients);
-            pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));
+            if !self.is_probably_queued(pending, now) {
+                self.send_poll(pending, now);
+            }
             let delay = (now - pending.submitted_at).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY);
             let delay = add_jitter(delay.max(self.get_paced_delay()), pending.request.digest());
             pending.poll_due_at = now + delay;
         }
+    }
+
+    /// Returns whether other requests are being accepted after similar waits.
+    fn is_probably_queued(&self, pending: &Pending, now: Instant) -> bool {
+        pending.first_answer_at.is_none()
+            && now - pending.submitted_at < 4 * self.typical_latency
+            && self.last_accepted_at.is_some_and(|time| now - time < MAX_SILENCE_DELAY)
+    }
+
+    fn send_poll(&mut self, pending: &mut Pending, now: Instant) {
+        // Later polls include the replicas that have answered, since their answers can change.
+        let is_first = pending.polled_at.is_none();
+        let skipped = if is_first { pending.get_answered() } else { ReplicaSet::EMPTY };
+        let recipients = self.connected.difference(skipped).difference(pending.refusing);
+        self.outbox.push((recipients, encode_poll(&pending.request)));
+        pending.polled = pending.polled.union(recipients);
+        pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));
     }
 
     fn get_paced_delay(&self) -> Duration {
@@ -294,4 +310,37 @@ fn encode_poll(request: &PreparedRequest) -> Bytes {
 /// Scales `delay` by 0.75 to 1.25, so that requests refused together do not return together.
 fn add_jitter(delay: Duration, digest: Digest) -> Duration {
     delay.mul_f64(0.75 + f64::from(digest.0[0]) / 512.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{ClientId, ClusterId, SecretKey, Sequence};
+
+    use super::*;
+    use crate::Identity;
+
+    #[test]
+    fn growing_queue_causes_few_polls() {
+        const REQUEST_COUNT: usize = 4000;
+        let identity = Identity::new(ClusterId([0; 16]), ClientId(1), SecretKey::generate());
+        let mut tracker = Tracker::new(Quorums { replica_count: 4 });
+        ReplicaSet::all(4).iter().for_each(|replica| tracker.handle_connected(replica));
+        let (start, mut requests) = (Instant::now(), Vec::new());
+        // Requests arrive at twice the rate at which they are answered.
+        for tick in 0..2 * REQUEST_COUNT {
+            let now = start + Duration::from_millis(tick as u64);
+            if tick < REQUEST_COUNT {
+                let request = identity.prepare_request(Bytes::new());
+                let (result, receiver) = tokio::sync::oneshot::channel();
+                requests.push((request.digest(), receiver));
+                let waiter = Waiter { result, timeout: Duration::MAX, deadline: None };
+                tracker.submit_request(request, waiter, now);
+            }
+            let answer = Answer::Ordered { sequence: Sequence(1), result: Ok(Bytes::new()) };
+            tracker.handle_answer(ReplicaId(tick as u8 % 2), requests[tick / 2].0, answer, now);
+            tracker.handle_timeouts(now);
+        }
+        let Statistics { answered_count, polled_count, .. } = tracker.statistics;
+        assert_eq!((answered_count, polled_count), (REQUEST_COUNT as u64, 0));
+    }
 }

@@ -2,8 +2,8 @@
 //!
 //! Usage: `measure_overhead CLUSTER_DIRECTORY GATEWAY_ADDRESS`
 //!
-//! Latency is measured with an invalid request, which replicas answer without ordering it. It takes
-//! the whole path but agreement, whose pacing would hide the difference.
+//! For latency, all routes are used at the same time and at random moments, so that they see the
+//! same blocks. For throughput, each route runs alone in a closed loop.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -14,7 +14,9 @@ use selex_margin::Operation;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-const DURATION: Duration = Duration::from_secs(2);
+const LATENCY_DURATION: Duration = Duration::from_secs(15);
+const THROUGHPUT_DURATION: Duration = Duration::from_secs(3);
+const ROUTES: [Route; 3] = [Route::Direct, Route::Gateway, Route::GatewayWithKey];
 const CONCURRENT_CALL_COUNT: usize = 500;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,23 +33,33 @@ struct Target {
 }
 
 impl Target {
-    /// Calls in a closed loop, and returns each call's latency.
-    async fn repeat_calls(&self, route: Route, is_valid: bool) -> anyhow::Result<Vec<Duration>> {
+    /// Returns the latency of each call of `caller_count` callers.
+    async fn run_callers(
+        &self,
+        route: Route,
+        caller_count: usize,
+        is_paced: bool,
+    ) -> anyhow::Result<Vec<Duration>> {
+        let callers = (0..caller_count).map(|_| self.repeat_calls(route, is_paced));
+        Ok(futures::future::try_join_all(callers).await?.concat())
+    }
+
+    async fn repeat_calls(&self, route: Route, is_paced: bool) -> anyhow::Result<Vec<Duration>> {
         let mut socket = TcpStream::connect(&self.address).await?;
-        let (end, mut latencies) = (Instant::now() + DURATION, Vec::new());
+        let end = Instant::now() + if is_paced { LATENCY_DURATION } else { THROUGHPUT_DURATION };
+        let mut latencies = Vec::new();
         while Instant::now() < end {
-            let operation = match is_valid {
-                true => Operation::GetMargin { portfolio: rand::random_range(0..100) },
-                false => Operation::GetGroupMargin { portfolios: Vec::new() },
-            };
+            if is_paced {
+                tokio::time::sleep(Duration::from_millis(rand::random_range(0..100))).await;
+            }
+            let operation = Operation::GetMargin { portfolio: rand::random_range(0..100) };
             let start = Instant::now();
-            let is_accepted = match route {
-                Route::Direct => self.client.call(&self.identity, operation.encode()).await.is_ok(),
+            match route {
+                Route::Direct => drop(self.client.call(&self.identity, operation.encode()).await?),
                 _ => {
                     post_operation(&mut socket, &operation, route == Route::GatewayWithKey).await?
                 }
-            };
-            ensure!(is_accepted == is_valid, "unexpected outcome of {operation:?}");
+            }
             latencies.push(start.elapsed());
         }
         Ok(latencies)
@@ -58,7 +70,7 @@ async fn post_operation(
     socket: &mut TcpStream,
     operation: &Operation,
     has_key: bool,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<()> {
     let body = serde_json::to_string(operation)?;
     let key_header = if has_key { "Idempotency-Key" } else { "Unused-Key" };
     let request = format!(
@@ -72,7 +84,8 @@ async fn post_operation(
     while !response.ends_with(b"}") {
         ensure!(socket.read_buf(&mut response).await? > 0, "the gateway closed the connection");
     }
-    Ok(response.starts_with(b"HTTP/1.1 200"))
+    ensure!(response.starts_with(b"HTTP/1.1 200"), "{}", String::from_utf8_lossy(&response));
+    Ok(())
 }
 
 fn get_median(mut latencies: Vec<Duration>) -> Duration {
@@ -87,16 +100,14 @@ async fn main() -> anyhow::Result<()> {
     let client = Client::open(&directory, ClientOptions::default())?;
     let identity = client.load_identity(&directory.join("clients/clearing-house-1.key"))?;
     let target = Target { client, identity, address: get_argument(2)? };
-    for route in [Route::Direct, Route::Gateway, Route::GatewayWithKey] {
-        let unordered_p50 = get_median(target.repeat_calls(route, false).await?);
-        let callers = (0..CONCURRENT_CALL_COUNT).map(|_| target.repeat_calls(route, true));
+    let runs = ROUTES.map(|route| target.run_callers(route, 20, true));
+    for (route, latencies) in ROUTES.iter().zip(futures::future::try_join_all(runs).await?) {
+        println!("{route:?}: {} calls, p50 {:.2?}", latencies.len(), get_median(latencies));
+    }
+    for route in ROUTES {
         let start = Instant::now();
-        let latencies = futures::future::try_join_all(callers).await?.concat();
-        let rate = latencies.len() as f64 / start.elapsed().as_secs_f64();
-        let p50 = get_median(latencies);
-        println!(
-            "{route:?}: unordered p50 {unordered_p50:.0?}; {rate:.0} requests/s at p50 {p50:.1?}"
-        );
+        let call_count = target.run_callers(route, CONCURRENT_CALL_COUNT, false).await?.len();
+        println!("{route:?}: {:.0} requests/s", call_count as f64 / start.elapsed().as_secs_f64());
     }
     println!("{:?}", target.client.get_statistics());
     Ok(())

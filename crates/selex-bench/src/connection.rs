@@ -17,8 +17,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long to wait for the last f replicas of a cluster that something else runs.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
-/// One thread drives the connections, and the others sign requests.
-const MAX_THREAD_COUNT: usize = 4;
 
 pub struct Connection {
     pub client: Client,
@@ -28,10 +26,9 @@ pub struct Connection {
 impl Connection {
     pub fn open(cluster: &Cluster) -> anyhow::Result<Self> {
         let cores = cluster.cores.generator.clone();
-        let core_count = std::thread::available_parallelism()?.get();
-        let core_count = if cores.is_empty() { core_count / 2 } else { cores.len() };
+        // The client is one task, and requests are signed on another thread.
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(core_count.clamp(1, MAX_THREAD_COUNT))
+            .worker_threads(1)
             .thread_name("generator")
             .on_thread_start(move || pin_thread(&cores))
             .enable_all()

@@ -1,12 +1,15 @@
 //! Sends requests at their scheduled times, whether or not earlier ones have been answered.
 
 use std::collections::HashMap;
+use std::iter::from_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::mpsc::unbounded;
+use futures::{StreamExt, stream};
 use selex_checker::{Acceptance, Action, RequestRecord};
 use selex_client::{CallError, Client, Identity, PreparedRequest, Rejection};
 use selex_margin::list_standard_clients;
@@ -19,8 +22,10 @@ use crate::cluster::Cluster;
 use crate::recording::{RequestKind, RequestSample};
 use crate::traffic::ScheduledRequest;
 
-/// The shortest sleep between sends. It bounds the wake-ups and system calls at high rates.
-const MIN_SLEEP: Duration = Duration::from_micros(100);
+/// Requests that are scheduled this close together are sent at the time of the last one, which
+/// bounds the system calls at high rates. The delay counts as part of their waits.
+const BATCH_WINDOW_US: u64 = 400;
+const MAX_BATCH_SIZE: usize = 64;
 const MAX_SLEEP: Duration = Duration::from_millis(20);
 
 /// What became of one transmission of a request.
@@ -108,7 +113,7 @@ impl RequestSender {
         Completion { record, was_refused, error }
     }
 
-    /// Blocks until each request's time and starts a task for it, until `stop` is cancelled.
+    /// Blocks until each request's time and hands it to the runtime, until `stop` is cancelled.
     /// The runtime's own timers have a resolution of a millisecond, so this needs its own thread.
     pub fn send_on_schedule(
         self: &Arc<Self>,
@@ -117,26 +122,46 @@ impl RequestSender {
         stop: &CancellationToken,
         results: Sender<(RequestSample, Completion)>,
     ) {
-        for request in requests {
-            loop {
-                if stop.is_cancelled() {
-                    return;
-                }
-                match self.clock.get_duration_until(request.scheduled_us) {
-                    Duration::ZERO => break,
-                    remaining => std::thread::sleep(remaining.clamp(MIN_SLEEP, MAX_SLEEP)),
-                }
+        let (batches, receiver) = unbounded::<Vec<(ScheduledRequest, Call)>>();
+        // One task starts a whole batch, so that the client writes it to each connection at once.
+        let sender = self.clone();
+        runtime.spawn(async move {
+            let calls = receiver.flat_map(stream::iter);
+            let send = |(request, call)| sender.send_scheduled(request, call, &results);
+            calls.for_each_concurrent(None, send).await;
+        });
+        let mut requests = requests.peekable();
+        while let Some(first) = requests.peek() {
+            let end_us = (first.scheduled_us + BATCH_WINDOW_US).max(self.clock.get_time_us());
+            let batch = from_fn(|| requests.next_if(|request| request.scheduled_us <= end_us));
+            let batch = Vec::from_iter(batch.take(MAX_BATCH_SIZE).map(|request| {
+                let call = self.prepare_call(request.client, request.payload.clone());
+                (request, call)
+            }));
+            let send_time_us = batch.last().map_or(0, |(request, _)| request.scheduled_us);
+            if !self.sleep_until(send_time_us, stop) || batches.unbounded_send(batch).is_err() {
+                return;
             }
-            runtime.spawn(self.clone().send_scheduled(request, results.clone()));
         }
     }
 
+    /// Returns false as soon as `stop` is cancelled.
+    fn sleep_until(&self, time_us: u64, stop: &CancellationToken) -> bool {
+        while !stop.is_cancelled() {
+            match self.clock.get_duration_until(time_us) {
+                Duration::ZERO => return true,
+                remaining => std::thread::sleep(remaining.min(MAX_SLEEP)),
+            }
+        }
+        false
+    }
+
     async fn send_scheduled(
-        self: Arc<Self>,
+        &self,
         mut request: ScheduledRequest,
-        results: Sender<(RequestSample, Completion)>,
+        call: Call,
+        results: &Sender<(RequestSample, Completion)>,
     ) {
-        let call = self.prepare_call(request.client, request.payload.clone());
         loop {
             let completion = self.send_call(&call, Duration::MAX).await;
             let sample = self.create_sample(&request, &completion.record, completion.was_refused);

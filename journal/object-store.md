@@ -30,7 +30,7 @@ each page once. With 50,000 objects of 200 KB it opens in 195 ms and the process
 
 **Decision.** Writes alone cost the libraries 31 and 41 ms on (a), over the budget, against 9.7 ms. fjall's loads are six
 to eight times slower, and redb writes 15 times its payload on (b). I wrote the page log while the library runs were still
-going, so this table confirms the choice rather than preceding it. The price is about 1,100 lines, and an index in memory.
+going, so this table confirms the choice rather than preceding it. The price is about 1,300 lines, and an index in memory.
 
 **Misses.** With 300 loads a second the page log takes 0.044 core, not 0.02; a load is 25 reads and hashes. The bulk loader
 reached 280 to 435 MB/s, where `dd` with `fsync` reached 287 MB/s on the same busy disk, so 16 GB takes 40 to 60 s there.

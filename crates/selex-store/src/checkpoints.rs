@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::{
-    Certificate, Manifest, ObjectEntry, ObjectId, PartitionInfo, Snapshot, StableCheckpoint, decode, encode,
-    iter_object_table, update_object_table,
+    Certificate, Manifest, ObjectEntry, ObjectId, PartitionInfo, Snapshot, StableCheckpoint,
+    decode, encode, iter_object_table, update_object_table,
 };
 
 use crate::directory::Directory;

@@ -122,15 +122,6 @@ impl ObjectStore {
         self.apply_change(Writer::sync)
     }
 
-    /// Deletes exactly the version `key`.
-    pub fn remove(&self, key: ObjectVersion) -> Result<()> {
-        self.apply_change(|writer| {
-            let freed_bytes =
-                writer.remove_versions(key.object, |stored| stored.sequence == key.version);
-            writer.compact(freed_bytes)
-        })
-    }
-
     /// Deletes every version that is older than its object's version in `keys`.
     pub fn prune(&self, keys: &[ObjectVersion]) -> Result<()> {
         self.apply_change(|writer| {

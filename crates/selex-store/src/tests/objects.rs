@@ -44,9 +44,9 @@ fn list_versions(store: &ObjectStore) -> Vec<u64> {
 #[test]
 fn load_returns_the_newest_version_at_or_below_the_key() {
     let (_directory, store) = create_three_versions();
-    store.remove(create_key(7, 2)).unwrap();
-    let expected = Loaded::Found { version: Sequence(1), object: create_object(&[1, 2]) };
-    assert_eq!(store.load(create_key(7, 2)).unwrap(), expected);
+    store.write(create_key(7, 9), &create_object(&[5])).unwrap();
+    let expected = Loaded::Found { version: Sequence(3), object: create_object(&[4, 3]) };
+    assert_eq!(store.load(create_key(7, 8)).unwrap(), expected);
     assert_eq!(store.load(create_key(7, 0)).unwrap(), Loaded::Absent);
     assert_eq!(store.load(create_key(8, 100)).unwrap(), Loaded::Absent);
 }

@@ -33,9 +33,11 @@ pub(crate) struct Pending {
     pub polled: ReplicaSet,
     /// When the first poll after an answer left.
     pub polled_at: Option<Instant>,
+    /// The time of the latest poll of any kind, or else of the submission.
+    pub last_polled_at: Instant,
     pub poll_due_at: Instant,
     pub retry_due_at: Option<Instant>,
-    pub retry_count: u32,
+    pub retried_at: Option<Instant>,
     /// This request's key in the tracker's timers.
     pub timer: Instant,
 }
@@ -54,9 +56,10 @@ impl Pending {
             resubmitted: ReplicaSet::EMPTY,
             polled: ReplicaSet::EMPTY,
             polled_at: None,
+            last_polled_at: now,
             poll_due_at,
             retry_due_at: None,
-            retry_count: 0,
+            retried_at: None,
             timer: now,
         }
     }
@@ -105,9 +108,9 @@ impl Pending {
     }
 
     /// Returns the replicas to which the request is sent again now.
-    pub fn start_retry(&mut self) -> ReplicaSet {
+    pub fn start_retry(&mut self, now: Instant) -> ReplicaSet {
         self.retry_due_at = None;
-        self.retry_count += 1;
+        self.retried_at = Some(now);
         self.resubmitted = ReplicaSet::EMPTY;
         std::mem::take(&mut self.refusing)
     }

@@ -1,8 +1,9 @@
 //! When to poll for a request that has some replies, but not f + 1 matching ones.
 //!
 //! The missing executor is either slow or withholds its reply. A poll helps only in the second
-//! case, where other replicas already believe the outcome and answer at once. So the delay grows
-//! with each poll that did not help, and shrinks otherwise, until few requests poll in vain.
+//! case, where other replicas already believe the outcome and answer at once. The delay grows
+//! with each poll and shrinks otherwise, until few requests poll. It stops growing while all polls
+//! help, so an executor that withholds cannot raise it beyond the spread of the correct ones.
 //!
 //! A replica that contradicts an accepted answer or ignores a poll is suspected for a while, and
 //! requests do not wait long for it.
@@ -19,8 +20,10 @@ const MAX_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const SUSPECT_DELAY: Duration = Duration::from_millis(4);
 /// A poll helped if the request was accepted this soon after it.
 const HELPFUL_POLL_LATENCY: Duration = Duration::from_millis(3);
+/// The delay grows only for this many requests after a poll that did not help.
+const GROWTH_WINDOW: u32 = 100;
 const DELAY_GROWTH: f64 = 0.05;
-/// The share of requests that poll in vain once the delay has settled.
+/// The share of requests that poll once the delay has settled.
 const TARGET_POLL_SHARE: f64 = 0.025;
 
 /// How long after a request's acceptance a correct replica may take to answer its poll.
@@ -30,6 +33,7 @@ const MAX_WATCHED_COUNT: usize = 256;
 
 pub(crate) struct PollPolicy {
     pub delay: Duration,
+    remaining_growth_window: u32,
     /// The replicas that still owe the answer to a poll, for a sample of accepted requests.
     watched: HashMap<Digest, ReplicaSet>,
     watch_deadlines: VecDeque<(Instant, Digest)>,
@@ -40,6 +44,7 @@ impl PollPolicy {
     pub fn new() -> Self {
         Self {
             delay: MIN_DELAY,
+            remaining_growth_window: 0,
             watched: HashMap::new(),
             watch_deadlines: VecDeque::new(),
             suspected_until: HashMap::new(),
@@ -49,7 +54,13 @@ impl PollPolicy {
     /// Adapts the delay to an accepted request that polled `poll_age` ago, if at all.
     pub fn adapt_delay(&mut self, poll_age: Option<Duration>) {
         let was_in_vain = poll_age.is_some_and(|age| age > HELPFUL_POLL_LATENCY);
-        let change = if was_in_vain { DELAY_GROWTH } else { -DELAY_GROWTH * TARGET_POLL_SHARE };
+        self.remaining_growth_window = if was_in_vain {
+            GROWTH_WINDOW
+        } else {
+            self.remaining_growth_window.saturating_sub(1)
+        };
+        let is_growing = poll_age.is_some() && self.remaining_growth_window > 0;
+        let change = if is_growing { DELAY_GROWTH } else { -DELAY_GROWTH * TARGET_POLL_SHARE };
         self.delay = self.delay.mul_f64(1.0 + change).clamp(MIN_DELAY, MAX_DELAY);
     }
 
@@ -102,6 +113,13 @@ mod tests {
             });
             assert!(poll_count.count() < 1000, "mean spread {mean_spread_ms} ms");
         }
+    }
+
+    #[test]
+    fn polls_that_help_do_not_raise_the_delay() {
+        let mut policy = PollPolicy::new();
+        (0..1000).for_each(|_| policy.adapt_delay(Some(Duration::from_millis(1))));
+        assert_eq!(policy.delay, MIN_DELAY);
     }
 
     #[test]

@@ -24,9 +24,9 @@ use crate::{CallError, PreparedRequest, Uncertainty};
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_SILENCE_DELAY: Duration = Duration::from_millis(250);
-const MAX_SILENCE_DELAY: Duration = Duration::from_secs(2);
-/// Backoffs stretch with the number of outstanding requests, so that repeated retries and polls
-/// each stay near this rate.
+const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
+/// With many outstanding requests, repeated retries and polls are each postponed to stay near this
+/// rate. The decision is repeated at each backoff, so they resume as soon as the backlog is gone.
 const RETRIES_PER_SECOND: u32 = 4000;
 
 /// Totals since a client was created.
@@ -131,6 +131,7 @@ impl Tracker {
             let result = pending.convert_answer(answer, self.quorums);
             return self.accept_result(digest, senders, result, now);
         }
+        let is_first_answer = pending.first_answer_at.is_none();
         let first_answer_at = *pending.first_answer_at.get_or_insert(now);
         if pending.polled_at.is_none() {
             let disconnected = self.quorums.all().difference(self.connected);
@@ -142,7 +143,8 @@ impl Tracker {
             } else {
                 first_answer_at + self.policy.delay
             };
-            pending.poll_due_at = pending.poll_due_at.min(due_at);
+            pending.poll_due_at =
+                if is_first_answer { due_at } else { pending.poll_due_at.min(due_at) };
             update_timer(&mut self.timers, pending);
         }
     }
@@ -183,7 +185,6 @@ impl Tracker {
         reason: Refusal,
         now: Instant,
     ) {
-        let paced_delay = self.get_paced_delay();
         let Some(pending) = self.pending.get_mut(&digest) else {
             return self.policy.handle_late_message(replica, digest);
         };
@@ -198,11 +199,7 @@ impl Tracker {
                 pending.finish(Err(CallError::Unauthorized { client }));
             }
         } else if pending.retry_due_at.is_none() {
-            // The first retry is not paced, so one client's backlog barely delays the others.
-            let delay = match pending.retry_count {
-                0 => MIN_RETRY_DELAY,
-                _ => (now - pending.submitted_at).min(MAX_RETRY_DELAY).max(paced_delay),
-            };
+            let delay = (now - pending.submitted_at).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
             pending.retry_due_at = Some(now + add_jitter(delay, digest));
             update_timer(&mut self.timers, pending);
         }
@@ -246,25 +243,42 @@ impl Tracker {
     }
 
     fn send_due_messages(&mut self, pending: &mut Pending, now: Instant) {
+        let digest = pending.request.digest();
+        let pace =
+            add_jitter(Duration::from_secs(self.pending.len() as u64) / RETRIES_PER_SECOND, digest);
         if pending.retry_due_at.is_some_and(|due_at| due_at <= now) {
-            self.statistics.retry_count += 1;
-            let recipients = pending.start_retry();
-            if pending.was_refused(self.quorums) {
-                let acknowledgement = pending.request.prepare_acknowledgement();
-                self.outbox.extend(acknowledgement.map(|frame| (self.connected, frame)));
-            }
-            self.outbox.push((recipients, pending.request.submit_frame().clone()));
-            if pending.polled_at.is_some() {
-                self.outbox.push((recipients, encode_poll(&pending.request)));
+            // The first retry is not paced, so one client's backlog barely delays the others.
+            match pending.retried_at.map(|retried_at| retried_at + pace).filter(|&time| time > now)
+            {
+                Some(allowed_at) => {
+                    pending.retry_due_at = Some(allowed_at.min(now + MAX_RETRY_DELAY))
+                }
+                None => self.send_retry(pending, now),
             }
         }
         if pending.poll_due_at <= now {
-            if !self.is_probably_queued(pending, now) {
+            let is_missing_answers =
+                pending.first_answer_at.is_some() && pending.polled_at.is_none();
+            let is_allowed =
+                now - pending.last_polled_at >= pace && !self.is_probably_queued(pending, now);
+            if is_missing_answers || is_allowed {
                 self.send_poll(pending, now);
             }
             let delay = (now - pending.submitted_at).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY);
-            let delay = add_jitter(delay.max(self.get_paced_delay()), pending.request.digest());
-            pending.poll_due_at = now + delay;
+            pending.poll_due_at = now + add_jitter(delay, digest);
+        }
+    }
+
+    fn send_retry(&mut self, pending: &mut Pending, now: Instant) {
+        self.statistics.retry_count += 1;
+        if pending.was_refused(self.quorums) {
+            let acknowledgement = pending.request.prepare_acknowledgement();
+            self.outbox.extend(acknowledgement.map(|frame| (self.connected, frame)));
+        }
+        let recipients = pending.start_retry(now);
+        self.outbox.push((recipients, pending.request.submit_frame().clone()));
+        if pending.polled_at.is_some() {
+            self.outbox.push((recipients, encode_poll(&pending.request)));
         }
     }
 
@@ -272,7 +286,7 @@ impl Tracker {
     fn is_probably_queued(&self, pending: &Pending, now: Instant) -> bool {
         pending.first_answer_at.is_none()
             && now - pending.submitted_at < 4 * self.typical_latency
-            && self.last_accepted_at.is_some_and(|time| now - time < MAX_SILENCE_DELAY)
+            && self.last_accepted_at.is_some_and(|time| now - time < MIN_SILENCE_DELAY)
     }
 
     fn send_poll(&mut self, pending: &mut Pending, now: Instant) {
@@ -282,11 +296,8 @@ impl Tracker {
         let recipients = self.connected.difference(skipped).difference(pending.refusing);
         self.outbox.push((recipients, encode_poll(&pending.request)));
         pending.polled = pending.polled.union(recipients);
+        pending.last_polled_at = now;
         pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));
-    }
-
-    fn get_paced_delay(&self) -> Duration {
-        Duration::from_secs(self.pending.len() as u64) / RETRIES_PER_SECOND
     }
 
     fn remove_request(&mut self, digest: Digest) -> Option<Pending> {
@@ -313,34 +324,4 @@ fn add_jitter(delay: Duration, digest: Digest) -> Duration {
 }
 
 #[cfg(test)]
-mod tests {
-    use selex_types::{ClientId, ClusterId, SecretKey, Sequence};
-
-    use super::*;
-    use crate::Identity;
-
-    #[test]
-    fn growing_queue_causes_few_polls() {
-        const REQUEST_COUNT: usize = 4000;
-        let identity = Identity::new(ClusterId([0; 16]), ClientId(1), SecretKey::generate());
-        let mut tracker = Tracker::new(Quorums { replica_count: 4 });
-        ReplicaSet::all(4).iter().for_each(|replica| tracker.handle_connected(replica));
-        let (start, mut requests) = (Instant::now(), Vec::new());
-        // Requests arrive at twice the rate at which they are answered.
-        for tick in 0..2 * REQUEST_COUNT {
-            let now = start + Duration::from_millis(tick as u64);
-            if tick < REQUEST_COUNT {
-                let request = identity.prepare_request(Bytes::new());
-                let (result, receiver) = tokio::sync::oneshot::channel();
-                requests.push((request.digest(), receiver));
-                let waiter = Waiter { result, timeout: Duration::MAX, deadline: None };
-                tracker.submit_request(request, waiter, now);
-            }
-            let answer = Answer::Ordered { sequence: Sequence(1), result: Ok(Bytes::new()) };
-            tracker.handle_answer(ReplicaId(tick as u8 % 2), requests[tick / 2].0, answer, now);
-            tracker.handle_timeouts(now);
-        }
-        let Statistics { answered_count, polled_count, .. } = tracker.statistics;
-        assert_eq!((answered_count, polled_count), (REQUEST_COUNT as u64, 0));
-    }
-}
+mod tests;

@@ -36,6 +36,8 @@ const ONSET_POLL_LEAD_S: f64 = 0.015;
 const PROBE_GAP_US: u64 = 300_000;
 /// How long after the traffic faulty replicas may take to be repaired. The report omits later times.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// A backlog may drain for this many stall timeouts after its phases, however slowly it shrinks.
+const DRAIN_TIMEOUT_FACTOR: u32 = 5;
 const MAX_ERROR_COUNT: usize = 20;
 
 /// What a measurement needs besides its cluster.
@@ -63,6 +65,8 @@ pub struct Measurement<'a> {
     next_second: u64,
     scheduled_phase_count: u64,
     last_progress_at: Instant,
+    /// The end of the scheduled phases, or the last time that a fault was active if that is later.
+    drain_start_us: u64,
     initial_cpu_us: u64,
 }
 
@@ -81,6 +85,7 @@ impl<'a> Measurement<'a> {
             next_second: 0,
             scheduled_phase_count: 0,
             last_progress_at: Instant::now(),
+            drain_start_us: 0,
             initial_cpu_us: get_own_cpu_us(),
         }
     }
@@ -159,6 +164,7 @@ impl<'a> Measurement<'a> {
         let requests = schedule.iter().flat_map(|phase| Traffic::new(phase, &state));
         let requests = requests.filter(|request| share.contains(request.client));
         let end_us = schedule.last().map_or(0, |phase| phase.interval.end_us);
+        self.drain_start_us = end_us;
         let (results, receiver) = channel();
         let stop = sender.abandonment.child_token();
         std::thread::scope(|scope| {
@@ -251,9 +257,9 @@ impl<'a> Measurement<'a> {
         let faults = self.setup.injector.list_active_faults();
         if outstanding_count == 0 || !faults.is_empty() {
             self.last_progress_at = Instant::now();
-        } else if self.last_progress_at.elapsed() > self.setup.stall_timeout {
-            let timeout = self.setup.stall_timeout;
-            self.record_error(format!("no request was accepted for {timeout:?}"));
+            self.drain_start_us = self.drain_start_us.max(elapsed_s * MICROSECONDS_PER_S);
+        } else if let Some(cause) = self.find_expired_timeout() {
+            self.record_error(cause);
             self.setup.sender.abandonment.cancel();
         }
         if elapsed_s > 0 {
@@ -261,6 +267,17 @@ impl<'a> Measurement<'a> {
                 SecondProgress::compute(&self.recording, elapsed_s, outstanding_count, faults);
             (self.setup.report_progress)(Progress::Second(second));
         }
+    }
+
+    fn find_expired_timeout(&self) -> Option<String> {
+        let stall_timeout = self.setup.stall_timeout;
+        if self.last_progress_at.elapsed() > stall_timeout {
+            return Some(format!("no request was accepted for {stall_timeout:?}"));
+        }
+        let drain_timeout = stall_timeout.saturating_mul(DRAIN_TIMEOUT_FACTOR);
+        let drain_us = self.setup.clock.get_time_us().saturating_sub(self.drain_start_us);
+        (Duration::from_micros(drain_us) > drain_timeout)
+            .then(|| format!("requests were still waiting {drain_timeout:?} after the last phase"))
     }
 
     fn sample_resources(&mut self, time_us: u64) {

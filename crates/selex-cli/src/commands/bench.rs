@@ -39,7 +39,8 @@ pub struct Arguments {
     /// Pin nothing, although there are enough cores
     #[arg(long)]
     no_pin: bool,
-    /// Give up once no request is accepted for this long while no fault is active
+    /// Give up once no request is accepted for this long while no fault is active, or five times
+    /// as long after the last phase
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     stall_timeout_s: u64,
     #[command(flatten, next_help_heading = "Temporary cluster")]

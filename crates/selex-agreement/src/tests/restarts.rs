@@ -6,9 +6,9 @@ use selex_types::{Digest, Height};
 
 use super::cluster::Cluster;
 use super::millis;
-use crate::Error;
 use crate::log::Log;
 use crate::wire::Message;
+use crate::{Error, Status};
 
 #[tokio::test(start_paused = true)]
 async fn power_loss_on_all_replicas_loses_no_delivered_block() {
@@ -149,4 +149,47 @@ async fn cluster_without_any_log_continues_from_a_shared_checkpoint() {
         cluster.restart(index);
     }
     cluster.wait_for_recovery(millis(2000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_forgot_its_vote_sits_out_the_unfinished_view() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.checkpoint_interval = u64::MAX;
+    // Between two views, the followers' disks stall, so the leader's next proposal stays open.
+    let height = cluster.get_height();
+    let is_between_views =
+        |cluster: &Cluster| (0..4).all(|index| cluster.get_applied_height(index) > height);
+    cluster.wait_until(millis(100), "a block", is_between_views).await;
+    let Status { view, leader, .. } = cluster.get_status(0);
+    let leader = leader.unwrap().index();
+    let followers = || (0..4).filter(|&index| index != leader);
+    followers().for_each(|index| cluster.instances[index].disk.0.lock().latency = millis(400));
+    let count_votes =
+        |cluster: &Cluster| cluster.update_endpoint(leader, |endpoint| endpoint.vote_count);
+    let vote_count = count_votes(&cluster);
+    cluster.run_for(millis(30)).await;
+    assert_eq!(count_votes(&cluster), vote_count + 1);
+    cluster.wipe(leader);
+    cluster.restart(leader);
+    cluster.run_for(millis(200)).await;
+    assert_eq!(cluster.get_status(leader).view, view);
+    assert_eq!(count_votes(&cluster), vote_count + 1);
+    followers().for_each(|index| cluster.instances[index].disk.0.lock().latency = millis(1));
+    cluster.wait_for_recovery(millis(2000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_delivers_no_block_on_its_own_unsynced_finalize_vote() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.crash(3);
+    cluster.instances[0].disk.0.lock().latency = millis(20);
+    for _ in 0..20 {
+        let previous = cluster.get_applied_height(0);
+        let has_delivered = |cluster: &Cluster| cluster.get_applied_height(0) > previous;
+        cluster.wait_until(millis(500), "a block", has_delivered).await;
+        let height = cluster.get_applied_height(0);
+        // The quorum needs the vote of replica 0, so its peers deliver only once that has left.
+        cluster.run_for(millis(4)).await;
+        assert!(cluster.get_applied_height(1) >= height);
+    }
 }

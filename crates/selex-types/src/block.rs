@@ -20,6 +20,9 @@ pub struct Block {
 pub struct BlockPayload {
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<Request>,
+    /// For each replica, how much more work the proposer sees waiting there than the selector
+    /// assumes, in microseconds. It only steers load balancing, and its effect is bounded.
+    pub load_corrections_us: Vec<i32>,
 }
 
 impl BlockPayload {

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_COST_US};
-use selex_types::{Block, BlockPayload, Digest, ExecutionMode, ObjectId, Plan, Timestamp};
+use selex_types::{
+    Block, BlockPayload, Digest, ExecutionMode, ObjectId, Plan, ReplicaId, Timestamp,
+};
 
 use super::ordering::PlannedBlock;
 use super::pool::Visit;
@@ -26,6 +28,8 @@ const MAX_STORED_BYTES: usize = 640 << 20;
 const MAX_BLOCK_CHAIN_US: u64 = 1_000_000;
 /// A blocked request that has waited this long keeps later requests off its objects.
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
+/// A load correction takes effect a block or two later, so a full one would overshoot.
+const CORRECTION_DAMPING: i64 = 2;
 const REPORT_BYTES_RESERVE: usize = 64 << 10;
 
 /// Each block costs every replica CPU time, so blocks are spaced more widely as executors get
@@ -133,7 +137,33 @@ impl Coordinator {
             payload.requests.push(request.request.clone());
             Visit::Included
         });
+        if !payload.requests.is_empty() {
+            payload.load_corrections_us = self.compute_load_corrections();
+        }
         payload.encode()
+    }
+
+    /// Compares the work that each replica has not finished with the selector's account of it.
+    fn compute_load_corrections(&self) -> Vec<i32> {
+        let standings = self.state.control.standings.iter();
+        let mut errors_us: Vec<_> =
+            standings.map(|standing| -(standing.excess_load_us as i64)).collect();
+        for stored in self.log.iter_open() {
+            for executor in stored.timing.expected.iter() {
+                errors_us[executor.index()] += i64::from(stored.request.plan.cost_us);
+            }
+        }
+        // This replica's own receipts arrive sooner than the others', so they do not compare.
+        let unreliable = self.state.control.get_demoted().union(self.health.suspected());
+        let observed = self.outbox.peers.difference(unreliable);
+        let total_us: i64 = observed.iter().map(|peer| errors_us[peer.index()]).sum();
+        let mean_us = total_us / observed.len().max(1) as i64;
+        let compute_correction = |replica: ReplicaId| {
+            let error_us =
+                if observed.contains(replica) { errors_us[replica.index()] - mean_us } else { 0 };
+            (error_us / CORRECTION_DAMPING) as i32
+        };
+        self.quorums.all().iter().map(compute_correction).collect()
     }
 
     /// Decides whether to vote for `block`, which follows `ancestors`.

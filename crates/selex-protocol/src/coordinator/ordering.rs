@@ -10,7 +10,7 @@ use selex_types::{
 
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::pool::Subscribers;
-use super::state::{Assignment, OrderedRequest};
+use super::state::{Assignment, OrderedRequest, correct_loads};
 use super::tally::Tally;
 use super::{Action, AgreementCommand, Coordinator, PlannedRequest};
 
@@ -24,6 +24,7 @@ const MAX_PLANNED_BLOCK_COUNT: usize = 16;
 pub(super) struct PlannedBlock {
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<Arc<PlannedRequest>>,
+    pub load_corrections_us: Vec<i32>,
 }
 
 impl Coordinator {
@@ -39,7 +40,7 @@ impl Coordinator {
                 "the block has {byte_count} bytes; the limit is {MAX_BLOCK_BYTES}"
             ));
         }
-        let BlockPayload { reports, requests } =
+        let BlockPayload { reports, requests, load_corrections_us } =
             BlockPayload::decode(&block.payload).map_err(|error| error.to_string())?;
         if reports.len() > self.get_max_report_count() {
             let (count, limit) = (reports.len(), self.get_max_report_count());
@@ -49,7 +50,7 @@ impl Coordinator {
             .map(|request| PlannedRequest::new(self.service.as_ref(), request).map(Arc::new))
             .collect::<Result<_, _>>()
             .map_err(|error| error.to_string())?;
-        let planned = Arc::new(PlannedBlock { reports, requests });
+        let planned = Arc::new(PlannedBlock { reports, requests, load_corrections_us });
         if self.planned_blocks.len() == MAX_PLANNED_BLOCK_COUNT {
             self.planned_blocks.pop_front();
         }
@@ -88,6 +89,8 @@ impl Coordinator {
             self.state.apply_report(self.config.cluster, report);
         }
         self.handle_standing_changes(demoted);
+        let cost_us = planned.requests.iter().map(|request| u64::from(request.plan.cost_us)).sum();
+        correct_loads(&mut self.state.control, &planned.load_corrections_us, cost_us);
         for request in &planned.requests {
             let subscribers = self.pool.remove(request.digest).map(|pooled| pooled.subscribers);
             let subscribers = subscribers.unwrap_or_default();

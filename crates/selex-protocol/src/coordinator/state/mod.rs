@@ -21,7 +21,7 @@ use selex_types::{
 use super::PlannedRequest;
 use crate::HashMap;
 pub(super) use registry::Registry;
-pub(super) use selector::Assignment;
+pub(super) use selector::{Assignment, correct_loads};
 use session::Disposition;
 
 /// A checkpoint is cut early after this many bytes of blocks.

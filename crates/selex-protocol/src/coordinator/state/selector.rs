@@ -2,21 +2,26 @@
 //!
 //! They are the maintainers of one primary object, except that the least loaded replica replaces a
 //! maintainer that has been assigned too much more work. A fetch costs a small fraction of an
-//! execution, so this balances any skew request by request (journal/load-balancing.md).
+//! execution, so this balances any skew request by request. Proposers correct the assigned work
+//! by what they see waiting, so slower replicas get less (journal/load-balancing.md).
 
 use selex_types::{
     BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Sequence,
 };
 
-/// The difference in assigned cost at which a read moves to another replica.
-const READ_SPILL_THRESHOLD_US: u64 = 16_000;
-/// Higher than for a read, because the replaced maintainer must then fetch the output.
-const WRITE_SPILL_THRESHOLD_US: u64 = 40_000;
+/// The difference in load at which a read of a recently written object moves to another replica,
+/// which probably has most of the object's pages from an earlier fetch.
+const POPULAR_SPILL_THRESHOLD_US: u64 = 10_000;
+const POPULAR_DISTANCE: u64 = 4096;
+/// The difference in load at which any other request moves, for the price of a whole fetch.
+const SPILL_THRESHOLD_US: u64 = 32_000;
 /// A write to an object that was written within this many requests stays on its maintainers, which
 /// continue a chain of writes without waiting for certification.
 const CHAIN_DISTANCE: u64 = 128;
 /// Imbalance that spilling could not correct is forgotten beyond this.
 const MAX_EXCESS_LOAD_US: u64 = 100_000;
+/// How much of a replica's share of a block its proposer can shift, which bounds a faulty one.
+const MAX_CORRECTION_PERCENT: u64 = 40;
 
 #[derive(Debug)]
 pub(crate) struct Assignment {
@@ -60,16 +65,18 @@ pub(super) fn select_executors(
         ExecutionMode::Full => quorums.all(),
         ExecutionMode::Replay => all_maintainers,
         ExecutionMode::Selective => {
-            let threshold_us = match primary {
-                Some((access, version)) if access.is_write() => {
-                    let is_chain = version.is_some_and(|last| sequence.0 - last.0 < CHAIN_DISTANCE);
-                    if is_chain { u64::MAX } else { WRITE_SPILL_THRESHOLD_US }
-                }
-                _ => READ_SPILL_THRESHOLD_US,
+            let is_write = primary.is_some_and(|(access, _)| access.is_write());
+            let version = primary.and_then(|(_, version)| version).filter(|version| version.0 > 0);
+            let threshold_us = match version.map_or(u64::MAX, |version| sequence.0 - version.0) {
+                ..CHAIN_DISTANCE if is_write => u64::MAX,
+                ..POPULAR_DISTANCE if !is_write => POPULAR_SPILL_THRESHOLD_US,
+                _ => SPILL_THRESHOLD_US,
             };
             let active = quorums.all().difference(demoted);
             let executors = spill_executors(control, active, maintainers, threshold_us);
-            charge_executors(control, active, executors, plan.cost_us.into());
+            add_loads(control, |replica| {
+                u64::from(executors.contains(replica)) * u64::from(plan.cost_us)
+            });
             executors
         }
     };
@@ -95,19 +102,33 @@ fn spill_executors(
     executors
 }
 
-fn charge_executors(
+/// Applies a proposer's corrections, for a block whose requests cost `block_cost_us`.
+pub(crate) fn correct_loads(
     control: &mut ControlState,
-    active: ReplicaSet,
-    executors: ReplicaSet,
-    cost_us: u64,
+    corrections_us: &[i32],
+    block_cost_us: u64,
 ) {
-    for replica in executors.iter() {
-        control.standings[replica.index()].excess_load_us += cost_us;
+    let quorums = control.membership.quorums();
+    let share_us = block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64;
+    let limit_us = (share_us * MAX_CORRECTION_PERCENT / 100) as i64;
+    // Only differences matter, so the offset keeps every addend positive.
+    add_loads(control, |replica| {
+        let correction_us = corrections_us.get(replica.index()).copied().unwrap_or(0);
+        (i64::from(correction_us).clamp(-limit_us, limit_us) + limit_us) as u64
+    });
+}
+
+/// Adds to each active replica's load, and subtracts the new lowest load from all.
+fn add_loads(control: &mut ControlState, get_cost_us: impl Fn(ReplicaId) -> u64) {
+    let active = control.membership.quorums().all().difference(control.get_demoted());
+    let mut lowest_us = u64::MAX;
+    for replica in active.iter() {
+        let load_us = &mut control.standings[replica.index()].excess_load_us;
+        *load_us += get_cost_us(replica);
+        lowest_us = lowest_us.min(*load_us);
     }
-    let loads = active.iter().map(|replica| control.standings[replica.index()].excess_load_us);
-    let lowest_us = loads.min().unwrap_or(0);
-    for standing in &mut control.standings {
-        let excess_us = standing.excess_load_us.saturating_sub(lowest_us);
-        standing.excess_load_us = excess_us.min(MAX_EXCESS_LOAD_US);
+    for replica in active.iter() {
+        let load_us = &mut control.standings[replica.index()].excess_load_us;
+        *load_us = (*load_us - lowest_us).min(MAX_EXCESS_LOAD_US);
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use selex_faults::SLOW_EXECUTION_FACTOR;
 use selex_protocol::worker::{Execution, ExecutionOutput, Input};
@@ -70,7 +71,9 @@ impl Executor {
             let thread = ExecutionThread { index, shared, service, outputs };
             let handle =
                 std::thread::Builder::new().name(format!("execute-{index}")).spawn(move || {
-                    if use_idle_priority && let Err(error) = set_idle_priority() {
+                    if use_idle_priority
+                        && let Err(error) = set_idle_priority().and_then(|()| thread.pin_to_core())
+                    {
                         tracing::warn!(%error, "cannot run an execution thread under SCHED_IDLE");
                     }
                     thread.run();
@@ -123,6 +126,19 @@ struct ExecutionThread {
 }
 
 impl ExecutionThread {
+    /// Takes a core of its own if there is one for each thread. The kernel counts a core that runs a
+    /// `SCHED_IDLE` thread as free, so it would wake another there while a third core idles.
+    fn pin_to_core(&self) -> io::Result<()> {
+        let allowed = sched_getaffinity(None)?;
+        let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        if cores.len() == self.shared.is_parked.len() {
+            let mut own = CpuSet::new();
+            own.set(cores[self.index]);
+            sched_setaffinity(None, &own)?;
+        }
+        Ok(())
+    }
+
     fn run(mut self) {
         // The estimated work since the oldest result that has not been announced.
         let mut deferred_cost_us: Option<u32> = None;

@@ -34,7 +34,8 @@ impl std::fmt::Debug for ForcedProposal {
 
 impl Behavior for ForcedProposal {
     fn rewrite_proposal(&self, _: &mut Sender, _: Bytes) -> Bytes {
-        BlockPayload { reports: Vec::new(), requests: self.0.clone() }.encode()
+        let load_corrections_us = vec![i32::MAX, i32::MIN];
+        BlockPayload { reports: Vec::new(), requests: self.0.clone(), load_corrections_us }.encode()
     }
 }
 

@@ -18,6 +18,8 @@ pub enum DataLoss {
     None,
     /// A power loss: most writes that were not synced.
     UnsyncedWrites,
+    /// The saved checkpoint. The objects and the blocks remain.
+    Checkpoint,
     /// Everything since the last [`Cluster::back_up`].
     Rollback,
     Wipe,
@@ -103,6 +105,7 @@ impl Cluster {
             DataLoss::Rollback => {
                 node.disks = node.backup.clone().expect("the replica has a backup")
             }
+            DataLoss::Checkpoint => node.disks.checkpoint = None,
             DataLoss::Wipe => node.disks.erase(),
         }
         node.lost_data_at = Some(now);

@@ -118,7 +118,7 @@ impl Cluster {
     fn inject_data_loss(&mut self) {
         let replica = self.draw_replica_within_budget();
         let workers = self.get_workers(replica);
-        let kind = self.random.random_range(0..4);
+        let kind = self.random.random_range(0..5);
         tracing::info!(%replica, kind, "losing data");
         match kind {
             0 if self.get_node(replica).backup.is_some() => self.crash(replica, DataLoss::Rollback),
@@ -129,6 +129,7 @@ impl Cluster {
                     self.damage_object(replica, object, damage);
                 }
             }
+            3 => self.crash(replica, DataLoss::Checkpoint),
             _ => self.crash(replica, DataLoss::Wipe),
         }
     }

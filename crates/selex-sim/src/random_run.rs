@@ -14,6 +14,8 @@ const FAULT_STEP_COUNT: usize = 16;
 /// More requests per second than most simulated clusters can execute.
 const BURST_RATE: u32 = 4000;
 const BURST_DURATION: Duration = Duration::from_millis(100);
+/// Long enough for peers to prune the blocks that an absent replica lacks.
+const LONG_STEP_DURATION: Duration = Duration::from_secs(10);
 const MAX_STEP_DURATION: Duration = Duration::from_millis(1000);
 
 /// What a run did. Equal seeds give equal summaries.
@@ -42,8 +44,10 @@ pub fn run_seed(seed: u64) -> RunSummary {
         }
         let duration = cluster.draw_delay(MAX_STEP_DURATION);
         cluster.run_workload(duration, rate);
-        if random.random_bool(0.02) {
-            cluster.run_workload(BURST_DURATION, BURST_RATE);
+        match random.random_range(0..100) {
+            0 => cluster.run_workload(BURST_DURATION, BURST_RATE),
+            1 => cluster.run_workload(LONG_STEP_DURATION, 3),
+            _ => {}
         }
         cluster.heal_some_faults();
     }

@@ -74,7 +74,7 @@ impl Service for DigestService {
             }
         }
         match operation.ending {
-            Ending::Reply => Ok(digest.to_vec()),
+            Ending::Reply => Ok(digest.repeat(operation.max_reply_bytes as usize / digest.len())),
             Ending::Error => Err(format!("error {}", digest[0])),
             // Unlike `panic!`, this prints nothing.
             Ending::Panic => std::panic::resume_unwind(Box::new(())),

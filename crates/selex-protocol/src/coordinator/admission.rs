@@ -30,6 +30,7 @@ const MAX_BLOCK_CHAIN_US: u64 = 1_000_000;
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
 /// A load correction takes effect a block or two later, so a full one would overshoot.
 const CORRECTION_DAMPING: i64 = 2;
+const MAX_REPORTS_PER_REPORTER: usize = 2;
 const REPORT_BYTES_RESERVE: usize = 64 << 10;
 
 /// Each block costs every replica CPU time, so blocks are spaced more widely as executors get
@@ -102,7 +103,14 @@ impl Coordinator {
             is_report_effective(&self.state.control, &report.body, time)
                 && !ancestors.iter().any(|ancestor| ancestor.reports.contains(report))
         });
-        payload.reports.extend(reports.take(self.get_max_report_count()).cloned());
+        // Each reporter has its own share, so that faulty ones cannot crowd out the others.
+        let mut report_counts = vec![0; self.quorums.replica_count];
+        let reports = reports.filter(|report| {
+            let count = &mut report_counts[report.body.reporter.index()];
+            *count += 1;
+            *count <= MAX_REPORTS_PER_REPORTER
+        });
+        payload.reports.extend(reports.cloned());
 
         let (window_cost_us, window_us) = (self.get_window_cost_us(), self.get_window_us());
         if self.pool.len() == 0 || self.is_log_full(1) {
@@ -206,7 +214,7 @@ impl Coordinator {
     }
 
     pub(super) fn get_max_report_count(&self) -> usize {
-        2 * self.quorums.replica_count
+        MAX_REPORTS_PER_REPORTER * self.quorums.replica_count
     }
 
     /// Adapts the block interval to the load of the past period.

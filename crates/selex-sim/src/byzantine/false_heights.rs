@@ -4,7 +4,7 @@ use super::{Behavior, Rewritten, Sender, send_at_once};
 
 const HEIGHT_EXCESS: u64 = 1_000_000;
 
-/// Advertises progress that it cannot serve.
+/// Advertises progress that it cannot serve, with forged certificates.
 #[derive(Debug)]
 pub struct FalseHeights;
 
@@ -29,6 +29,9 @@ impl Behavior for FalseHeights {
                 raise_height(&mut manifest.position.height);
                 (certificate.height, certificate.root) =
                     (manifest.position.height, manifest.compute_root());
+                for vote in &mut certificate.votes {
+                    (vote.body.height, vote.body.root) = (certificate.height, certificate.root);
+                }
             }
             PeerMessage::SyncResponse(SyncResponse::Chunk { .. }) => return None,
             _ => {}

@@ -3,6 +3,7 @@
 use selex_faults::Faults;
 use selex_sim::byzantine::FalseHeights;
 use selex_sim::{Conditions, Operation};
+use selex_types::limits::{MAX_REPLY_BYTES, SYNC_CHUNK_BYTES};
 
 use crate::*;
 
@@ -83,6 +84,24 @@ fn false_heights_and_wrong_tables_do_not_stall_a_sync() {
     assert!(measure_rejoin_time(&mut cluster) < 3 * SECOND);
     assert!(cluster.get_status(LAGGARD).counters.state_sync_count > 0);
     assert!(cluster.get_replicas().iter().all(|replica| cluster.get_status(replica).is_ready));
+}
+
+#[test]
+fn table_of_several_chunks_is_synced_despite_loss_and_a_liar() {
+    let mut cluster = start_cluster(2);
+    let operation =
+        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
+    for _ in 0..50 {
+        cluster.submit(ClientId(3), operation.clone());
+    }
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    let partitions = cluster.get_stable_snapshot().partitions();
+    assert!(partitions.iter().any(|partition| partition.len() > 3 * SYNC_CHUNK_BYTES));
+    cluster.add_behavior(ReplicaId(1), Faults { wrong_object: true, ..Faults::default() });
+    cluster.set_conditions(Conditions { loss_probability: 0.2, ..Conditions::default() });
+    restart_replicas(&mut cluster, ReplicaSet::single(LAGGARD), DataLoss::Wipe);
+    cluster.wait_until_ready(ReplicaSet::single(LAGGARD));
 }
 
 #[test]

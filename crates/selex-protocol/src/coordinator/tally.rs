@@ -107,3 +107,35 @@ impl Tally {
         counts.filter(|&count| count > 0).min().unwrap_or(0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add_receipt(
+        tally: &mut Tally,
+        sender: u8,
+        reply: &'static str,
+    ) -> Result<(), Contradiction> {
+        let outcome = Outcome { result: Ok(reply.into()), write_digests: Vec::new() };
+        tally.add_receipt(ReplicaId(sender), None, outcome, sender == 0, 2)
+    }
+
+    #[test]
+    fn peer_counts_once_and_for_its_first_outcome() {
+        let mut tally = Tally::default();
+        for (sender, reply) in [(1, "a"), (1, "a"), (1, "b"), (2, "b")] {
+            add_receipt(&mut tally, sender, reply).unwrap();
+        }
+        assert!(tally.get_believed().is_none());
+    }
+
+    #[test]
+    fn own_outcome_and_a_certified_one_must_be_equal() {
+        for receipts in [[(0, "a"), (1, "b"), (2, "b")], [(1, "b"), (2, "b"), (0, "a")]] {
+            let mut tally = Tally::default();
+            let results = receipts.map(|(sender, reply)| add_receipt(&mut tally, sender, reply));
+            assert!(matches!(results, [Ok(()), Ok(()), Err(Contradiction)]));
+        }
+    }
+}

@@ -1,13 +1,33 @@
 //! Replicas that fall behind, and outages.
 
-use selex_faults::Faults;
-use selex_sim::byzantine::FalseHeights;
+use selex_sim::byzantine::{Behavior, FalseHeights, Rewritten, Sender, send_at_once};
 use selex_sim::{Conditions, Operation};
 use selex_types::limits::{MAX_REPLY_BYTES, SYNC_CHUNK_BYTES};
+use selex_types::{PeerMessage, SyncResponse};
 
 use crate::*;
 
 const LAGGARD: ReplicaId = ReplicaId(0);
+
+/// Serves chunks of the right length with wrong bytes.
+#[derive(Debug)]
+struct WrongChunks;
+
+impl Behavior for WrongChunks {
+    fn rewrite_peer_message(
+        &self,
+        _: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        if let PeerMessage::SyncResponse(SyncResponse::Chunk { bytes: Some(bytes), .. }) =
+            &mut message
+        {
+            *bytes = bytes.iter().map(|byte| !byte).collect();
+        }
+        send_at_once(message)
+    }
+}
 
 /// Runs the workload until [`LAGGARD`] is ready and current, and returns how long that took.
 fn measure_rejoin_time(cluster: &mut Cluster) -> Duration {
@@ -78,11 +98,11 @@ fn sync_survives_the_crash_of_each_source_in_turn() {
 #[test]
 fn false_heights_and_wrong_tables_do_not_stall_a_sync() {
     let mut cluster = start_cluster(3);
-    cluster.add_behavior(ReplicaId(1), Faults { wrong_object: true, ..Faults::default() });
+    cluster.add_behavior(ReplicaId(1), WrongChunks);
     cluster.add_behavior(ReplicaId(2), FalseHeights);
     wipe_laggard_after_workload(&mut cluster);
     assert!(measure_rejoin_time(&mut cluster) < 3 * SECOND);
-    assert!(cluster.get_status(LAGGARD).counters.state_sync_count > 0);
+    assert!(cluster.get_status(LAGGARD).suspected.contains(ReplicaId(1)));
     assert!(cluster.get_replicas().iter().all(|replica| cluster.get_status(replica).is_ready));
 }
 
@@ -98,7 +118,7 @@ fn table_of_several_chunks_is_synced_despite_loss_and_a_liar() {
     cluster.wait_for_checkpoint();
     let partitions = cluster.get_stable_snapshot().partitions();
     assert!(partitions.iter().any(|partition| partition.len() > 3 * SYNC_CHUNK_BYTES));
-    cluster.add_behavior(ReplicaId(1), Faults { wrong_object: true, ..Faults::default() });
+    cluster.add_behavior(ReplicaId(1), WrongChunks);
     cluster.set_conditions(Conditions { loss_probability: 0.2, ..Conditions::default() });
     restart_replicas(&mut cluster, ReplicaSet::single(LAGGARD), DataLoss::Wipe);
     cluster.wait_until_ready(ReplicaSet::single(LAGGARD));

@@ -1,10 +1,49 @@
 //! What checkpoints guarantee to be on disk, and what they discard.
 
-use selex_sim::byzantine::{FalseClaims, Traffic, Withhold};
+use selex_sim::byzantine::{
+    Behavior, FalseClaims, Rewritten, Sender, Traffic, Withhold, send_at_once,
+};
 use selex_sim::{Conditions, Operation, RequestHandle};
-use selex_types::{FaultKind, SyncRequest, SyncResponse};
+use selex_types::{Certificate, CheckpointVote, FaultKind, PeerMessage, SyncRequest, SyncResponse};
 
 use crate::*;
+
+fn get_certificate(cluster: &mut Cluster, replica: ReplicaId) -> Certificate {
+    match query_as_administrator(cluster, replica, Query::Sync(SyncRequest::Checkpoint)) {
+        QueryResponse::Sync(SyncResponse::Checkpoint { certificate, .. }) => certificate,
+        response => panic!("unexpected response {response:?}"),
+    }
+}
+
+/// Signs its checkpoint votes with its own key in the name of another replica.
+#[derive(Debug)]
+struct Impersonation(ReplicaId);
+
+impl Behavior for Impersonation {
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        if let PeerMessage::CheckpointVote(vote) = &mut message {
+            *vote = sender.sign(CheckpointVote { voter: self.0, ..vote.body.clone() });
+        }
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn vote_in_the_name_of_another_replica_counts_for_nothing() {
+    let mut cluster = start_cluster(2);
+    cluster.add_behavior(ReplicaId(0), Impersonation(ReplicaId(1)));
+    cluster.crash(ReplicaId(1), DataLoss::None);
+    cluster.wait_for_checkpoint();
+    cluster.wait_for_checkpoint();
+    let voters =
+        get_certificate(&mut cluster, ReplicaId(2)).votes.into_iter().map(|vote| vote.body.voter.0);
+    assert!(voters.eq(2..7));
+}
 
 #[test]
 fn substitute_holds_the_changes_of_a_maintainer_that_withholds_its_votes() {
@@ -28,11 +67,7 @@ fn false_claims_of_three_maintainers_leave_a_correct_holder() {
     cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     cluster.run_for(100 * MILLISECOND);
-    let response =
-        query_as_administrator(&mut cluster, honest, Query::Sync(SyncRequest::Checkpoint));
-    let QueryResponse::Sync(SyncResponse::Checkpoint { certificate, .. }) = response else {
-        panic!()
-    };
+    let certificate = get_certificate(&mut cluster, honest);
     assert!(certificate.votes.iter().any(|vote| vote.body.holds_all.count_members() == 11));
     cut_power(&mut cluster);
     crash_replicas(&mut cluster, liars, DataLoss::Wipe);

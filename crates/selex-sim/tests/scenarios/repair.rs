@@ -87,6 +87,7 @@ fn damaged_object_is_found_and_repaired() {
     {
         let mut cluster = start_cluster(1);
         let maintainer = cluster.rank_replicas(OBJECT)[0];
+        cluster.wait_until_settled();
         cluster.damage_object(maintainer, OBJECT, damage);
         if is_read {
             cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();

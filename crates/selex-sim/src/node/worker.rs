@@ -118,6 +118,7 @@ impl Cluster {
             damaged.extend(store.scrub().into_iter().map(|object| (worker, object)));
         }
         for (worker, object) in damaged {
+            self.nodes[node].destroyed_at = Some(self.now());
             let step = WorkerStep::Input(Input::Damaged(object));
             self.schedule_on_worker(node, worker, Duration::ZERO, step);
         }

@@ -67,6 +67,9 @@ impl Cluster {
     #[track_caller]
     pub fn wait_until_settled(&mut self) {
         self.wait_for_all_answers();
+        self.wait_until_repaired();
+        // Reports of a fault that has just ended can demote a replica until this checkpoint.
+        self.wait_for_checkpoint();
         self.wait_until_demoted(ReplicaSet::EMPTY);
         self.wait_until_repaired();
         self.run_until(TIMEOUT, |cluster| {

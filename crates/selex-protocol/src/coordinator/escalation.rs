@@ -19,6 +19,9 @@ const SUBSTITUTE_BUDGET_US: u64 = 50_000;
 const LAST_ROUND: u32 = 4;
 /// How long a replica that is catching up waits for receipts before it executes.
 const CATCH_UP_DELAY: Duration = Duration::from_millis(30);
+/// Queries are cheap, so they wait neither for a timeout that an outage has raised nor for the
+/// receipts of a request's inputs. Otherwise each lost receipt of a chain would cost one timeout.
+const MAX_QUERY_DELAY: Duration = Duration::from_millis(500);
 const MAX_QUERY_LENGTH: usize = 8192;
 
 impl Coordinator {
@@ -135,10 +138,11 @@ impl Coordinator {
         let missing = stored.assignment.executors.difference(stored.tally.senders());
         let is_stuck = stored.timing.is_late
             || timeouts > 0
+            || self.clock > stored.timing.ordered_at + MAX_QUERY_DELAY
             || missing.difference(self.health.suspected()).is_empty();
         let timing = &mut stored.timing;
         let interval = self.health.receipt_timeout() / 4 * (1 + timeouts.min(LAST_ROUND));
-        if !is_stuck || self.clock < timing.last_queried_at + interval {
+        if !is_stuck || self.clock < timing.last_queried_at + interval.min(MAX_QUERY_DELAY) {
             return false;
         }
         timing.first_queried_at.get_or_insert(self.clock);

@@ -76,7 +76,8 @@ impl Health {
 
     pub fn record_latency(&mut self, executor: ReplicaId, sample: Duration) {
         let latency = &mut self.peers[executor.index()].latency;
-        let weight = if sample > *latency { 8 } else { 64 };
+        // A far lower sample means that the average is left over from an outage.
+        let weight = if sample > *latency || sample < *latency / 8 { 8 } else { 64 };
         *latency = (*latency * (weight - 1) + sample) / weight;
     }
 

@@ -150,6 +150,18 @@ fn service_resumes_when_one_of_three_long_absent_replicas_replaces_a_fourth() {
 }
 
 #[test]
+fn timeouts_return_to_normal_after_heavy_loss() {
+    let mut cluster = start_cluster(2);
+    cluster.set_conditions(Conditions { loss_probability: 0.6, ..Conditions::default() });
+    cluster.run_workload(15 * SECOND, 50);
+    cluster.set_conditions(Conditions::default());
+    assert!(cluster.wait_for_all_answers() + cluster.wait_for_checkpoint() < 5 * SECOND);
+    cluster.run_workload(3 * SECOND, 50);
+    cluster.crash(cluster.get_maintainers(OBJECT).iter().next().unwrap(), DataLoss::None);
+    assert!(measure_max_latency(&mut cluster, 2 * SECOND) < 500 * MILLISECOND);
+}
+
+#[test]
 fn recovery_after_a_long_outage_is_quick() {
     let mut cluster = start_cluster(1);
     cluster.run_workload(SECOND, 200);

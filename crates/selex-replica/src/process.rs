@@ -73,7 +73,8 @@ impl Process {
     }
 }
 
-/// Runs `main` on `thread_count` threads. With several, `main` has the calling thread to itself.
+/// Runs `main` on the calling thread. Other tasks share that thread if `thread_count` is 1, and
+/// otherwise run on a pool of half as many threads.
 pub(crate) fn run_on_threads(
     thread_count: u16,
     main: impl Future<Output = anyhow::Result<()>> + Send + 'static,
@@ -82,7 +83,7 @@ pub(crate) fn run_on_threads(
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
-    builder.worker_threads(usize::from(thread_count.max(2) - 1)).thread_name("protocol");
+    builder.worker_threads(usize::from(thread_count.div_ceil(2))).thread_name("protocol");
     let runtime = builder.enable_all().build().context("cannot start the runtime")?;
     let result = match thread_count {
         // Waking a spawned task from the same thread needs no system call.

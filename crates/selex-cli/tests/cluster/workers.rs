@@ -46,6 +46,10 @@ fn service_continues_with_a_failed_worker_in_three_of_four_replicas() {
 #[test]
 fn workers_rejoin_a_restarted_coordinator_and_can_be_added() {
     let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
+    // Covers the threading of a dedicated coordinator, however few cores this machine has.
+    let mut settings = workspace.get_directory().load_replica(ReplicaId(0)).unwrap();
+    settings.protocol_thread_count = Some(4);
+    workspace.get_directory().save_replica(ReplicaId(0), &settings).unwrap();
     let mut cluster = workspace.start_cluster();
     let deposits = Deposits::start(&workspace);
     deposits.wait_for_progress();

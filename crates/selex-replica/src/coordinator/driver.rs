@@ -20,7 +20,7 @@ use crate::worker_link::create_timer;
 
 const MAX_WORKER_EVENT_COUNT: usize = 32;
 const MAX_PEER_EVENT_COUNT: usize = 32;
-const MAX_CLIENT_MESSAGE_COUNT: usize = 128;
+const MAX_CLIENT_MESSAGE_COUNT: usize = 64;
 /// How often the unsent bytes of all client connections are summed.
 const CLIENT_SWEEP_TICK_COUNT: u64 = 20;
 
@@ -51,7 +51,9 @@ impl Driver {
         loop {
             poll_fn(|context| self.poll_round(context)).await?;
             if !self.inbox.is_empty() {
-                // Lets agreement and the sockets run before the next round.
+                // The first yield polls the sockets. The second lets agreement handle what they
+                // had and send its votes, so that a backlog delays each vote by one round at most.
+                tokio::task::yield_now().await;
                 tokio::task::yield_now().await;
             }
         }
@@ -240,12 +242,8 @@ impl Driver {
     }
 
     fn verify_waiting_requests(&mut self) {
-        let Some(batch) = self.verifier.take_batch() else { return };
-        if self.verifier.is_parallel() {
-            self.outputs.tasks.spawn(async { Ok(ControlEvent::Verified(batch.verify())) });
-        } else {
-            self.handle_verified_batch(batch.verify());
-        }
+        let batch = self.verifier.verify_requests();
+        self.handle_verified_batch(batch);
     }
 
     fn handle_verified_batch(&mut self, batch: VerifiedBatch) {

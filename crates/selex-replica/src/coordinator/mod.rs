@@ -3,7 +3,7 @@
 //! One task, the [`driver::Driver`], owns the state machine. Agreement, the mesh and each client or
 //! worker connection run as tasks of the same runtime, decode their input, and queue it as
 //! [`events`]. With one thread, none of these hand-offs needs a system call. With several, the
-//! driver has a thread to itself, and signature checks run on the others.
+//! driver has a thread to itself, and the runtime and signature checks each get half of them.
 
 mod agreement;
 mod clients;
@@ -101,10 +101,10 @@ async fn start_driver(
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
     tasks.spawn(peers::accept_connections(listeners.peer, mesh, acceptor));
     tasks.spawn(clients::accept_connections(listeners.client, events.clone()));
+    let verifier = Verifier::new(cluster.id, service, thread_count, events.clone())?;
     if let Some(server) = listeners.monitoring {
         server.start(process.faults.clone(), move || events.clone().request_report());
     }
-    let verifier = Verifier::new(cluster.id, service, thread_count);
     let outputs = Outputs::new(process, endpoint, peers, agreement, store, tasks);
     Ok(Driver::new(coordinator, inbox, verifier, outputs))
 }

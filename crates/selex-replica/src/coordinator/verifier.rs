@@ -3,9 +3,11 @@
 //! Requests wait until a batch is full, the next tick, or the next proposal or vote, so batching
 //! needs no timer of its own and delays no block.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use selex_protocol::coordinator::{
     InvalidRequest, VerifiedRequest, are_requests_signed, verify_requests,
 };
@@ -13,6 +15,7 @@ use selex_service::Service;
 use selex_types::{ClusterId, Request};
 
 use super::clients::ClientPermit;
+use super::events::{ControlEvent, EventSender};
 
 /// A larger batch is hardly cheaper per signature, and would delay other tasks by over 1 ms.
 const BATCH_LENGTH: usize = 64;
@@ -20,33 +23,34 @@ const BATCH_LENGTH: usize = 64;
 pub(super) struct Verifier {
     checker: SignatureChecker,
     service: Arc<dyn Service>,
+    /// Absent with one protocol thread. It is apart from the runtime, so that agreement and the
+    /// links never queue behind signature checks.
+    pool: Option<ThreadPool>,
+    events: EventSender,
     requests: Vec<Request>,
     /// One per request.
-    permits: Vec<Arc<ClientPermit>>,
-}
-
-pub(super) struct UnverifiedBatch {
-    cluster: ClusterId,
-    service: Arc<dyn Service>,
-    requests: Vec<Request>,
     permits: Vec<Arc<ClientPermit>>,
 }
 
 pub(super) type VerifiedBatch = Vec<(Arc<ClientPermit>, Result<VerifiedRequest, InvalidRequest>)>;
 
 impl Verifier {
-    pub fn new(cluster: ClusterId, service: Arc<dyn Service>, thread_count: u16) -> Self {
-        let checker = SignatureChecker { cluster, thread_count: thread_count.into() };
-        Self { checker, service, requests: Vec::new(), permits: Vec::new() }
+    pub fn new(
+        cluster: ClusterId,
+        service: Arc<dyn Service>,
+        protocol_thread_count: u16,
+        events: EventSender,
+    ) -> anyhow::Result<Self> {
+        let thread_count = usize::from(protocol_thread_count.div_ceil(2));
+        let builder = ThreadPoolBuilder::new().thread_name(|index| format!("verify-{index}"));
+        let pool = (protocol_thread_count > 1).then(|| builder.num_threads(thread_count).build());
+        let checker = SignatureChecker { cluster, thread_count };
+        let (requests, permits) = Default::default();
+        Ok(Self { checker, service, pool: pool.transpose()?, events, requests, permits })
     }
 
     pub fn get_checker(&self) -> SignatureChecker {
         self.checker
-    }
-
-    /// Returns whether batches should run on other threads than the driver's.
-    pub fn is_parallel(&self) -> bool {
-        self.checker.thread_count > 1
     }
 
     pub fn is_empty(&self) -> bool {
@@ -62,20 +66,20 @@ impl Verifier {
         self.permits.push(permit);
     }
 
-    pub fn take_batch(&mut self) -> Option<UnverifiedBatch> {
-        (!self.is_empty()).then(|| UnverifiedBatch {
-            cluster: self.checker.cluster,
-            service: self.service.clone(),
-            requests: std::mem::take(&mut self.requests),
-            permits: std::mem::take(&mut self.permits),
-        })
-    }
-}
-
-impl UnverifiedBatch {
-    pub fn verify(self) -> VerifiedBatch {
-        let results = verify_requests(self.cluster, self.service.as_ref(), self.requests);
-        self.permits.into_iter().zip(results).collect()
+    /// Checks the waiting requests. With a pool, the results come as a later event instead.
+    pub fn verify_requests(&mut self) -> VerifiedBatch {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let (cluster, service) = (self.checker.cluster, self.service.clone());
+        let (requests, permits) = (take(&mut self.requests), take(&mut self.permits));
+        let verify_batch = move || {
+            permits.into_iter().zip(verify_requests(cluster, service.as_ref(), requests)).collect()
+        };
+        let Some(pool) = &self.pool else { return verify_batch() };
+        let events = self.events.clone();
+        pool.spawn(move || events.send_control_event(ControlEvent::Verified(verify_batch())));
+        Vec::new()
     }
 }
 

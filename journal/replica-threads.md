@@ -1,0 +1,40 @@
+# Threads of a coordinator's process
+
+Problem: a 3-core replica can spend about 0.25 core on everything but execution, while a dedicated 8-core coordinator
+must check 100,000 signatures a second. One design should serve both.
+
+## Who owns the state machine
+
+Considered and not built: a mutex around the state machine, taken by each connection's task. It needs no queues, but
+with several threads it moves the state between caches, blocks runtime threads, and gives agreement no priority.
+
+Chosen: one task owns it and reads four queues (agreement, peers, workers, clients) in bounded rounds. With one thread,
+every hand-off is a push on the runtime's local queue. With several, the task runs in `block_on`, so it keeps a thread.
+
+Measured with `perf` on one replica's protocol thread, 10 unpinned replicas at 1,700 requests/s and 115 blocks/s, on a
+busy machine (one 4 s sample, in cores): kernel 0.22, of which 0.076 zeroed new pages; signatures 0.13; allocator 0.04;
+agreement 0.035; tokio 0.035; coordinator 0.02; TLS 0.02; this driver 0.005; all of it 0.61. So the queues cost little,
+and the budget is missed because of the block rate, wake-ups and memory growth.
+
+## When signatures are checked
+
+A 2 ms batching timer would add 500 wake-ups a second for batches of 3. Requests wait instead until a proposal, a vote,
+the 10 ms tick or a batch of 64, which needs no timer. Only the leader reports unverified requests to agreement as work:
+a follower that did would suspect the leader over requests that are invalid. The timer was not built or measured.
+
+## Where they are checked with several threads
+
+First attempt: as tasks of the runtime. Up to 110 batches could then queue in front of agreement and the links. At
+20,000 requests/s on a busy machine, 4 replicas made 3 blocks/s. They now run on a separate pool. The machine was too
+busy to measure what this gains by itself.
+
+## Idle priority
+
+Unpinned replicas beside compilers (load average 85 on 32 cores) got 0.04 core of execution each under `SCHED_IDLE`, and
+accepted 253 of 1,700 requests/s. The supervisor therefore turns idle priority off for processes that it does not pin.
+With it off, at load average 30 to 50, the same run accepted all 1,700.
+
+## A replica without a checkpoint
+
+Agreement starts only after the state sync. Starting it earlier would deliver blocks that the coordinator must ignore,
+and agreement delivers no block twice. A replacement replica would also lack the membership of height 0.

@@ -38,3 +38,10 @@ With it off, at load average 30 to 50, the same run accepted all 1,700.
 
 Agreement starts only after the state sync. Starting it earlier would deliver blocks that the coordinator must ignore,
 and agreement delivers no block twice. A replacement replica would also lack the membership of height 0.
+
+## A dedicated coordinator
+
+One run of 4 replicas with 4 protocol threads and a separate worker each, at 10,000 requests/s of 1 KB objects, unpinned
+at load average 52 on 32 cores: per replica, the driver's thread used 0.44 core, the runtime 0.34 (with the worker's) and
+signature checks 0.30. That is 44 µs per request on the driver's thread, against the 10 µs that 100,000 requests/s
+allow. The run had about one escalation per request, so it overstates the cost on idle machines.

@@ -1,5 +1,6 @@
 //! The `selex` command.
 
+mod allocator;
 mod commands;
 mod connection;
 mod import;
@@ -11,9 +12,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A Byzantine fault-tolerant margin service in which f + 1 of 3f + 1 replicas execute a request.
 #[derive(Parser)]
@@ -27,6 +25,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    allocator::delay_purging();
     let arguments = Arguments::parse();
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(&arguments.log))

@@ -69,16 +69,13 @@ impl Executor {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
             let (shared, service) = (executor.shared.clone(), service.clone());
             let thread = ExecutionThread { index, shared, service, outputs };
-            let handle =
-                std::thread::Builder::new().name(format!("execute-{index}")).spawn(move || {
-                    if use_idle_priority
-                        && let Err(error) = set_idle_priority().and_then(|()| thread.pin_to_core())
-                    {
-                        tracing::warn!(%error, "cannot run an execution thread under SCHED_IDLE");
-                    }
-                    thread.run();
-                })?;
-            executor.threads.push((handle.thread().clone(), consumer));
+            let thread = spawn_thread(format!("execute-{index}"), use_idle_priority, move || {
+                if use_idle_priority && let Err(error) = thread.pin_to_core() {
+                    tracing::warn!(%error, "cannot pin an execution thread to a core");
+                }
+                thread.run();
+            })?;
+            executor.threads.push((thread, consumer));
         }
         Ok(executor)
     }
@@ -192,6 +189,20 @@ impl ExecutionThread {
         }
         is_parked.store(false, SeqCst);
     }
+}
+
+pub fn spawn_thread(
+    name: String,
+    use_idle_priority: bool,
+    run: impl FnOnce() + Send + 'static,
+) -> io::Result<Thread> {
+    let handle = std::thread::Builder::new().name(name).spawn(move || {
+        if use_idle_priority && let Err(error) = set_idle_priority() {
+            tracing::warn!(%error, "cannot run a thread under SCHED_IDLE");
+        }
+        run();
+    })?;
+    Ok(handle.thread().clone())
 }
 
 fn get_thread_cpu_time() -> Duration {

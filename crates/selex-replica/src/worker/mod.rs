@@ -8,6 +8,7 @@ mod executor;
 mod faults;
 mod inbound;
 mod outbound;
+mod prefault;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -67,6 +68,12 @@ impl WorkerDriver {
             Some(thread_count) => thread_count,
             None => std::thread::available_parallelism()?.get().try_into()?,
         };
+        prefault::start_prefault(
+            settings.cache_bytes,
+            store.get_statistics().live_bytes,
+            thread_count.into(),
+            settings.use_idle_priority,
+        )?;
         Ok(Self {
             info: WorkerInfo {
                 id: address.worker,

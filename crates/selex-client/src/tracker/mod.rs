@@ -170,8 +170,14 @@ impl Tracker {
         if liars.is_empty() && !was_early {
             self.policy.adapt_delay(poll_age);
         }
-        self.typical_latency = (self.typical_latency * 63 + (now - pending.submitted_at)) / 64;
-        self.last_accepted_at = Some(now);
+        // An answer that a poll has just fetched says nothing about the queue. Counting it would
+        // postpone the polls of all other requests whose replies were lost.
+        if pending.last_polled_at == pending.submitted_at
+            || now - pending.last_polled_at > MIN_SILENCE_DELAY
+        {
+            self.typical_latency = (self.typical_latency * 63 + (now - pending.submitted_at)) / 64;
+            self.last_accepted_at = Some(now);
+        }
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(!pending.polled.is_empty());
         self.statistics.wrong_answer_count += liars.len() as u64;

@@ -99,3 +99,20 @@ fn paced_requests_resume_when_the_backlog_is_gone() {
         |message| matches!(message, ClientMessage::Poll { request_digest, .. } if *request_digest == digests[1])
     ));
 }
+
+#[test]
+fn lost_replies_are_all_polled_once_the_queue_has_drained() {
+    let mut fixture = Fixture::new();
+    let digests: Vec<_> = (0..2000).map(|_| fixture.submit_request()).collect();
+    for &digest in &digests[..200] {
+        fixture.advance_clock(50);
+        (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
+    }
+    for _ in 0..2000 {
+        for message in fixture.advance_clock(1) {
+            let ClientMessage::Poll { request_digest, .. } = message else { continue };
+            (0..2).for_each(|replica| fixture.deliver_answer(replica, request_digest, 1));
+        }
+    }
+    assert_eq!(fixture.tracker.statistics.answered_count, 2000);
+}

@@ -1,0 +1,24 @@
+# Idempotency keys across restarts
+
+**Problem.** A repeated `Idempotency-Key` must never execute twice, even if the gateway crashed in between.
+
+| Option | Result |
+|---|---|
+| A table in memory | Executes again after a restart |
+| Derive the session and number from the key | A client has 64 sessions with windows of 16,384 numbers; keys do not fit |
+| Store the signed request before sending it | Chosen: the cluster already executes one signed request at most once |
+
+Only the last was built. The request stays unacknowledged until its response is on disk, so one of the two always has it.
+It is retried in the background after a 504: otherwise it would either block its session's acknowledgements or lose its
+outcome. A full table refuses new keys, because eviction would break the promise silently.
+
+The price is one sync before sending, shared by concurrent calls. Added p50 over a direct call, on a shared machine:
+
+| Load average | Gateway | With a key | Python asyncio | Requests/s: gateway, with a key, Python |
+|---|---|---|---|---|
+| 38 | 1.1 ms | 4.3 ms | 1.0 ms | 7,522, 6,414, 8,065 |
+| 60 | 3.7 ms | 9.2 ms | 3.9 ms | 2,232, 1,770, 4,151 |
+| 107 | 4.7 ms | 11.4 ms | 4.6 ms | 2,090, 1,293, 2,353 |
+
+The target of 1 ms was not shown. A first method timed invalid requests, which skip agreement. It failed, because
+replicas delay a connection by 5 ms after each of them.

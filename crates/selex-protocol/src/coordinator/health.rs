@@ -21,6 +21,16 @@ const FAULTY_SILENCE: Duration = Duration::from_secs(1);
 const FAULTY_MISSED_VOTE_COUNT: u32 = 3;
 const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Reasons for suspicion, weakest first. Only f replicas are suspected, so while f are demoted,
+/// lateness of the others, which carry their load, adds no substitutes to it.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    Lateness,
+    Demotion,
+    Probation,
+    Silence,
+}
+
 #[derive(Clone, Default)]
 struct PeerHealth {
     /// An average that rises faster than it falls, and so follows the upper percentiles.
@@ -28,6 +38,7 @@ struct PeerHealth {
     streak_length: u32,
     last_miss_slot: Timestamp,
     suspected_until: Timestamp,
+    probation_until: Timestamp,
     fault: Option<(FaultKind, Timestamp)>,
     /// When the peer last said that it was ready.
     last_ready_at: Timestamp,
@@ -111,13 +122,14 @@ impl Health {
     }
 
     pub fn begin_probation(&mut self, peer: ReplicaId, now: Timestamp) {
-        self.peers[peer.index()].suspected_until = now + FAULT_MEMORY;
+        let health = &mut self.peers[peer.index()];
+        (health.suspected_until, health.probation_until) = (now + FAULT_MEMORY, now + FAULT_MEMORY);
         if peer != self.replica && self.suspected.len() < self.quorums.max_faults() {
             self.suspected.insert(peer);
         }
     }
 
-    /// Returns the fault to report of `peer`, if any.
+    /// Returns the fault that this replica sees in `peer`, if any.
     pub fn find_fault(&self, peer: ReplicaId, now: Timestamp) -> Option<FaultKind> {
         let health = &self.peers[peer.index()];
         if now.duration_since(health.last_ready_at) > FAULTY_SILENCE.max(4 * self.receipt_timeout) {
@@ -128,6 +140,13 @@ impl Health {
         recent.map(|(kind, _)| kind).or(lacks_votes.then_some(FaultKind::MissingCheckpointVotes))
     }
 
+    /// Returns whether more than f peers look faulty. Lateness is then a sign of overload.
+    pub fn has_excess_faults(&self, now: Timestamp) -> bool {
+        let peers = self.quorums.all().without(self.replica).iter();
+        peers.filter(|&peer| self.find_fault(peer, now).is_some()).count()
+            > self.quorums.max_faults()
+    }
+
     pub fn is_responsive(&self, peer: ReplicaId, now: Timestamp) -> bool {
         now.duration_since(self.peers[peer.index()].last_ready_at)
             < SUSPICIOUS_SILENCE.max(self.receipt_timeout)
@@ -136,14 +155,19 @@ impl Health {
     /// Recomputes the suspected set and the timeout.
     pub fn update(&mut self, demoted: ReplicaSet, now: Timestamp) {
         let mut suspects: Vec<_> = (self.quorums.all().without(self.replica).iter())
-            .map(|peer| {
-                (!self.is_responsive(peer, now), self.peers[peer.index()].suspected_until, peer)
+            .filter_map(|peer| {
+                let health = &self.peers[peer.index()];
+                let evidence = match health.suspected_until {
+                    _ if !self.is_responsive(peer, now) => Evidence::Silence,
+                    _ if demoted.contains(peer) => Evidence::Demotion,
+                    until if until <= now => return None,
+                    _ if health.probation_until > now => Evidence::Probation,
+                    _ => Evidence::Lateness,
+                };
+                Some((evidence, health.suspected_until, peer))
             })
-            .filter(|&(is_silent, until, _)| is_silent || until > now)
             .collect();
-        // Demoted replicas execute nothing, so active suspects need the f slots more.
-        suspects
-            .sort_by_key(|&(is_silent, until, peer)| (!demoted.contains(peer), is_silent, until));
+        suspects.sort_unstable();
         let worst = suspects.iter().rev().take(self.quorums.max_faults());
         self.suspected = worst.map(|&(_, _, peer)| peer).collect();
 

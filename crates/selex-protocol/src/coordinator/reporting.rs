@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{PeerMessage, ReplicaId, ReplicaSet, Report, Signed};
+use selex_types::{FaultKind, PeerMessage, ReplicaId, ReplicaSet, Report, Signed};
 
 use super::peers::SIGNATURE_COST_BYTES;
 use super::state::demotion::{is_expired, is_report_effective};
@@ -37,6 +37,9 @@ impl Coordinator {
         let reporter = self.config.replica;
         for subject in self.outbox.peers.iter() {
             let fault = self.health.find_fault(subject, self.clock);
+            if fault == Some(FaultKind::LateReceipts) && self.health.has_excess_faults(self.clock) {
+                continue;
+            }
             let report = Report { reporter, subject, fault, time };
             let is_repeated = self.reports.get(&(reporter, subject)).is_some_and(|previous| {
                 previous.body.fault.is_some() == fault.is_some()

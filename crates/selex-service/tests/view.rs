@@ -72,7 +72,10 @@ proptest! {
     #![proptest_config(create_config())]
 
     #[test]
-    fn view_matches_a_vector(length in generate_length(), operations in vec(generate_operation(), 0..12)) {
+    fn view_matches_a_vector(
+        length in generate_length(),
+        operations in vec(generate_operation(), 0..12),
+    ) {
         let mut model = create_bytes(0, length);
         let input = Object::from_bytes(model.clone().into()).unwrap();
         let access = Access { object: ObjectId(1), mode: AccessMode::Write };

@@ -37,7 +37,7 @@ impl Cluster {
             let holders = self.get_holders(entry.object).difference(faulty);
             assert!(
                 !holders.is_empty() && holders.len() + faulty.len() > self.options.max_faults,
-                "{entry:?} of stable checkpoint {} is durable only on {holders:?}; {faulty:?} are faulty",
+                "{entry:?} of checkpoint {} is durable only on {holders:?}; {faulty:?} are faulty",
                 snapshot.position().height,
             );
         }

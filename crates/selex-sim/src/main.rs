@@ -42,7 +42,7 @@ fn main() -> ExitCode {
         results.iter().filter(|result| result.1.is_none()).map(|result| result.0).collect();
     failed.sort_unstable();
     println!(
-        "ran {} seeds from {}: {request_count} requests in {} simulated seconds; failed: {failed:?}",
+        "ran {} seeds from {}: {request_count} requests in {} simulated s; failed: {failed:?}",
         results.len(),
         arguments.seed,
         duration.as_secs(),

@@ -39,18 +39,23 @@ impl Behavior for ForcedProposal {
     }
 }
 
-/// Reorders and repeats requests, replays old blocks, and proposes garbage and impersonations.
+/// Reorders and repeats requests, replays old blocks, and proposes garbage, impersonations and
+/// extreme load corrections.
 #[derive(Debug)]
 pub struct HostileProposer;
 
 impl Behavior for HostileProposer {
     fn rewrite_proposal(&self, sender: &mut Sender, payload: Bytes) -> Bytes {
         let mut payload = BlockPayload::decode(&payload).unwrap_or_default();
-        match sender.random.random_range(0..6) {
+        match sender.random.random_range(0..7) {
             0 => return Bytes::from_static(b"garbage"),
             1 => payload.requests.extend_from_within(..),
             2 => payload.requests.push(create_impersonation(sender)),
             3 => payload.requests.iter_mut().for_each(|request| request.signature.0[0] ^= 1),
+            4 => {
+                payload.load_corrections_us =
+                    [i32::MAX, i32::MIN, 0].repeat(sender.random.random_range(0..5))
+            }
             _ => {
                 for block in sender.chain.choose_multiple(sender.random, 4) {
                     let old = BlockPayload::decode(&block.payload).unwrap_or_default();

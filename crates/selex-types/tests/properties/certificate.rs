@@ -54,7 +54,8 @@ proptest! {
 
     #[test]
     fn any_change_to_one_vote_invalidates_the_certificate(index: Index, change in 0..5u8) {
-        let mut certificate = create_certificate((0..5).map(|voter| create_vote(voter, &[true; 3])).collect());
+        let votes = (0..5).map(|voter| create_vote(voter, &[true; 3]));
+        let mut certificate = create_certificate(votes.collect());
         prop_assert!(is_valid(&certificate));
         let vote = index.get_mut(&mut certificate.votes);
         let (key, body) = (create_key(vote.body.voter.0), vote.body.clone());

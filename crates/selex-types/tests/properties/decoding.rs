@@ -50,14 +50,16 @@ proptest! {
     #[test]
     fn client_link_encodings_are_canonical(mutation in generate_mutation()) {
         check_decoder(&ClientMessage::Submit(create_request()), &mutation);
-        let answer = Answer::Ordered { sequence: Sequence(4), result: Err(Failure::Service("no".into())) };
+        let result = Err(Failure::Service("no".into()));
+        let answer = Answer::Ordered { sequence: Sequence(4), result };
         check_decoder(&ServerMessage::Reply { request_digest: Digest::ZERO, answer }, &mutation);
     }
 
     #[test]
     fn replica_link_encodings_are_canonical(mutation in generate_mutation()) {
-        let outcome = Outcome { result: Ok(Bytes::from_static(b"ok")), write_digests: vec![Digest::ZERO] };
-        let receipt = Receipt { sequence: Sequence(1), request_digest: Digest::ZERO, outcome, worker: None };
+        let outcome = Outcome { result: Ok("ok".into()), write_digests: vec![Digest::ZERO] };
+        let receipt =
+            Receipt { sequence: Sequence(1), request_digest: Digest::ZERO, outcome, worker: None };
         let certificate = create_certificate(vec![create_vote(0, &[true])]);
         let manifest = Box::new(create_snapshot([]).manifest().clone());
         for message in [
@@ -68,7 +70,8 @@ proptest! {
         ] {
             check_decoder(&message, &mutation);
         }
-        check_decoder(&BlockPayload { reports: Vec::new(), requests: vec![create_request(); 2] }, &mutation);
+        let requests = vec![create_request(); 2];
+        check_decoder(&BlockPayload { requests, ..BlockPayload::default() }, &mutation);
     }
 
     #[test]

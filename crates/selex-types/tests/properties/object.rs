@@ -39,8 +39,12 @@ proptest! {
     }
 
     #[test]
-    fn digests_are_equal_only_for_equal_bytes(left in generate_contents(), right in generate_contents()) {
-        prop_assert_eq!(create_object(&left).digest() == create_object(&right).digest(), left == right);
+    fn digests_are_equal_only_for_equal_bytes(
+        left in generate_contents(),
+        right in generate_contents(),
+    ) {
+        let is_same_digest = create_object(&left).digest() == create_object(&right).digest();
+        prop_assert_eq!(is_same_digest, left == right);
     }
 
     #[test]
@@ -49,7 +53,8 @@ proptest! {
         target in generate_contents(),
     ) {
         let delta = create_object(&target).compute_delta(&create_object(&base).get_page_digests());
-        for (index, (page, expected)) in delta.pages.iter().zip(target.chunks(PAGE_BYTES)).enumerate() {
+        let pairs = delta.pages.iter().zip(target.chunks(PAGE_BYTES));
+        for (index, (page, expected)) in pairs.enumerate() {
             prop_assert_eq!(page.is_none(), base.chunks(PAGE_BYTES).nth(index) == Some(expected));
         }
         prop_assert!(create_object(&base).apply_delta(delta).unwrap().to_vec() == target);

@@ -30,8 +30,8 @@ proptest! {
             let maintainers = placement.get_maintainers(bucket, demoted);
             prop_assert_eq!(maintainers.len(), max_faults + 1);
             prop_assert!(maintainers.intersection(demoted).is_empty());
-            let displaced = placement.get_maintainers(bucket, ReplicaSet::EMPTY).difference(maintainers);
-            prop_assert!(displaced.difference(demoted).is_empty());
+            let natural = placement.get_maintainers(bucket, ReplicaSet::EMPTY);
+            prop_assert!(natural.difference(maintainers).difference(demoted).is_empty());
         }
     }
 

@@ -1,0 +1,38 @@
+# Planted bugs
+
+A test suite that passes says little until it is known to fail. A temporary patch put 22 bugs into `selex-protocol`, each
+behind an environment variable, and the scenarios in `crates/selex-sim/tests/scenarios` ran once per bug. With no bug
+enabled, all passed. The random runs were not used here.
+
+| Bug | Scenarios that failed | One of them |
+|---|---|---|
+| Certify an outcome with f receipts | 9 | `three_colluding_maintainers_are_outvoted` |
+| Skip the digest check of a fetched object | 2 | `wrong_object_bytes_are_rejected` |
+| Skip the digest checks of an object from disk | 1 (a) | `damaged_object_is_found_and_repaired` |
+| Prune versions when a checkpoint is built, before it is stable | 30 | `power_loss_while_a_checkpoint_is_stable_on_only_some_replicas` |
+| Prune blocks when a checkpoint is built | 61 | the same |
+| Report a hold job, and so vote, before the sync | 40 | `power_loss_at_every_step_of_a_checkpoint_loses_nothing` |
+| Claim `holds_all` across a gap | 23 | the same |
+| Call a checkpoint stable without f + 1 holders per bucket | 34 | `substitute_holds_the_changes_of_a_maintainer_that_withholds_its_votes` |
+| Drop a bucket without `holds_all` from its maintainers | 2 | `former_maintainers_keep_their_copies_until_the_present_ones_are_complete` |
+| Drop a bucket despite a later claim of one's own | 2 | `every_replica_is_wiped_in_turn_under_load` |
+| Count a vote that names another voter | 1 (b) | `vote_in_the_name_of_another_replica_counts_for_nothing` |
+| Skip the digest check of a synced table | 2 (c) | `false_heights_and_wrong_tables_do_not_stall_a_sync` |
+| Skip the signatures of a certificate | 2 | the same |
+| Never rebuild an unavailable version | 1 | `certified_version_that_no_holder_delivers_is_rebuilt` |
+| Execute an acknowledged number again | 5 | `acknowledged_request_does_not_execute_again` |
+| Evict a session without raising the floor | 1 | `session_flood_evicts_only_the_flooder_and_its_sessions_never_execute_again` |
+| Accept any key for a client | 1 | `client_is_added_revoked_and_given_a_new_key` |
+| Vote for a block without checking its requests' signatures | 1 | `forged_or_malformed_request_is_never_ordered` |
+| Demote with f reports | 1 | `f_false_reporters_demote_no_one_until_they_go_silent` |
+| Skip the signature of an ordered report | 1 | the same |
+| Let the pool's virtual time jump past a blocked lane | 1 | `overloaded_object_does_not_delay_other_objects` |
+| Let receipt queries wait for a raised timeout | 1 | `timeouts_return_to_normal_after_heavy_loss` |
+
+Three bugs passed every scenario at first.
+
+- (a) The scheduler compares the digest a second time, so removing only the check in `acquisition` is harmless. The row is
+  for removing both. The scenario now also lets the startup repair finish before it damages the object.
+- (b) No scenario had such a vote. This one was added.
+- (c) The shared `wrong_object` fault alternates between wrong and slow data, and nothing proved that a wrong chunk had
+  arrived. The scenarios now use a liar that corrupts every chunk, and one asserts that the liar is suspected.

@@ -21,6 +21,8 @@ pub enum CsvError {
     InvalidClients(#[from] DecodeError),
     #[error("the checkpoint has no market data, so it is not of the margin service")]
     MissingMarketData,
+    #[error("cannot start threads: {0}")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
 }
 
 impl CsvError {

@@ -1,11 +1,13 @@
-//! Writes a checkpoint's state as CSV files, one object at a time.
+//! Writes a checkpoint's state as CSV files, a batch of objects at a time.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use selex_margin::{MARKET_OBJECT, MarginError, MarketData, Portfolio};
-use selex_types::{ClientTable, Object, ObjectId, Position, Snapshot};
+use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot};
 
 use crate::CsvError;
 use crate::schema::{
@@ -13,10 +15,13 @@ use crate::schema::{
     SCENARIOS, Schema, TEXT_PREFIX,
 };
 
-const BUFFER_BYTES: usize = 1 << 20;
+const BUFFER_BYTES: usize = 256 << 10;
+/// More threads than these outrun the disk, and each keeps memory of its own.
+const FORMATTING_THREAD_COUNT: usize = 4;
 
 pub struct Exporter {
     directory: PathBuf,
+    threads: ThreadPool,
     portfolios: IntegerFile,
     positions: IntegerFile,
     price_version: Option<u64>,
@@ -27,63 +32,52 @@ impl Exporter {
     pub fn create(directory: &Path) -> Result<Self, CsvError> {
         Ok(Self {
             directory: directory.into(),
+            threads: ThreadPoolBuilder::new().num_threads(FORMATTING_THREAD_COUNT).build()?,
             portfolios: IntegerFile::create(directory, &PORTFOLIOS)?,
             positions: IntegerFile::create(directory, &POSITIONS)?,
             price_version: None,
         })
     }
 
-    /// Appends one object's rows. The empty object that a failed `open_portfolio` leaves has none.
-    pub fn write_object(&mut self, id: ObjectId, object: &Object) -> Result<(), CsvError> {
-        let to_error = |cause: MarginError| CsvError::InvalidObject { object: id, cause };
-        match id {
-            MARKET_OBJECT => self.write_market(&MarketData::decode(object).map_err(to_error)?),
-            _ if object.is_empty() => Ok(()),
-            _ => self.write_portfolio(id.0, &Portfolio::decode(object).map_err(to_error)?),
+    /// Formats `objects` in parallel, and appends their rows in order. The empty object that a failed
+    /// `open_portfolio` leaves has no rows.
+    pub fn write_objects(&mut self, objects: &[(ObjectEntry, Object)]) -> Result<(), CsvError> {
+        if let Some((_, object)) = objects.iter().find(|(entry, _)| entry.object == MARKET_OBJECT) {
+            self.write_market(&MarketData::decode(object).map_err(reject_object(MARKET_OBJECT))?)?;
         }
-    }
-
-    fn write_portfolio(&mut self, id: u64, portfolio: &Portfolio) -> Result<(), CsvError> {
-        let summary = portfolio.summary;
-        self.portfolios
-            .add_cell(id)
-            .add_cell(summary.owner.0)
-            .add_cell(summary.collateral)
-            .end_row()?;
-        for lot in &portfolio.lots {
-            let row = self
-                .positions
-                .add_cell(id)
-                .add_cell(lot.instrument)
-                .add_cell(lot.quantity)
-                .add_cell(lot.price);
-            row.add_optional_cell(lot.trade_id).end_row()?;
+        let formatted = objects
+            .par_iter()
+            .filter(|(entry, object)| entry.object != MARKET_OBJECT && !object.is_empty())
+            .map(|(entry, object)| format_portfolio(entry.object, object));
+        for (summary, positions) in
+            self.threads.install(|| formatted.collect::<Result<Vec<_>, _>>())?
+        {
+            self.portfolios.write_rows(&summary)?;
+            self.positions.write_rows(&positions)?;
         }
         Ok(())
     }
 
     fn write_market(&mut self, market: &MarketData) -> Result<(), CsvError> {
-        let mut prices = IntegerFile::create(&self.directory, &PRICES)?;
+        let (mut prices, mut scenarios) = (Rows::default(), Rows::default());
         for (id, instrument) in market.instruments.iter().enumerate() {
             prices
                 .add_cell(id)
                 .add_cell(instrument.price)
                 .add_cell(instrument.risk_class)
-                .end_row()?;
+                .end_row();
         }
-        let mut scenarios = IntegerFile::create(&self.directory, &SCENARIOS)?;
         for (risk_class, shocks) in market.shocks.iter().enumerate() {
-            shocks
-                .iter()
-                .fold(scenarios.add_cell(risk_class), |row, &shock| row.add_cell(shock))
-                .end_row()?;
+            let row = scenarios.add_cell(risk_class);
+            shocks.iter().fold(row, |row, &shock| row.add_cell(shock)).end_row();
         }
         self.price_version = Some(market.price_version);
-        prices.finish().and(scenarios.finish())
+        IntegerFile::create(&self.directory, &PRICES)?.write_rows(&prices)?.flush()?;
+        IntegerFile::create(&self.directory, &SCENARIOS)?.write_rows(&scenarios)?.flush()
     }
 
     /// Adds the clients and the manifest of `snapshot`, whose objects have all been written.
-    pub fn finish(self, snapshot: &Snapshot) -> Result<(), CsvError> {
+    pub fn finish(mut self, snapshot: &Snapshot) -> Result<(), CsvError> {
         let price_version = self.price_version.ok_or(CsvError::MissingMarketData)?;
         let (Position { height, sequence, .. }, root) = (snapshot.position(), snapshot.root());
         let manifest = ExportManifest {
@@ -99,8 +93,25 @@ impl Exporter {
         let path = self.directory.join(MANIFEST_FILE_NAME);
         let text = toml::to_string(&manifest).map_err(|error| CsvError::for_file(&path, error))?;
         fs::write(&path, text).map_err(CsvError::for_io(&path))?;
-        self.portfolios.finish().and(self.positions.finish())
+        self.portfolios.flush().and(self.positions.flush())
     }
+}
+
+fn reject_object(object: ObjectId) -> impl Fn(MarginError) -> CsvError {
+    move |cause| CsvError::InvalidObject { object, cause }
+}
+
+/// Returns a portfolio's row of the portfolios, and its rows of the positions.
+fn format_portfolio(id: ObjectId, object: &Object) -> Result<(Rows, Rows), CsvError> {
+    let Portfolio { summary, lots } = Portfolio::decode(object).map_err(reject_object(id))?;
+    let (mut summary_row, mut positions) =
+        (Rows::default(), Rows(Vec::with_capacity(object.len())));
+    summary_row.add_cell(id.0).add_cell(summary.owner.0).add_cell(summary.collateral).end_row();
+    for lot in lots {
+        let row = positions.add_cell(id.0).add_cell(lot.instrument).add_cell(lot.quantity);
+        row.add_cell(lot.price).add_optional_cell(lot.trade_id).end_row();
+    }
+    Ok((summary_row, positions))
 }
 
 fn write_clients(path: &Path, clients: &ClientTable) -> std::io::Result<()> {
@@ -127,12 +138,33 @@ fn escape_text(text: &str) -> String {
     prefix.into_iter().chain(text.chars()).collect()
 }
 
-/// A file of integers, which need no quoting. It has nearly all of an export's bytes.
+/// Formatted rows of integers, which need no quoting. They are nearly all of an export's bytes.
+#[derive(Default)]
+struct Rows(Vec<u8>);
+
+impl Rows {
+    fn add_cell(&mut self, value: impl itoa::Integer) -> &mut Self {
+        self.add_optional_cell(Some(value))
+    }
+
+    fn add_optional_cell(&mut self, value: Option<impl itoa::Integer>) -> &mut Self {
+        if let Some(value) = value {
+            self.0.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+        }
+        self.0.push(b',');
+        self
+    }
+
+    /// Replaces the comma after the last cell.
+    fn end_row(&mut self) {
+        self.0.pop();
+        self.0.push(b'\n');
+    }
+}
+
 struct IntegerFile {
     path: PathBuf,
     file: BufWriter<File>,
-    /// The cells of the current row, each followed by a comma.
-    row: Vec<u8>,
 }
 
 impl IntegerFile {
@@ -142,32 +174,17 @@ impl IntegerFile {
     ) -> Result<Self, CsvError> {
         let path = directory.join(schema.file_name);
         let file = File::create(&path).map_err(CsvError::for_io(&path))?;
-        let row = format!("{},", schema.columns.join(",")).into_bytes();
-        let mut file = Self { path, file: BufWriter::with_capacity(BUFFER_BYTES, file), row };
-        file.end_row().map(|()| file)
+        let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
+        writeln!(file, "{}", schema.columns.join(",")).map_err(CsvError::for_io(&path))?;
+        Ok(Self { path, file })
     }
 
-    fn add_cell(&mut self, value: impl itoa::Integer) -> &mut Self {
-        self.add_optional_cell(Some(value))
+    fn write_rows(&mut self, rows: &Rows) -> Result<&mut Self, CsvError> {
+        self.file.write_all(&rows.0).map_err(CsvError::for_io(&self.path))?;
+        Ok(self)
     }
 
-    fn add_optional_cell(&mut self, value: Option<impl itoa::Integer>) -> &mut Self {
-        if let Some(value) = value {
-            self.row.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
-        }
-        self.row.push(b',');
-        self
-    }
-
-    fn end_row(&mut self) -> Result<(), CsvError> {
-        self.row.pop();
-        self.row.push(b'\n');
-        let result = self.file.write_all(&self.row);
-        self.row.clear();
-        result.map_err(CsvError::for_io(&self.path))
-    }
-
-    fn finish(mut self) -> Result<(), CsvError> {
+    fn flush(&mut self) -> Result<(), CsvError> {
         self.file.flush().map_err(CsvError::for_io(&self.path))
     }
 }

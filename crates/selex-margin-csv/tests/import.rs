@@ -60,6 +60,8 @@ fn spreadsheet_forms_give_the_same_state() {
         format!("\u{feff}{}", POSITIONS.replace('\n', "\r\n")),
         POSITIONS.replace('\n', "\r"),
         POSITIONS.replace(',', "\t"),
+        POSITIONS.replace("-5", "(5)").replace("1200", "1\u{a0}200"),
+        POSITIONS.replace("-5", "5-").replace("1200", "\"0,001,200.00\""),
         format!("sep=;\nPositions, end of day;;\n;;\n{};;\n", POSITIONS.replace(',', ";")),
         format!("{header}\n\"a,\nb\",\u{2212}5,1, 7 \n,+3,0,\"9\"\n\n,1200.00,0,7,"),
     ] {
@@ -74,6 +76,8 @@ fn error_names_the_file_the_row_and_the_cause() {
     for (row, cause) in [
         ("7,0,1.200", "quantity is \"1.200\"; expected an integer without"),
         ("7,0,1.2E+15", "quantity is \"1.2E+15\"; expected an integer without"),
+        ("7,0,1.000", "quantity is \"1.000\"; expected an integer without"),
+        ("7,0,12 5", "quantity is \"12 5\"; expected an integer without"),
         ("7,0,1,200", "the row has 4 fields; the header has 3"),
         ("7,0,0", "quantity must not be 0"),
         ("7,0", "quantity is empty"),

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Instant;
 
 use anyhow::Context;
-use futures::TryStreamExt;
+use futures::StreamExt;
 use selex_margin_csv::Exporter;
 use selex_operations::CheckpointReader;
 use selex_replica::StagingDirectory;
@@ -13,6 +13,9 @@ use selex_types::{Sequence, StableCheckpoint};
 
 use crate::connection::{AdministratorArguments, block_on_until_signal};
 use crate::progress::Progress;
+
+/// Objects that are formatted in parallel. The reader fetches the next ones meanwhile.
+const BATCH_OBJECT_COUNT: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -56,11 +59,12 @@ async fn export_state(
 
     let mut exporter = Exporter::create(staging.directory().path())?;
     let (progress, total_count) = (Progress::new("objects"), entries.len() as u64);
-    let mut objects = pin!(reader.read_objects(entries.into_iter()));
+    let mut batches = pin!(reader.read_objects(entries.into_iter()).chunks(BATCH_OBJECT_COUNT));
     let mut written_count = 0;
-    while let Some((entry, object)) = objects.try_next().await? {
-        exporter.write_object(entry.object, &object)?;
-        written_count += 1;
+    while let Some(results) = batches.next().await {
+        let objects = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+        exporter.write_objects(&objects)?;
+        written_count += objects.len() as u64;
         progress.set_counts(written_count, total_count);
     }
     exporter.finish(snapshot)?;

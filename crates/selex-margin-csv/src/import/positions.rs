@@ -4,7 +4,7 @@
 //! portfolio, in the order of the portfolios. The merge keeps each portfolio's lots in file order.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
@@ -15,12 +15,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use selex_margin::limits::MAX_LOT_COUNT;
-use selex_margin::{Lot, Portfolio, PortfolioSummary};
+use selex_margin::{Lot, MarketData, Portfolio, PortfolioSummary};
 
 use super::Import;
 use crate::CsvError;
 use crate::schema::{PORTFOLIOS, POSITIONS};
-use crate::table::{Cell, Chunk, RowError};
+use crate::table::{Cell, Chunk, Layout, RowError, Table};
 
 /// It bounds the memory of the sort.
 const PARALLEL_CHUNK_COUNT: usize = 16;
@@ -44,8 +44,17 @@ impl Import {
         let to_error = CsvError::for_io(temporary_directory);
         let mut file = Arc::new(tempfile::tempfile_in(temporary_directory).map_err(&to_error)?);
         let (mut runs, mut offset) = (Vec::new(), 0);
-        while let chunks @ [_, ..] = &self.read_chunks()?[..] {
-            let results: Vec<_> = chunks.par_iter().map(|chunk| self.sort_chunk(chunk)).collect();
+        let Table { layout, chunks: reader } = &mut self.positions;
+        let sorter = ChunkSorter { layout, summaries: &self.summaries, market: &self.market };
+        let mut read_chunks = || -> Result<Vec<Chunk>, CsvError> {
+            let chunks = std::iter::from_fn(|| reader.read_chunk(layout).transpose());
+            chunks.take(PARALLEL_CHUNK_COUNT).collect()
+        };
+        let mut next_chunks = read_chunks();
+        while let chunks @ [_, ..] = &next_chunks?[..] {
+            let sort_chunks = || chunks.par_iter().map(|chunk| sorter.sort_chunk(chunk)).collect();
+            let results: Vec<_>;
+            (next_chunks, results) = rayon::join(&mut read_chunks, sort_chunks);
             for (chunk, result) in chunks.iter().zip(results) {
                 let bytes = result?;
                 file.write_all(&bytes).map_err(&to_error)?;
@@ -63,17 +72,19 @@ impl Import {
         (0..sorted.runs.len()).try_for_each(|run| sorted.advance_run(run)).map_err(&to_error)?;
         Ok(sorted)
     }
+}
 
-    fn read_chunks(&mut self) -> Result<Vec<Chunk>, CsvError> {
-        let table = &mut self.positions;
-        let chunks = std::iter::from_fn(|| table.chunks.read_chunk(&table.layout).transpose());
-        chunks.take(PARALLEL_CHUNK_COUNT).collect()
-    }
+struct ChunkSorter<'a> {
+    layout: &'a Layout<{ POSITIONS.columns.len() }>,
+    summaries: &'a HashMap<u64, PortfolioSummary>,
+    market: &'a MarketData,
+}
 
+impl ChunkSorter<'_> {
     /// Returns a run: each portfolio's identifier as `Some` followed by its group, then `None`.
     fn sort_chunk(&self, chunk: &Chunk) -> Result<Vec<u8>, CsvError> {
         let mut groups = BTreeMap::<u64, Group>::new();
-        self.positions.layout.parse_chunk(chunk, |cells| {
+        self.layout.parse_chunk(chunk, |cells| {
             let portfolio = cells[0].parse_integer()?;
             let group = groups.entry(portfolio).or_default();
             if group.lot_count == 0 && !self.summaries.contains_key(&portfolio) {

@@ -45,11 +45,14 @@ impl<'a> Cell<'a> {
         value.map_err(|_| self.create_error("it is out of range"))
     }
 
-    /// Accepts surrounding spaces, a Unicode minus sign and a fraction of zeros.
+    /// Accepts surrounding spaces, accountants' signs, a fraction of zeros and unambiguous groups.
     #[cold]
     fn parse_formatted_integer(self) -> Result<Option<i128>, RowError> {
         let text = self.parse_text().trim().replace('\u{2212}', "-");
-        let whole = match text.split_once(['.', ',']) {
+        let bracketed = text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
+        let magnitude = bracketed.or(text.strip_suffix('-'));
+        let text = magnitude.map(|magnitude| format!("-{magnitude}")).unwrap_or(text);
+        let whole = match text.rsplit_once(['.', ',']) {
             // Three zeros may be a group of thousands.
             Some((whole, "0" | "00" | "0000")) => whole,
             _ if text.is_empty() => return Ok(None),
@@ -57,7 +60,7 @@ impl<'a> Cell<'a> {
         };
         let expectation = "expected an integer without a fraction, exponent, unit or thousands \
                            separator (prices and amounts are in minor units, such as cents)";
-        whole.parse().map(Some).map_err(|_| self.create_error(expectation))
+        remove_group_separators(whole).parse().map(Some).map_err(|_| self.create_error(expectation))
     }
 
     /// An empty cell is false.
@@ -78,4 +81,15 @@ impl<'a> Cell<'a> {
         let text: String = self.parse_text().chars().take(MAX_QUOTED_CHARACTERS).collect();
         RowError(format!("{} is {text:?}; {expectation}", self.column))
     }
+}
+
+/// Keeps a single comma or point, since `1,200` and `1.200` may be fractions.
+fn remove_group_separators(text: &str) -> String {
+    let is_grouped_by = |&separator: &char| {
+        let min_group_count = if ",.".contains(separator) { 2 } else { 1 };
+        let mut groups = text.split(separator).skip(1);
+        groups.clone().count() >= min_group_count && groups.all(|group| group.len() == 3)
+    };
+    let separator = ",. '\u{a0}\u{202f}".chars().find(is_grouped_by);
+    text.chars().filter(|&character| Some(character) != separator).collect()
 }

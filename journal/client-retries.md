@@ -8,7 +8,7 @@ requests must not cause a retry storm.
 - First, only polls that did not help raised it. Polls that the last executor beat by chance then went uncounted: 8% of
   requests polled at a load average of 38.
 - Now every poll raises it while some did not help, so a withholder still cannot. In a simulation with exponential spreads
-  of 2, 8 and 20 ms, under 5% poll. On a real cluster it was measured only at load averages of 60 to 107, where 20 to 65%
+  of 2, 8 and 20 ms, under 5% poll. On a real cluster it was measured only at load averages of 20 to 107, where 20 to 99%
   polled. The target is unconfirmed on a quiet machine.
 
 **No reply.** Three versions failed:

@@ -17,6 +17,7 @@ The price is one sync before sending, shared by concurrent calls. Added p50 over
 | Load average | Gateway | With a key | Python asyncio | Requests/s: gateway, with a key, Python |
 |---|---|---|---|---|
 | 38 | 1.1 ms | 4.3 ms | 1.0 ms | 7,522, 6,414, 8,065 |
+| 39 | 2.2 ms | 7.1 ms | 0.3 ms | 3,596, 3,543, 5,540 |
 | 60 | 3.7 ms | 9.2 ms | 3.9 ms | 2,232, 1,770, 4,151 |
 | 107 | 4.7 ms | 11.4 ms | 4.6 ms | 2,090, 1,293, 2,353 |
 

@@ -18,7 +18,7 @@ use super::{AgreementCommand, BlockVerdict, Coordinator, PlannedRequest};
 use crate::HashMap;
 
 /// The uncertified work that keeps every executor busy, apart from the time that ordering takes.
-const BASE_WINDOW: Duration = Duration::from_millis(65);
+const BASE_WINDOW: Duration = Duration::from_millis(60);
 const MAX_ORDERING_DELAY: Duration = Duration::from_millis(200);
 const VOTER_TOLERANCE: u64 = 8;
 /// The work and the bytes that may be ordered past the stable checkpoint.
@@ -41,7 +41,7 @@ const BLOCK_INTERVALS: [(u64, Duration); 3] = [
     (65, Duration::from_millis(11)),
 ];
 /// The interval while the executors' queues outlast it anyway.
-const SATURATED_BLOCK_INTERVAL: Duration = Duration::from_millis(28);
+const SATURATED_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
 const PACING_PERIOD: Duration = Duration::from_millis(250);
 
 /// Local measurements that size the window and pace blocks.
@@ -247,7 +247,8 @@ impl Coordinator {
     }
 
     fn get_window_us(&self) -> u64 {
-        (BASE_WINDOW + 3 * self.pacing.ordering_delay).as_micros() as u64
+        (BASE_WINDOW + self.pacing.block_interval + 3 * self.pacing.ordering_delay).as_micros()
+            as u64
     }
 
     /// Returns the cost of the requests that the cluster can execute in `duration_us`.

@@ -10,7 +10,7 @@ use selex_types::{
 
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::pool::Subscribers;
-use super::state::{Assignment, OrderedRequest, correct_loads};
+use super::state::{Assignment, OrderedRequest};
 use super::tally::Tally;
 use super::{Action, AgreementCommand, Coordinator, PlannedRequest};
 
@@ -90,7 +90,7 @@ impl Coordinator {
         }
         self.handle_standing_changes(demoted);
         let cost_us = planned.requests.iter().map(|request| u64::from(request.plan.cost_us)).sum();
-        correct_loads(&mut self.state.control, &planned.load_corrections_us, cost_us);
+        self.state.correct_loads(&planned.load_corrections_us, cost_us);
         for request in &planned.requests {
             let subscribers = self.pool.remove(request.digest).map(|pooled| pooled.subscribers);
             let subscribers = subscribers.unwrap_or_default();

@@ -21,7 +21,8 @@ use selex_types::{
 use super::PlannedRequest;
 use crate::HashMap;
 pub(super) use registry::Registry;
-pub(super) use selector::{Assignment, correct_loads};
+pub(super) use selector::Assignment;
+use selector::Balancer;
 use session::Disposition;
 
 /// A checkpoint is cut early after this many bytes of blocks.
@@ -38,6 +39,7 @@ pub(super) struct ReplicatedState {
     versions: HashMap<ObjectId, Sequence>,
     last_cut_time: Timestamp,
     bytes_since_cut: usize,
+    balancer: Balancer,
 }
 
 /// A request that was given a sequence number.
@@ -68,6 +70,7 @@ impl ReplicatedState {
             versions: HashMap::default(),
             last_cut_time: base.position().time,
             bytes_since_cut: 0,
+            balancer: Balancer::default(),
             base,
         }
     }
@@ -96,6 +99,11 @@ impl ReplicatedState {
         {
             demotion::apply_report(&mut self.control, &report.body, self.position.time);
         }
+    }
+
+    /// Prepares load balancing for the block's requests, which cost `cost_us`.
+    pub fn correct_loads(&mut self, corrections_us: &[i32], cost_us: u64) {
+        self.balancer = Balancer::new(&mut self.control, corrections_us, cost_us);
     }
 
     /// Gives `request` the next sequence number, or returns why it has no effect.
@@ -171,6 +179,13 @@ impl ReplicatedState {
         }
         let sequence = self.position.sequence;
         self.versions.extend(plan.iter_writes().map(|object| (object, sequence)));
-        Ok(selector::select_executors(&mut self.control, &self.placement, sequence, plan, inputs))
+        Ok(selector::select_executors(
+            &mut self.control,
+            &self.placement,
+            self.balancer,
+            sequence,
+            plan,
+            inputs,
+        ))
     }
 }

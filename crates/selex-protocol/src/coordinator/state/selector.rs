@@ -22,6 +22,8 @@ const CHAIN_DISTANCE: u64 = 128;
 const MAX_EXCESS_LOAD_US: u64 = 100_000;
 /// How much of a replica's share of a block its proposer can shift, which bounds a faulty one.
 const MAX_CORRECTION_PERCENT: u64 = 40;
+/// The share of a block above which the tolerances grow.
+const REFERENCE_SHARE_US: u64 = 45_000;
 
 #[derive(Debug)]
 pub(crate) struct Assignment {
@@ -38,6 +40,7 @@ pub(crate) struct Assignment {
 pub(super) fn select_executors(
     control: &mut ControlState,
     placement: &Placement,
+    balancer: Balancer,
     sequence: Sequence,
     plan: &Plan,
     inputs: Vec<Option<Sequence>>,
@@ -73,8 +76,13 @@ pub(super) fn select_executors(
                 _ => SPILL_THRESHOLD_US,
             };
             let active = quorums.all().difference(demoted);
-            let executors = spill_executors(control, active, maintainers, threshold_us);
-            add_loads(control, |replica| {
+            let executors = spill_executors(
+                control,
+                active,
+                maintainers,
+                balancer.scale_tolerance(threshold_us),
+            );
+            balancer.add_loads(control, |replica| {
                 u64::from(executors.contains(replica)) * u64::from(plan.cost_us)
             });
             executors
@@ -102,33 +110,48 @@ fn spill_executors(
     executors
 }
 
-/// Applies a proposer's corrections, for a block whose requests cost `block_cost_us`.
-pub(crate) fn correct_loads(
-    control: &mut ControlState,
-    corrections_us: &[i32],
-    block_cost_us: u64,
-) {
-    let quorums = control.membership.quorums();
-    let share_us = block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64;
-    let limit_us = (share_us * MAX_CORRECTION_PERCENT / 100) as i64;
-    // Only differences matter, so the offset keeps every addend positive.
-    add_loads(control, |replica| {
-        let correction_us = corrections_us.get(replica.index()).copied().unwrap_or(0);
-        (i64::from(correction_us).clamp(-limit_us, limit_us) + limit_us) as u64
-    });
+/// The load balancing of one block. Its tolerances grow with the block, because a large block means
+/// long queues or many threads, and then a given difference in cost is a smaller one in latency.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Balancer {
+    /// An average replica's part of the block's cost.
+    share_us: u64,
 }
 
-/// Adds to each active replica's load, and subtracts the new lowest load from all.
-fn add_loads(control: &mut ControlState, get_cost_us: impl Fn(ReplicaId) -> u64) {
-    let active = control.membership.quorums().all().difference(control.get_demoted());
-    let mut lowest_us = u64::MAX;
-    for replica in active.iter() {
-        let load_us = &mut control.standings[replica.index()].excess_load_us;
-        *load_us += get_cost_us(replica);
-        lowest_us = lowest_us.min(*load_us);
+impl Balancer {
+    /// Applies the proposer's corrections, for a block whose requests cost `block_cost_us`.
+    pub fn new(control: &mut ControlState, corrections_us: &[i32], block_cost_us: u64) -> Self {
+        let quorums = control.membership.quorums();
+        let balancer =
+            Self { share_us: block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64 };
+        if block_cost_us > 0 {
+            let limit_us = (balancer.share_us * MAX_CORRECTION_PERCENT / 100) as i64;
+            // Only differences matter, so the offset keeps every addend positive.
+            balancer.add_loads(control, |replica| {
+                let correction_us = corrections_us.get(replica.index()).copied().unwrap_or(0);
+                (i64::from(correction_us).clamp(-limit_us, limit_us) + limit_us) as u64
+            });
+        }
+        balancer
     }
-    for replica in active.iter() {
-        let load_us = &mut control.standings[replica.index()].excess_load_us;
-        *load_us = (*load_us - lowest_us).min(MAX_EXCESS_LOAD_US);
+
+    fn scale_tolerance(self, tolerance_us: u64) -> u64 {
+        tolerance_us.max(tolerance_us.saturating_mul(self.share_us) / REFERENCE_SHARE_US)
+    }
+
+    /// Adds to each active replica's load, and subtracts the new lowest load from all.
+    fn add_loads(self, control: &mut ControlState, get_cost_us: impl Fn(ReplicaId) -> u64) {
+        let active = control.membership.quorums().all().difference(control.get_demoted());
+        let mut lowest_us = u64::MAX;
+        for replica in active.iter() {
+            let load_us = &mut control.standings[replica.index()].excess_load_us;
+            *load_us += get_cost_us(replica);
+            lowest_us = lowest_us.min(*load_us);
+        }
+        let limit_us = self.scale_tolerance(MAX_EXCESS_LOAD_US);
+        for replica in active.iter() {
+            let load_us = &mut control.standings[replica.index()].excess_load_us;
+            *load_us = (*load_us - lowest_us).min(limit_us);
+        }
     }
 }

@@ -18,7 +18,8 @@ fn transfers_are_atomic_and_survive_crashes() -> anyhow::Result<()> {
     let mut cluster = LocalCluster::start(ClusterDirectory::new(&path), options)?;
     cluster.wait_until_ready(Duration::from_secs(60))?;
     let call = |arguments: &str| {
-        let output = Command::new(PROGRAM).arg("call").arg(&path).args(arguments.split(' ')).output();
+        let output =
+            Command::new(PROGRAM).arg("call").arg(&path).args(arguments.split(' ')).output();
         let output = output.expect("the program starts");
         let text = if output.status.success() { output.stdout } else { output.stderr };
         String::from_utf8_lossy(&text).trim().to_owned()

@@ -1,0 +1,148 @@
+"""Runs ten replicas and a gateway on loopback with the commands of docs/operations.md."""
+
+import asyncio
+import json
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+
+from checker import Call
+from model import Json
+
+REPLICAS = range(10)
+FAULT_LIMIT = 3
+
+
+async def send_http_request(
+    port: int, method_and_path: str, body: Json, key: str | None = None
+) -> tuple[int, bytes]:
+    """Returns the status and the body. Raises `OSError` if the response is incomplete."""
+    content = json.dumps(body)
+    lines = [f"{method_and_path} HTTP/1.1", f"Host: 127.0.0.1:{port}", "Connection: close"]
+    lines += ["Content-Type: application/json", f"Content-Length: {len(content)}"]
+    lines += [f"Idempotency-Key: {key}"] if key else []
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    try:
+        writer.write("\r\n".join([*lines, "", content]).encode())
+        head = await reader.readuntil(b"\r\n\r\n")
+        length = re.search(rb"content-length: (\d+)", head)
+        return int(head.split()[1]), await reader.readexactly(int(length[1]) if length else 0)
+    except asyncio.IncompleteReadError as error:
+        raise ConnectionError(f"port {port} closed the connection") from error
+    finally:
+        writer.close()
+
+
+class Cluster:
+    def __init__(self, program: str, work_directory: Path) -> None:
+        self.program = program
+        self.work_directory = work_directory
+        self.directory = work_directory / "cluster"
+        self.replica_directories = dict.fromkeys(REPLICAS, self.directory)
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.administrative_calls: list[Call] = []
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.gateway_port: int = probe.getsockname()[1]
+
+    def get_key_path(self, name: str) -> Path:
+        return self.directory / "clients" / f"{name}.key"
+
+    async def run_command(self, name: str, *arguments: object) -> str:
+        """Returns the standard output. Raises `ChildProcessError` if the command fails."""
+        command = [self.program, name, "--cluster", str(self.directory), *map(str, arguments)]
+        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        if result.returncode:
+            raise ChildProcessError(f"{command} failed: {result.stderr}")
+        return result.stdout
+
+    def start_replicas(self, replicas: Iterable[int]) -> None:
+        for replica in replicas:
+            arguments = ["--cluster", self.replica_directories[replica], "--replica", replica]
+            arguments += ["--execution-thread-count", 2, "--use-idle-priority", "false"]
+            self._start_process(
+                f"replica-{replica}", "replica", *arguments, "--enable-fault-injection"
+            )
+
+    def kill_replicas(self, replicas: Iterable[int]) -> None:
+        self.kill_processes([f"replica-{replica}" for replica in replicas])
+
+    def signal_replicas(self, replicas: Iterable[int], number: signal.Signals) -> None:
+        for replica in replicas:
+            self.processes[f"replica-{replica}"].send_signal(number)
+
+    def restart_gateway(self) -> None:
+        self.kill_processes({"gateway"} & self.processes.keys())
+        arguments = ["--cluster", self.directory, "--listen", f"127.0.0.1:{self.gateway_port}"]
+        arguments += ["--key-file", self.get_key_path("firm-100"), "--timeout", 1]
+        arguments += ["--state-directory", self.work_directory / "gateway"]
+        self._start_process("gateway", "gateway", *arguments)
+
+    def kill_processes(self, names: Iterable[str]) -> None:
+        processes = [self.processes.pop(name) for name in names]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+
+    def get_data_directory(self, replica: int) -> Path:
+        return self.replica_directories[replica] / f"replica-{replica}" / "data"
+
+    def restart_with_disks(self, disks: dict[int, Path | None]) -> None:
+        """Restarts each replica on a copy of the given data directory, or on an empty one."""
+        self.kill_replicas(disks)
+        for replica, disk in disks.items():
+            shutil.rmtree(self.get_data_directory(replica))
+            if disk:
+                shutil.copytree(disk, self.get_data_directory(replica))
+        self.start_replicas(disks)
+
+    async def set_faults(self, replicas: Iterable[int], faults: Json) -> None:
+        for replica in replicas:
+            settings = self.get_data_directory(replica).with_name("replica.toml").read_text()
+            port = int(tomllib.loads(settings)["metrics_address"].rpartition(":")[2])
+            status, body = await send_http_request(port, "PUT /faults", faults)
+            assert status < 300, f"replica {replica} refused the faults {faults}: {body!r}"
+
+    async def replace_replica(self, replica: int) -> None:
+        """Starts a new member in the slot. The old process keeps running, if it still does."""
+        output_directory = self.work_directory / f"new-{len(self.administrative_calls)}"
+        call = Call("administrator", {"replace": replica}, time.monotonic())
+        self.administrative_calls.append(call)
+        output = await self.run_command(
+            "replace", "--replica", replica, "--output", output_directory
+        )
+        call.accepted_at = time.monotonic()
+        call.outcomes = [{"sequence": int(n)} for n in re.findall(r"sequence (\d+)", output)]
+        if old_process := self.processes.pop(f"replica-{replica}", None):
+            self.processes[f"retired-{old_process.pid}"] = old_process
+        self.replica_directories[replica] = output_directory
+        self.start_replicas([replica])
+
+    async def wait_until_repaired(self) -> None:
+        """Waits until `selex status` shows that no replica uses a tolerated fault."""
+        while True:
+            await asyncio.sleep(0.5)
+            try:
+                status = json.loads(await self.run_command("status", "--json"))
+            except ChildProcessError:
+                continue
+            if status["tolerated_fault_count"] == FAULT_LIMIT:
+                return
+
+    def list_exited_processes(self) -> list[str]:
+        return [
+            name
+            for name, process in self.processes.items()
+            if process.poll() is not None and not name.startswith("retired")
+        ]
+
+    def _start_process(self, name: str, *arguments: object) -> None:
+        with open(self.work_directory / f"{name}.log", "ab") as log:
+            command = [self.program, *map(str, arguments)]
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)

@@ -1,0 +1,87 @@
+"""Runs one fault scenario under load, and checks the recorded history."""
+
+import argparse
+import asyncio
+import dataclasses
+import json
+import random
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+
+from checker import Call, find_violations
+from cluster import FAULT_LIMIT, REPLICAS, Cluster
+from model import Model
+from scenarios import SCENARIOS
+from traffic import Traffic
+
+SCENARIO_TIMEOUT_S = 40
+DRAIN_TIMEOUT_S = 15
+
+
+async def record_history(
+    cluster: Cluster, scenario: str, seed: int
+) -> tuple[list[Call], list[str]]:
+    """Returns the calls, and the failures that they do not show."""
+    Model(seed).write_import(cluster.work_directory / "import")
+    await cluster.run_command("init", "--import", cluster.work_directory / "import")
+    cluster.start_replicas(REPLICAS)
+    cluster.restart_gateway()
+    await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
+    traffic, failures = Traffic(cluster, seed), []
+    sender = asyncio.create_task(traffic.send_forever())
+    await asyncio.sleep(2)
+    victims = random.Random(seed).sample(REPLICAS, FAULT_LIMIT)
+    print(f"{scenario}, seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
+    try:
+        await asyncio.wait_for(SCENARIOS[scenario](cluster, victims), SCENARIO_TIMEOUT_S)
+    except OSError as error:
+        failures.append(f"scenario failed: {error!r}")
+    sender.cancel()
+    await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
+    traffic.read_all_portfolios()
+    finished, unfinished = await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
+    failures += [f"client failed: {task.exception()!r}" for task in finished if task.exception()]
+    failures += [f"unanswered: {len(unfinished)} requests or repetitions"] if unfinished else []
+    failures += [f"process exited: {name}" for name in cluster.list_exited_processes()]
+    return traffic.calls + cluster.administrative_calls, failures
+
+
+def print_summary(calls: list[Call]) -> None:
+    print("requests:", dict(Counter(call.route for call in calls)))
+    print("repeated after acceptance:", sum(len(call.outcomes) > 1 for call in calls))
+    print(
+        "retried after a timeout:", sum(call.attempt_count > len(call.outcomes) for call in calls)
+    )
+    waits_by_second: dict[int, float] = {}
+    for call in calls:
+        if call.route != "administrator":
+            second, wait_s = int(call.sent_at - calls[0].sent_at), call.accepted_at - call.sent_at
+            waits_by_second[second] = max(waits_by_second.get(second, 0), wait_s)
+    print("longest wait by second, in s:", *(f"{wait:.2f}" for wait in waits_by_second.values()))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--output", type=Path, required=True, help="a new directory")
+    parser.add_argument("--program", default="selex", help="the selex binary")
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    arguments.output.mkdir(parents=True)
+    cluster = Cluster(arguments.program, arguments.output)
+    try:
+        calls, failures = asyncio.run(record_history(cluster, arguments.scenario, arguments.seed))
+    finally:
+        cluster.kill_processes(list(cluster.processes))
+    with open(arguments.output / "history.jsonl", "w") as file:
+        file.writelines(json.dumps(dataclasses.asdict(call)) + "\n" for call in calls)
+    print_summary(calls)
+    failures += find_violations(calls, Model(arguments.seed))
+    print(f"violations: {len(failures)}", *(line[:700] for line in failures[:5]), sep="\n")
+    sys.exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main()

@@ -49,6 +49,8 @@ struct ReleasedCertificate {
 
 /// The most outputs that wait for a stalled disk. The engine repeats what is dropped beyond it.
 const MAX_HELD_COUNT: usize = 4096;
+/// Any peer can cause resolver responses, so they must leave capacity for votes and certificates.
+const MAX_HELD_COUNT_FOR_RESOLVER: usize = MAX_HELD_COUNT / 4;
 
 impl Outbox {
     pub fn add_vote(&mut self, epoch: u64, bytes: Bytes, log: &mut Log) {
@@ -60,8 +62,10 @@ impl Outbox {
     }
 
     pub fn add_resolver_message(&mut self, epoch: u64, recipients: ReplicaSet, bytes: Bytes) {
-        let message = Message::Engine { epoch, channel: Channel::Resolver, bytes };
-        self.hold(Output::Resolver(recipients, message));
+        if self.held.len() < MAX_HELD_COUNT_FOR_RESOLVER {
+            let message = Message::Engine { epoch, channel: Channel::Resolver, bytes };
+            self.hold(Output::Resolver(recipients, message));
+        }
     }
 
     pub fn add_certificate(&mut self, epoch: u64, statement: Statement, bytes: Bytes) {
@@ -147,4 +151,32 @@ impl ReleasedCertificate {
 
 fn pop_durable<T>(queue: &mut VecDeque<(WriteNumber, T)>, log: &Log) -> Option<T> {
     queue.pop_front_if(|(write, _)| *write <= log.get_durable_write()).map(|(_, item)| item)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+    use selex_types::{Height, ReplicaId};
+
+    use super::*;
+    use crate::tests::disk::MemoryDisk;
+
+    #[test]
+    fn resolver_responses_do_not_displace_a_vote() {
+        let (owner, random) = (Digest([0; 32]), StdRng::seed_from_u64(0));
+        let mut disk = MemoryDisk::default();
+        let (mut log, _) = Log::recover(&mut disk, owner, Height(0), random).unwrap();
+        let (mut outbox, peers) = (Outbox::default(), ReplicaSet::single(ReplicaId(1)));
+        for _ in 0..MAX_HELD_COUNT {
+            outbox.add_resolver_message(0, peers, Bytes::new());
+        }
+        let bytes = Bytes::from("vote");
+        outbox.add_vote(0, bytes.clone(), &mut log);
+        log.start_write().unwrap();
+        log.complete_write();
+        let frames = std::iter::from_fn(|| outbox.release_frame(peers, &log, Instant::now()));
+        let vote = Message::Engine { epoch: 0, channel: Channel::Vote, bytes };
+        assert_eq!(frames.last(), Some((peers, vec![vote])));
+    }
 }

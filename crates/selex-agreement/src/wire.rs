@@ -7,7 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use selex_types::limits::WIRE_VERSION;
+use selex_types::limits::{SYNC_CHUNK_BYTES, WIRE_VERSION};
 use selex_types::{Digest, ReplicaSet};
 
 use crate::BlockId;
@@ -66,7 +66,8 @@ pub enum Message {
         digest: Digest,
         count: u64,
     },
-    /// Newest first. Empty if the sender lacks the block.
+    /// Newest first, up to the block that reaches `SYNC_CHUNK_BYTES`. Empty if the sender lacks the
+    /// block.
     BlockResponse {
         digest: Digest,
         blocks: Vec<BlockBody>,
@@ -103,7 +104,7 @@ pub fn decode_frame(mut bytes: &[u8]) -> io::Result<(Header, Vec<Message>)> {
         return reject(format!("{} bytes follow the last message", bytes.len()));
     }
     if !messages.iter().all(Message::is_within_limits) {
-        return reject("a block, vote or certificate exceeds its size limit".to_owned());
+        return reject("a block, response, vote or certificate exceeds its size limit".to_owned());
     }
     Ok((header, messages))
 }
@@ -113,8 +114,43 @@ impl Message {
         match self {
             Self::Engine { bytes, .. } => bytes.len() <= MAX_ENGINE_MESSAGE_BYTES,
             Self::Proposal(block) => block.is_within_limits(),
-            Self::BlockResponse { blocks, .. } => blocks.iter().all(BlockBody::is_within_limits),
+            // Each block costs the receiver three hashes, however small it is.
+            Self::BlockResponse { blocks, .. } => {
+                blocks.split_last().is_none_or(|(last, others)| {
+                    let byte_count: usize = others.iter().map(BlockBody::get_memory_bytes).sum();
+                    byte_count < SYNC_CHUNK_BYTES && last.is_within_limits()
+                })
+            }
             Self::BlockRequest { .. } | Self::Probe { .. } | Self::Summary { .. } => true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{Height, Timestamp};
+
+    use super::*;
+    use crate::block_store::BlockStore;
+    use crate::fetcher::{Fetch, collect_response};
+
+    #[test]
+    fn block_response_may_not_exceed_the_largest_correct_one() {
+        let mut digest = Digest([0; 32]);
+        let create_block = |height| {
+            let (height, time, payload) = (Height(height), Timestamp(height), Bytes::new());
+            let block = BlockBody { height, time, parent: digest, payload };
+            digest = block.compute_digest();
+            block
+        };
+        let store = BlockStore::from_logged_blocks((1..5000).map(create_block).collect());
+        let is_accepted = |blocks: &[BlockBody]| {
+            let response = Message::BlockResponse { digest, blocks: blocks.to_vec() };
+            decode_frame(&encode_frame(Header::default(), &[response])).is_ok()
+        };
+        let mut blocks = collect_response(&store, Fetch { digest, count: u64::MAX });
+        assert!(is_accepted(&blocks) && is_accepted(&[]));
+        blocks.push(blocks[0].clone());
+        assert!(!is_accepted(&blocks));
     }
 }

@@ -10,8 +10,9 @@ use selex_types::PublicKey;
 use selex_types::limits::MAX_TEXT_BYTES;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
+use crate::connection_limit::ConnectionPermit;
 use crate::endpoint::HANDSHAKE_TIMEOUT;
 use crate::queue::{Overflow, Queue};
 use crate::writer::Writer;
@@ -43,8 +44,8 @@ pub struct Connection {
     pub(crate) peer_key: Option<PublicKey>,
     pub(crate) peer_address: SocketAddr,
     pub(crate) purpose: Purpose,
-    /// Present on the listener's side, which still owes the dialer its verdict.
-    pub(crate) listener_permit: Option<OwnedSemaphorePermit>,
+    /// Present on the listener's side, which has yet to send its verdict.
+    pub(crate) listener_permit: Option<ConnectionPermit>,
     pub(crate) sent_bytes: Arc<AtomicU64>,
 }
 

@@ -13,6 +13,7 @@
 //! backpressure through TCP. Both ends send heartbeats, and close a connection that is silent.
 
 mod connection;
+mod connection_limit;
 mod endpoint;
 mod error;
 mod frame;

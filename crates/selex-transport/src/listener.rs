@@ -9,17 +9,16 @@ use selex_types::limits::WIRE_VERSION;
 use selex_types::{ClusterId, decode};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::TlsAcceptor;
 
 use crate::connection::{Stream, send_refusal};
+use crate::connection_limit::ConnectionLimit;
 use crate::endpoint::{HANDSHAKE_TIMEOUT, Hello, prepare_socket};
 use crate::{Connection, Endpoint, Purpose, TransportError, tls};
 
 /// One more handshake aborts the oldest, so stalled dialers cannot lock others out.
 const MAX_HANDSHAKE_COUNT: usize = 256;
-const MAX_CONNECTION_COUNT: usize = 4096;
 /// The pause after an error of `accept`, such as a lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -36,7 +35,7 @@ pub struct Listener {
 struct HandshakeContext {
     endpoint: Endpoint,
     acceptor: TlsAcceptor,
-    permits: Arc<Semaphore>,
+    limit: ConnectionLimit,
 }
 
 impl Listener {
@@ -55,7 +54,7 @@ impl Listener {
             context: HandshakeContext {
                 endpoint: endpoint.clone(),
                 acceptor: Arc::new(tls::build_server_config(key)).into(),
-                permits: Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)),
+                limit: ConnectionLimit::default(),
             },
             handshakes: JoinSet::new(),
             handshakes_by_age: VecDeque::new(),
@@ -110,12 +109,8 @@ impl HandshakeContext {
         let mut stream: Stream = self.acceptor.accept(prepare_socket(socket)?).await?.into();
         let mut hello = [0; Hello::ENCODED_BYTES];
         stream.read_exact(&mut hello).await?;
-        let verdict = check_hello(&hello, self.endpoint.cluster).and_then(|purpose| {
-            let permit = self.permits.try_acquire_owned().map_err(|_| {
-                format!("the listener has its limit of {MAX_CONNECTION_COUNT} connections")
-            })?;
-            Ok((purpose, permit))
-        });
+        let verdict = check_hello(&hello, self.endpoint.cluster)
+            .and_then(|purpose| Ok((purpose, self.limit.acquire_permit(peer_address.ip())?)));
         match verdict {
             Ok((purpose, permit)) => Ok(Connection {
                 peer_key: tls::get_peer_key(stream.get_ref().1),

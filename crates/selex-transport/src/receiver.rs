@@ -83,6 +83,9 @@ impl Input {
             if let Some(frame) = frame {
                 return Poll::Ready(Ok(frame));
             }
+            // Tokio's budget counts socket reads, each of which can hold thousands of records that
+            // complete no frame. Counting the records bounds how long one peer holds the thread.
+            ready!(tokio::task::coop::poll_proceed(context)).made_progress();
         }
     }
 
@@ -95,5 +98,39 @@ impl Input {
             self.silent_tick_count += 1;
         }
         Poll::Ready(TransportError::IdleTimeout(self.limits.idle_timeout))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use selex_types::{ClusterId, SecretKey};
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::frame::SegmentKind::{Heartbeat, Whole};
+    use crate::frame::encode_header;
+    use crate::{Endpoint, Listener, Purpose};
+
+    #[tokio::test]
+    async fn many_records_without_a_frame_do_not_hold_the_thread() {
+        let key = SecretKey::generate();
+        let endpoint = Endpoint::new(ClusterId([1; 16]), Some(&key));
+        let mut listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
+        let address = listener.local_address().to_string();
+        let (dialer, (_sender, mut receiver)) =
+            tokio::join!(endpoint.connect(&address, key.public_key(), Purpose::Client), async {
+                listener.accept().await.split(Limits::new(8, 8))
+            });
+        let Stream::Client(mut stream) = dialer.unwrap().stream else { unreachable!() };
+        // Each write is one TLS record, and the flush sends them all together.
+        for kind in [Whole].into_iter().chain([Heartbeat; 400]).chain([Whole]) {
+            let mut writer = stream.get_mut().1.writer();
+            std::io::Write::write_all(&mut writer, &encode_header(kind, 0)).unwrap();
+        }
+        stream.flush().await.unwrap();
+        receiver.receive().await.unwrap();
+        assert!(receiver.receive().now_or_never().is_none());
+        receiver.receive().await.unwrap();
     }
 }

@@ -11,11 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
 
 use crate::TransportError;
 use crate::connection::{ACCEPTANCE, Stream};
+use crate::connection_limit::ConnectionPermit;
 use crate::frame::{SegmentKind, encode_header};
 use crate::queue::{Batch, Queue, QueueStatus};
 
@@ -29,7 +30,7 @@ const MAX_COPIED_BYTES: usize = 16 << 10;
 pub(crate) struct Writer {
     output: Output,
     failure: oneshot::Sender<TransportError>,
-    _listener_permit: Option<OwnedSemaphorePermit>,
+    _listener_permit: Option<ConnectionPermit>,
 }
 
 struct Output {
@@ -59,7 +60,7 @@ impl Writer {
         stream: Arc<Mutex<Stream>>,
         queue: Arc<Queue>,
         sent_bytes: Arc<AtomicU64>,
-        listener_permit: Option<OwnedSemaphorePermit>,
+        listener_permit: Option<ConnectionPermit>,
         failure: oneshot::Sender<TransportError>,
     ) -> Self {
         let output = Output {

@@ -1,13 +1,26 @@
 //! A bound HTTP server.
 
 use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
-use axum::serve::ListenerExt;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::GracefulShutdown;
+use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
 
 use crate::StartError;
+
+/// Further connections wait in the listen backlog.
+const MAX_CONNECTION_COUNT: usize = 10_000;
+/// How long a connection may take to send the headers of its next request.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Server {
     listener: TcpListener,
@@ -31,19 +44,36 @@ impl Server {
     pub async fn serve_until_signal(self) -> std::io::Result<()> {
         let (first_signal, second_signal) = (wait_for_signals(1)?, wait_for_signals(2)?);
         tokio::select! {
-            result = self.serve(first_signal) => result,
-            () = second_signal => Ok(()),
+            () = self.serve(first_signal) => {}
+            () = second_signal => {}
         }
+        Ok(())
     }
 
     /// Serves until `shutdown` completes and the requests in progress are answered.
-    pub async fn serve(
-        self,
-        shutdown: impl Future<Output = ()> + Send + 'static,
-    ) -> std::io::Result<()> {
-        // A socket that refuses the option is already closed.
-        let listener = self.listener.tap_io(|socket| drop(socket.set_nodelay(true)));
-        axum::serve(listener, self.router).with_graceful_shutdown(shutdown).await
+    pub async fn serve(mut self, shutdown: impl Future<Output = ()>) {
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+        let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
+        // `axum::serve` gives hyper no timer, and so has no header timeout.
+        let mut builder = http1::Builder::new();
+        builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+        loop {
+            let accept = async {
+                (permits.clone().acquire_owned().await, Listener::accept(&mut self.listener).await)
+            };
+            let (permit, (socket, _)) = tokio::select! {
+                accepted = accept => accepted,
+                () = &mut shutdown => break,
+            };
+            // A socket that refuses the option is already closed.
+            let _ = socket.set_nodelay(true);
+            let service = TowerToHyperService::new(self.router.clone());
+            let connection = builder.serve_connection(TokioIo::new(socket), service);
+            let connection = connections.watch(connection);
+            tokio::spawn(async move { drop((connection.await, permit)) });
+        }
+        drop(self.listener);
+        connections.shutdown().await;
     }
 }
 
@@ -58,4 +88,23 @@ fn wait_for_signals(count: usize) -> std::io::Result<impl Future<Output = ()>> {
             }
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn connection_with_incomplete_headers_is_closed() {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), Router::new()).await.unwrap();
+        let mut socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
+        let started_at = tokio::time::Instant::now();
+        socket.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
+        tokio::spawn(server.serve(std::future::pending()));
+        // A reset closes the connection too.
+        let _ = socket.read_to_end(&mut Vec::new()).await;
+        assert!(started_at.elapsed() >= HEADER_TIMEOUT);
+    }
 }

@@ -2,6 +2,9 @@
 //!
 //! Each request gets a start-time fair queueing tag. A client's requests for one object form a
 //! lane, and only lane heads are ranked, so a blocked object costs a proposer one step.
+//!
+//! A short backlog is served in arrival order. Strict fair order would make the busiest client wait
+//! until the whole backlog has drained, which takes many times as long as the stall that caused it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -19,6 +22,10 @@ const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
 const MAX_SUBSCRIBER_COUNT: usize = 4;
 /// Keeps the integer division of a cost by a weight precise.
 const TAG_SCALE: u64 = 1024;
+/// A request does not advance its client's tags while the client's pooled cost and the whole pool's
+/// cost are below these limits.
+const CLIENT_BURST_COST_US: u64 = 64_000;
+const POOL_BURST_COST_US: u64 = 1_500_000;
 
 /// The connections that wait for one request's reply, each with whether it has polled.
 #[derive(Default)]
@@ -53,6 +60,7 @@ pub(super) struct PooledRequest {
 #[derive(Default)]
 struct ClientUsage {
     byte_count: usize,
+    cost_us: u64,
     next_start: u64,
 }
 
@@ -71,6 +79,7 @@ pub(super) struct Pool {
     heads: BTreeSet<(Tag, Lane, Digest)>,
     clients: HashMap<ClientId, ClientUsage>,
     byte_count: usize,
+    cost_us: u64,
     virtual_time: u64,
     arrival_count: u64,
 }
@@ -117,9 +126,12 @@ impl Pool {
         }
         usage.byte_count += request.get_charged_bytes();
         self.byte_count += request.get_charged_bytes();
+        usage.cost_us += request.get_charged_cost_us();
+        self.cost_us += request.get_charged_cost_us();
+        let is_burst = usage.cost_us <= CLIENT_BURST_COST_US && self.cost_us <= POOL_BURST_COST_US;
         let start = usage.next_start.max(self.virtual_time);
         let virtual_duration = request.get_charged_cost_us() * TAG_SCALE / u64::from(weight.max(1));
-        usage.next_start = start + virtual_duration;
+        usage.next_start = if is_burst { start } else { start + virtual_duration };
         self.arrival_count += 1;
         let tag = (start, self.arrival_count);
         // A client's tags increase, so the request is last in its lane.
@@ -144,7 +156,10 @@ impl Pool {
         self.virtual_time =
             pooled.tag.0.clamp(self.virtual_time, self.virtual_time + pooled.virtual_duration);
         self.byte_count -= pooled.request.get_charged_bytes();
-        self.clients.entry(lane.0).or_default().byte_count -= pooled.request.get_charged_bytes();
+        self.cost_us -= pooled.request.get_charged_cost_us();
+        let usage = self.clients.entry(lane.0).or_default();
+        usage.byte_count -= pooled.request.get_charged_bytes();
+        usage.cost_us -= pooled.request.get_charged_cost_us();
         Some(pooled)
     }
 

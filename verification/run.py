@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import dataclasses
 import json
+import os
 import random
 import sys
 import time
@@ -20,6 +21,24 @@ SCENARIO_TIMEOUT_S = 40
 DRAIN_TIMEOUT_S = 15
 
 
+def measure_sync_time(path: Path) -> float:
+    started_at = time.monotonic()
+    with open(path, "ab", buffering=0) as file:
+        file.write(b"0")
+        os.fsync(file.fileno())
+    return time.monotonic() - started_at
+
+
+async def report_disk_stalls(path: Path) -> None:
+    """All replicas share one disk, so its stalls explain waits that no fault caused."""
+    started_at = time.monotonic()
+    while True:
+        second = time.monotonic() - started_at
+        if (sync_time_s := await asyncio.to_thread(measure_sync_time, path)) > 0.3:
+            print(f"second {second:.1f}: an unrelated disk sync took {sync_time_s:.2f} s")
+        await asyncio.sleep(0.1)
+
+
 async def record_history(
     cluster: Cluster, scenario: str, seed: int
 ) -> tuple[list[Call], list[str]]:
@@ -31,6 +50,7 @@ async def record_history(
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
     traffic, failures = Traffic(cluster, seed), []
     sender = asyncio.create_task(traffic.send_forever())
+    monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))
     await asyncio.sleep(2)
     victims = random.Random(seed).sample(REPLICAS, FAULT_LIMIT)
     print(f"{scenario}, seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
@@ -39,6 +59,7 @@ async def record_history(
     except OSError as error:
         failures.append(f"scenario failed: {error!r}")
     sender.cancel()
+    monitor.cancel()
     await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
     traffic.read_all_portfolios()
     finished, unfinished = await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
@@ -56,7 +77,7 @@ def print_summary(calls: list[Call]) -> None:
     )
     waits_by_second: dict[int, float] = {}
     for call in calls:
-        if call.route != "administrator":
+        if call.route != "administrator" and call.operation["operation"] != "get_positions":
             second, wait_s = int(call.sent_at - calls[0].sent_at), call.accepted_at - call.sent_at
             waits_by_second[second] = max(waits_by_second.get(second, 0), wait_s)
     print("longest wait by second, in s:", *(f"{wait:.2f}" for wait in waits_by_second.values()))

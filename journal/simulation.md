@@ -1,0 +1,54 @@
+# The seeded simulation
+
+## Problem and design
+
+The protocol's bugs need rare orders of events, and a run of real processes takes seconds and does not repeat. So
+`selex-sim` runs the production coordinator and worker in one thread, on a simulated clock, network and disks.
+
+- **Agreement is a model.** It has its own seeded tests, and its signatures would cost more than everything else. The cost
+  of this choice: the simulation cannot find a bug in the drivers, or between the real agreement and the coordinator.
+- **The oracle sees outputs before Byzantine wrappers change them,** so a faulty replica's own state machines are checked too.
+- **The serial model executes the tasks that replicas issue,** and checks their inputs and their order against the final
+  blocks. Deriving sequence numbers itself would have been a second copy of the session rules.
+- **Durability is checked with slack:** correct holders plus faulty replicas must exceed f. A check for one correct holder
+  would notice an early deletion only after f further faults.
+- **Each run draws its own mix of fault classes,** so that constant partitions do not hide the rest.
+- Signatures are real. Curve arithmetic is about a third of a run's CPU time. A run took about 0.4 s.
+
+## Runs
+
+With overflow checks and debug assertions, on 12 threads of a shared machine. f = 1 + seed % 3.
+
+| Commit | Seeds | Requests | Simulated time | Failures |
+|---|---|---|---|---|
+| 1af46c3 | 0 to 9,999 | 4,496,284 | 62 hours | 0 |
+| b50b276 | 10,000 to 10,349 | 162,101 | 1.7 hours | 0 |
+
+Each of the six fuzz targets ran for 20 s without a sanitizer (0.7 to 2.4 million inputs), and found nothing.
+
+## Bugs found
+
+None gave a wrong answer or lost data.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| 45 of the first 200 seeds | A crash between a checkpoint and its deletions leaked superseded versions | Prune a bucket again when its repair starts |
+| 2 of those seeds | Votes for false heights displaced all later votes of their sender, so it was never restored | Keep votes in order of arrival |
+| 4 of 641 seeds | After a replacement, a lagging replica rejected the stable certificate for the old key's vote, and checkpoints stopped for good | Verify under the checkpoint's own membership, which f + 1 present members vouch for |
+| Scenario: f + 1 down, one returns | Three silent peers took turns at a transfer forever | Spread downloads, and ask peers that timed out last |
+| Scenario: throttled sync | A transfer restarted each second and dropped late chunks | Late chunks count; restart only when f + 1 peers lack the checkpoint, or after 10 s |
+| Scenario: overloaded object | One request past its client's blocked lane put other clients behind the whole lane | Bound each step of the pool's virtual time |
+| 1 of 841 seeds | Under loss the receipt timeout rose to 5 s and stayed, and each lost receipt of a chain cost one timeout | Query after 500 ms at most; let the average fall quickly after an outage |
+| Reading | Faulty reporters could fill every block's limit of reports | Two reports per reporter. No test covers this |
+
+## Errors in the checks themselves
+
+- A vote in the same tick as a scrubber's deletion was called a false claim, before the coordinator could know of it.
+- The final check of disk use began before a demotion for a fault that had just ended, and timed out during its backoff.
+  It now waits for one more checkpoint first.
+- Undetected damage on a replica that was stopped on purpose counted as an unfinished repair.
+- Two new scenarios were wrong. One expected no escalation from receipts at the edge of the timeout; it now checks that
+  certification was slow and that no one was demoted. The other sent a burst that the simulated network reordered, which one
+  connection cannot do.
+
+The first two were confirmed by running the failing seed again at its commit, with the change.

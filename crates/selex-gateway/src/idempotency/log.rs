@@ -58,7 +58,7 @@ impl Log {
         let lock = lock_directory(directory)?;
         let segments = list_segments(directory).map_err(StartError::from_io(directory))?;
         for (_, path) in &segments {
-            let bytes = std::fs::read(path).map_err(StartError::from_io(path))?;
+            let bytes = read_durable_file(path).map_err(StartError::from_io(path))?;
             read_segment(&bytes, &mut recover)
                 .map_err(|offset| StartError::DamagedLog { path: path.clone(), offset })?;
         }
@@ -108,6 +108,13 @@ fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     }
     segments.sort_unstable();
     Ok(segments)
+}
+
+/// A killed process may have left a batch that is readable but not durable. Its requests are sent
+/// once it is recovered, so a power loss must not remove it.
+fn read_durable_file(path: &Path) -> io::Result<Vec<u8>> {
+    File::open(path)?.sync_data()?;
+    std::fs::read(path)
 }
 
 fn encode_batch(records: &[&Record]) -> Bytes {
@@ -228,6 +235,15 @@ mod tests {
             damaged[offset] ^= 0x80;
             assert_eq!(count_records(&damaged), if offset < batch.len() { Err(0) } else { Ok(1) });
         }
+    }
+
+    #[test]
+    fn segment_that_cannot_be_synced_is_not_recovered() {
+        let directory = tempfile::tempdir().unwrap();
+        // This device can be read, but fails every sync.
+        std::os::unix::fs::symlink("/dev/null", directory.path().join("0000000000.keys")).unwrap();
+        let result = Log::open(directory.path(), Duration::MAX, drop);
+        assert!(matches!(result, Err(StartError::File { .. })));
     }
 
     #[tokio::test]

@@ -65,7 +65,7 @@ pub struct Timeouts {
     /// A replica is skipped as a leader if its votes, or the views that it leads, take this much
     /// longer than twice the median of the replicas.
     pub slow_leader: Duration,
-    /// How long ordering must be stuck before a restarted replica votes in the view that it found.
+    /// How long ordering must make no progress before a restarted replica votes in the view that it found.
     pub rejoin: Duration,
     /// The largest accepted difference between a block's time and the local clock.
     pub max_clock_skew: Duration,

@@ -25,11 +25,11 @@ impl Equivocator {
         recipients: ReplicaSet,
         messages: Vec<Message>,
     ) -> [(ReplicaSet, Vec<Message>); 2] {
-        let deceived: ReplicaSet = recipients.iter().filter(|peer| peer.0 % 2 == 1).collect();
+        let targets: ReplicaSet = recipients.iter().filter(|peer| peer.0 % 2 == 1).collect();
         let alter =
             |message: &Message| self.alter_message(scheme, message).unwrap_or(message.clone());
         let conflicting = messages.iter().map(alter).collect();
-        [(recipients.difference(deceived), messages), (deceived, conflicting)]
+        [(recipients.difference(targets), messages), (targets, conflicting)]
     }
 
     fn alter_message(&mut self, scheme: &Scheme, message: &Message) -> Option<Message> {

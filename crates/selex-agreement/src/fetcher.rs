@@ -32,7 +32,7 @@ struct Request {
     peer: Option<ReplicaId>,
     asked: ReplicaSet,
     deadline: Instant,
-    /// Every peer was asked in vain at least once.
+    /// Every peer was asked at least once, and none supplied the block.
     is_exhausted: bool,
 }
 

@@ -35,7 +35,7 @@ pub trait Application: Send + 'static {
         ancestors: Vec<Block>,
     ) -> BoxFuture<'static, Bytes>;
 
-    /// Judges another replica's proposal. Its height, time and size are already checked.
+    /// Validates another replica's proposal. Its height, time and size are already checked.
     fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict>;
 
     /// Receives each final block, in height order without gaps, except after

@@ -21,7 +21,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 
 pub enum Rejoin {
     Probing { nonce: u64, answers: BTreeMap<ReplicaId, Position>, next_probe_at: Instant },
-    SittingOut { until: Position, finalized: Position, stuck_at: Instant },
+    Abstaining { until: Position, finalized: Position, deadline: Instant },
     Complete,
 }
 
@@ -61,15 +61,15 @@ impl Rejoin {
                 let confirmed_count = answers.values().filter(|&&view| view <= observed).count();
                 if confirmed_count + 1 >= quorums.strong() {
                     let until = Position { view: get_next_term_start(observed.view), ..observed };
-                    let stuck_at = now + timeout;
-                    *self = Self::SittingOut { until, finalized: latest_finalized, stuck_at };
+                    let deadline = now + timeout;
+                    *self = Self::Abstaining { until, finalized: latest_finalized, deadline };
                 }
             }
-            Self::SittingOut { until, finalized, stuck_at } => {
+            Self::Abstaining { until, finalized, deadline } => {
                 if latest_finalized > *finalized && latest_finalized.view > 0 {
-                    (*finalized, *stuck_at) = (latest_finalized, now + timeout);
+                    (*finalized, *deadline) = (latest_finalized, now + timeout);
                 }
-                if *finalized >= *until || now >= *stuck_at {
+                if *finalized >= *until || now >= *deadline {
                     *self = Self::Complete;
                 }
             }
@@ -84,7 +84,7 @@ impl Rejoin {
     pub fn get_deadline(&self) -> Option<Instant> {
         match *self {
             Self::Probing { next_probe_at, .. } => Some(next_probe_at),
-            Self::SittingOut { stuck_at, .. } => Some(stuck_at),
+            Self::Abstaining { deadline, .. } => Some(deadline),
             Self::Complete => None,
         }
     }

@@ -86,7 +86,7 @@ pub async fn record_final_state(
     Ok(request_count)
 }
 
-/// Lists all lots of `portfolio`. The checker judges the replies.
+/// Lists all lots of `portfolio`. The checker verifies the replies.
 async fn read_portfolio(
     sender: &RequestSender,
     portfolio: u64,

@@ -34,7 +34,7 @@ const MAX_WATCHED_COUNT: usize = 256;
 pub(crate) struct PollPolicy {
     pub delay: Duration,
     remaining_growth_window: u32,
-    /// The replicas that still owe the answer to a poll, for a sample of accepted requests.
+    /// The replicas that have not yet answered a poll, for a sample of accepted requests.
     watched: HashMap<Digest, ReplicaSet>,
     watch_deadlines: VecDeque<(Instant, Digest)>,
     suspected_until: HashMap<ReplicaId, Instant>,

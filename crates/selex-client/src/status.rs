@@ -103,7 +103,7 @@ impl ClusterStatus {
             .all()
             .iter()
             .zip(&results)
-            .map(|(id, result)| reports.judge_replica(id, result))
+            .map(|(id, result)| reports.evaluate_replica(id, result))
             .collect();
         let faulty_count = replicas.iter().filter(|report| report.state.is_faulty()).count();
         Self {
@@ -141,7 +141,7 @@ impl Reports<'_> {
         values.into_iter().nth_back(self.quorums.max_faults()).unwrap_or_default()
     }
 
-    fn judge_replica(
+    fn evaluate_replica(
         &self,
         replica: ReplicaId,
         result: &Result<ReplicaStatus, QueryError>,

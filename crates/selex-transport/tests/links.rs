@@ -89,8 +89,8 @@ async fn wrong_key_and_wrong_cluster_are_errors() {
     let other_key = SecretKey::generate().public_key();
     let result = Endpoint::new(CLUSTER, None).connect(&address, other_key, Purpose::Client).await;
     assert!(matches!(result, Err(TransportError::KeyMismatch { actual, .. }) if actual == key));
-    let stranger = Endpoint::new(ClusterId([2; 16]), None);
-    let result = stranger.connect(&address, key, Purpose::Client).await;
+    let foreign_dialer = Endpoint::new(ClusterId([2; 16]), None);
+    let result = foreign_dialer.connect(&address, key, Purpose::Client).await;
     assert!(matches!(result, Err(TransportError::Refused(text)) if text.contains("cluster 0202")));
 }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FaultKind, Height, Membership, Placement, ReplicaId, ReplicaSet, Timestamp};
+use crate::{FaultKind, Membership, Placement, ReplicaId, ReplicaSet, Timestamp};
 
 #[derive(
     Clone,
@@ -92,12 +92,6 @@ impl ControlState {
     pub fn get_demoted(&self) -> ReplicaSet {
         let replicas = self.membership.quorums().all().iter();
         replicas.filter(|replica| self.standings[replica.index()].demotion.is_some()).collect()
-    }
-
-    /// Returns the membership that orders the block at `height`.
-    pub fn get_membership_at(&self, height: Height) -> &Membership {
-        let next = self.next_membership.as_ref();
-        next.filter(|next| next.first_height <= height).unwrap_or(&self.membership)
     }
 
     pub fn create_placement(&self) -> Placement {

@@ -35,7 +35,7 @@ impl Backoff {
         self.backoff.max(self.typical_view_duration * VIEW_DURATION_FACTOR).min(self.maximum)
     }
 
-    /// One timeout is blamed on the leader. A second in a row doubles the timeout.
+    /// One timeout is attributed to the leader. A second in a row doubles the timeout.
     pub fn record_timeout(&mut self, now: Instant) {
         if std::mem::replace(&mut self.is_failing, true) {
             self.backoff = (self.backoff * 2).min(self.maximum);

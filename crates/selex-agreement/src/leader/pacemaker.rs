@@ -245,7 +245,7 @@ impl Pacemaker {
         } else if self.suspicion.count_abandoning(own.position) + usize::from(own.is_abandoning)
             >= self.quorums.weak()
         {
-            self.blame_leader(now);
+            self.record_leader_timeout(now);
         } else if !self.is_leader_skipped(own) {
             return false;
         }
@@ -255,7 +255,7 @@ impl Pacemaker {
 
     /// Counts a timeout once per term. Long before this replica's deadline it only follows its
     /// peers, and long after it the cause was the lack of a quorum.
-    fn blame_leader(&mut self, now: Instant) {
+    fn record_leader_timeout(&mut self, now: Instant) {
         let term = Some((self.view.position.epoch, get_term(self.view.position.view)));
         let (deadline, timeout) = (self.get_view_deadline(), self.get_timeout());
         if now + timeout / 2 >= deadline && now < deadline + timeout * 4 && self.failed_term != term

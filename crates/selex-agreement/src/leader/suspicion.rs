@@ -108,7 +108,7 @@ impl Suspicion {
         (peer.header, peer.heard_at, peer.is_silent) = (header, now, false);
     }
 
-    /// Judges the peers anew. One is silent if it sent nothing for `silence_limit`, although the
+    /// Reevaluates the peers. One is silent if it sent nothing for `silence_limit`, although the
     /// previous view gave it cause to.
     pub fn enter_view(&mut self, position: Position, silence_limit: Duration, now: Instant) {
         // Every correct replica sends a nullify vote before a term ends early.
@@ -186,27 +186,28 @@ impl Suspicion {
     /// Returns the leaders to skip, given this replica's own header.
     pub fn compute_skipped(&self, own: Header) -> ReplicaSet {
         let claims = self.iterate_headers().chain([(self.replica, own)]);
-        let mut accuser_counts = [0; selex_types::limits::MAX_REPLICA_COUNT];
-        let mut resigned = ReplicaSet::EMPTY;
+        let mut report_counts = [0; selex_types::limits::MAX_REPLICA_COUNT];
+        let mut self_suspecting = ReplicaSet::EMPTY;
         for (sender, header) in claims {
             for suspect in header.suspects.intersection(self.quorums.all()).iter() {
-                accuser_counts[suspect.index()] += 1;
+                report_counts[suspect.index()] += 1;
                 if suspect == sender {
-                    resigned.insert(sender);
+                    self_suspecting.insert(sender);
                 }
             }
         }
         // When more than f cannot keep up, the next leader would be no better.
-        if resigned.len() > self.quorums.max_faults() {
-            resigned = ReplicaSet::EMPTY;
+        if self_suspecting.len() > self.quorums.max_faults() {
+            self_suspecting = ReplicaSet::EMPTY;
         }
         let is_skipped = |replica: &ReplicaId| {
-            resigned.contains(*replica) || accuser_counts[replica.index()] >= self.quorums.weak()
+            self_suspecting.contains(*replica)
+                || report_counts[replica.index()] >= self.quorums.weak()
         };
         let mut skipped: Vec<_> = self.quorums.all().iter().filter(is_skipped).collect();
         skipped.sort_by_key(|&replica| {
             let is_silent = self.peers[replica.index()].is_silent && replica != self.replica;
-            Reverse((is_silent, resigned.contains(replica), accuser_counts[replica.index()]))
+            Reverse((is_silent, self_suspecting.contains(replica), report_counts[replica.index()]))
         });
         skipped.into_iter().take(self.quorums.max_faults()).collect()
     }

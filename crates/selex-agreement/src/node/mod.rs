@@ -158,26 +158,26 @@ impl Node {
 
     /// Processes everything that was passed in, and returns the actions to perform.
     pub fn step(&mut self) -> Result<impl Iterator<Item = Action>, Error> {
-        self.settle()?;
+        self.run_until_stalled()?;
         let mut inputs = std::mem::take(&mut self.inputs);
         inputs.sort_by_key(Input::get_priority);
         for input in inputs.drain(..) {
             if self.pass_to_engine(input) {
-                self.settle()?;
+                self.run_until_stalled()?;
             }
         }
         self.inputs = inputs;
         // Only now, so that a replica that was paused does not act on a view that is long over.
         self.poll_rejoin();
         self.poll_timeout();
-        self.settle()?;
+        self.run_until_stalled()?;
         self.actions.extend(self.log.start_write().map(Action::Write));
         self.send_due_frames();
         Ok(self.actions.drain(..))
     }
 
     /// Runs the engine and answers its requests, until neither has more to do.
-    fn settle(&mut self) -> Result<(), Error> {
+    fn run_until_stalled(&mut self) -> Result<(), Error> {
         loop {
             self.run_engine();
             while let Some(finalization) = self.outbox.release_finalization(&self.log) {

@@ -22,7 +22,7 @@ const RESPONSE_BURST: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct PeerLimits {
     banned_until: Instant,
-    /// When the responses so far are paid for.
+    /// When the rate limit has covered the cost of the responses so far.
     busy_until: Instant,
 }
 
@@ -55,8 +55,8 @@ impl Node {
         };
         self.pacemaker.suspicion.record_header(sender, header, self.now);
         let is_summary = matches!(messages.last(), Some(Message::Summary { .. }));
-        let is_stuck = header.is_abandoning || header.position == Position::default();
-        if is_stuck && !is_summary && header.position < self.create_header().position {
+        let needs_summary = header.is_abandoning || header.position == Position::default();
+        if needs_summary && !is_summary && header.position < self.create_header().position {
             self.send_summary(sender, None);
         }
         for message in messages {

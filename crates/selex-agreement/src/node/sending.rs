@@ -49,12 +49,12 @@ impl Node {
     /// vote has carried them.
     pub(super) fn get_announcement_deadline(&self) -> Option<Instant> {
         let (header, (announced, announced_at)) = (self.create_header(), self.announcement);
-        let is_news = if header.is_abandoning {
+        let has_urgent_change = if header.is_abandoning {
             (header.position, true) != (announced.position, announced.is_abandoning)
         } else {
             header.suspects.difference(announced.suspects).contains(self.pacemaker.get_leader())
         };
-        if is_news && !self.outbox.has_held_output() {
+        if has_urgent_change && !self.outbox.has_held_output() {
             return Some(self.now);
         }
         let waiting_since =

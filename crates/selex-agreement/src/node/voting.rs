@@ -22,7 +22,7 @@ enum Stage {
     /// Waits for the block, its ancestors, or the acknowledgement of earlier blocks.
     Waiting,
     AtApplication,
-    Judged(Verdict),
+    Decided(Verdict),
 }
 
 impl Node {
@@ -48,7 +48,7 @@ impl Node {
         if let Some(verification) = &mut self.verification
             && verification.stage == Stage::AtApplication
         {
-            verification.stage = Stage::Judged(verdict);
+            verification.stage = Stage::Decided(verdict);
         }
     }
 
@@ -59,11 +59,11 @@ impl Node {
             verification.stage = self.check_proposal(parent, digest);
         }
         match verification.stage {
-            Stage::Judged(Verdict::Valid) if self.persist_ancestry(digest) => {
+            Stage::Decided(Verdict::Valid) if self.persist_ancestry(digest) => {
                 return verification.request.reply.send(true).is_ok();
             }
-            Stage::Judged(Verdict::Invalid) => self.pacemaker.report_faulty_leader(self.now),
-            Stage::Judged(Verdict::Abstain) => {}
+            Stage::Decided(Verdict::Invalid) => self.pacemaker.report_faulty_leader(self.now),
+            Stage::Decided(Verdict::Abstain) => {}
             _ => self.verification = Some(verification),
         }
         false
@@ -71,7 +71,7 @@ impl Node {
 
     fn check_proposal(&mut self, parent: Digest, digest: Digest) -> Stage {
         if digest == parent {
-            return Stage::Judged(Verdict::Valid);
+            return Stage::Decided(Verdict::Valid);
         }
         let Some(ancestry) = self.find_ancestry(parent) else { return Stage::Waiting };
         let Some(block) = self.chain.store.get(digest) else {
@@ -87,7 +87,7 @@ impl Node {
                 self.actions.push(Action::Verify { block, ancestors });
                 Stage::AtApplication
             }
-            verdict => Stage::Judged(verdict),
+            verdict => Stage::Decided(verdict),
         }
     }
 

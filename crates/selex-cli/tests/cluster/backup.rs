@@ -47,7 +47,7 @@ fn complete_archive(workspace: &Workspace) {
 }
 
 #[test]
-fn backup_and_archive_taken_among_three_liars_restore_and_reexecute() {
+fn backup_and_archive_taken_among_three_faulty_replicas_restore_and_reexecute() {
     let workspace = Workspace::with_cluster("--replicas 10");
     let cluster = workspace.start_cluster();
     let faults = Faults { wrong_result: true, wrong_object: true, ..Faults::default() };

@@ -102,8 +102,8 @@ async fn bad_requests_are_rejected_without_being_ordered() {
         let reason = get_rejection(&cluster, frame).await;
         assert!(reason.contains(expected_reason), "{reason}");
     }
-    workspace.run_command("keygen stranger.key --client 9999");
-    workspace.assert_error("call --key-file stranger.key get_margin 0", "unauthorized");
+    workspace.run_command("keygen unregistered.key --client 9999");
+    workspace.assert_error("call --key-file unregistered.key get_margin 0", "unauthorized");
     workspace.assert_error("call get_group_margin 1 1", "invalid request");
     assert_eq!(workspace.call_operation("get_margin 0")["sequence"], 1);
     workspace.assert_error("call --as firm-101 get_margin 0", "rejected");

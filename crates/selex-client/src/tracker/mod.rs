@@ -158,8 +158,8 @@ impl Tracker {
     ) {
         let Some(pending) = self.remove_request(digest) else { return };
         let answered = pending.get_answered();
-        let liars = answered.difference(senders);
-        self.policy.suspect_replicas(liars, now);
+        let wrong_senders = answered.difference(senders);
+        self.policy.suspect_replicas(wrong_senders, now);
         self.policy.watch_poll(digest, pending.polled.difference(answered), now);
         let poll_age = pending.polled_at.map(|polled_at| now - polled_at);
         // A poll that left early, because of a suspect, says nothing about the delay.
@@ -167,7 +167,7 @@ impl Tracker {
             poll_age.zip(pending.first_answer_at).is_some_and(|(age, first_answer_at)| {
                 (now - first_answer_at).saturating_sub(age) < self.policy.delay.mul_f64(0.9)
             });
-        if liars.is_empty() && !was_early {
+        if wrong_senders.is_empty() && !was_early {
             self.policy.adapt_delay(poll_age);
         }
         // An answer that a poll has just fetched says nothing about the queue. Counting it would
@@ -180,7 +180,7 @@ impl Tracker {
         }
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(!pending.polled.is_empty());
-        self.statistics.wrong_answer_count += liars.len() as u64;
+        self.statistics.wrong_answer_count += wrong_senders.len() as u64;
         pending.finish(result);
     }
 

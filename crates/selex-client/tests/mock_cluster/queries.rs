@@ -17,7 +17,7 @@ fn create_status() -> ReplicaStatus {
 }
 
 #[tokio::test]
-async fn one_liar_changes_only_its_own_row() {
+async fn one_faulty_replica_changes_only_its_own_row() {
     let cluster = MockCluster::start(|index, _| {
         let mut status = create_status();
         if index == 3 {

@@ -109,7 +109,7 @@ mod tests {
     }
 
     #[test]
-    fn liar_changes_only_its_own_row() {
+    fn faulty_replica_changes_only_its_own_row() {
         let mut overview = Overview::default();
         overview.add_sample(create_sample([0; 4]), Timestamp(1_000_000));
         overview.add_sample(create_sample([1000, 1000, 1000, 1 << 30]), Timestamp(3_000_000));

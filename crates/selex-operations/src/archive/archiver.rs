@@ -25,7 +25,7 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A download may take this long, plus the time that its bytes take at `MIN_BYTES_PER_SECOND`.
 const BASE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_BYTES_PER_SECOND: f64 = 100_000.0;
-/// Bounds what a liar makes the archiver write before the running hash exposes it.
+/// Bounds what a faulty replica makes the archiver write before the running hash exposes it.
 const MAX_RECORD_BYTES: usize = 2 * (MAX_PAYLOAD_BYTES + MAX_REPLY_BYTES);
 
 /// Why one replica's history was not archived.

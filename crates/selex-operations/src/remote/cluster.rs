@@ -91,7 +91,7 @@ impl RemoteCluster {
     }
 
     /// Asks all replicas for their stable checkpoints, and waits for 2f + 1 responses or for the
-    /// timeout. At least f + 1 must respond, so that the result is not the choice of liars alone.
+    /// timeout. At least f + 1 must respond, so that the result includes a correct replica.
     pub(crate) async fn collect_offers(&self) -> Result<Offers> {
         let trusted = self.coordinators.read().membership.clone();
         let quorums = trusted.quorums();

@@ -19,7 +19,7 @@ struct SourceStatistics {
     attempt_count: u32,
 }
 
-/// Ranks replicas by their expected delay, so that requests move away from liars and slow ones.
+/// Ranks replicas by their expected delay, so that requests avoid faulty and slow ones.
 pub(crate) struct Hedger {
     hedge_delay: Duration,
     sources: Mutex<[SourceStatistics; MAX_REPLICA_COUNT]>,

@@ -79,7 +79,7 @@ impl Peers {
         self.peers.iter().map(|peer| &peer.workers)
     }
 
-    /// Returns the execution threads of a typical replica, which f liars cannot distort.
+    /// Returns the execution threads of a typical replica, which f faulty ones cannot distort.
     pub fn get_median_thread_count(&self) -> u64 {
         self.median_thread_count
     }

@@ -34,7 +34,7 @@ impl Target {
 
 struct Source {
     /// The received part of each partition. It all comes from this peer, so that a mismatch
-    /// identifies the liar. A download that has timed out goes on, since the link may just be slow.
+    /// identifies its sender. A download that has timed out goes on, since the link may just be slow.
     downloads: BTreeMap<usize, Vec<u8>>,
     /// The downloads that have not timed out, each with the time of its latest request.
     requested_at: BTreeMap<usize, Timestamp>,

@@ -31,7 +31,7 @@ pub struct Withhold {
 
 impl Withhold {
     /// Drops `traffic` to everyone.
-    pub fn entirely(traffic: Traffic) -> Self {
+    pub fn drop_all(traffic: Traffic) -> Self {
         Self { traffic, recipients: ReplicaSet::all(usize::MAX), delay: None }
     }
 

@@ -87,15 +87,15 @@ fn lying_replica_is_replaced_under_load() {
 #[test]
 fn certificate_with_the_vote_of_a_replaced_key_is_adopted() {
     let mut cluster = start_cluster(1);
-    let (laggard, replaced) = (ReplicaId(0), ReplicaId(3));
-    cluster.pause(laggard);
+    let (slow_replica, replaced) = (ReplicaId(0), ReplicaId(3));
+    cluster.pause(slow_replica);
     cluster.run_workload(12 * SECOND, 20);
     cluster.replace_replica(replaced);
     cluster.finish_replacement();
-    // Without the laggard or the new member, no block follows the replaced member's last vote.
+    // Without the slow_replica or the new member, no block follows the replaced member's last vote.
     cluster.crash(replaced, DataLoss::None);
-    cluster.resume(laggard);
+    cluster.resume(slow_replica);
     cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
-    assert!(cluster.get_status(laggard).counters.state_sync_count > 0);
+    assert!(cluster.get_status(slow_replica).counters.state_sync_count > 0);
 }

@@ -49,7 +49,7 @@ fn vote_in_the_name_of_another_replica_counts_for_nothing() {
 fn substitute_holds_the_changes_of_a_maintainer_that_withholds_its_votes() {
     let mut cluster = start_cluster(3);
     let ranking = cluster.rank_replicas(OBJECT);
-    cluster.add_behavior(ranking[0], Withhold::entirely(Traffic::CheckpointVotes));
+    cluster.add_behavior(ranking[0], Withhold::drop_all(Traffic::CheckpointVotes));
     cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     cluster.run_for(2 * SECOND);
@@ -62,15 +62,18 @@ fn substitute_holds_the_changes_of_a_maintainer_that_withholds_its_votes() {
 #[test]
 fn false_claims_of_three_maintainers_leave_a_correct_holder() {
     let mut cluster = start_cluster(3);
-    let (liars, honest) = (get_ranked(&cluster, 0..3), cluster.rank_replicas(OBJECT)[3]);
-    liars.iter().for_each(|liar| cluster.add_behavior(liar, FalseClaims));
+    let (faulty_replicas, correct_replica) =
+        (get_ranked(&cluster, 0..3), cluster.rank_replicas(OBJECT)[3]);
+    faulty_replicas
+        .iter()
+        .for_each(|faulty_replica| cluster.add_behavior(faulty_replica, FalseClaims));
     cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     cluster.run_for(100 * MILLISECOND);
-    let certificate = get_certificate(&mut cluster, honest);
+    let certificate = get_certificate(&mut cluster, correct_replica);
     assert!(certificate.votes.iter().any(|vote| vote.body.holds_all.count_members() == 11));
     cut_power(&mut cluster);
-    crash_replicas(&mut cluster, liars, DataLoss::Wipe);
+    crash_replicas(&mut cluster, faulty_replicas, DataLoss::Wipe);
     cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
 }
 

@@ -6,16 +6,16 @@ use selex_sim::byzantine::{FalseHeights, FalseReports};
 use crate::*;
 
 #[test]
-fn liar_is_demoted_executes_nothing_and_returns_once_it_is_correct() {
+fn faulty_replica_is_demoted_executes_nothing_and_returns_once_it_is_correct() {
     let mut cluster = start_cluster(1);
-    let liar = ReplicaId(2);
-    cluster.add_behavior(liar, Faults { wrong_result: true, ..Faults::default() });
+    let faulty_replica = ReplicaId(2);
+    cluster.add_behavior(faulty_replica, Faults { wrong_result: true, ..Faults::default() });
     cluster.run_workload(5 * SECOND, 50);
-    assert_eq!(cluster.get_demoted(), ReplicaSet::single(liar));
-    let execution_count = cluster.get_status(liar).counters.execution_count;
+    assert_eq!(cluster.get_demoted(), ReplicaSet::single(faulty_replica));
+    let execution_count = cluster.get_status(faulty_replica).counters.execution_count;
     cluster.run_workload(2 * SECOND, 50);
-    assert_eq!(cluster.get_status(liar).counters.execution_count, execution_count);
-    cluster.make_correct(liar);
+    assert_eq!(cluster.get_status(faulty_replica).counters.execution_count, execution_count);
+    cluster.make_correct(faulty_replica);
     cluster.wait_until_settled();
 }
 
@@ -32,14 +32,14 @@ fn replica_that_voted_for_false_heights_returns() {
 #[test]
 fn f_false_reporters_demote_no_one_until_they_go_silent() {
     let mut cluster = start_cluster(2);
-    let accusers = ReplicaSet::all(2);
-    accusers.iter().for_each(|accuser| cluster.add_behavior(accuser, FalseReports));
+    let reporters = ReplicaSet::all(2);
+    reporters.iter().for_each(|reporter| cluster.add_behavior(reporter, FalseReports));
     cluster.run_workload(6 * SECOND, 20);
     let standings = &cluster.get_stable_snapshot().control().standings;
     assert!(standings[2..].iter().all(|standing| standing.reports.len() == 2));
     assert!(standings[2..].iter().all(|standing| standing.demotion_count == 0));
-    crash_replicas(&mut cluster, accusers, DataLoss::None);
-    cluster.wait_until_demoted(accusers);
+    crash_replicas(&mut cluster, reporters, DataLoss::None);
+    cluster.wait_until_demoted(reporters);
 }
 
 #[test]
@@ -61,11 +61,11 @@ fn silent_replicas_displace_demoted_correct_ones() {
 #[test]
 fn two_copies_of_one_key_count_once() {
     let mut cluster = start_cluster(1);
-    let liar = cluster.rank_replicas(OBJECT)[0];
-    cluster.add_twin(liar, cluster.get_replicas());
-    cluster.add_behavior(liar, Faults { equivocate: true, ..Faults::default() });
+    let faulty_replica = cluster.rank_replicas(OBJECT)[0];
+    cluster.add_twin(faulty_replica, cluster.get_replicas());
+    cluster.add_behavior(faulty_replica, Faults { equivocate: true, ..Faults::default() });
     measure_max_latency(&mut cluster, 5 * SECOND);
     assert_eq!(cluster.sum_statuses(|status| u64::from(status.counters.execution_count > 0)), 5);
-    cluster.make_correct(liar);
+    cluster.make_correct(faulty_replica);
     cluster.wait_until_settled();
 }

@@ -24,13 +24,14 @@ fn substitute_fetches_only_the_requested_object() {
 #[test]
 fn three_colluding_maintainers_are_outvoted() {
     let mut cluster = start_cluster(3);
-    let liars = get_ranked(&cluster, 0..3);
-    for liar in liars.iter() {
-        cluster.add_behavior(liar, Faults { wrong_result: true, ..Faults::default() });
+    let faulty_replicas = get_ranked(&cluster, 0..3);
+    for faulty_replica in faulty_replicas.iter() {
+        cluster.add_behavior(faulty_replica, Faults { wrong_result: true, ..Faults::default() });
     }
     let request = cluster.submit(CLIENT, Operation::write(OBJECT));
     let submission = cluster.wait_for_answer(request);
-    let wrong_reply = submission.replies.iter().find(|(_, senders)| *senders == liars).unwrap();
+    let wrong_reply =
+        submission.replies.iter().find(|(_, senders)| *senders == faulty_replicas).unwrap();
     assert_ne!(submission.get_answer(), Some(&wrong_reply.0));
     assert!(count_escalations(&cluster) >= 3);
     cluster.wait_for_checkpoint();
@@ -39,18 +40,16 @@ fn three_colluding_maintainers_are_outvoted() {
 #[test]
 fn wrong_object_bytes_are_rejected() {
     let mut cluster = start_cluster(3);
-    let (liars, distant) = (get_ranked(&cluster, 0..3), find_distant_object(&cluster));
-    for liar in liars.iter() {
-        cluster.add_behavior(liar, Faults { wrong_object: true, ..Faults::default() });
+    let (faulty_replicas, distant) = (get_ranked(&cluster, 0..3), find_distant_object(&cluster));
+    for faulty_replica in faulty_replicas.iter() {
+        cluster.add_behavior(faulty_replica, Faults { wrong_object: true, ..Faults::default() });
     }
     cluster.call(CLIENT, Operation::write(distant)).unwrap();
     cluster.call(CLIENT, Operation::new(AccessMode::Read, [OBJECT, distant])).unwrap();
     cluster.run_for(100 * MILLISECOND);
-    assert!(
-        cluster.get_replicas().iter().any(|replica| {
-            !cluster.get_status(replica).suspected.intersection(liars).is_empty()
-        })
-    );
+    assert!(cluster.get_replicas().iter().any(|replica| {
+        !cluster.get_status(replica).suspected.intersection(faulty_replicas).is_empty()
+    }));
 }
 
 #[test]
@@ -70,7 +69,7 @@ fn receipts_sent_to_only_some_replicas_reach_the_others_by_query() {
 fn withheld_replies_are_replaced_by_polling() {
     let mut cluster = start_cluster(3);
     for executor in get_ranked(&cluster, 0..3).iter() {
-        cluster.add_behavior(executor, Withhold::entirely(Traffic::Replies));
+        cluster.add_behavior(executor, Withhold::drop_all(Traffic::Replies));
     }
     let request = cluster.submit(CLIENT, Operation::write(OBJECT));
     assert!(cluster.wait_for_answer(request).get_latency() < Some(150 * MILLISECOND));
@@ -80,9 +79,12 @@ fn withheld_replies_are_replaced_by_polling() {
 #[test]
 fn receipts_just_inside_the_timeout_do_not_raise_it() {
     let mut cluster = start_cluster(3);
-    for laggard in get_ranked(&cluster, 0..2).iter() {
+    for slow_replica in get_ranked(&cluster, 0..2).iter() {
         let delay = Some(60 * MILLISECOND);
-        cluster.add_behavior(laggard, Withhold { delay, ..Withhold::entirely(Traffic::Receipts) });
+        cluster.add_behavior(
+            slow_replica,
+            Withhold { delay, ..Withhold::drop_all(Traffic::Receipts) },
+        );
     }
     assert!(measure_max_latency(&mut cluster, 5 * SECOND) < 400 * MILLISECOND);
     let counters = cluster.get_status(cluster.rank_replicas(OBJECT)[9]).counters;
@@ -97,7 +99,7 @@ fn receipts_just_inside_the_timeout_do_not_raise_it() {
 fn certified_version_that_no_holder_delivers_is_rebuilt() {
     let mut cluster = start_cluster(1);
     let ranking = cluster.rank_replicas(OBJECT);
-    cluster.add_behavior(ranking[0], Withhold::entirely(Traffic::Objects));
+    cluster.add_behavior(ranking[0], Withhold::drop_all(Traffic::Objects));
     cluster.wait_for_checkpoint();
     for _ in 0..3 {
         cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();

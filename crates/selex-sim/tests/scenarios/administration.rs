@@ -87,15 +87,15 @@ fn lying_replica_is_replaced_under_load() {
 #[test]
 fn certificate_with_the_vote_of_a_replaced_key_is_adopted() {
     let mut cluster = start_cluster(1);
-    let (slow_replica, replaced) = (ReplicaId(0), ReplicaId(3));
-    cluster.pause(slow_replica);
+    let (paused, replaced) = (ReplicaId(0), ReplicaId(3));
+    cluster.pause(paused);
     cluster.run_workload(12 * SECOND, 20);
     cluster.replace_replica(replaced);
     cluster.finish_replacement();
-    // Without the slow_replica or the new member, no block follows the replaced member's last vote.
+    // Without the paused replica or the new member, no block follows the replaced member's last vote.
     cluster.crash(replaced, DataLoss::None);
-    cluster.resume(slow_replica);
+    cluster.resume(paused);
     cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
-    assert!(cluster.get_status(slow_replica).counters.state_sync_count > 0);
+    assert!(cluster.get_status(paused).counters.state_sync_count > 0);
 }

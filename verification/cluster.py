@@ -115,7 +115,7 @@ class Cluster:
         call = Call("administrator", {"replace": replica}, time.monotonic())
         self.administrative_calls.append(call)
         output = await self.run_command(
-            "replace", "--replica", replica, "--output", output_directory
+            "replace", "--timeout", 60, "--replica", replica, "--output", output_directory
         )
         call.accepted_at = time.monotonic()
         call.outcomes = [{"sequence": int(n)} for n in re.findall(r"sequence (\d+)", output)]

@@ -1,13 +1,16 @@
 """Fault schedules. Only the three `victims` lie or lose data, until they are repaired."""
 
+import random
 import shutil
-from asyncio import sleep
+import time
+from asyncio import gather, sleep
 from collections.abc import Awaitable, Callable
 from signal import SIGCONT, SIGSTOP
 
 from cluster import FAULT_LIMIT, REPLICAS, Cluster
 
 LIES = ("wrong_result", "wrong_object", "withhold", "equivocate")
+RANDOM_FAULT_DURATION_S = 20
 
 
 async def crash_and_pause(cluster: Cluster, victims: list[int]) -> None:
@@ -91,6 +94,43 @@ async def kill_all_and_lose_disks(cluster: Cluster, victims: list[int]) -> None:
     await sleep(6)
 
 
+async def inject_random_faults(cluster: Cluster, victims: list[int]) -> None:
+    """Any number of correct replicas crash or pause, while the victims do anything."""
+    generator, ends_at = random.Random(str(victims)), time.monotonic() + RANDOM_FAULT_DURATION_S
+    others = [replica for replica in REPLICAS if replica not in victims]
+
+    async def interrupt_correct_replicas() -> None:
+        while time.monotonic() < ends_at:
+            replicas = generator.sample(others, generator.choice([1, 1, 2, 3, len(others)]))
+            if generator.random() < 0.6:
+                cluster.kill_replicas(replicas)
+                await sleep(generator.uniform(0, 2))
+                cluster.start_replicas(replicas)
+            else:
+                cluster.signal_replicas(replicas, SIGSTOP)
+                await sleep(generator.uniform(0, 2))
+                cluster.signal_replicas(replicas, SIGCONT)
+            await sleep(generator.uniform(0, 3))
+
+    async def corrupt_victims() -> None:
+        while time.monotonic() < ends_at:
+            replica = generator.choice(victims)
+            match generator.choice(["lie", "lie", "lie", "wipe", "replace", "gateway"]):
+                case "lie":
+                    await cluster.set_faults(
+                        [replica], dict.fromkeys(generator.sample(LIES, 2), True)
+                    )
+                case "wipe":
+                    cluster.restart_with_disks({replica: None})
+                case "replace":
+                    await cluster.replace_replica(replica)
+                case _:
+                    cluster.restart_gateway()
+            await sleep(generator.uniform(0.7, 1.5))
+
+    await gather(interrupt_correct_replicas(), corrupt_victims())
+
+
 SCENARIOS: dict[str, Callable[[Cluster, list[int]], Awaitable[None]]] = {
     scenario.__name__: scenario
     for scenario in (
@@ -101,5 +141,6 @@ SCENARIOS: dict[str, Callable[[Cluster, list[int]], Awaitable[None]]] = {
         replace_faulty_replicas,
         kill_all_replicas,
         kill_all_and_lose_disks,
+        inject_random_faults,
     )
 }

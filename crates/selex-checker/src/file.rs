@@ -33,7 +33,7 @@ pub enum HistoryError {
         "{first} and {second} have different settings or initial states; check them separately"
     )]
     DifferentClusters { first: PathBuf, second: PathBuf },
-    #[error("the header of the history is invalid: {0}")]
+    #[error("the header of the history is invalid")]
     InvalidHeader(#[from] MarginError),
     #[error("no history was given")]
     NoFiles,

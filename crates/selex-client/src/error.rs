@@ -7,7 +7,7 @@ use selex_types::{ClientId, Failure, ReplicaId, Sequence};
 pub enum CallError {
     /// The request changed nothing, and never will.
     #[error("rejected: {0}")]
-    Rejected(#[from] Rejection),
+    Rejected(Rejection),
     /// 2f + 1 replicas do not accept the key.
     #[error(
         "unauthorized: client {client} is unregistered or revoked, or this is not its current key"
@@ -22,7 +22,20 @@ pub enum CallError {
     Overloaded { timeout: Duration },
     /// The request may have taken effect, or not.
     #[error("outcome unknown: {0}")]
-    OutcomeUnknown(#[from] Uncertainty),
+    OutcomeUnknown(Uncertainty),
+}
+
+// Not `#[from]`, which would repeat the message as the error's source.
+impl From<Rejection> for CallError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}
+
+impl From<Uncertainty> for CallError {
+    fn from(uncertainty: Uncertainty) -> Self {
+        Self::OutcomeUnknown(uncertainty)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

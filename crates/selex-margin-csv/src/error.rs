@@ -17,11 +17,11 @@ pub enum CsvError {
     InvalidFile { path: PathBuf, cause: String },
     #[error("object {object} is not of the margin service: {cause}")]
     InvalidObject { object: ObjectId, cause: MarginError },
-    #[error("the checkpoint's client table is invalid: {0}")]
+    #[error("the checkpoint's client table is invalid")]
     InvalidClients(#[from] DecodeError),
     #[error("the checkpoint has no market data, so it is not of the margin service")]
     MissingMarketData,
-    #[error("cannot start threads: {0}")]
+    #[error("cannot start threads")]
     Threads(#[from] rayon::ThreadPoolBuildError),
 }
 

@@ -61,6 +61,8 @@ impl Workspace {
         let message = String::from_utf8_lossy(&stderr);
         assert!(!status.success(), "selex {arguments} succeeded");
         assert!(message.contains(expected_message), "selex {arguments}: {message}");
+        let causes: Vec<_> = message.trim().split(": ").collect();
+        assert!(causes.windows(2).all(|pair| pair[0] != pair[1]), "a cause is repeated: {message}");
     }
 
     pub fn call_operation(&self, arguments: &str) -> Value {

@@ -16,15 +16,17 @@ pub struct Arguments {
     /// The directory to create
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
-    /// Wait for a checkpoint that includes the request with this sequence number
-    #[arg(long, default_value = "0", value_name = "SEQUENCE")]
-    min_sequence: Sequence,
+    /// Wait for a checkpoint that includes the request with this sequence number [default: the
+    /// latest that the replicas report]
+    #[arg(long, value_name = "SEQUENCE")]
+    min_sequence: Option<Sequence>,
 }
 
 pub fn run(Arguments { administrator, output, min_sequence }: Arguments) -> anyhow::Result<()> {
     let started_at = Instant::now();
     let checkpoint = block_on_until_signal(async {
         let (cluster, progress) = (administrator.connect()?, Progress::new("objects"));
+        let min_sequence = administrator.resolve_min_sequence(min_sequence).await?;
         let report_progress = |done, total| progress.set_counts(done, total);
         Ok(create_backup(&cluster, min_sequence, &output, report_progress).await?)
     })?;

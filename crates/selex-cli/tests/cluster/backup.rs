@@ -83,8 +83,7 @@ fn backup_of_separate_workers_is_restored_onto_a_host_list() {
     let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
     let cluster = workspace.start_cluster();
     let deposit = make_deposit(&workspace);
-    workspace
-        .run_command(&format!("backup --output backup --min-sequence {}", deposit["sequence"]));
+    workspace.run_command("backup --output backup");
     drop(cluster);
     destroy_replicas(&workspace);
 

@@ -44,5 +44,10 @@ fn replica_is_replaced_under_load() {
     deposits.wait_for_progress();
     cluster.restart(ReplicaId(2)).unwrap();
     wait_until("readiness", || cluster.check_readiness().is_ok());
+
+    // A restart of the original directory leaves the slot to its replacement.
+    drop(cluster);
+    let cluster = workspace.start_cluster();
+    assert!(cluster.list_processes(ReplicaId(1)).is_empty());
     deposits.finish();
 }

@@ -64,7 +64,8 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts every process of the cluster, without waiting until it is ready.
+    /// Starts the processes of every replica that has not been replaced, without waiting until
+    /// they are ready.
     pub fn start(
         directory: ClusterDirectory,
         options: LocalClusterOptions,
@@ -73,6 +74,10 @@ impl LocalCluster {
         let mut cluster =
             Self { directory, options, children: BTreeMap::new(), spawner: Spawner::start()? };
         for replica in replicas.iter() {
+            if is_replaced(&cluster.directory, replica)? {
+                tracing::warn!(%replica, "not starting a replaced replica; start its replacement");
+                continue;
+            }
             for process in cluster.directory.list_processes(replica)? {
                 cluster.start_process(process)?;
             }
@@ -261,6 +266,13 @@ impl Drop for LocalCluster {
         self.children.values_mut().flatten().for_each(|child| drop(child.kill()));
         self.children.values_mut().flatten().for_each(|child| drop(child.wait()));
     }
+}
+
+/// Returns whether a membership change has given the slot to a key that `directory` lacks.
+fn is_replaced(directory: &ClusterDirectory, replica: ReplicaId) -> anyhow::Result<bool> {
+    let cluster = directory.load_cluster_for_replica(replica)?;
+    let key = directory.load_process_key(ProcessId::coordinator(replica))?.public_key();
+    Ok(cluster.membership.epoch > 0 && cluster.get_member(replica)?.key != key)
 }
 
 /// Returns the last whole lines of a log.

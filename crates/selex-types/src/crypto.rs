@@ -3,7 +3,7 @@
 //! Signatures follow ZIP 215, under which single and batch verification accept the same set.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use rand_core::{OsRng, RngCore};
 use serde::{Deserialize, Serialize};
 
@@ -136,17 +136,4 @@ impl<T: Signable> Signed<T> {
             .and_then(|key| key.verify(&self.signature.0.into(), &digest.0))
             .is_ok()
     }
-}
-
-/// Returns whether every value is signed by its key, at about half the cost of single checks.
-pub fn verify_batch<'a, T: Signable + 'a>(
-    cluster: ClusterId,
-    items: impl IntoIterator<Item = (&'a Signed<T>, PublicKey)>,
-) -> bool {
-    let mut verifier = batch::Verifier::new();
-    for (signed, key) in items {
-        let digest = signed.body.compute_signed_digest(cluster);
-        verifier.queue((key.0.into(), signed.signature.0.into(), &digest.0));
-    }
-    verifier.verify(OsRng).is_ok()
 }

@@ -1,6 +1,7 @@
 //! The vocabulary that all selex crates share: identifiers, objects, requests, checkpoints and
 //! wire messages. Everything here is plain data with one canonical (Borsh) encoding.
 
+mod batch_verification;
 mod block;
 mod certificate;
 mod client_message;
@@ -21,6 +22,7 @@ mod snapshot;
 mod status;
 mod worker_message;
 
+pub use batch_verification::*;
 pub use block::*;
 pub use certificate::*;
 pub use client_message::*;

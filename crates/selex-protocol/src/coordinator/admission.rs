@@ -30,6 +30,12 @@ const MAX_BLOCK_CHAIN_US: u64 = 1_000_000;
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
 /// A load correction takes effect a block or two later, so a full one would overshoot.
 const CORRECTION_DAMPING: i64 = 2;
+/// A longer block would stall every coordinator, and its executors, for tens of milliseconds.
+const MAX_PROPOSED_REQUEST_COUNT: usize = 2048;
+/// Short requests are limited by the coordinators, not by the executors, so their number has a
+/// window too: this many, plus those of `COUNT_WINDOW` and one ordering delay at the recent rate.
+const MIN_WINDOW_REQUEST_COUNT: u64 = 1536;
+const COUNT_WINDOW: Duration = Duration::from_millis(25);
 const MAX_REPORTS_PER_REPORTER: usize = 2;
 const REPORT_BYTES_RESERVE: usize = 64 << 10;
 
@@ -50,6 +56,10 @@ pub(super) struct Pacing {
     ordering_delay: Duration,
     period_start: Timestamp,
     period_cost_us: u64,
+    /// The counter of ordered requests at `period_start`.
+    period_start_count: u64,
+    /// Ordered requests per second in the previous period.
+    request_rate: u64,
     /// The least uncertified work seen in this period.
     period_min_backlog_us: u64,
     block_interval: Duration,
@@ -113,7 +123,8 @@ impl Coordinator {
         payload.reports.extend(reports.cloned());
 
         let (window_cost_us, window_us) = (self.get_window_cost_us(), self.get_window_us());
-        if self.pool.len() == 0 || self.is_log_full(1) {
+        let max_request_count = self.count_admissible_requests(&ancestors);
+        if self.pool.len() == 0 || max_request_count == 0 || self.is_log_full(1) {
             return payload.encode();
         }
         let Some(mut backlog) = self.compute_backlog(&ancestors, window_cost_us) else {
@@ -129,6 +140,7 @@ impl Coordinator {
                 return Visit::Included;
             }
             if backlog.cost_us >= window_cost_us
+                || payload.requests.len() == max_request_count
                 || byte_count + request.byte_count > MAX_BLOCK_BYTES
             {
                 return Visit::Stop;
@@ -149,6 +161,15 @@ impl Coordinator {
             payload.load_corrections_us = self.compute_load_corrections();
         }
         payload.encode()
+    }
+
+    /// Returns how many requests fit into the window, in a block that follows `ancestors`.
+    fn count_admissible_requests(&self, ancestors: &[std::sync::Arc<PlannedBlock>]) -> usize {
+        let duration_ms = (COUNT_WINDOW + self.pacing.ordering_delay).as_millis() as u64;
+        let window_count = MIN_WINDOW_REQUEST_COUNT + self.pacing.request_rate * duration_ms / 1000;
+        let proposed_count: usize = ancestors.iter().map(|block| block.requests.len()).sum();
+        let used_count = self.log.uncertified_count + proposed_count as u64;
+        (window_count.saturating_sub(used_count) as usize).min(MAX_PROPOSED_REQUEST_COUNT)
     }
 
     /// Compares the work that each replica has not finished with the selector's account of it.
@@ -237,9 +258,12 @@ impl Coordinator {
         if block_interval != self.pacing.block_interval {
             self.outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));
         }
+        let ordered_count = self.counters.ordered_request_count - self.pacing.period_start_count;
         self.pacing = Pacing {
             period_start: self.clock,
             period_cost_us: 0,
+            period_start_count: self.counters.ordered_request_count,
+            request_rate: (ordered_count as f64 / elapsed.as_secs_f64()) as u64,
             period_min_backlog_us: u64::MAX,
             block_interval,
             ..self.pacing

@@ -59,6 +59,9 @@ pub use verification::*;
 /// The local clock advances by at most this much between two inputs, so that a pause of this
 /// replica does not look like a timeout of all the others.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(30);
+/// With more open requests, their timers are checked less often. Otherwise the checks of a backlog
+/// would take the time that is needed to drain it.
+const SCANNED_REQUESTS_PER_TICK: usize = 1024;
 
 pub struct Coordinator {
     /// Its membership is kept current.
@@ -87,6 +90,8 @@ pub struct Coordinator {
     blocks: VecDeque<Block>,
     state: state::ReplicatedState,
     log: log::RequestLog,
+    /// How many open requests the next check of their timers may visit.
+    scan_allowance: usize,
 
     peers: peers::Peers,
     health: health::Health,
@@ -137,6 +142,7 @@ impl Coordinator {
             blocks: VecDeque::new(),
             state: state::ReplicatedState::decode(stable.snapshot.clone())?,
             log: log::RequestLog::new(stable.snapshot.position().sequence),
+            scan_allowance: 0,
             peers: peers::Peers::new(quorums),
             health: health::Health::new(config.replica, quorums, config.receipt_timeout, now),
             repairing: ReplicaSet::EMPTY,
@@ -198,7 +204,11 @@ impl Coordinator {
         self.peers.refill_budgets();
         self.health.update(self.state.control.get_demoted(), self.clock);
         self.announce();
-        self.check_open_requests();
+        self.scan_allowance += SCANNED_REQUESTS_PER_TICK;
+        if self.scan_allowance >= self.log.open.len() {
+            self.scan_allowance = 0;
+            self.check_open_requests();
+        }
         self.report_peers();
         self.advance_checkpoints();
         self.start_repairs();

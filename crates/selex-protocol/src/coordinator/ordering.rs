@@ -47,7 +47,10 @@ impl Coordinator {
             return Err(format!("the block has {count} reports; the limit is {limit}"));
         }
         let requests = (requests.into_iter())
-            .map(|request| PlannedRequest::new(self.service.as_ref(), request).map(Arc::new))
+            .map(|request| match self.pool.get(request.compute_digest()) {
+                Some(pooled) => Ok(pooled.request.clone()),
+                None => PlannedRequest::new(self.service.as_ref(), request).map(Arc::new),
+            })
             .collect::<Result<_, _>>()
             .map_err(|error| error.to_string())?;
         let planned = Arc::new(PlannedBlock { reports, requests, load_corrections_us });

@@ -89,6 +89,10 @@ impl Pool {
         self.requests.len()
     }
 
+    pub fn get(&self, digest: Digest) -> Option<&PooledRequest> {
+        self.requests.get(&digest)
+    }
+
     pub fn get_mut(&mut self, digest: Digest) -> Option<&mut PooledRequest> {
         self.requests.get_mut(&digest)
     }

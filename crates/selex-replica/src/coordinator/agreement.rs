@@ -15,7 +15,7 @@ use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, Input};
 use selex_types::{Block, Height, Membership, Position, Timestamp};
 use tokio::sync::oneshot;
 
-use super::events::{ControlEvent, EventSender};
+use super::events::{AgreementCall, ControlEvent, EventSender};
 use super::peers::PeerLinks;
 use crate::process::{CriticalTasks, Process};
 
@@ -155,13 +155,18 @@ impl Application for DriverApplication {
         ancestors: Vec<Block>,
     ) -> BoxFuture<'static, Bytes> {
         let (payload, receiver) = oneshot::channel();
-        self.0.send_control_event(ControlEvent::Propose { ancestors, payload });
+        self.0
+            .send_control_event(ControlEvent::Call(AgreementCall::Propose { ancestors, payload }));
         receiver.map(Result::unwrap_or_default).boxed()
     }
 
     fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
         let (height, (verdict, receiver)) = (block.height, oneshot::channel());
-        self.0.send_control_event(ControlEvent::CheckBlock { block, ancestors, verdict });
+        self.0.send_control_event(ControlEvent::Call(AgreementCall::CheckBlock {
+            block,
+            ancestors,
+            verdict,
+        }));
         let future = async move {
             let reason = match receiver.await {
                 Ok((BlockVerdict::Valid { unverified }, checker)) => {

@@ -3,24 +3,28 @@
 //! It works in rounds. A round takes a bounded number of events from each queue, and then performs
 //! the resulting actions together, so batches grow with the load.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use futures::StreamExt;
 use selex_protocol::coordinator::{Coordinator, Input, TICK_INTERVAL};
 use selex_types::{ClientMessage, QueryResponse, Request, ServerMessage, Timestamp};
 use tokio::time::Interval;
 
 use super::clients::ClientPermit;
-use super::events::{ClientEvent, ControlEvent, Inbox, PeerEvent, WorkerLinkEvent, WorkerLinkId};
+use super::events::{
+    AgreementCall, ClientEvent, ControlEvent, Inbox, PeerEvent, WorkerLinkEvent, WorkerLinkId,
+};
 use super::outputs::Outputs;
 use super::verifier::{VerifiedBatch, Verifier};
 use crate::monitoring::Report;
 use crate::worker_link::create_timer;
 
-const MAX_WORKER_EVENT_COUNT: usize = 32;
-const MAX_PEER_EVENT_COUNT: usize = 32;
-const MAX_CLIENT_MESSAGE_COUNT: usize = 64;
+const MAX_WORKER_EVENT_COUNT: usize = 256;
+const MAX_PEER_EVENT_COUNT: usize = 256;
+const MAX_CLIENT_MESSAGE_COUNT: usize = 256;
 /// How often the unsent bytes of all client connections are summed.
 const CLIENT_SWEEP_TICK_COUNT: u64 = 20;
 
@@ -28,6 +32,10 @@ pub(super) struct Driver {
     coordinator: Coordinator,
     inbox: Inbox,
     verifier: Verifier,
+    /// Agreement's calls, each with the `verified_batch_count` that it waits for. A proposal or
+    /// vote thus sees every request that arrived before it, and checks no signature twice.
+    waiting_calls: VecDeque<(usize, AgreementCall)>,
+    verified_batch_count: usize,
     outputs: Outputs,
     timer: Interval,
     tick_count: u64,
@@ -43,8 +51,18 @@ impl Driver {
         verifier: Verifier,
         outputs: Outputs,
     ) -> Self {
-        let (timer, now) = (create_timer(TICK_INTERVAL), Timestamp::now());
-        Self { coordinator, inbox, verifier, outputs, timer, tick_count: 0, now, is_voting: false }
+        Self {
+            coordinator,
+            inbox,
+            verifier,
+            waiting_calls: VecDeque::new(),
+            verified_batch_count: 0,
+            outputs,
+            timer: create_timer(TICK_INTERVAL),
+            tick_count: 0,
+            now: Timestamp::now(),
+            is_voting: false,
+        }
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
@@ -67,7 +85,9 @@ impl Driver {
         event_count += self.poll_clients(context) + self.poll_control(context)?;
         if self.timer.poll_tick(context).is_ready() {
             self.handle_tick();
-        } else if event_count == 0 {
+            event_count += 1;
+        }
+        if event_count + self.poll_verifier(context)? == 0 {
             return Poll::Pending;
         }
         Poll::Ready(self.perform_actions())
@@ -88,7 +108,7 @@ impl Driver {
         if std::mem::replace(&mut self.is_voting, is_voting) != is_voting {
             self.handle_input(Input::Voting(is_voting));
         }
-        self.verify_waiting_requests();
+        self.verifier.start_batch();
         self.handle_input(Input::Tick);
         self.outputs.agreement.apply_injected_faults();
         self.tick_count += 1;
@@ -113,18 +133,41 @@ impl Driver {
     fn handle_control_event(&mut self, event: ControlEvent) {
         match event {
             ControlEvent::Input(input) => self.handle_input(input),
-            ControlEvent::Verified(batch) => self.handle_verified_batch(batch),
-            ControlEvent::Propose { ancestors, payload } if !payload.is_closed() => {
-                self.verify_waiting_requests();
+            ControlEvent::Call(call) => {
+                self.verifier.start_batch();
+                let batch_count = self.verified_batch_count + self.verifier.pending.len();
+                self.waiting_calls.push_back((batch_count, call));
+            }
+            ControlEvent::RequestReport(sender) => drop(sender.send(self.create_report())),
+        }
+    }
+
+    /// Submits the verified requests, and answers the calls that waited for them.
+    fn poll_verifier(&mut self, context: &mut Context) -> anyhow::Result<usize> {
+        let previous_count = self.verified_batch_count;
+        while let Poll::Ready(Some(batch)) = self.verifier.pending.poll_next_unpin(context) {
+            self.handle_verified_batch(batch?);
+            self.verified_batch_count += 1;
+        }
+        let verified_count = self.verified_batch_count;
+        while let Some((_, call)) =
+            self.waiting_calls.pop_front_if(|(batch_count, _)| *batch_count <= verified_count)
+        {
+            self.answer_call(call);
+        }
+        Ok(verified_count - previous_count)
+    }
+
+    fn answer_call(&mut self, call: AgreementCall) {
+        match call {
+            AgreementCall::Propose { ancestors, payload } if !payload.is_closed() => {
                 drop(payload.send(self.coordinator.propose(self.now, &ancestors)));
             }
-            ControlEvent::CheckBlock { block, ancestors, verdict } if !verdict.is_closed() => {
-                self.verify_waiting_requests();
+            AgreementCall::CheckBlock { block, ancestors, verdict } if !verdict.is_closed() => {
                 let result = self.coordinator.check_block(self.now, &block, &ancestors);
                 drop(verdict.send((result, self.verifier.get_checker())));
             }
-            ControlEvent::Propose { .. } | ControlEvent::CheckBlock { .. } => {}
-            ControlEvent::RequestReport(sender) => drop(sender.send(self.create_report())),
+            AgreementCall::Propose { .. } | AgreementCall::CheckBlock { .. } => {}
         }
     }
 
@@ -188,6 +231,7 @@ impl Driver {
     fn poll_clients(&mut self, context: &mut Context) -> usize {
         let mut message_count = 0;
         while message_count < MAX_CLIENT_MESSAGE_COUNT
+            && !self.verifier.is_saturated()
             && let Poll::Ready(Some(event)) = self.inbox.clients.poll_recv(context)
         {
             message_count += 1;
@@ -236,14 +280,6 @@ impl Driver {
             return self.handle_input(Input::Poll { connection, id, request_digest });
         }
         self.verifier.add_request(request, permit.clone());
-        if self.verifier.is_full() {
-            self.verify_waiting_requests();
-        }
-    }
-
-    fn verify_waiting_requests(&mut self) {
-        let batch = self.verifier.verify_requests();
-        self.handle_verified_batch(batch);
     }
 
     fn handle_verified_batch(&mut self, batch: VerifiedBatch) {

@@ -14,17 +14,19 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::clients::{ClientConnection, ClientPermit};
-use super::verifier::VerifiedBatch;
 use crate::monitoring::Report;
 use selex_protocol::coordinator::ConnectionId;
 
 /// Events that are never delayed behind others.
 pub(super) enum ControlEvent {
+    Call(AgreementCall),
+    Input(Input),
+    RequestReport(oneshot::Sender<Report>),
+}
+
+pub(super) enum AgreementCall {
     Propose { ancestors: Vec<Block>, payload: oneshot::Sender<Bytes> },
     CheckBlock { block: Block, ancestors: Vec<Block>, verdict: oneshot::Sender<CheckedBlock> },
-    Input(Input),
-    Verified(VerifiedBatch),
-    RequestReport(oneshot::Sender<Report>),
 }
 
 /// The state machine's verdict, and the means to check the signatures that it leaves open.

@@ -101,7 +101,7 @@ async fn start_driver(
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
     tasks.spawn(peers::accept_connections(listeners.peer, mesh, acceptor));
     tasks.spawn(clients::accept_connections(listeners.client, events.clone()));
-    let verifier = Verifier::new(cluster.id, service, thread_count, events.clone())?;
+    let verifier = Verifier::new(cluster.id, service, thread_count)?;
     if let Some(server) = listeners.monitoring {
         server.start(process.faults.clone(), move || events.clone().request_report());
     }

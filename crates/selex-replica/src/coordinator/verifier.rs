@@ -1,35 +1,39 @@
-//! Checks the signatures of requests in batches, which halves their cost.
+//! Checks the signatures of requests in batches, which are several times cheaper per signature.
 //!
 //! Requests wait until a batch is full, the next tick, or the next proposal or vote, so batching
-//! needs no timer of its own and delays no block.
+//! needs no timer of its own. Short batches, which is all of them at low rates, are checked on the
+//! calling thread and cost no wake-up. Longer ones go to a pool of threads, which is apart from the
+//! runtime, so that agreement and the links never queue behind signature checks.
 
 use std::mem::take;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use selex_protocol::coordinator::{
     InvalidRequest, VerifiedRequest, are_requests_signed, verify_requests,
 };
 use selex_service::Service;
 use selex_types::{ClusterId, Request};
+use tokio::sync::oneshot;
 
 use super::clients::ClientPermit;
-use super::events::{ControlEvent, EventSender};
 
-/// A larger batch is hardly cheaper per signature, and would delay other tasks by over 1 ms.
+/// A larger batch is hardly cheaper per signature.
 const BATCH_LENGTH: usize = 64;
+const MAX_INLINE_BATCH_LENGTH: usize = 24;
+/// Bounds how long a vote waits behind clients' requests.
+const MAX_PENDING_BATCHES_PER_THREAD: usize = 6;
 
 pub(super) struct Verifier {
     checker: SignatureChecker,
     service: Arc<dyn Service>,
-    /// Absent with one protocol thread. It is apart from the runtime, so that agreement and the
-    /// links never queue behind signature checks.
-    pool: Option<ThreadPool>,
-    events: EventSender,
     requests: Vec<Request>,
     /// One per request.
     permits: Vec<Arc<ClientPermit>>,
+    /// The batches that the driver has not yet taken, in the order of their arrival.
+    pub pending: FuturesOrdered<oneshot::Receiver<VerifiedBatch>>,
 }
 
 pub(super) type VerifiedBatch = Vec<(Arc<ClientPermit>, Result<VerifiedRequest, InvalidRequest>)>;
@@ -39,71 +43,82 @@ impl Verifier {
         cluster: ClusterId,
         service: Arc<dyn Service>,
         protocol_thread_count: u16,
-        events: EventSender,
     ) -> anyhow::Result<Self> {
-        let thread_count = usize::from(protocol_thread_count.div_ceil(2));
-        let builder = ThreadPoolBuilder::new().thread_name(|index| format!("verify-{index}"));
-        let pool = (protocol_thread_count > 1).then(|| builder.num_threads(thread_count).build());
-        let checker = SignatureChecker { cluster, thread_count };
-        let (requests, permits) = Default::default();
-        Ok(Self { checker, service, pool: pool.transpose()?, events, requests, permits })
+        let pool = ThreadPoolBuilder::new()
+            .thread_name(|index| format!("verify-{index}"))
+            .num_threads(protocol_thread_count.div_ceil(2).into())
+            .build()?;
+        let checker = SignatureChecker { cluster, pool: Arc::new(pool) };
+        let (requests, permits, pending) = Default::default();
+        Ok(Self { checker, service, requests, permits, pending })
     }
 
     pub fn get_checker(&self) -> SignatureChecker {
-        self.checker
+        self.checker.clone()
     }
 
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.requests.len() >= BATCH_LENGTH
+    /// Returns whether the driver should leave further requests in their queue.
+    pub fn is_saturated(&self) -> bool {
+        self.pending.len()
+            >= MAX_PENDING_BATCHES_PER_THREAD * self.checker.pool.current_num_threads()
     }
 
     pub fn add_request(&mut self, request: Request, permit: Arc<ClientPermit>) {
         self.requests.push(request);
         self.permits.push(permit);
+        if self.requests.len() >= BATCH_LENGTH {
+            self.start_batch();
+        }
     }
 
-    /// Checks the waiting requests. With a pool, the results come as a later event instead.
-    pub fn verify_requests(&mut self) -> VerifiedBatch {
+    /// Moves the waiting requests to `pending`.
+    pub fn start_batch(&mut self) {
         if self.is_empty() {
-            return Vec::new();
+            return;
         }
         let (cluster, service) = (self.checker.cluster, self.service.clone());
         let (requests, permits) = (take(&mut self.requests), take(&mut self.permits));
-        let verify_batch = move || {
+        self.pending.push_back(self.checker.run_check(requests.len(), move || {
             permits.into_iter().zip(verify_requests(cluster, service.as_ref(), requests)).collect()
-        };
-        let Some(pool) = &self.pool else { return verify_batch() };
-        let events = self.events.clone();
-        pool.spawn(move || events.send_control_event(ControlEvent::Verified(verify_batch())));
-        Vec::new()
+        }));
     }
 }
 
-/// Checks the requests of a proposed block that this replica had not received.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct SignatureChecker {
     cluster: ClusterId,
-    thread_count: usize,
+    pool: Arc<ThreadPool>,
 }
 
 impl SignatureChecker {
+    /// Checks the requests of a proposed block that this replica had not received.
     pub async fn are_requests_signed(self, requests: Vec<Request>) -> bool {
-        if requests.len() <= BATCH_LENGTH {
-            return are_requests_signed(self.cluster, &requests);
-        }
-        let check_batch = move |batch: Vec<Request>| {
-            tokio::spawn(async move {
-                // Lets the runtime poll its sockets between batches.
-                tokio::task::yield_now().await;
-                are_requests_signed(self.cluster, &batch)
-            })
+        let cluster = self.cluster;
+        let check_batch = |batch: Vec<Request>| {
+            self.run_check(batch.len(), move || are_requests_signed(cluster, &batch))
         };
         let batches = futures::stream::iter(requests).chunks(BATCH_LENGTH);
-        let results = batches.map(check_batch).buffer_unordered(self.thread_count);
+        let results =
+            batches.map(check_batch).buffer_unordered(2 * self.pool.current_num_threads());
         results.all(|result| std::future::ready(result.unwrap_or(false))).await
+    }
+
+    fn run_check<T: Send + 'static>(
+        &self,
+        request_count: usize,
+        check: impl FnOnce() -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (sender, receiver) = oneshot::channel();
+        let run_and_send = move || drop(sender.send(check()));
+        if request_count <= MAX_INLINE_BATCH_LENGTH {
+            run_and_send();
+        } else {
+            self.pool.spawn(run_and_send);
+        }
+        receiver
     }
 }

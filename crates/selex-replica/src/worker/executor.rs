@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use rustix::event::{EventfdFlags, eventfd};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use selex_faults::SLOW_EXECUTION_FACTOR;
 use selex_protocol::worker::{Execution, ExecutionOutput, Input};
 use selex_service::Service;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+
+use super::affinity::Affinity;
 
 /// A thread announces its results late by at most this much estimated work, so that short
 /// executions share a wake-up.
@@ -68,11 +69,9 @@ impl Executor {
         for index in 0..thread_count {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
             let (shared, service) = (executor.shared.clone(), service.clone());
-            let thread = ExecutionThread { index, shared, service, outputs };
+            let affinity = Affinity::new(index, thread_count)?.filter(|_| use_idle_priority);
+            let thread = ExecutionThread { index, shared, service, outputs, affinity };
             let thread = spawn_thread(format!("execute-{index}"), use_idle_priority, move || {
-                if use_idle_priority && let Err(error) = thread.pin_to_core() {
-                    tracing::warn!(%error, "cannot pin an execution thread to a core");
-                }
                 thread.run();
             })?;
             executor.threads.push((thread, consumer));
@@ -120,22 +119,10 @@ struct ExecutionThread {
     shared: Arc<Shared>,
     service: Arc<dyn Service>,
     outputs: rtrb::Producer<(ExecutionOutput, u32)>,
+    affinity: Option<Affinity>,
 }
 
 impl ExecutionThread {
-    /// Takes a core of its own if there is one for each thread. The kernel counts a core that runs a
-    /// `SCHED_IDLE` thread as free, so it would wake another there while a third core idles.
-    fn pin_to_core(&self) -> io::Result<()> {
-        let allowed = sched_getaffinity(None)?;
-        let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-        if cores.len() == self.shared.is_parked.len() {
-            let mut own = CpuSet::new();
-            own.set(cores[self.index]);
-            sched_setaffinity(None, &own)?;
-        }
-        Ok(())
-    }
-
     fn run(mut self) {
         // The estimated work since the oldest result that has not been announced.
         let mut deferred_cost_us: Option<u32> = None;
@@ -153,6 +140,9 @@ impl ExecutionThread {
             }
             match job {
                 Some(job) => {
+                    if let Some(affinity) = &mut self.affinity {
+                        affinity.record_cost(cost_us);
+                    }
                     self.run_job(job);
                     deferred_cost_us.get_or_insert(0);
                 }

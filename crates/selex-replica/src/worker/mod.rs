@@ -3,6 +3,7 @@
 //! The state machine and all its links are one task on the ambient Tokio runtime. It talks to its
 //! coordinator through channels, whether that is in this process or behind a connection.
 
+mod affinity;
 mod disk;
 mod executor;
 mod faults;

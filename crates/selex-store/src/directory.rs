@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use selex_filesystem::{DEFAULT_MODE, lock_directory};
+
 use crate::error::{IoContext, Result, StoreError};
 
 const FORMAT_FILE_NAME: &str = "FORMAT";
@@ -20,13 +22,11 @@ pub(crate) struct Directory {
 impl Directory {
     /// Creates `path` if it is absent, locks it, and checks that its files have `format`.
     pub fn open(path: &Path, format: &'static str) -> Result<Arc<Self>> {
-        create_directory(path).add_context("create", path)?;
-        let handle = File::open(path).add_context("open", path)?;
-        match handle.try_lock() {
-            Ok(()) => {}
+        let handle = match lock_directory(path, DEFAULT_MODE) {
+            Ok(handle) => handle,
             Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { path: path.into() }),
-            Err(TryLockError::Error(error)) => return Err(error).add_context("lock", path),
-        }
+            Err(TryLockError::Error(error)) => return Err(error).add_context("open", path),
+        };
         let directory = Self { path: path.into(), handle, written_bytes: AtomicU64::new(0) };
         directory.check_format(format)?;
         directory.sync()?;
@@ -91,15 +91,6 @@ impl Directory {
     fn sync(&self) -> Result<()> {
         self.handle.sync_all().add_context("sync", &self.path)
     }
-}
-
-/// Creates `path` and its missing ancestors so that they survive a power loss.
-fn create_directory(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    fs::create_dir_all(&path)?;
-    let mut parents = path.ancestors().skip(1).take(missing_count);
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 fn write_atomically(path: &Path, text: &str) -> io::Result<()> {

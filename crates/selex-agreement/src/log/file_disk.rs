@@ -1,7 +1,7 @@
 //! Segment files in a directory, written by a dedicated thread with `O_DIRECT | O_DSYNC`.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, Read};
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 
 use futures::future::BoxFuture;
 use rustix::fs::OFlags;
+use selex_filesystem::{DEFAULT_MODE, lock_directory, read_durable_file, sync_directory};
 use tokio::sync::oneshot;
 
 use super::format::ALIGNMENT;
@@ -32,10 +33,9 @@ pub struct FileDisk {
 impl FileDisk {
     /// Creates `directory` if it is absent, and locks it.
     pub fn open(directory: &Path) -> Result<Self, Error> {
-        let lock = create_directory(directory).map_err(describe_failure("open", directory))?;
-        lock.try_lock().map_err(|error| match error {
+        let lock = lock_directory(directory, DEFAULT_MODE).map_err(|error| match error {
             TryLockError::WouldBlock => Error::DirectoryLocked { path: directory.to_owned() },
-            TryLockError::Error(source) => describe_failure("lock", directory)(source),
+            TryLockError::Error(source) => describe_failure("open", directory)(source),
         })?;
         let (sender, jobs) = mpsc::channel::<Job>();
         let mut writer = Writer { directory: directory.to_owned(), ..Writer::default() };
@@ -55,14 +55,7 @@ impl FileDisk {
 impl Disk for FileDisk {
     fn read_file(&mut self, file_index: usize) -> Result<Option<Vec<u8>>, Error> {
         let path = get_file_path(&self.directory, file_index);
-        let read = || {
-            let mut file = File::open(&path)?;
-            // A process that crashed may have left data that is visible but not durable.
-            file.sync_all()?;
-            let mut bytes = Vec::new();
-            file.read_to_end(&mut bytes).map(|_| bytes)
-        };
-        match read() {
+        match read_durable_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             result => result.map(Some).map_err(describe_failure("read", &path)),
         }
@@ -190,19 +183,6 @@ fn get_aligned_slice(buffer: &mut Vec<u8>, length: usize) -> &mut [u8] {
     buffer.resize(buffer.len().max(length + ALIGNMENT), 0);
     let start = buffer.as_ptr().align_offset(ALIGNMENT);
     &mut buffer[start..start + length]
-}
-
-/// Creates `directory` durably, and opens it.
-fn create_directory(directory: &Path) -> io::Result<File> {
-    let directory = std::path::absolute(directory)?;
-    let absent_count = directory.ancestors().take_while(|path| !path.exists()).count();
-    fs::create_dir_all(&directory)?;
-    directory.ancestors().skip(1).take(absent_count).try_for_each(sync_directory)?;
-    File::open(directory)
-}
-
-fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
 }
 
 fn get_file_path(directory: &Path, file_index: usize) -> PathBuf {

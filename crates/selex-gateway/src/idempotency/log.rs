@@ -4,9 +4,8 @@
 //! batch is synced before the next is written, and each process starts a new segment. So a crash can
 //! damage only a segment's last batch, whose requests were never sent.
 
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -14,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use selex_filesystem::{lock_directory, read_durable_file, sync_directory};
 use selex_types::{Digest, decode, encode};
 use tokio::sync::oneshot;
 
@@ -55,7 +55,10 @@ impl Log {
         retention: Duration,
         mut recover: impl FnMut(Record),
     ) -> Result<Self, StartError> {
-        let lock = lock_directory(directory)?;
+        let lock = lock_directory(directory, 0o700).map_err(|error| match error {
+            TryLockError::WouldBlock => StartError::StateLocked(directory.into()),
+            TryLockError::Error(cause) => StartError::from_io(directory)(cause),
+        })?;
         let segments = list_segments(directory).map_err(StartError::from_io(directory))?;
         for (_, path) in &segments {
             let bytes = read_durable_file(path).map_err(StartError::from_io(path))?;
@@ -81,23 +84,6 @@ impl Log {
     }
 }
 
-fn lock_directory(directory: &Path) -> Result<File, StartError> {
-    let open = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        // The entries of new directories must be as durable as the segments in them.
-        for ancestor in directory.canonicalize()?.ancestors().skip(1) {
-            File::open(ancestor).and_then(|ancestor| ancestor.sync_all()).ok();
-        }
-        File::open(directory)
-    };
-    let lock = open().map_err(StartError::from_io(directory))?;
-    match lock.try_lock() {
-        Ok(()) => Ok(lock),
-        Err(TryLockError::WouldBlock) => Err(StartError::StateLocked(directory.into())),
-        Err(TryLockError::Error(cause)) => Err(StartError::from_io(directory)(cause)),
-    }
-}
-
 fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     let mut segments = Vec::new();
     for entry in directory.read_dir()? {
@@ -108,13 +94,6 @@ fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     }
     segments.sort_unstable();
     Ok(segments)
-}
-
-/// A killed process may have left a batch that is readable but not durable. Its requests are sent
-/// once it is recovered, so a power loss must not remove it.
-fn read_durable_file(path: &Path) -> io::Result<Vec<u8>> {
-    File::open(path)?.sync_data()?;
-    std::fs::read(path)
 }
 
 fn encode_batch(records: &[&Record]) -> Bytes {
@@ -160,7 +139,7 @@ impl Segment {
             }
         }
         let file = File::create_new(directory.join(format!("{number:010}.keys")))?;
-        File::open(directory)?.sync_all()?;
+        sync_directory(directory)?;
         Ok(Self { file, number, byte_count: 0, created_at: Instant::now() })
     }
 }

@@ -4,6 +4,7 @@
 //! worker connection run as tasks of the same runtime, decode their input, and queue it as
 //! [`events`]. With one thread, none of these hand-offs needs a system call. With several, the
 //! driver has a thread to itself, and the runtime and signature checks each get half of them.
+//! An embedded worker has its own thread and runtime.
 
 mod agreement;
 mod clients;
@@ -86,8 +87,7 @@ async fn start_driver(
     let (events, inbox) = events::create_queues();
     let mut tasks = CriticalTasks::new();
     if let Some(worker_settings) = settings.embedded_worker.clone() {
-        let worker = process.open_worker(worker_settings).await?;
-        tasks.spawn(workers::run_embedded_worker(worker, events.clone()));
+        workers::start_embedded_worker(&process, worker_settings, &events, &mut tasks).await?;
     }
     let (mesh, mesh_receiver) = Mesh::new(&endpoint, replica, &cluster.membership, peers::LIMITS);
     let peers = peers::PeerLinks::new(&process, mesh.clone());

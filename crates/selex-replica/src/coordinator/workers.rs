@@ -5,14 +5,15 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use selex_config::{ClusterDirectory, EMBEDDED_WORKER};
+use selex_config::{ClusterDirectory, EMBEDDED_WORKER, WorkerSettings};
 use selex_protocol::coordinator::Input;
 use selex_transport::{Connection, FrameReceiver, FrameSender};
 use selex_types::{PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::sync::oneshot;
 
 use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
-use crate::process::Process;
+use crate::process::{CriticalTasks, Process, run_on_threads};
 use crate::worker::WorkerDriver;
 use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
 
@@ -58,10 +59,36 @@ impl WorkerTable {
     }
 }
 
-pub(super) async fn run_embedded_worker(
-    mut worker: WorkerDriver,
-    events: EventSender,
-) -> anyhow::Result<ControlEvent> {
+/// Opens the worker, and runs it on its own thread. On the coordinator's thread, every execution
+/// and fetch would wait while a block is checked or applied.
+pub(super) async fn start_embedded_worker(
+    process: &Process,
+    settings: WorkerSettings,
+    events: &EventSender,
+    tasks: &mut CriticalTasks<ControlEvent>,
+) -> anyhow::Result<()> {
+    let (process, events) = (process.clone(), events.clone());
+    let (opened_sender, opened) = oneshot::channel();
+    let (result_sender, result) = oneshot::channel();
+    let main = async move {
+        let worker = process.open_worker(settings).await?;
+        let _ = opened_sender.send(());
+        run_embedded_worker(worker, events).await
+    };
+    let run_thread = move || drop(result_sender.send(run_on_threads(1, main)));
+    std::thread::Builder::new().name("worker".into()).spawn(run_thread)?;
+    let stopped = async {
+        result.await??;
+        bail!("the embedded worker has stopped")
+    };
+    if opened.await.is_err() {
+        return stopped.await.map(drop);
+    }
+    tasks.spawn(stopped);
+    Ok(())
+}
+
+async fn run_embedded_worker(mut worker: WorkerDriver, events: EventSender) -> anyhow::Result<()> {
     let link = WorkerLinkId { worker: EMBEDDED_WORKER, generation: 0 };
     let (commands, command_receiver) = mpsc::unbounded_channel();
     let (batch_sender, mut batches) = mpsc::unbounded_channel();
@@ -71,8 +98,7 @@ pub(super) async fn run_embedded_worker(
             events.send_worker_event(link, WorkerLinkEvent::Events(batch));
         }
     });
-    worker.run(command_receiver, batch_sender).await?;
-    bail!("the embedded worker has stopped")
+    worker.run(command_receiver, batch_sender).await
 }
 
 #[derive(Clone)]

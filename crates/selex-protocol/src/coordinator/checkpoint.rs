@@ -21,6 +21,8 @@ use super::{Action, Coordinator, Job, JobOutput};
 const MAX_ROUND_COUNT: usize = 6;
 /// A vote goes out with the buckets held so far once it has waited this long for the rest.
 const PARTIAL_VOTE_DELAY: Duration = Duration::from_millis(250);
+/// The most that this replica's own writes postpone substitution.
+const MAX_WRITE_TIME: Duration = Duration::from_millis(600);
 /// The time between rounds of substitution for missing holders.
 const SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -86,13 +88,17 @@ impl Coordinator {
         self.build_next_snapshot();
         for index in 0..self.checkpoints.rounds.len() {
             self.send_vote_if_due(index);
+            let round = &mut self.checkpoints.rounds[index];
+            if round.open_job_count > 0 && round.substitution_count == 0 {
+                round.written_at = self.clock.min(round.built_at + MAX_WRITE_TIME);
+            }
         }
         // Substitutes for the newest overdue checkpoint also cover the changes of older ones.
         let stable_height = self.checkpoints.stable_height();
-        let is_overdue = |round: &Round| self.clock > round.built_at + SUBSTITUTION_INTERVAL;
+        let is_overdue = |round: &Round| self.clock > round.written_at + SUBSTITUTION_INTERVAL;
         if let Some(index) = self.checkpoints.rounds.iter().rposition(is_overdue) {
             let round = &mut self.checkpoints.rounds[index];
-            let due_at = round.built_at + SUBSTITUTION_INTERVAL * (round.substitution_count + 1);
+            let due_at = round.written_at + SUBSTITUTION_INTERVAL * (round.substitution_count + 1);
             if round.height() > stable_height && round.certificate.is_none() && self.clock > due_at
             {
                 round.substitution_count += 1;
@@ -261,6 +267,7 @@ impl Coordinator {
             snapshot,
             changes,
             built_at: self.clock,
+            written_at: self.clock,
             requested: BucketSet::default(),
             open_job_count: 0,
             has_unsent_claims: true,

@@ -21,6 +21,8 @@ pub(super) struct Round {
     pub snapshot: Arc<Snapshot>,
     pub changes: Arc<Changes>,
     pub built_at: Timestamp,
+    /// When this replica's own writes ended. The peers' writes take about as long.
+    pub written_at: Timestamp,
     /// Buckets whose changes this replica holds or is getting.
     pub requested: BucketSet,
     pub open_job_count: usize,

@@ -6,6 +6,7 @@
 mod bulk;
 mod compaction;
 mod index;
+mod pacing;
 mod recovery;
 mod segments;
 mod version;
@@ -113,6 +114,7 @@ impl ObjectStore {
 
     /// Stores `object` as `key`, writing only the pages that no stored version of it has. It does
     /// nothing if the version is stored, and replaces one that is stored with another digest.
+    /// It sleeps to spread a burst of writes over time.
     pub fn write(&self, key: ObjectVersion, object: &Object) -> Result<()> {
         self.apply_change(|writer| writer.write_version(key, object))
     }

@@ -5,11 +5,13 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use super::pacing::WritePacer;
 use crate::directory::{AppendFile, Directory};
 use crate::error::{IoContext, Result};
 
@@ -45,6 +47,7 @@ pub(super) struct SegmentWriter {
     buffer: Vec<u8>,
     /// Full segments that are not yet durable, oldest first.
     unsynced_files: VecDeque<AppendFile>,
+    pacer: WritePacer,
 }
 
 impl SegmentWriter {
@@ -57,6 +60,7 @@ impl SegmentWriter {
             active_file: None,
             buffer,
             unsynced_files,
+            pacer: WritePacer::new(Instant::now()),
         }
     }
 
@@ -74,6 +78,7 @@ impl SegmentWriter {
         }
         let extent = Extent { segment: self.active_segment, offset: self.active_length, length };
         self.buffer.extend_from_slice(page);
+        self.pacer.record_bytes(page.len());
         self.active_length += u32::from(length);
         Ok(extent)
     }
@@ -88,6 +93,15 @@ impl SegmentWriter {
         };
         file.append(&self.buffer)?;
         self.buffer.clear();
+        Ok(())
+    }
+
+    /// Hands each full chunk of pages to the disk, and sleeps as long as the rate limit requires.
+    pub fn pace_writes(&mut self) -> Result<()> {
+        let Some(delay) = self.pacer.finish_chunk(Instant::now()) else { return Ok(()) };
+        self.flush()?;
+        self.active_file.iter().for_each(AppendFile::start_writeback);
+        std::thread::sleep(delay);
         Ok(())
     }
 

@@ -43,7 +43,7 @@ impl Writer {
             self.segments.flush()?;
             self.insert_version(key.object, version);
         }
-        Ok(())
+        self.segments.pace_writes()
     }
 
     /// Appends the pages that no stored version has. Returns `None` if the version is stored.
@@ -100,6 +100,7 @@ impl Writer {
             let Some((object, segment)) = source else { break };
             let (versions, copied_bytes) = self.copy_pages(object, segment)?;
             moved.push((object, versions));
+            self.segments.pace_writes()?;
             budget = budget.saturating_sub(copied_bytes);
         }
         self.publish_moves(&mut moved)

@@ -26,6 +26,10 @@ const BATCH_BYTES: usize = 256 << 10;
 const FRAGMENT_BYTES: usize = 64 << 10;
 /// A longer body is encrypted from its own buffer, instead of being copied next to the headers.
 const MAX_COPIED_BYTES: usize = 16 << 10;
+/// Short writes are limited to one per interval, after a burst. A busy connection thus sends fewer,
+/// larger packets and needs fewer wake-ups, while any other has no delay (journal/scaling.md).
+const SHORT_WRITE_INTERVAL: Duration = Duration::from_millis(1);
+const SHORT_WRITE_BURST_COUNT: u32 = 16;
 
 pub(crate) struct Writer {
     output: Output,
@@ -53,6 +57,15 @@ pub(crate) fn create_heartbeat_timer() -> Interval {
         tokio::time::interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     timer
+}
+
+/// Takes a token from a token bucket that is full at `burst_restored_at`, and waits if it is empty.
+async fn pace_short_write(burst_restored_at: &mut Instant) {
+    let now = Instant::now();
+    *burst_restored_at = now.max(*burst_restored_at) + SHORT_WRITE_INTERVAL;
+    if *burst_restored_at > now + SHORT_WRITE_INTERVAL * SHORT_WRITE_BURST_COUNT {
+        tokio::time::sleep(SHORT_WRITE_INTERVAL).await;
+    }
 }
 
 impl Writer {
@@ -93,9 +106,14 @@ impl Writer {
 
 impl Output {
     async fn write_batches(&mut self) -> Result<(), TransportError> {
+        let mut burst_restored_at = Instant::now();
         loop {
             if !self.buffer.is_empty() {
+                let is_short = self.long_bodies.is_empty() && self.buffer.len() < FRAGMENT_BYTES;
                 self.write_buffer().await?;
+                if is_short {
+                    pace_short_write(&mut burst_restored_at).await;
+                }
             }
             if !poll_fn(|context| self.poll_batch(context)).await {
                 let shutdown = |context: &mut Context| {

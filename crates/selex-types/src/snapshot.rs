@@ -74,6 +74,22 @@ pub fn update_object_table(table: &[u8], changes: &[ObjectEntry]) -> Bytes {
     updated.into()
 }
 
+/// Returns a part of `rows` that has `object` if `rows` has it. For evenly spread identifiers,
+/// interpolation finds a few rows with a third of the cache misses of a binary search.
+fn narrow_rows(rows: &[EncodedEntry], object: ObjectId) -> &[EncodedEntry] {
+    const STEP_COUNT: usize = 2;
+    const RADIUS: usize = 8;
+    let Some(last_index) = rows.len().checked_sub(1) else { return rows };
+    let get_id = |index: usize| ObjectEntry::from_row(&rows[index]).object.0;
+    let density = last_index as f64 / (get_id(last_index) as f64 - get_id(0) as f64).max(1.0);
+    let index = (0..STEP_COUNT).fold(0, |index, _| {
+        let distance = (object.0 as f64 - get_id(index) as f64) * density;
+        ((index as f64 + distance) as usize).min(last_index)
+    });
+    let (start, end) = (index.saturating_sub(RADIUS), (index + RADIUS).min(last_index));
+    if (get_id(start)..=get_id(end)).contains(&object.0) { &rows[start..=end] } else { rows }
+}
+
 fn search_rows(rows: &[EncodedEntry], object: ObjectId) -> Result<usize, usize> {
     rows.binary_search_by_key(&object, |row| ObjectEntry::from_row(row).object)
 }
@@ -245,6 +261,7 @@ impl Snapshot {
 
     pub fn find_object(&self, object: ObjectId) -> Option<ObjectEntry> {
         let rows = self.partitions[get_bucket(object, self.bucket_count()).index()].as_chunks().0;
+        let rows = narrow_rows(rows, object);
         search_rows(rows, object).ok().map(|index| ObjectEntry::from_row(&rows[index]))
     }
 

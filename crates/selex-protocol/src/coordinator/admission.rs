@@ -3,12 +3,13 @@
 //! Work waits in the pool, where it is served fairly, and not in the executors' queues. A voter
 //! allows several times a correct proposer's limits, which bounds the harm of a faulty one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_COST_US};
 use selex_types::{
-    Block, BlockPayload, Digest, ExecutionMode, ObjectId, Plan, ReplicaId, Timestamp,
+    Block, BlockPayload, Digest, ExecutionMode, ObjectId, Plan, ReplicaId, Sequence, Timestamp,
 };
 
 use super::ordering::PlannedBlock;
@@ -295,12 +296,44 @@ impl Coordinator {
         let ancestors = self.plan_ancestors(ancestors);
         let slack_us = 2 * u64::from(MAX_REQUEST_COST_US);
         let max_cost_us = VOTER_TOLERANCE * self.get_window_cost_us() + slack_us;
-        let Some(mut backlog) = self.compute_backlog(&ancestors, max_cost_us) else { return false };
+        if self.log.uncertified_cost_us > max_cost_us {
+            return false;
+        }
+        let mut backlog = Backlog::default();
+        let blocks = ancestors.iter().map(AsRef::as_ref).chain([block]);
+        for producer in self.find_uncertified_producers(blocks) {
+            backlog.add_request(&self.log[producer].request);
+        }
+        backlog.cost_us = self.log.uncertified_cost_us;
+        ancestors.iter().for_each(|ancestor| backlog.add_block(ancestor));
         backlog.longest_chain_us = 0;
         backlog.add_block(block);
         backlog.cost_us <= max_cost_us
             && backlog.longest_chain_us <= VOTER_TOLERANCE * self.get_window_us() + slack_us
             && !self.is_log_full(2)
+    }
+
+    /// Returns the uncertified requests that `blocks` depend on. They are few, so a vote takes time
+    /// in proportion to its block, and not to the backlog.
+    fn find_uncertified_producers<'a>(
+        &self,
+        blocks: impl Iterator<Item = &'a PlannedBlock>,
+    ) -> BTreeSet<Sequence> {
+        let accesses = blocks.flat_map(|block| &block.requests).flat_map(|r| &r.plan.accesses);
+        let mut stack: Vec<_> =
+            accesses.filter_map(|access| self.state.find_recent_version(access.object)).collect();
+        let mut producers = BTreeSet::new();
+        let oldest_open = self.log.open.first().copied().unwrap_or(Sequence(u64::MAX));
+        while let Some(version) = stack.pop() {
+            if version >= oldest_open
+                && let Some(stored) = self.log.get(version)
+                && !stored.tally.is_certified()
+                && producers.insert(version)
+            {
+                stack.extend(stored.iter_inputs().map(|input| input.version));
+            }
+        }
+        producers
     }
 
     /// Returns the unfinished work, or `None` if the uncertified cost alone exceeds `max_cost_us`.

@@ -23,6 +23,9 @@ const CATCH_UP_DELAY: Duration = Duration::from_millis(30);
 /// receipts of a request's inputs. Otherwise each lost receipt of a chain would cost one timeout.
 const MAX_QUERY_DELAY: Duration = Duration::from_millis(500);
 const MAX_QUERY_LENGTH: usize = 8192;
+/// The limit per check unless this replica is catching up. Every peer answers a query, so without it
+/// the answers would deepen the overload that delayed the receipts.
+const MAX_OVERDUE_QUERY_LENGTH: usize = 96;
 
 impl Coordinator {
     /// Checks the timers of the oldest open requests.
@@ -47,7 +50,9 @@ impl Coordinator {
                 self.close_request(sequence, timeouts > 0);
                 continue;
             }
-            if queries.len() < MAX_QUERY_LENGTH && self.begin_query(sequence, timeouts) {
+            let is_late = self.log[sequence].timing.is_late;
+            let max_length = if is_late { MAX_QUERY_LENGTH } else { MAX_OVERDUE_QUERY_LENGTH };
+            if queries.len() < max_length && self.begin_query(sequence, timeouts) {
                 queries.push(sequence);
             }
             self.advance_request(sequence, if budget_us > 0 { timeouts } else { 0 });

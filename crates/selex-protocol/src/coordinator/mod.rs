@@ -226,6 +226,7 @@ impl Coordinator {
         match message {
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, heartbeat),
             PeerMessage::Receipts(receipts) => {
+                self.log.prefetch_requests(receipts.iter().map(|receipt| receipt.sequence));
                 receipts.into_iter().for_each(|receipt| self.handle_receipt(sender, receipt));
             }
             PeerMessage::ReceiptQuery(sequences) => self.handle_receipt_query(sender, sequences),

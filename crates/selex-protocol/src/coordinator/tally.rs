@@ -75,6 +75,10 @@ impl Tally {
         self.is_believed.then(|| &self.claims[0].outcome)
     }
 
+    pub fn get_first_outcome(&self) -> Option<&Outcome> {
+        self.claims.first().map(|claim| claim.outcome.as_ref())
+    }
+
     pub fn is_certified(&self) -> bool {
         self.is_certified
     }

@@ -159,9 +159,13 @@ impl ReplicatedState {
         })
     }
 
+    /// Returns an object's version if it was written after the stable checkpoint.
+    pub fn find_recent_version(&self, object: ObjectId) -> Option<Sequence> {
+        self.versions.get(&object).copied()
+    }
+
     fn find_version(&self, object: ObjectId) -> Option<Sequence> {
-        let version = self.versions.get(&object).copied();
-        version.or_else(|| Some(self.base.find_object(object)?.version))
+        self.find_recent_version(object).or_else(|| Some(self.base.find_object(object)?.version))
     }
 
     fn assign_request(&mut self, caller: Caller, plan: &Plan) -> Result<Assignment, Failure> {

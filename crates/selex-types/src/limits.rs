@@ -31,7 +31,9 @@ pub const SYNC_CHUNK_BYTES: usize = 1 << 20;
 /// A session's request numbers must be less than this far past its acknowledged number.
 pub const SESSION_WINDOW: u64 = 16_384;
 /// Open sessions per client. One more evicts the client's least recently used session.
-pub const MAX_SESSION_COUNT: usize = 64;
+pub const MAX_SESSION_COUNT: usize = 1024;
+/// Beyond this many, a client keeps only recently used sessions, within its quota of reply bytes.
+pub const BASE_SESSION_COUNT: usize = 64;
 /// Bytes of unacknowledged replies that a client may retain, per unit of its weight.
 pub const RETAINED_REPLY_BYTES_PER_WEIGHT: u64 = 4 << 20;
 

@@ -2,7 +2,9 @@
 
 use selex_sim::byzantine::ForcedProposal;
 use selex_sim::{Conditions, Operation};
-use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REPLY_BYTES, MAX_SESSION_COUNT};
+use selex_types::limits::{
+    BASE_SESSION_COUNT, MAX_ACCESS_COUNT, MAX_REPLY_BYTES, MAX_SESSION_COUNT,
+};
 use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody, RequestNumber};
 
 use crate::*;
@@ -99,6 +101,26 @@ fn session_flood_evicts_only_the_flooder_and_its_sessions_never_execute_again() 
     assert!(cluster.wait_for_answer(other).get_result().is_ok());
     let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
     assert_eq!(tables[CLIENT.0 as usize][&CLIENT].sessions.len(), MAX_SESSION_COUNT);
+}
+
+#[test]
+fn burst_of_new_sessions_evicts_none_until_they_are_idle() {
+    let mut cluster = start_cluster(1);
+    let call_in_new_session = |cluster: &mut Cluster| {
+        cluster.open_session(CLIENT, create_client_key(CLIENT));
+        cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    };
+    let first = cluster.submit(CLIENT, Operation::write(OBJECT));
+    cluster.wait_for_answer(first);
+    (0..2 * BASE_SESSION_COUNT).for_each(|_| call_in_new_session(&mut cluster));
+    cluster.resubmit(first);
+    assert!(cluster.wait_for_answer(first).get_result().is_ok());
+
+    cluster.run_for(Duration::from_secs(31));
+    call_in_new_session(&mut cluster);
+    cluster.wait_for_checkpoint();
+    let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
+    assert_eq!(tables[CLIENT.0 as usize][&CLIENT].sessions.len(), BASE_SESSION_COUNT);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use selex_types::limits::{MAX_SESSION_COUNT, RETAINED_REPLY_BYTES_PER_WEIGHT};
+use selex_types::limits::{BASE_SESSION_COUNT, MAX_SESSION_COUNT, RETAINED_REPLY_BYTES_PER_WEIGHT};
 use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestBody, RequestId, RequestNumber, ResultSlot,
     RetainedReply, Sequence, Session, SessionId, Timestamp,
@@ -16,7 +16,7 @@ use crate::coordinator::PlannedRequest;
 /// A session waits until the order's time is this near its identifier. Otherwise a client with a
 /// wrong clock could raise its floor past all the identifiers that it will choose later.
 const MAX_SESSION_LEAD: Duration = Duration::from_secs(24 * 3600);
-/// A session that was used more recently is not evicted to make room for replies.
+/// A session that was used more recently is evicted only beyond the limits on session counts.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(30);
 /// What a retained reply costs beyond its declared size.
 const REPLY_OVERHEAD_BYTES: u32 = 160;
@@ -86,12 +86,17 @@ pub(super) fn record_request(
     // The oldest request is exempt from the quota, because its reply lets the client free the rest.
     let is_exempt = body.id.number == session.acknowledged;
 
-    if record.sessions.len() > MAX_SESSION_COUNT {
-        evict_session(record, body.id.session, time);
-    }
     let reserved_bytes = request.plan.max_reply_bytes + REPLY_OVERHEAD_BYTES;
     let quota = u64::from(record.profile.weight) * RETAINED_REPLY_BYTES_PER_WEIGHT;
     let idle_before = Timestamp(time.0.saturating_sub(MIN_IDLE_TIME.as_micros() as u64));
+    // Short-lived processes leave many sessions, which must not displace one that is in use.
+    while record.sessions.len() > BASE_SESSION_COUNT {
+        let is_over_limit =
+            record.sessions.len() > MAX_SESSION_COUNT || sum_reserved_bytes(record) > quota;
+        if !evict_session(record, body.id.session, if is_over_limit { time } else { idle_before }) {
+            break;
+        }
+    }
     while !is_exempt && sum_reserved_bytes(record) + u64::from(reserved_bytes) > quota {
         if !evict_session(record, body.id.session, idle_before) {
             return Err(Disposition::Refused(Refusal::Overloaded));

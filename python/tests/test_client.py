@@ -130,6 +130,8 @@ def test_waiting_calls_can_be_ended(cluster: Cluster, client: selex.Client) -> N
         with pytest.raises(selex.OutcomeUnknownError):
             await client.call(read)
 
+    # A shell starts a background job with SIGINT ignored, and Python then installs no handler.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     with cluster.pause_replicas([0, 1]):
         asyncio.run(cancel_and_close())
         with pytest.raises(KeyboardInterrupt):

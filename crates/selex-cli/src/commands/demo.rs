@@ -69,7 +69,8 @@ fn create_options(report_directory: &Path) -> anyhow::Result<BenchOptions> {
             is_kept: false,
         }),
         report_path: report_directory.join("demo.json"),
-        pins_cores: true,
+        // Pinned replicas execute at idle priority, where any other busy program starves them.
+        pins_cores: false,
         stall_timeout: STALL_TIMEOUT,
         earlier_histories: Vec::new(),
         check: CheckOptions::default(),

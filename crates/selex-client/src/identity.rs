@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::limits::SESSION_WINDOW;
 use selex_types::{
     AdminCommand, ClientId, ClientMessage, ClusterId, Command, Digest, PublicKey, Request,
-    RequestBody, RequestId, RequestNumber, SecretKey, SessionId, Timestamp, encode,
+    RequestBody, RequestId, RequestNumber, SecretKey, SessionId, Signable, Signature, Timestamp,
+    encode,
 };
 
 /// Replicas evict idle sessions, and a request in an evicted session has an unknown outcome. So an
@@ -33,7 +35,8 @@ pub struct Identity {
 struct Signer {
     cluster: ClusterId,
     client: ClientId,
-    key: SecretKey,
+    /// It signs faster than [`SecretKey`], with the same result.
+    key: Ed25519KeyPair,
     public_key: PublicKey,
 }
 
@@ -101,7 +104,10 @@ impl Session {
         let Signer { cluster, client, key, public_key } = &*self.signer;
         let id = RequestId { client: *client, session: self.id, number: RequestNumber(number) };
         let acknowledged = RequestNumber(acknowledged);
-        key.sign(*cluster, RequestBody { id, key: *public_key, acknowledged, command })
+        let body = RequestBody { id, key: *public_key, acknowledged, command };
+        let signature = key.sign(&body.compute_signed_digest(*cluster).0);
+        let signature = signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
+        Request { body, signature: Signature(signature) }
     }
 }
 
@@ -116,6 +122,8 @@ fn generate_session_id() -> SessionId {
 impl Identity {
     pub fn new(cluster: ClusterId, client: ClientId, key: SecretKey) -> Self {
         let public_key = key.public_key();
+        let key = Ed25519KeyPair::from_seed_unchecked(&key.to_seed())
+            .expect("any 32 bytes are an Ed25519 seed");
         Self {
             signer: Arc::new(Signer { cluster, client, key, public_key }),
             session: Arc::default(),

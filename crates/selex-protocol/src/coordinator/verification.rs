@@ -11,6 +11,8 @@ use selex_types::{
 const MIN_COST_US: u32 = 50;
 /// The memory that a stored request takes beyond its encoding and its reply.
 const OVERHEAD_BYTES: usize = 1024;
+/// A failed batch is split into batches of this length before signatures are checked one by one.
+const RECHECK_BATCH_LENGTH: usize = 16;
 
 /// A well-formed request with its digest and plan. Its signature is unchecked.
 #[derive(Clone, Debug)]
@@ -78,6 +80,12 @@ pub fn verify_requests(
     requests: Vec<Request>,
 ) -> Vec<Result<VerifiedRequest, InvalidRequest>> {
     let are_all_signed = are_requests_signed(cluster, &requests);
+    if !are_all_signed && requests.len() > RECHECK_BATCH_LENGTH {
+        let batches = requests.chunks(RECHECK_BATCH_LENGTH);
+        return batches
+            .flat_map(|batch| verify_requests(cluster, service, batch.to_vec()))
+            .collect();
+    }
     let verify_request = |request: Request| {
         if !are_all_signed && !request.is_signed_by(cluster, request.body.key) {
             let reason = format!("the signature is not valid for its key in cluster {cluster}");

@@ -21,10 +21,10 @@ use tokio::sync::oneshot;
 use super::clients::ClientPermit;
 
 /// A larger batch is hardly cheaper per signature.
-const BATCH_LENGTH: usize = 64;
+const BATCH_LENGTH: usize = 256;
 const MAX_INLINE_BATCH_LENGTH: usize = 24;
 /// Bounds how long a vote waits behind clients' requests.
-const MAX_PENDING_BATCHES_PER_THREAD: usize = 6;
+const MAX_PENDING_BATCHES_PER_THREAD: usize = 3;
 
 pub(super) struct Verifier {
     checker: SignatureChecker,

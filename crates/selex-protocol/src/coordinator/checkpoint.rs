@@ -22,7 +22,7 @@ const MAX_ROUND_COUNT: usize = 6;
 /// A vote goes out with the buckets held so far once it has waited this long for the rest.
 const PARTIAL_VOTE_DELAY: Duration = Duration::from_millis(250);
 /// The most that this replica's own writes postpone substitution.
-const MAX_WRITE_TIME: Duration = Duration::from_millis(600);
+const MAX_WRITE_TIME: Duration = Duration::from_secs(4);
 /// The time between rounds of substitution for missing holders.
 const SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -88,11 +88,32 @@ impl Coordinator {
         self.build_next_snapshot();
         for index in 0..self.checkpoints.rounds.len() {
             self.send_vote_if_due(index);
-            let round = &mut self.checkpoints.rounds[index];
-            if round.open_job_count > 0 && round.substitution_count == 0 {
-                round.written_at = self.clock.min(round.built_at + MAX_WRITE_TIME);
-            }
         }
+        if !self.postpone_substitution() {
+            self.substitute_if_overdue();
+        }
+        self.save_next_checkpoint();
+    }
+
+    /// While this replica is still writing, its peers probably are too, and substitutes would only
+    /// add writes to the disks. Returns whether that is a reason to wait.
+    fn postpone_substitution(&mut self) -> bool {
+        let stable_height = self.checkpoints.stable_height();
+        let rounds = &mut self.checkpoints.rounds;
+        let oldest = rounds.iter().find(|round| round.height() > stable_height);
+        if rounds.len() == MAX_ROUND_COUNT
+            || oldest.is_none_or(|round| self.clock > round.built_at + MAX_WRITE_TIME)
+        {
+            return false;
+        }
+        let mut is_writing = false;
+        for round in rounds.iter_mut().filter(|round| round.open_job_count > 0) {
+            (round.written_at, is_writing) = (self.clock, true);
+        }
+        is_writing
+    }
+
+    fn substitute_if_overdue(&mut self) {
         // Substitutes for the newest overdue checkpoint also cover the changes of older ones.
         let stable_height = self.checkpoints.stable_height();
         let is_overdue = |round: &Round| self.clock > round.written_at + SUBSTITUTION_INTERVAL;
@@ -105,7 +126,6 @@ impl Coordinator {
                 self.substitute_holders(index);
             }
         }
-        self.save_next_checkpoint();
     }
 
     pub(super) fn handle_job_output(&mut self, output: JobOutput) {

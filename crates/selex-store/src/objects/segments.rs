@@ -96,12 +96,12 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Hands each full chunk of pages to the disk, and sleeps as long as the rate limit requires.
+    /// Syncs each full chunk of pages, and sleeps as long as the rate limit requires.
     pub fn pace_writes(&mut self) -> Result<()> {
-        let Some(delay) = self.pacer.finish_chunk(Instant::now()) else { return Ok(()) };
-        self.flush()?;
-        self.active_file.iter().for_each(AppendFile::start_writeback);
-        std::thread::sleep(delay);
+        if self.pacer.is_chunk_full() {
+            self.sync()?;
+            std::thread::sleep(self.pacer.finish_chunk(Instant::now()));
+        }
         Ok(())
     }
 

@@ -37,6 +37,9 @@ const MAX_PROPOSED_REQUEST_COUNT: usize = 2048;
 /// window too: this many, plus those of `COUNT_WINDOW` and one ordering delay at the recent rate.
 const MIN_WINDOW_REQUEST_COUNT: u64 = 1536;
 const COUNT_WINDOW: Duration = Duration::from_millis(25);
+/// `COUNT_WINDOW` grows by this many mean request costs, so that it does not starve the executors
+/// of long requests (journal/scaling.md).
+const COUNT_WINDOW_COST_FACTOR: u64 = 40;
 const MAX_REPORTS_PER_REPORTER: usize = 2;
 const REPORT_BYTES_RESERVE: usize = 64 << 10;
 
@@ -61,6 +64,8 @@ pub(super) struct Pacing {
     period_start_count: u64,
     /// Ordered requests per second in the previous period.
     request_rate: u64,
+    /// The mean cost of those requests.
+    mean_cost_us: u64,
     /// The least uncertified work seen in this period.
     period_min_backlog_us: u64,
     block_interval: Duration,
@@ -166,7 +171,10 @@ impl Coordinator {
 
     /// Returns how many requests fit into the window, in a block that follows `ancestors`.
     fn count_admissible_requests(&self, ancestors: &[std::sync::Arc<PlannedBlock>]) -> usize {
-        let duration_ms = (COUNT_WINDOW + self.pacing.ordering_delay).as_millis() as u64;
+        let execution_delay =
+            Duration::from_micros(COUNT_WINDOW_COST_FACTOR * self.pacing.mean_cost_us);
+        let duration_ms =
+            (COUNT_WINDOW + self.pacing.ordering_delay + execution_delay).as_millis() as u64;
         let window_count = MIN_WINDOW_REQUEST_COUNT + self.pacing.request_rate * duration_ms / 1000;
         let proposed_count: usize = ancestors.iter().map(|block| block.requests.len()).sum();
         let used_count = self.log.uncertified_count + proposed_count as u64;
@@ -265,6 +273,7 @@ impl Coordinator {
             period_cost_us: 0,
             period_start_count: self.counters.ordered_request_count,
             request_rate: (ordered_count as f64 / elapsed.as_secs_f64()) as u64,
+            mean_cost_us: self.pacing.period_cost_us / ordered_count.max(1),
             period_min_backlog_us: u64::MAX,
             block_interval,
             ..self.pacing

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use selex_types::{BucketId, Placement, WorkerCounters, WorkerId, WorkerInfo, find_bucket_owner};
 
 /// A task leaves its bucket's owner when that has this much more work pending per thread than the
-/// least loaded worker. Slower machines thus shed work without moving data on disk.
-const READ_SPILL_THRESHOLD_US: u64 = 3_000;
-const WRITE_SPILL_THRESHOLD_US: u64 = 8_000;
+/// least loaded worker. Slower machines thus shed work without moving data on disk. Pending work
+/// includes tasks in transit, and a spill costs a whole fetch, so lower values add network load.
+const READ_SPILL_THRESHOLD_US: u64 = 23_000;
+const WRITE_SPILL_THRESHOLD_US: u64 = 28_000;
 
 struct Worker {
     info: WorkerInfo,

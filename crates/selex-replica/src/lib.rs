@@ -1,6 +1,7 @@
 //! Runs the coordinator and workers of a replica with real sockets, disks and threads.
 
 mod arguments;
+mod coalescing;
 mod coordinator;
 mod creation;
 mod delay;

@@ -84,6 +84,9 @@ pub(crate) fn run_on_threads(
         _ => Builder::new_multi_thread(),
     };
     builder.worker_threads(usize::from(thread_count.div_ceil(2))).thread_name("protocol");
+    if thread_count == 1 {
+        builder.on_thread_park(crate::coalescing::delay_next_wake);
+    }
     let runtime = builder.enable_all().build().context("cannot start the runtime")?;
     let result = match thread_count {
         // Waking a spawned task from the same thread needs no system call.

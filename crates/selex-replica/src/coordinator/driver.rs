@@ -19,6 +19,7 @@ use super::events::{
 };
 use super::outputs::Outputs;
 use super::verifier::{VerifiedBatch, Verifier};
+use crate::coalescing::count_request;
 use crate::monitoring::Report;
 use crate::worker_link::create_timer;
 
@@ -279,6 +280,7 @@ impl Driver {
             let connection = permit.connection.id;
             return self.handle_input(Input::Poll { connection, id, request_digest });
         }
+        count_request();
         self.verifier.add_request(request, permit.clone());
     }
 

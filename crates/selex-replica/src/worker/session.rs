@@ -17,6 +17,7 @@ use super::executor::Executor;
 use super::faults::FaultInjector;
 use super::inbound::InboundConnections;
 use super::outbound::OutboundLinks;
+use crate::coalescing::count_request;
 
 /// How often counters are reported and the scrubber takes a step.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -151,6 +152,7 @@ impl<'a> Session<'a> {
                     self.inbound.send_response(id, message);
                 }
                 Action::Execute(execution) => {
+                    count_request();
                     self.executor.submit(execution, self.driver.faults.get_faults().slow);
                 }
                 Action::Load { id, key, purpose } => self.disk.start_load(id, key, purpose),

@@ -1,0 +1,59 @@
+# High request rates
+
+Problem: `many_objects` offers 20,000 requests/s of 0.1 ms to ten replicas with 3 cores each. The cluster accepted
+12,500/s, with the coordinator's thread at 0.98 core, of which signatures took 0.36.
+
+Each row is one run of 7 to 12 s without a fault, on a shared machine, so the rows are not alternated repeats. "Busy"
+means that compilers or other clusters ran as well. "Unpinned" runs used normal execution priority and `nice -15`.
+Cores are those of one replica's coordinator thread in a 3 s profile. Every completed check found no violation.
+
+| Change (cumulative) | Objects | Conditions | Accepted/s | p50, p99 (ms) | Cores |
+|---|---|---|---|---|---|
+| start | 300,000 | pinned | 12,522 | 1,718, 6,404 | 0.98 |
+| cheaper signatures, on another thread | 300,000 | pinned, probably busy | 3,405 | 20,225, 38,660 | 0.72 |
+| window by count, fewer timer scans, no pinning of short work | 300,000 | unpinned | 14,734 | 927, 4,028 | 0.86 |
+| embedded worker on its own thread | 300,000 | unpinned, 2 compilers | 18,942 | 202, 514 | 0.60 |
+| the same | 2,000,000 | pinned, 15 compilers | 6,154 | 11,874, 18,528 | 0.40 |
+| AWS-LC signing, batches of 256, and two commits by others | 2,000,000 | pinned | 19,922 | 88, 164 | 0.67 |
+| at most 1,000 wake-ups a second per thread above 5,000 requests/s | 2,000,000 | pinned | 19,920 | 53, 121 | 0.65 |
+
+## Signatures
+
+Microseconds per signature with distinct keys, the best of 7 alternated passes on a busy machine:
+
+| Batch length | 4 | 16 | 64 | 256 |
+|---|---|---|---|---|
+| `ed25519-zebra` | 25.5 | 21.7 | 22.4 | 16.3 |
+| cached keys, AVX2 | 23.7 | 16.0 | 18.1 | 12.4 |
+| cached keys, AVX-512 | 14.0 | 11.3 | 13.2 | 8.0 |
+
+`ed25519-zebra` decompresses every key in every batch, and its version of `curve25519-dalek` has AVX-512 only on nightly
+Rust. The batch equation is therefore written here, on version 5, and tested against `ed25519-zebra`'s single checks,
+including small-order points and noncanonical encodings. Batches of up to 24 stay on the calling thread, so low rates pay
+for no wake-up. A vote waits for the batches that were started before it, or it would check their signatures again.
+
+Signing with AWS-LC lowered the load generator's sending thread from 0.75 to 0.52 core, and its p99 send delay from 185
+to 5 ms, though the two runs differed in pinning.
+
+## The collapse under overload
+
+Faster signature checks alone made overload worse, because the leader admitted more. The window counted only execution
+cost and grew with the ordering delay, so it allowed tens of thousands of short requests. Visiting them on every tick and
+every vote took 0.32 core, which delayed receipts and raised the ordering delay further. Now the number of uncertified
+requests is bounded by the recent rate, a block has at most 2,048, and a tick visits 1,024 open requests on average.
+The three were not measured separately.
+
+## The worker's thread
+
+The worker's state machine used little CPU, so moving it looked like a gain of 0.1 core. The larger effect was on latency:
+it queues 1.5 ms of work per execution thread, and got no turn while the coordinator applied a block.
+
+Execution threads are pinned only while executions average 0.5 ms or more, since a pinned `SCHED_IDLE` thread holds its
+execution for as long as a protocol thread occupies its core. This was reasoned, and not measured by itself.
+
+## What is left
+
+- The coordinator's thread needs about 30 µs per request here, mostly in cache misses, and no function has over 8% of it.
+  100,000 requests/s allow 10 µs, which needs sessions and tallies sharded across threads.
+- A checkpoint of 2 million objects copies, hashes and compares nearly all of its 96 MB of tables: 0.2 core.
+- Not tried: link-time optimization, and building checkpoints at idle priority.

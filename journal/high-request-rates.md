@@ -51,9 +51,20 @@ it queues 1.5 ms of work per execution thread, and got no turn while the coordin
 Execution threads are pinned only while executions average 0.5 ms or more, since a pinned `SCHED_IDLE` thread holds its
 execution for as long as a protocol thread occupies its core. This was reasoned, and not measured by itself.
 
+## The whole workload, which failed
+
+One run of the unchanged `many_objects`, pinned, with checkpoints built under `SCHED_IDLE`, accepted 19,300 to 19,900/s
+in its samples through second 25, with p99 from 64 to 318 ms. From second 35, with one replica paused, correct replicas
+were demoted in turn and the backlog grew to 411,000. It drained at about 2,000/s until the run was ended at 170 s.
+The idle priority showed no clear gain and may have starved checkpoints, so it was not kept.
+
+Most of the slow samples were multiples of 128, Tokio's budget per poll. The load generator awaits all calls in one task,
+which after 128 completions polled every other ready call in vain. That task is now exempt from the budget.
+
 ## What is left
 
 - The coordinator's thread needs about 30 µs per request here, mostly in cache misses, and no function has over 8% of it.
   100,000 requests/s allow 10 µs, which needs sessions and tallies sharded across threads.
 - A checkpoint of 2 million objects copies, hashes and compares nearly all of its 96 MB of tables: 0.2 core.
-- Not tried: link-time optimization, and building checkpoints at idle priority.
+- Not tried: link-time optimization.
+- Without any fault, 0.7 substitutes per request still start at 20,000/s, since one late receipt causes suspicion.

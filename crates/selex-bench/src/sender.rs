@@ -128,7 +128,8 @@ impl RequestSender {
         runtime.spawn(async move {
             let calls = receiver.flat_map(stream::iter);
             let send = |(request, call)| sender.send_scheduled(request, call, &results);
-            calls.for_each_concurrent(None, send).await;
+            // Under Tokio's budget, each 128 completions would poll all other ready calls in vain.
+            tokio::task::coop::unconstrained(calls.for_each_concurrent(None, send)).await;
         });
         let mut requests = requests.peekable();
         while let Some(first) = requests.peek() {

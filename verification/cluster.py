@@ -97,7 +97,9 @@ class Cluster:
         """Restarts each replica on a copy of the given data directory, or on an empty one."""
         self.kill_replicas(disks)
         for replica, disk in disks.items():
-            shutil.rmtree(self.get_data_directory(replica))
+            # A replacement may have been killed before it created the directory.
+            if self.get_data_directory(replica).exists():
+                shutil.rmtree(self.get_data_directory(replica))
             if disk:
                 shutil.copytree(disk, self.get_data_directory(replica))
         self.start_replicas(disks)

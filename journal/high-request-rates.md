@@ -61,6 +61,13 @@ The idle priority showed no clear gain and may have starved checkpoints, so it w
 Most of the slow samples were multiples of 128, Tokio's budget per poll. The load generator awaits all calls in one task,
 which after 128 completions polled every other ready call in vain. That task is now exempt from the budget.
 
+## Draining a backlog
+
+Four unpinned replicas were offered 60,000/s for 7 s. With 212,000 requests waiting, nothing was accepted for 30 s: the
+client paced each poll by the size of the backlog, about 40 s, and only a poll recovers a submission that its queue has
+dropped. Now a few polls leave early, and each that helps allows two more. The same run then drained at 20,000 to 29,000/s
+with nothing unanswered. The rule that early polls wait 3 s was added after that run, and has only a unit test.
+
 ## What is left
 
 - The coordinator's thread needs about 30 µs per request here, mostly in cache misses, and no function has over 8% of it.

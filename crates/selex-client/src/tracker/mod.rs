@@ -28,6 +28,11 @@ const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
 /// With many outstanding requests, repeated retries and polls are each postponed to stay near this
 /// rate. The decision is repeated at each backoff, so they resume as soon as the backlog is gone.
 const RETRIES_PER_SECOND: u32 = 4000;
+/// Polls that may leave despite that pacing: this many per `MAX_SILENCE_DELAY`, and two more for
+/// each one that helped. A backlog whose submissions were lost thus drains at the cluster's rate.
+const MIN_EARLY_POLL_COUNT: u32 = 1024;
+const MAX_EARLY_POLL_COUNT: u32 = 8192;
+const MIN_EARLY_POLL_DELAY: Duration = Duration::from_secs(3);
 
 /// Totals since a client was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,6 +55,8 @@ pub(crate) struct Tracker {
     /// A moving average of the time to acceptance.
     typical_latency: Duration,
     last_accepted_at: Option<Instant>,
+    early_poll_count: u32,
+    early_polls_refilled_at: Option<Instant>,
     connected: ReplicaSet,
     /// Describes the latest failure of a connection.
     connection_error: String,
@@ -67,6 +74,8 @@ impl Tracker {
             policy: PollPolicy::new(),
             typical_latency: Duration::ZERO,
             last_accepted_at: None,
+            early_poll_count: 0,
+            early_polls_refilled_at: None,
             connected: ReplicaSet::EMPTY,
             connection_error: String::new(),
             statistics: Statistics::default(),
@@ -177,6 +186,8 @@ impl Tracker {
         {
             self.typical_latency = (self.typical_latency * 63 + (now - pending.submitted_at)) / 64;
             self.last_accepted_at = Some(now);
+        } else {
+            self.early_poll_count = (self.early_poll_count + 2).min(MAX_EARLY_POLL_COUNT);
         }
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(!pending.polled.is_empty());
@@ -265,14 +276,27 @@ impl Tracker {
         if pending.poll_due_at <= now {
             let is_missing_answers =
                 pending.first_answer_at.is_some() && pending.polled_at.is_none();
-            let is_allowed =
-                now - pending.last_polled_at >= pace && !self.is_probably_queued(pending, now);
-            if is_missing_answers || is_allowed {
+            let silence = now - pending.last_polled_at;
+            if is_missing_answers
+                || (!self.is_probably_queued(pending, now)
+                    && (silence >= pace
+                        || (silence >= MIN_EARLY_POLL_DELAY && self.take_early_poll(now))))
+            {
                 self.send_poll(pending, now);
             }
             let delay = (now - pending.submitted_at).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY);
             pending.poll_due_at = now + add_jitter(delay, digest);
         }
+    }
+
+    fn take_early_poll(&mut self, now: Instant) -> bool {
+        if self.early_polls_refilled_at.is_none_or(|time| now - time >= MAX_SILENCE_DELAY) {
+            self.early_polls_refilled_at = Some(now);
+            self.early_poll_count = self.early_poll_count.max(MIN_EARLY_POLL_COUNT);
+        }
+        let is_available = self.early_poll_count > 0;
+        self.early_poll_count -= u32::from(is_available);
+        is_available
     }
 
     fn send_retry(&mut self, pending: &mut Pending, now: Instant) {

@@ -116,3 +116,18 @@ fn lost_replies_are_all_polled_once_the_queue_has_drained() {
     }
     assert_eq!(fixture.tracker.statistics.answered_count, 2000);
 }
+
+#[test]
+fn large_backlog_of_lost_requests_does_not_wait_for_its_pacing() {
+    // Pacing alone would postpone every poll by at least 7.5 s.
+    const REQUEST_COUNT: u64 = 40_000;
+    let mut fixture = Fixture::new();
+    (0..REQUEST_COUNT).for_each(|_| _ = fixture.submit_request());
+    for _ in 0..6000 {
+        for message in fixture.advance_clock(1) {
+            let ClientMessage::Poll { request_digest, .. } = message else { continue };
+            (0..2).for_each(|replica| fixture.deliver_answer(replica, request_digest, 1));
+        }
+    }
+    assert_eq!(fixture.tracker.statistics.answered_count, REQUEST_COUNT);
+}

@@ -1,7 +1,7 @@
 # Soak and power loss
 
 Problem: the simulator and the short end-to-end tests show neither slow leaks nor a missing `fsync`, since a killed process
-keeps the page cache. Both runs used commit d4a4268, on virtual machines (AMD EPYC). Each ran once.
+keeps the page cache. Both tests used commit d4a4268, on virtual machines (AMD EPYC).
 
 ## Soak
 
@@ -42,5 +42,9 @@ The partitions dropped packets between the replicas' machines; the client reache
 104,332 requests were sent and checked, with 0 unanswered and 0 violations, and all 10,001 final objects were equal to the
 serial execution's. So no accepted result was lost. The even partition accepted nothing, as it must. The schedule that
 `rejoin_s` counts from was up to about 1 s ahead of the real restarts. Without a fault, p50 was 23 to 33 ms.
+
+A second run at 75c1268, with the same seed and schedule, also had 0 unanswered requests and 0 violations. Its longest waits were
+274 ms, 7.5 s, 171 ms, 10.7 s and 7.1 s, and its overall p50 was 42 ms instead of 32 ms. About 1,300 other cores of the same
+farm were busy during it, so the slower times cannot be attributed to the build.
 
 Not covered: torn 4 KiB blocks, which this test's power loss never produces, and power loss with separate workers.

@@ -1,0 +1,86 @@
+# Scaling across machines
+
+Problem: everything had run on one machine. The target is 40,000 requests/s on 400 GB, with replicas that span machines.
+[docs/scaling.md](../docs/scaling.md) has the machines and the final figures. Every figure here is from one run, with phases of
+6 or 7 s, because the session had about an hour. Changes were built in groups, so most have no gain of their own on record.
+
+## Coordinators alone
+
+2 million portfolios of 1 KB, 0.02 to 0.06 ms of work, and ten 8-core coordinators. Rates are the first generator's, times their number, which can
+overstate them under overload. The second generator confirmed the last row.
+
+| Build | Workers | Generators | 30,000/s offered | 40,000/s offered |
+|---|---|---|---|---|
+| d4a4268 | 1 | 4 | not run | about 16,000/s, then a trickle for 9 minutes |
+| 11b2aca | 4 | 4 | 22,600/s, p50 974 ms | 16,700/s, p50 8.3 s |
+| + group A | 4 | 2 | 29,800/s, p50 102 ms | 31,700/s, p50 673 ms |
+| + group B | 4 | 2 | 29,900/s, p50 51 ms | 38,800/s, p50 166 ms |
+
+The trickle (a few requests per second, with 3,600 waiting in a client and the cluster idle) was gone at 11b2aca, which
+has the client's polling fixes. The number of generators changed along with group A, so part of that gain may be theirs.
+
+At 11b2aca, overload fed itself. A late receipt made all ten replicas ask all their peers, and the answers delayed further
+receipts: handling receipts was 25% of the main thread. The window counted only cost, so it admitted tens of thousands of
+short requests, and each tick scanned them.
+
+- **Group A:** a limit on overdue receipt queries (48 per check, later 96), a window of 6,144 requests, and at most one short
+  write per millisecond on a connection after a burst of 16. The tunnels of a coordinator took about 1.8 cores at
+  20,000/s before, and 1.3 cores with 40,000/s offered after.
+- **Group B:** a vote visits only the uncertified requests that its block depends on (the backlog had been 11% of the main thread);
+  timers are checked less often under a backlog (about 12%); receipts prefetch their requests; and table lookups interpolate
+  (6.7% before, 5.1% after in one profile and 2.6% in another).
+
+The fixed window and the timer pause were dropped for equivalent changes that reached main first (8c2f484).
+
+What remains is flat. At 36,000/s the main thread takes 0.87 core, or 24 µs per request, and no function has over 6% of it, apart
+from page faults at 10%. Sessions' B-trees, the pool, allocation and hashing lead, mostly as cache misses. 100,000/s needs 10 µs
+per request, so it needs sessions, the pool and tallies on separate threads. That was not tried.
+
+## Workers
+
+At the real cost and object size, a cluster accepted 3,441/s with one worker per replica (not quite saturated), 6,640/s with
+two and 12,356/s with four. Network bytes per request grew from 121 KB to 209 and 292 KB, averaged over ramps into overload.
+Spills between workers and escalations both add fetches.
+
+## The full size
+
+| Receipt timeout | Count window | Spill thresholds | 30,000/s offered | Most accepted |
+|---|---|---|---|---|
+| 80 ms | + 60 ms | 13 and 18 ms | 22,400/s, 32 demotions in the run | 22,400/s |
+| 400 ms | unchanged | 3 and 8 ms | 26,200/s, p50 313 ms | 26,200/s |
+| 400 ms | + 60 ms | 13 and 18 ms | 29,800/s, p50 85 ms | 32,100/s |
+| 400 ms | + 160 ms | 23 and 28 ms | 29,700/s, p50 83 ms | 35,900/s |
+
+The last row was chosen. The window's addition became 40 mean request costs, so short requests keep their window. The measured
+binary set both values as constants; the formula itself has not run at this size.
+
+With the default timeout, one stalled worker of 16 makes its whole replica suspected. Substitutes then fetch every input of
+40% of the requests (3.2 fetches per request instead of 1.3), which stalls more workers, and each demotion starts to copy 160 GB.
+The default stays, since it suits one machine; the deployment guide says to raise it. Suspicion per worker would be the real fix.
+
+The same feedback exists at 400 ms. A step from idle straight to 30,000/s caused 8 demotions in 25 s, 26,000/s and waits of up to 21 s.
+After 40 s the first generator's backlog had nearly drained; the second was not observed. That run was aborted, and the
+later ones ramp up. The replies of these tuning runs, and of the coordinator runs, were not checked.
+
+## Wrong guesses and lost time
+
+- Twice the first generator's rate gave 38,300/s in the final run at 40,000/s. The merged report gave 36,407/s, since the second
+  generator fell to 4,000/s once about 20,000 of its requests were waiting. The cause was not found. The binary predates f5bef68 and
+  faec50f, which address large backlogs in the generator and the client.
+- `top -H` showed the main thread at 99% in every process. That is the process's total, capped. `/proc/PID/task/PID/stat` is right.
+- The first touch of a 4 KiB page takes 12 to 17 µs on these machines, so a fresh process is slow until its heap stops growing.
+- A run without a timeout cost ten minutes, in the trickle above.
+- The test script restarted workers before the killed ones had released their ports, so most of them exited. The error message named the cause.
+
+## Nineteen real-time violations that were clock skew
+
+The run with the wipe failed its check with 19 violations of real-time order, all in its first 5 s, when latency was lowest
+and no fault was active. Each was 10.1 to 11.4 ms, against the default allowance of 10 ms between machines. In all 19, the second
+generator sent the earlier request and the first accepted the later one. Measured afterwards from a third machine, the second
+generator's clock was 31 to 43 ms ahead of the first's. That explains all of them, so the allowance was wrong for these machines.
+`bench` should measure the offset between its generators instead of assuming it.
+
+The check of that run is incomplete. Its merge checked one shard of 161, with those 19 violations and no other. Of 80 further shards,
+31 had finished when the machines had to be returned. All 31 failed, as the real-time check is in every shard. The two whose last
+line was read reported exactly 19 violations; the counts of the others were not collected. The two earlier runs were checked in full,
+in 40 shards of up to 466 s. Most of a shard's time is the serial pass over all writes, so more shards barely help.

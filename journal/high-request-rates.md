@@ -75,3 +75,8 @@ with nothing unanswered. The rule that early polls wait 3 s was added after that
 - A checkpoint of 2 million objects copies, hashes and compares nearly all of its 96 MB of tables: 0.2 core.
 - Not tried: link-time optimization.
 - Without any fault, 0.7 substitutes per request still start at 20,000/s, since one late receipt causes suspicion.
+
+## The whole workload on the final code
+
+One run of the unchanged `many_objects.toml` on `faec50f`, on a quiet machine: 1,201,173 requests, none unanswered, no
+violation, but p99 11.3 s, longest wait 29 s, 4.59 executions per request and 13 demotions. The backlog began before the pause.

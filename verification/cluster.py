@@ -47,8 +47,12 @@ class Cluster:
         self.replica_directories = dict.fromkeys(REPLICAS, self.directory)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.administrative_calls: list[Call] = []
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.gateway_port: int = probe.getsockname()[1]
+        # While this socket is bound, Linux assigns its port to no other socket, even between two
+        # gateway processes. It never listens, so the gateway can bind the port with SO_REUSEADDR.
+        self.port_reservation = socket.socket()
+        self.port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.port_reservation.bind(("127.0.0.1", 0))
+        self.gateway_port: int = self.port_reservation.getsockname()[1]
 
     def get_key_path(self, name: str) -> Path:
         return self.directory / "clients" / f"{name}.key"

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use selex_config::{AuthorizedWorker, ProcessId, WorkerSettings};
-use selex_replica::{find_free_ports, provide_process_key};
+use selex_replica::{allocate_ports, provide_process_key};
 use selex_types::{PublicKey, ReplicaId, WorkerId};
 
 use crate::connection::ClusterArgument;
@@ -39,7 +39,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (address, metrics_address) = match address {
         Some(address) => (address, metrics_address),
         None => {
-            let port = find_free_ports(2)?;
+            let port = allocate_ports(2)?;
             (
                 format!("127.0.0.1:{port}"),
                 metrics_address.or(Some(format!("127.0.0.1:{}", port + 1))),

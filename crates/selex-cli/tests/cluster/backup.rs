@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use selex_replica::{Faults, find_free_ports, set_faults};
+use selex_replica::{Faults, allocate_ports, set_faults};
 use selex_types::ReplicaId;
 use serde_json::Value;
 
@@ -88,8 +88,7 @@ fn backup_of_separate_workers_is_restored_onto_a_host_list() {
     destroy_replicas(&workspace);
 
     let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\n".repeat(4);
-    let host_list =
-        format!("[defaults]\nfirst_port = {}\n{replicas}", find_free_ports(16).unwrap());
+    let host_list = format!("[defaults]\nfirst_port = {}\n{replicas}", allocate_ports(16).unwrap());
     fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
     workspace.run_command("restore --backup backup --source-cluster source --hosts hosts.toml");
     for replica in 0..4 {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use selex_replica::find_free_ports;
+use selex_replica::allocate_ports;
 
 use crate::common::Workspace;
 use crate::common::deposits::Deposits;
@@ -29,7 +29,7 @@ fn each_machine_loads_only_its_own_share() {
     let replica = "[[replicas]]\ncoordinator = '127.0.0.1'\n";
     let host_list = format!(
         "[defaults]\nfirst_port = {}\n{}workers = ['127.0.0.1', '127.0.0.1']",
-        find_free_ports(24).unwrap(),
+        allocate_ports(24).unwrap(),
         replica.repeat(4)
     );
     fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();

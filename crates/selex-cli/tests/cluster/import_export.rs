@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use selex_replica::find_free_ports;
+use selex_replica::allocate_ports;
 use selex_types::ReplicaId;
 
 use crate::common::Workspace;
@@ -81,8 +81,7 @@ fn failed_import_or_export_leaves_nothing() {
 fn machines_of_a_host_list_load_their_shares_from_the_files() {
     let workspace = create_workspace(SAMPLE_DIRECTORY);
     let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\n".repeat(4);
-    let host_list =
-        format!("[defaults]\nfirst_port = {}\n{replicas}", find_free_ports(16).unwrap());
+    let host_list = format!("[defaults]\nfirst_port = {}\n{replicas}", allocate_ports(16).unwrap());
     fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
     workspace.run_command("init --hosts hosts.toml --import input");
     for replica in 0..4 {

@@ -1,8 +1,7 @@
 //! The processes of a new cluster, with their addresses and settings.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, TcpListener};
-use std::ops::Range;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -14,11 +13,11 @@ use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{Height, Member, Membership, PublicKey, ReplicaId, SecretKey, WorkerId};
 use serde::Deserialize;
 
+use super::allocate_ports;
+
 /// The ports of one process: peer, client, fetch and metrics, from its first port on.
 const PORT_COUNT_PER_PROCESS: u16 = 4;
 const DEFAULT_FIRST_PORT: u16 = 7400;
-/// Below the ephemeral range, so that no outgoing connection takes a stopped process's port.
-const LOCAL_PORT_RANGE: Range<u16> = 10_000..32_000;
 
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -80,7 +79,7 @@ struct ReplicaHosts {
 }
 
 impl Topology {
-    /// Places all processes on loopback, from `first_port` on or on ports that are free now.
+    /// Places all processes on loopback, from `first_port` on or on newly allocated ports.
     /// With `worker_count` 0, each replica is one process that embeds its worker.
     pub fn create_local(
         replica_count: usize,
@@ -89,7 +88,7 @@ impl Topology {
     ) -> anyhow::Result<Self> {
         check_counts(replica_count, worker_count)?;
         let port_count = replica_count * (1 + worker_count) * usize::from(PORT_COUNT_PER_PROCESS);
-        let first_port = first_port.map_or_else(|| find_free_ports(port_count), Ok)?;
+        let first_port = first_port.map_or_else(|| allocate_ports(port_count), Ok)?;
         let host = Ipv4Addr::LOCALHOST.to_string();
         let create_hosts = |_| ReplicaHosts {
             coordinator: host.clone(),
@@ -264,16 +263,4 @@ impl AddressAllocator {
         let key = hosts.keys.first().copied();
         Ok(ReplicaTopology { peer_address, client_address, key, settings, workers })
     }
-}
-
-/// Returns the first of `port_count` consecutive loopback ports that are free now.
-pub fn find_free_ports(port_count: usize) -> anyhow::Result<u16> {
-    const ATTEMPT_COUNT: usize = 100;
-    let Range { start, end } = LOCAL_PORT_RANGE;
-    let error = || format!("no {port_count} consecutive ports from {start} to {end} are free");
-    ensure!(port_count < LOCAL_PORT_RANGE.len(), error());
-    let port_count = port_count as u16;
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let mut candidates = (0..ATTEMPT_COUNT).map(|_| rand::random_range(start..end - port_count));
-    candidates.find(|&first| (first..first + port_count).all(is_free)).with_context(error)
 }

@@ -1,7 +1,12 @@
 //! The search for the highest rate that holds the latency limit, and for the saturated rate.
 //!
-//! Short probes bracket the capacity, and long ones then confirm it. A probe stops as soon as it
-//! can no longer pass, so that failures cost little time.
+//! 1. Light traffic warms the cluster up.
+//! 2. A short overload estimates the saturated rate, which is an upper bound of the capacity.
+//! 3. Short probes bisect below that bound. They only choose where the long probes start.
+//! 4. Long probes move up or down from there. The capacity is the highest one that passed.
+//! 5. A long overload measures the saturated rate.
+//!
+//! A probe stops as soon as it can no longer pass, so that failures cost little time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -9,18 +14,28 @@ use serde::Serialize;
 use crate::report::PhaseReport;
 
 pub const MAX_P99_MS: f64 = 50.0;
-const WARM_UP_S: f64 = 3.0;
 const SHORT_PROBE_S: f64 = 3.0;
 const LONG_PROBE_S: f64 = 20.0;
-/// Time for the queues to fill before the saturated rate is measured.
-const SATURATION_RAMP_S: f64 = 3.0;
-const SATURATION_S: f64 = 15.0;
-/// The ratio of a failing to a passing rate at which a search ends.
-const RESOLUTION: f64 = 1.031;
-/// The capacity is 0 if no rate passes down to this share of a search's first rate.
-const MIN_RATE_SHARE: f64 = 0.02;
+/// Unreported traffic before a latency probe, so that it starts with a busy cluster's queues.
+const LEAD_IN_S: f64 = 0.5;
+/// The warm-up's rate, as a share of the expected limit.
+const WARM_UP_SHARE: f64 = 0.4;
+const MAX_WARM_UP_COUNT: usize = 3;
+/// The time for the queues to fill, and the time that is measured.
+const SHORT_OVERLOAD_S: [f64; 2] = [1.0, 2.0];
+const LONG_OVERLOAD_S: [f64; 2] = [2.0, 12.0];
+/// The offered rate of an overload, as a multiple of the expected saturated rate.
+const OVERLOAD_FACTOR: f64 = 1.2;
 /// A cluster that accepts more than this share of the offered rate is not saturated.
 const MAX_SATURATED_SHARE: f64 = 0.92;
+/// Bisections of the range from 0 to the saturated rate. The last interval is 3% of that rate.
+const BISECTION_COUNT: usize = 5;
+/// The ratio between the first two long probes, and of a failing to a passing rate at the end.
+const RESOLUTION: f64 = 1.03;
+/// No long probe starts once they have taken this long in total, unless none has passed.
+const LONG_PROBE_BUDGET_S: f64 = 70.0;
+/// The capacity is 0 if no long probe passes down to this share of the saturated rate.
+const MIN_RATE_SHARE: f64 = 0.03;
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Capacity {
@@ -38,89 +53,152 @@ pub struct Probe<'a> {
 }
 
 /// `expected_limit_per_s` is an estimate of the saturated rate. It affects only the search's time.
-pub fn find_capacity<E>(
+pub fn find_capacity(
     expected_limit_per_s: f64,
-    mut run_probe: impl FnMut(Probe) -> Result<PhaseReport, E>,
-) -> Result<Capacity, E> {
-    let low_rate = 0.3 * expected_limit_per_s;
-    for stops_early in [false, true] {
-        run_probe(Probe { rate: low_rate, durations_s: &[WARM_UP_S], stops_early })?;
-    }
-    let mut search = |first_rate, first_step, duration_s| {
-        search_rate(first_rate, first_step, |rate| {
-            let report = run_probe(Probe { rate, durations_s: &[duration_s], stops_early: true })?;
-            Ok(report.p99_ms <= MAX_P99_MS)
-        })
-    };
-    let mut capacity_per_s = search(0.7 * expected_limit_per_s, 1.25, SHORT_PROBE_S)?;
-    if capacity_per_s > 0.0 {
-        capacity_per_s = search(capacity_per_s, 1.03, LONG_PROBE_S)?;
-    }
-    let mut rate = (1.1 * expected_limit_per_s).min(2.0 * capacity_per_s);
-    rate = rate.max(1.25 * capacity_per_s).max(low_rate);
-    loop {
-        let durations_s = &[SATURATION_RAMP_S, SATURATION_S];
-        let report = run_probe(Probe { rate, durations_s, stops_early: false })?;
-        if report.accepted_per_s <= MAX_SATURATED_SHARE * report.offered_per_s {
-            return Ok(Capacity { capacity_per_s, saturated_per_s: report.accepted_per_s });
+    run_probe: impl FnMut(Probe) -> anyhow::Result<PhaseReport>,
+) -> anyhow::Result<Capacity> {
+    let mut search = CapacitySearch { run_probe };
+    search.warm_up(WARM_UP_SHARE * expected_limit_per_s)?;
+    let estimate = search.measure_saturated_rate(expected_limit_per_s, &SHORT_OVERLOAD_S)?;
+    // A stall during the short overload must not make the bound 0.
+    let upper_bound = estimate.max(MIN_RATE_SHARE * expected_limit_per_s);
+    let min_rate = MIN_RATE_SHARE * upper_bound;
+    let first_rate = search.bisect_with_short_probes(upper_bound)?.max(min_rate);
+    let capacity_per_s = search.confirm_with_long_probes(first_rate, min_rate)?;
+    let overload_rate = OVERLOAD_FACTOR * upper_bound.max(capacity_per_s);
+    let saturated_per_s = search.measure_saturated_rate(overload_rate, &LONG_OVERLOAD_S)?;
+    Ok(Capacity { capacity_per_s, saturated_per_s })
+}
+
+struct CapacitySearch<F> {
+    run_probe: F,
+}
+
+impl<F: FnMut(Probe) -> anyhow::Result<PhaseReport>> CapacitySearch<F> {
+    fn warm_up(&mut self, rate: f64) -> anyhow::Result<()> {
+        let probe = Probe { rate, durations_s: &[SHORT_PROBE_S], stops_early: false };
+        for _ in 0..MAX_WARM_UP_COUNT {
+            let report = (self.run_probe)(probe)?;
+            if holds_limit(&report) || is_saturated(&report) {
+                break;
+            }
         }
-        rate *= 1.5;
+        Ok(())
+    }
+
+    /// Raises `rate` until the cluster is saturated, and returns the accepted rate.
+    fn measure_saturated_rate(
+        &mut self,
+        mut rate: f64,
+        durations_s: &[f64],
+    ) -> anyhow::Result<f64> {
+        loop {
+            let report = (self.run_probe)(Probe { rate, durations_s, stops_early: false })?;
+            if is_saturated(&report) {
+                return Ok(report.accepted_per_s);
+            }
+            rate *= 1.5;
+        }
+    }
+
+    fn measure_latency(&mut self, rate: f64, duration_s: f64) -> anyhow::Result<PhaseReport> {
+        (self.run_probe)(Probe { rate, durations_s: &[LEAD_IN_S, duration_s], stops_early: true })
+    }
+
+    /// Returns the highest rate that passed, or 0.
+    fn bisect_with_short_probes(&mut self, upper_bound: f64) -> anyhow::Result<f64> {
+        let (mut passed_rate, mut failed_rate) = (0.0, upper_bound);
+        for _ in 0..BISECTION_COUNT {
+            let rate = f64::midpoint(passed_rate, failed_rate);
+            // One stall fails a short probe at any rate, so a failure counts only if it repeats.
+            let has_passed = holds_limit(&self.measure_latency(rate, SHORT_PROBE_S)?)
+                || holds_limit(&self.measure_latency(rate, SHORT_PROBE_S)?);
+            *(if has_passed { &mut passed_rate } else { &mut failed_rate }) = rate;
+        }
+        Ok(passed_rate)
+    }
+
+    /// Returns the highest rate that passed, or 0. It takes growing steps from `rate` until one
+    /// rate has passed and one has failed, and then bisects. No rate gets a second attempt.
+    fn confirm_with_long_probes(&mut self, mut rate: f64, min_rate: f64) -> anyhow::Result<f64> {
+        let (mut passed_rate, mut failed_rate) = (0.0, f64::INFINITY);
+        let (mut step, mut total_s) = (RESOLUTION, 0.0);
+        loop {
+            let report = self.measure_latency(rate, LONG_PROBE_S)?;
+            total_s += report.duration_s;
+            *(if holds_limit(&report) { &mut passed_rate } else { &mut failed_rate }) = rate;
+            rate = if passed_rate == 0.0 {
+                rate / step
+            } else if failed_rate.is_infinite() {
+                rate * step
+            } else {
+                (passed_rate * failed_rate).sqrt()
+            };
+            step = (step * step).min(2.0);
+            // The margin absorbs the rounding of `rate * step`.
+            let is_resolved = failed_rate <= passed_rate * RESOLUTION * 1.001;
+            let is_exhausted = passed_rate > 0.0 && total_s >= LONG_PROBE_BUDGET_S;
+            if is_resolved || is_exhausted || rate < min_rate {
+                return Ok(passed_rate);
+            }
+        }
     }
 }
 
-/// Returns the highest rate that passed. It takes growing steps from `first_rate` until one rate
-/// has passed and one has failed, and then bisects.
-fn search_rate<E>(
-    first_rate: f64,
-    first_step: f64,
-    mut passes: impl FnMut(f64) -> Result<bool, E>,
-) -> Result<f64, E> {
-    let (mut passed, mut failed) = (0.0, f64::INFINITY);
-    let (mut rate, mut step) = (first_rate, first_step);
-    while failed > passed * RESOLUTION && rate >= first_rate * MIN_RATE_SHARE {
-        *(if passes(rate)? { &mut passed } else { &mut failed }) = rate;
-        rate = if passed == 0.0 {
-            rate / step
-        } else if failed.is_infinite() {
-            rate * step
-        } else {
-            (passed * failed).sqrt()
-        };
-        step = (step * step).min(2.0);
-    }
-    Ok(passed)
+fn holds_limit(report: &PhaseReport) -> bool {
+    report.p99_ms <= MAX_P99_MS
+}
+
+fn is_saturated(report: &PhaseReport) -> bool {
+    report.accepted_per_s <= MAX_SATURATED_SHARE * report.offered_per_s
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Models a cluster that holds a higher rate for a short time than for a long one.
-    fn search_model(capacity: f64, saturated: f64) -> Capacity {
+    /// Searches a model that holds 4% more for a short time than for a long one, and stalls in the
+    /// probe with index `stalled_index`. Also returns the total duration of the probes.
+    fn search_model(capacity: f64, saturated: f64, stalled_index: usize) -> (Capacity, f64) {
+        let (mut probe_index, mut total_s) = (0, 0.0);
         let run_probe = |Probe { rate, durations_s, .. }: Probe| {
-            let limit = if durations_s[0] < LONG_PROBE_S { capacity * 1.1 } else { capacity };
-            Ok::<_, ()>(PhaseReport {
+            let duration_s = durations_s[durations_s.len() - 1];
+            let limit = if duration_s < LONG_PROBE_S { capacity * 1.04 } else { capacity };
+            let is_stalled = probe_index == stalled_index;
+            probe_index += 1;
+            total_s += durations_s.iter().sum::<f64>();
+            Ok(PhaseReport {
+                duration_s,
                 offered_per_s: rate,
                 accepted_per_s: rate.min(saturated),
-                p99_ms: if rate <= limit { 30.0 } else { 90.0 },
+                p99_ms: if rate <= limit && !is_stalled { 30.0 } else { 90.0 },
                 ..PhaseReport::default()
             })
         };
-        find_capacity(1875.0, run_probe).unwrap()
+        (find_capacity(1875.0, run_probe).unwrap(), total_s)
     }
 
     #[test]
     fn search_finds_rates_far_from_the_estimate() {
         for expected in [100.0, 1400.0, 9000.0] {
-            let result = search_model(expected, expected * 1.2);
-            assert!((expected / RESOLUTION..=expected).contains(&result.capacity_per_s));
+            let (result, _) = search_model(expected, expected * 1.2, usize::MAX);
+            assert!((expected / 1.031..=expected).contains(&result.capacity_per_s), "{result:?}");
             assert_eq!(result.saturated_per_s, expected * 1.2);
         }
     }
 
     #[test]
+    fn one_stalled_probe_costs_little_capacity_and_time() {
+        for stalled_index in 0..16 {
+            let (result, total_s) = search_model(1300.0, 1550.0, stalled_index);
+            assert!((1220.0..=1300.0).contains(&result.capacity_per_s), "{result:?}");
+            assert!(total_s <= 135.0, "the probes took {total_s} s");
+        }
+    }
+
+    #[test]
     fn capacity_is_zero_if_no_rate_holds_the_limit() {
-        let result = search_model(0.0, 1500.0);
+        let (result, _) = search_model(0.0, 1500.0, usize::MAX);
         assert_eq!((result.capacity_per_s, result.saturated_per_s), (0.0, 1500.0));
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use selex_checker::{HistoryWriter, Record};
-use selex_types::{Digest, ReplicaSet};
+use selex_types::{Digest, ReplicaSet, ReplicaStatus};
 use tokio_util::sync::CancellationToken;
 
 use crate::capacity::{MAX_P99_MS, Probe, find_capacity};
@@ -18,7 +18,8 @@ use crate::interrupt::check_interrupt;
 use crate::monitor::{POLL_INTERVAL, StatusMonitor};
 use crate::progress::{Progress, ProgressHandler, SecondProgress};
 use crate::recording::{
-    Interval, MICROSECONDS_PER_S, Recording, RequestSample, convert_to_s, convert_to_us,
+    Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, convert_to_s,
+    convert_to_us,
 };
 use crate::report::{PhaseReport, Recovery};
 use crate::resources::{ResourceMonitor, get_own_cpu_us};
@@ -33,7 +34,9 @@ const STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// How long before the onset of a fault the replicas' counters are read once more.
 const ONSET_POLL_LEAD_S: f64 = 0.015;
 /// The idle time before a probe, in which the slowest executors finish the previous one's work.
-const PROBE_GAP_US: u64 = 300_000;
+const PROBE_GAP_US: u64 = 200_000;
+/// How long a probe waits for the replicas to recover from the previous one.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long after the traffic faulty replicas may take to be repaired. The report omits later times.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A backlog may drain for this many stall timeouts after its phases, however slowly it shrinks.
@@ -113,13 +116,17 @@ impl<'a> Measurement<'a> {
     }
 
     fn run_probe(&mut self, phase: &Phase, probe: Probe) -> anyhow::Result<PhaseReport> {
+        self.wait_until_idle()?;
         let phases = probe.durations_s.iter();
         let phases = phases.map(|&duration_s| (Phase { duration_s, ..phase.clone() }, probe.rate));
         let schedule = self.schedule_phases(phases, self.setup.clock.get_time_us() + PROBE_GAP_US);
         let mut interval = schedule.last().expect("a probe has a phase").interval;
         let max_late_count = match probe.stops_early {
-            // Twice the 1% that a p99 allows, since the number of requests is random.
-            true => (0.02 * probe.rate * interval.get_duration_s()).ceil() as u64,
+            true => {
+                // The number of requests is random, so this allows for five standard deviations.
+                let mean_count = phase.get_mean_total_rate(probe.rate) * interval.get_duration_s();
+                (0.01 * (mean_count + 5.0 * mean_count.sqrt())).ceil() as u64
+            }
             false => u64::MAX,
         };
         if let Some(stop_us) = self.send_traffic(&schedule, max_late_count)? {
@@ -130,6 +137,22 @@ impl<'a> Measurement<'a> {
         (self.setup.report_progress)(Progress::Probe(report.clone()));
         ensure!(!self.is_abandoned(), "the capacity search ended, since requests were unanswered");
         Ok(report)
+    }
+
+    /// Waits until no replica that answers has a backlog, a demotion or a repair.
+    fn wait_until_idle(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + IDLE_TIMEOUT;
+        while Instant::now() < deadline {
+            let first_index = self.recording.statuses.len();
+            self.run_steps_for(POLL_INTERVAL + 4 * STEP_INTERVAL)?;
+            let samples = &self.recording.statuses[first_index..];
+            if !samples.is_empty() && samples.iter().all(|sample| is_idle(&sample.status)) {
+                return Ok(());
+            }
+        }
+        let text = format!("probing although the replicas are not idle after {IDLE_TIMEOUT:?}");
+        (self.setup.report_progress)(Progress::Stage(text));
+        Ok(())
     }
 
     fn is_abandoned(&self) -> bool {
@@ -152,8 +175,8 @@ impl<'a> Measurement<'a> {
         phases.map(schedule_phase).collect()
     }
 
-    /// Returns the time at which it stopped sending, if more than `max_late_count` requests were
-    /// slower than the capacity search allows.
+    /// Returns the time at which it stopped sending, if more than `max_late_count` requests of the
+    /// last phase were slower than the capacity search allows.
     fn send_traffic(
         &mut self,
         schedule: &[ScheduledPhase],
@@ -163,15 +186,15 @@ impl<'a> Measurement<'a> {
         let state = self.cluster.state.clone();
         let requests = schedule.iter().flat_map(|phase| Traffic::new(phase, &state));
         let requests = requests.filter(|request| share.contains(request.client));
-        let end_us = schedule.last().map_or(0, |phase| phase.interval.end_us);
-        self.drain_start_us = end_us;
+        let last_interval = schedule.last().expect("a schedule has a phase").interval;
+        self.drain_start_us = last_interval.end_us;
         let (results, receiver) = channel();
         let stop = sender.abandonment.child_token();
         std::thread::scope(|scope| {
             let runtime = connection.runtime.handle();
             scope.spawn(|| sender.send_on_schedule(requests, runtime, &stop, results));
             let _stop_on_error = stop.drop_guard_ref();
-            self.collect_results(&receiver, end_us, max_late_count, &stop)
+            self.collect_results(&receiver, last_interval, max_late_count, &stop)
         })
     }
 
@@ -179,7 +202,7 @@ impl<'a> Measurement<'a> {
     fn collect_results(
         &mut self,
         receiver: &Receiver<(RequestSample, Completion)>,
-        end_us: u64,
+        last_interval: Interval,
         max_late_count: u64,
         stop: &CancellationToken,
     ) -> anyhow::Result<Option<u64>> {
@@ -188,14 +211,18 @@ impl<'a> Measurement<'a> {
             match receiver.try_recv() {
                 Ok((sample, completion)) => {
                     self.record_result(sample, completion)?;
-                    late_count += u64::from(f64::from(sample.wait_us) > MAX_P99_MS * 1e3);
+                    let is_late = f64::from(sample.wait_us) > MAX_P99_MS * 1e3;
+                    let is_reported = sample.kind != RequestKind::Duplicate
+                        && last_interval.contains(sample.scheduled_us);
+                    late_count += u64::from(is_late && is_reported);
                     if late_count > max_late_count && !stop.is_cancelled() {
                         stop.cancel();
                         stop_us = Some(self.setup.clock.get_time_us());
                     }
                 }
                 Err(TryRecvError::Disconnected)
-                    if stop.is_cancelled() || self.setup.clock.get_time_us() >= end_us =>
+                    if stop.is_cancelled()
+                        || self.setup.clock.get_time_us() >= last_interval.end_us =>
                 {
                     return Ok(stop_us);
                 }
@@ -226,6 +253,14 @@ impl<'a> Measurement<'a> {
             (self.setup.report_progress)(Progress::Error(error.clone()));
             self.recording.errors.push(error);
         }
+    }
+
+    fn run_steps_for(&mut self, duration: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + duration;
+        while Instant::now() < deadline {
+            self.run_step()?;
+        }
+        Ok(())
     }
 
     /// Sleeps briefly, then does all that is due.
@@ -296,14 +331,11 @@ impl<'a> Measurement<'a> {
         self.setup.injector.shorten_faults(convert_to_s(self.setup.clock.get_time_us()));
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
-            let next_check = Instant::now() + 2 * POLL_INTERVAL;
-            while Instant::now() < next_check {
-                self.run_step()?;
-            }
+            self.run_steps_for(2 * POLL_INTERVAL)?;
             let is_repaired = self.setup.injector.list_faults().iter().all(|(fault, _)| {
                 Recovery::compute(fault, &self.recording.statuses).repair_s.is_some()
             });
-            if is_repaired || self.is_abandoned() || next_check > deadline {
+            if is_repaired || self.is_abandoned() || Instant::now() > deadline {
                 self.sample_resources(self.setup.clock.get_time_us());
                 self.recording.statuses.sort_by_key(|sample| sample.time_us);
                 self.recording.faults = self.setup.injector.list_faults();
@@ -311,4 +343,11 @@ impl<'a> Measurement<'a> {
             }
         }
     }
+}
+
+fn is_idle(status: &ReplicaStatus) -> bool {
+    status.pooled_request_count == 0
+        && status.uncertified_request_count == 0
+        && status.incomplete_bucket_count == 0
+        && status.demoted.is_empty()
 }

@@ -13,7 +13,7 @@ impl Display for PhaseReport {
         let Self { duration_s, offered_per_s, accepted_per_s, p50_ms, p99_ms, max_ms, .. } = self;
         write!(
             formatter,
-            "{duration_s:4.0} s, offered {offered_per_s:5.0}/s, accepted {accepted_per_s:5.0}/s, \
+            "{duration_s:4.1} s, offered {offered_per_s:5.0}/s, accepted {accepted_per_s:5.0}/s, \
              p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, max {max_ms:.0} ms"
         )?;
         if self.cold_p99_ms != self.p99_ms {

@@ -170,6 +170,12 @@ impl Cost {
 }
 
 impl Phase {
+    /// Returns the mean requests per second at a base `rate`, with bursts and price updates.
+    pub fn get_mean_total_rate(&self, rate: f64) -> f64 {
+        let burst_share = self.burst_ms / self.burst_period_ms;
+        rate * (1.0 + (self.burst_factor - 1.0) * burst_share) + self.price_updates_per_s
+    }
+
     /// Returns the requests per second outside bursts.
     pub fn get_rate(&self, roofline_per_s: f64) -> f64 {
         self.rate.unwrap_or(self.load.unwrap_or(0.0) * roofline_per_s)

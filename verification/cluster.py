@@ -101,8 +101,9 @@ class Cluster:
         """Restarts each replica on a copy of the given data directory, or on an empty one."""
         self.kill_replicas(disks)
         for replica, disk in disks.items():
-            # A replacement may have been killed before it created the directory.
-            if self.get_data_directory(replica).exists():
+            # Only a replacement may have been killed before it created the directory.
+            is_replacement = self.replica_directories[replica] != self.directory
+            if not is_replacement or self.get_data_directory(replica).exists():
                 shutil.rmtree(self.get_data_directory(replica))
             if disk:
                 shutil.copytree(disk, self.get_data_directory(replica))

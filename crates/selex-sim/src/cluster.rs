@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use selex_types::{
-    Membership, ObjectId, ObjectVersion, Placement, PublicKey, Query, QueryResponse, ReplicaId,
-    ReplicaSet, ReplicaStatus, Snapshot, Timestamp,
+    Block, Membership, ObjectId, ObjectVersion, Placement, PublicKey, Query, QueryResponse,
+    ReplicaId, ReplicaSet, ReplicaStatus, Snapshot, Timestamp,
 };
 
 use crate::agreement::Agreement;
@@ -145,6 +145,10 @@ impl Cluster {
             coordinator.answer_query(now, key, query)
         });
         response.expect("the replica is running")
+    }
+
+    pub fn get_final_blocks(&self) -> &[Block] {
+        &self.agreement.chain
     }
 
     /// Returns the latest checkpoint that is stable on any replica.

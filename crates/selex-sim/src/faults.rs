@@ -36,8 +36,9 @@ impl Node {
     /// Returns whether a fault may have destroyed `key` after the coordinator had claimed it for
     /// the checkpoint of the block from `block_time`.
     pub(crate) fn may_have_lost(&self, key: ObjectVersion, block_time: Timestamp) -> bool {
+        let removed_at = self.destroyed_at.max(self.scrubbed_at.get(&key).copied());
         self.disks.iter_durable_copies(key).any(|copy| copy.damage.is_some())
-            || self.destroyed_at.is_some_and(|time| block_time <= time + LOSS_DETECTION_TIME)
+            || removed_at.is_some_and(|time| block_time <= time + LOSS_DETECTION_TIME)
     }
 }
 

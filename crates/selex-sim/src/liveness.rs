@@ -67,10 +67,11 @@ impl Cluster {
     #[track_caller]
     pub fn wait_until_settled(&mut self) {
         self.wait_for_all_answers();
-        self.wait_until_repaired();
         // Reports of a fault that has just ended can demote a replica until this checkpoint.
-        self.wait_for_checkpoint();
-        self.wait_until_demoted(ReplicaSet::EMPTY);
+        let elapsed = self.wait_until_repaired()
+            + self.wait_for_checkpoint()
+            + self.wait_until_demoted(ReplicaSet::EMPTY);
+        assert!(elapsed <= RESTORATION_TIMEOUT, "restoration took {elapsed:?}");
         self.wait_until_repaired();
         self.run_until(TIMEOUT, |cluster| {
             cluster.check_statuses(cluster.get_replicas(), "retains requests", |status| {
@@ -89,13 +90,16 @@ impl Cluster {
         let nodes = self.members.iter().map(|&node| &self.nodes[node]);
         let correct: ReplicaSet =
             nodes.clone().filter(|node| !node.is_byzantine).map(|node| node.replica).collect();
-        let last_loss =
-            nodes.clone().flat_map(|node| [node.lost_data_at, node.destroyed_at]).max().flatten();
+        let losses = nodes.clone().flat_map(|node| {
+            [node.lost_data_at, node.destroyed_at, node.scrubbed_at.values().max().copied()]
+        });
+        let last_loss = losses.max().flatten();
         // Block times may be ahead of the simulation's clock.
         let skew = Duration::from_millis(self.options.max_clock_skew_ms);
         let minimum_time = last_loss.map_or(Timestamp(0), |time| time + skew);
+        // A replica that stays stopped as one of the f cannot find its damage.
         let mut versions = nodes
-            .filter(|node| !node.is_byzantine)
+            .filter(|node| !node.is_byzantine || node.process.is_some())
             .flat_map(|node| node.disks.stores.values())
             .flat_map(|store| store.versions.values());
         require(!versions.any(|stored| stored.damage.is_some()), || "damage is undetected".into())?;

@@ -94,10 +94,10 @@ impl ObjectStore {
         LoadResult::Found { version: found.version, object: stored.object.clone() }
     }
 
-    /// Removes the damaged versions, and returns their objects.
-    pub fn scrub(&mut self) -> Vec<ObjectId> {
+    /// Removes the damaged versions, and returns their keys.
+    pub fn scrub(&mut self) -> Vec<ObjectVersion> {
         let damaged = self.versions.extract_if(.., |_, stored| stored.damage.is_some());
-        damaged.map(|(key, _)| key.object).collect()
+        damaged.map(|(key, _)| key).collect()
     }
 
     fn has_version(&self, key: ObjectVersion, digest: Digest) -> bool {

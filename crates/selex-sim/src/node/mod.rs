@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use selex_protocol::coordinator::{Coordinator, Input, Job};
 use selex_types::{
-    Membership, Placement, PublicKey, ReplicaId, ReplicaSet, ReplicaStatus, SecretKey,
-    StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
+    Membership, ObjectVersion, Placement, PublicKey, ReplicaId, ReplicaSet, ReplicaStatus,
+    SecretKey, StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
 };
 
 pub(crate) use self::disk::Disks;
@@ -56,8 +56,10 @@ pub(crate) struct Node {
     pub is_byzantine: bool,
     /// When the node last lost data, if the cluster has not been repaired since.
     pub lost_data_at: Option<Timestamp>,
-    /// When a worker's disk, or a damaged version on it, was last removed.
+    /// When a worker last lost its disk or reported damage.
     pub destroyed_at: Option<Timestamp>,
+    /// When the scrubber last removed each damaged version.
+    pub scrubbed_at: BTreeMap<ObjectVersion, Timestamp>,
     pub disks: Disks,
     /// What a rollback restores.
     pub backup: Option<Disks>,
@@ -164,6 +166,7 @@ impl Cluster {
             is_byzantine: false,
             lost_data_at: None,
             destroyed_at: None,
+            scrubbed_at: BTreeMap::new(),
             disks,
             backup: None,
             process: None,

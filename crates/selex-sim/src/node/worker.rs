@@ -115,11 +115,12 @@ impl Cluster {
         let mut damaged = Vec::new();
         for worker in workers {
             let store = self.nodes[node].disks.get_store(worker);
-            damaged.extend(store.scrub().into_iter().map(|object| (worker, object)));
+            damaged.extend(store.scrub().into_iter().map(|key| (worker, key)));
         }
-        for (worker, object) in damaged {
-            self.nodes[node].destroyed_at = Some(self.now());
-            let step = WorkerStep::Input(Input::Damaged(object));
+        let now = self.now();
+        for (worker, key) in damaged {
+            self.nodes[node].scrubbed_at.insert(key, now);
+            let step = WorkerStep::Input(Input::Damaged(key.object));
             self.schedule_on_worker(node, worker, Duration::ZERO, step);
         }
     }

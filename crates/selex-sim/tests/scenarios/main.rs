@@ -9,6 +9,7 @@ mod demotion;
 mod escalation;
 mod execution;
 mod repair;
+mod report_limits;
 mod sessions;
 mod workers;
 

@@ -1,75 +1,110 @@
 //! Bounds a listener's open connections, in all and for each remote host.
+//!
+//! Dialers may be anonymous. So that a few hosts cannot lock all others out, a full listener makes
+//! room by closing the newest connection of the host that has the most.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 const MAX_CONNECTION_COUNT: usize = 4096;
-/// Dialers may be anonymous, so without this limit one host could take every connection.
 const MAX_CONNECTION_COUNT_PER_HOST: usize = MAX_CONNECTION_COUNT / 4;
 
 #[derive(Clone, Default)]
-pub(crate) struct ConnectionLimit(Arc<Mutex<Counts>>);
+pub(crate) struct ConnectionLimit(Arc<Mutex<Connections>>);
 
 #[derive(Default)]
-struct Counts {
-    total: usize,
-    /// No count is zero.
-    by_host: HashMap<IpAddr, usize>,
+struct Connections {
+    total_count: usize,
+    next_id: u64,
+    /// No map is empty. Dropping a sender evicts its connection.
+    by_host: HashMap<IpAddr, BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
-/// Counts one connection until it is dropped.
+/// Counts one connection until it is dropped or evicted.
 pub(crate) struct ConnectionPermit {
     limit: ConnectionLimit,
     host: IpAddr,
+    id: u64,
+    eviction: oneshot::Receiver<()>,
 }
 
 impl ConnectionLimit {
     /// Returns the reason for a refusal if a limit is reached.
     pub fn acquire_permit(&self, host: IpAddr) -> Result<ConnectionPermit, String> {
-        let mut counts = self.0.lock();
-        if counts.total == MAX_CONNECTION_COUNT {
-            return Err(format!(
-                "the listener has its limit of {MAX_CONNECTION_COUNT} connections"
-            ));
-        }
-        let host_count = counts.by_host.entry(host).or_default();
-        if *host_count == MAX_CONNECTION_COUNT_PER_HOST {
+        let mut connections = self.0.lock();
+        let host_count = connections.by_host.get(&host).map_or(0, BTreeMap::len);
+        if host_count == MAX_CONNECTION_COUNT_PER_HOST {
             return Err(format!(
                 "{host} has its limit of {host_count} connections to the listener"
             ));
         }
-        *host_count += 1;
-        counts.total += 1;
-        Ok(ConnectionPermit { limit: self.clone(), host })
+        if connections.total_count == MAX_CONNECTION_COUNT {
+            let (evicted_host, id) =
+                connections.select_eviction(host_count + 1).ok_or_else(|| {
+                    format!("the listener has its limit of {MAX_CONNECTION_COUNT} connections")
+                })?;
+            connections.remove_connection(evicted_host, id);
+        }
+        let (id, (sender, eviction)) = (connections.next_id, oneshot::channel());
+        connections.by_host.entry(host).or_default().insert(id, sender);
+        connections.next_id += 1;
+        connections.total_count += 1;
+        Ok(ConnectionPermit { limit: self.clone(), host, id, eviction })
+    }
+}
+
+impl Connections {
+    /// Returns the newest connection of the host with the most, if it has over `retained_count`.
+    fn select_eviction(&self, retained_count: usize) -> Option<(IpAddr, u64)> {
+        let (&host, senders) = self.by_host.iter().max_by_key(|(_, senders)| senders.len())?;
+        let (&id, _) = senders.last_key_value()?;
+        (senders.len() > retained_count).then_some((host, id))
+    }
+
+    fn remove_connection(&mut self, host: IpAddr, id: u64) {
+        let Some(senders) = self.by_host.get_mut(&host) else { return };
+        self.total_count -= usize::from(senders.remove(&id).is_some());
+        if senders.is_empty() {
+            self.by_host.remove(&host);
+        }
+    }
+}
+
+impl ConnectionPermit {
+    pub async fn wait_for_eviction(&mut self) {
+        let _ = (&mut self.eviction).await;
     }
 }
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        let mut counts = self.limit.0.lock();
-        counts.total -= 1;
-        match counts.by_host.get_mut(&self.host) {
-            Some(count) if *count > 1 => *count -= 1,
-            _ => drop(counts.by_host.remove(&self.host)),
-        }
+        self.limit.0.lock().remove_connection(self.host, self.id);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
-    fn one_host_cannot_take_every_connection() {
+    fn hosts_share_a_full_listener_equally() {
         let limit = ConnectionLimit::default();
         let acquire_all = |host: u8| -> Vec<_> {
             std::iter::from_fn(|| limit.acquire_permit([127, 0, 0, host].into()).ok()).collect()
         };
-        let permits = [1, 2, 3, 4, 5].map(acquire_all);
-        assert_eq!(permits.each_ref().map(Vec::len), [1024, 1024, 1024, 1024, 0]);
+        let mut permits = [1, 2, 3, 4, 5].map(acquire_all);
+        assert_eq!(permits.each_ref().map(Vec::len), [1024, 1024, 1024, 1024, 819]);
+        for host_permits in &mut permits {
+            host_permits.retain_mut(|permit| permit.wait_for_eviction().now_or_never().is_none());
+            assert!((819..=820).contains(&host_permits.len()));
+        }
+        assert_eq!(permits.iter().flatten().count(), MAX_CONNECTION_COUNT);
         drop(permits);
         assert!(limit.0.lock().by_host.is_empty());
         assert_eq!(acquire_all(5).len(), 1024);

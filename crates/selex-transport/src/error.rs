@@ -23,6 +23,8 @@ pub enum TransportError {
     QueueOverflow { limit: usize },
     #[error("the peer sent nothing for {0:?}")]
     IdleTimeout(Duration),
+    #[error("the listener is full, and gave this connection's slot to a host that has fewer")]
+    Evicted,
     #[error("the connection was closed")]
     Closed,
 }

@@ -150,6 +150,26 @@ fn check_hello(bytes: &[u8; Hello::ENCODED_BYTES], cluster: ClusterId) -> Result
 mod tests {
     use super::*;
 
+    #[tokio::test]
+    async fn eviction_closes_a_connection() {
+        let key = selex_types::SecretKey::generate();
+        let endpoint = Endpoint::new(ClusterId([1; 16]), Some(&key));
+        let mut listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
+        let (address, limit) = (listener.local_address(), listener.context.limit.clone());
+        let acquire_permit = |host| limit.acquire_permit(host).unwrap();
+        let _older_permit = acquire_permit(address.ip());
+        let address = address.to_string();
+        let (dialer, (_sender, mut receiver)) =
+            tokio::join!(endpoint.connect(&address, key.public_key(), Purpose::Client), async {
+                listener.accept().await.split(crate::Limits::new(8, 8))
+            });
+        let (_dialer_sender, mut dialer_receiver) = dialer.unwrap().split(crate::Limits::new(8, 8));
+        let hosts = (0..4095).map(|index| std::net::Ipv4Addr::from_bits(0x7f01_0000 + index));
+        let _permits: Vec<_> = hosts.map(|host| acquire_permit(host.into())).collect();
+        assert!(matches!(receiver.receive().await, Err(TransportError::Evicted)));
+        assert!(dialer_receiver.receive().await.is_err());
+    }
+
     #[test]
     fn other_wire_version_is_refused_by_number() {
         let reason = check_hello(&[9; Hello::ENCODED_BYTES], ClusterId([9; 16])).unwrap_err();

@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::oneshot;
@@ -34,7 +35,7 @@ const SHORT_WRITE_BURST_COUNT: u32 = 16;
 pub(crate) struct Writer {
     output: Output,
     failure: oneshot::Sender<TransportError>,
-    _listener_permit: Option<ConnectionPermit>,
+    listener_permit: Option<ConnectionPermit>,
 }
 
 struct Output {
@@ -87,16 +88,18 @@ impl Writer {
             heartbeat_timer: create_heartbeat_timer(),
             has_written_since_tick: false,
         };
-        Self { output, failure, _listener_permit: listener_permit }
+        Self { output, failure, listener_permit }
     }
 
     /// Runs until the connection fails, its receiver is dropped, or its senders have finished.
     pub async fn run(mut self) {
         let queue = self.output.queue.clone();
+        let eviction = self.listener_permit.as_mut().map(ConnectionPermit::wait_for_eviction);
         let result = tokio::select! {
             biased;
             result = self.output.write_batches() => result,
             error = queue.wait_for_overflow() => Err(error),
+            Some(()) = OptionFuture::from(eviction) => Err(TransportError::Evicted),
             () = self.failure.closed() => Ok(()),
         };
         // The receiver may be gone, and then nobody needs the cause.

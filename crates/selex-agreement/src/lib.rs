@@ -17,6 +17,8 @@ mod epochs;
 mod equivocation;
 mod error;
 mod fetcher;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod handle;
 mod interface;
 mod leader;

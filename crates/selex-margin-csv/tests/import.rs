@@ -1,38 +1,15 @@
 //! Imports files as people save them. The command's tests cover the round trip through a cluster.
 
+mod common;
+
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::sync::Mutex;
 
+use common::{POSITIONS, import_files};
+use proptest::prelude::*;
 use selex_margin::{Lot, Portfolio, PortfolioSummary};
-use selex_margin_csv::{CsvError, Import};
+use selex_testing::{create_config, generate_mutation};
 use selex_types::ClientId;
-
-const POSITIONS: &str = "portfolio,instrument,quantity\n7,1,-5\n9,0,3\n7,0,1200\n";
-
-/// Imports a small valid state in which `files` replace or add files.
-fn import_files(files: &[(&str, &[u8])]) -> Result<BTreeMap<u64, Portfolio>, String> {
-    let directory = tempfile::tempdir().unwrap();
-    let defaults: [(&str, &[u8]); 3] = [
-        ("prices.csv", b"instrument,price\n1,250\n0,100\n"),
-        ("portfolios.csv", b"portfolio,owner,collateral\n9,100,0\n7,4711,5000\n8,100,1\n"),
-        ("positions.csv", POSITIONS.as_bytes()),
-    ];
-    for (name, bytes) in defaults.iter().chain(files) {
-        std::fs::write(directory.path().join(name), bytes).unwrap();
-    }
-    let portfolios = Mutex::new(BTreeMap::new());
-    let result = Import::open(directory.path()).and_then(|import| {
-        let sorted = import.sort_positions(directory.path(), |_| Ok::<_, CsvError>(()))?;
-        sorted.read_portfolios(|id, portfolio| {
-            portfolios.lock().unwrap().insert(id, portfolio);
-            Ok(())
-        })
-    });
-    let prefix = format!("{}/", directory.path().display());
-    result.map_err(|error| error.to_string().replace(&prefix, ""))?;
-    Ok(portfolios.into_inner().unwrap())
-}
 
 fn import_positions(text: impl AsRef<[u8]>) -> Result<BTreeMap<u64, Portfolio>, String> {
     import_files(&[("positions.csv", text.as_ref())])
@@ -128,5 +105,23 @@ fn file_of_several_chunks_keeps_the_order_and_the_row_numbers() {
         let error = import_positions(text + "7,0,0").unwrap_err();
         let row = ROW_COUNT * lines_per_row + 2;
         assert!(error.starts_with(&format!("positions.csv, row {row}: ")), "{error}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, ..create_config() })]
+
+    #[test]
+    fn mutated_file_is_imported_or_rejected_by_name(mutation in generate_mutation()) {
+        for (name, text) in [
+            ("positions.csv", "portfolio;instrument;quantity\r\n7;1;(5)\r\n9;0;\"1,200,000.00\""),
+            ("portfolios.csv", "portfolio,owner,collateral\n9,100,0\n7,4711,5 000\n"),
+            ("prices.csv", "\u{feff}instrument,price,risk_class\n1,250,3\n0,100,\n"),
+            ("clients.csv", "client,name,roles,weight,object_quota\n100,'firm,1,1,10\n"),
+        ] {
+            if let Err(error) = import_files(&[(name, &mutation.apply_to(text.as_bytes()))]) {
+                prop_assert!(error.contains(".csv"), "{error}");
+            }
+        }
     }
 }

@@ -2,9 +2,9 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use proptest::test_runner::{Config, RngSeed};
 use selex_service::limits::PAGE_BYTES;
 use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView};
+use selex_testing::create_config;
 
 #[derive(Clone, Debug)]
 enum Operation {
@@ -59,13 +59,6 @@ fn apply_operation(operation: Operation, seed: usize, view: &mut ObjectView, mod
             model.resize(length, 0);
         }
     }
-}
-
-fn create_config() -> Config {
-    let config = Config::default();
-    let rng_seed =
-        if config.rng_seed == RngSeed::Random { RngSeed::Fixed(1) } else { config.rng_seed };
-    Config { rng_seed, failure_persistence: None, ..config }
 }
 
 proptest! {

@@ -14,7 +14,7 @@ use crate::error::{IoContext, Result};
 
 const EXTENSION: &str = "journal";
 /// The payload's length (8 bytes), its CRC-32, and the CRC-32 of those two fields.
-const HEADER_BYTES: usize = 16;
+pub(crate) const HEADER_BYTES: usize = 16;
 /// The least growth that starts a rewrite, and the least that a frame adds to one.
 const MIN_REWRITE_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 256 << 10 };
 /// Bytes rewritten per byte of changes. It bounds the log's growth during a rewrite.
@@ -97,7 +97,7 @@ impl Journal {
     }
 }
 
-fn encode_header(length: u64, checksum: u32) -> [u8; HEADER_BYTES] {
+pub(crate) fn encode_header(length: u64, checksum: u32) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
     header[..8].copy_from_slice(&length.to_le_bytes());
     header[8..12].copy_from_slice(&checksum.to_le_bytes());

@@ -7,6 +7,8 @@
 mod checkpoints;
 mod directory;
 mod error;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod journal;
 mod objects;
 #[cfg(test)]

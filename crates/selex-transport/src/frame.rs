@@ -99,20 +99,11 @@ mod tests {
 
     use super::SegmentKind::*;
     use super::*;
+    use crate::fuzzing::{check_stream, decode_stream};
 
     fn encode_segments(segments: &[(SegmentKind, &[u8])]) -> Vec<u8> {
         let encode = |&(kind, body): &(_, &[u8])| [&encode_header(kind, body.len()), body].concat();
         segments.iter().flat_map(encode).collect()
-    }
-
-    fn decode_stream(stream: &[u8], slice_bytes: usize) -> Result<Vec<Bytes>, TransportError> {
-        let (mut decoder, mut frames) = (Decoder::default(), Vec::new());
-        for mut slice in stream.chunks(slice_bytes) {
-            while !slice.is_empty() {
-                frames.extend(decoder.decode_frame(&mut slice, 8)?);
-            }
-        }
-        Ok(frames)
     }
 
     #[test]
@@ -136,13 +127,13 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(selex_testing::create_config())]
+
         #[test]
-        fn arbitrary_input_yields_no_frame_over_the_limit(
+        fn arbitrary_input_yields_the_same_bounded_frames_at_any_slicing(
             stream in prop::collection::vec(prop::sample::select(&[0u8, 0, 0, 3, 64, 128, 192]), 0..99),
-            slice_bytes in 1..20usize,
         ) {
-            let frames = decode_stream(&stream, slice_bytes).unwrap_or_default();
-            prop_assert!(frames.iter().all(|frame| frame.len() <= 8));
+            check_stream(&stream);
         }
     }
 }

@@ -17,6 +17,8 @@ mod connection_limit;
 mod endpoint;
 mod error;
 mod frame;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod link;
 mod listener;
 mod mesh;

@@ -7,7 +7,7 @@
 //! repair.
 
 mod file_disk;
-mod format;
+pub mod format;
 mod journal;
 #[cfg(test)]
 mod tests;

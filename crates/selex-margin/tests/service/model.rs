@@ -65,7 +65,7 @@ fn generate_payload() -> impl Strategy<Value = Vec<u8>> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(48))]
+    #![proptest_config(ProptestConfig { cases: 48, ..selex_testing::create_config() })]
 
     #[test]
     fn margins_equal_the_naive_calculation(

@@ -20,7 +20,7 @@ fn create_entry(object: u64, version: u64) -> ObjectEntry {
     ObjectEntry { object: ObjectId(object), version: Sequence(version), digest }
 }
 
-fn create_genesis(object_count: u64) -> StableCheckpoint {
+pub fn create_genesis(object_count: u64) -> StableCheckpoint {
     let parameters = Parameters::new(ExecutionMode::Selective, 0, Default::default());
     let membership = Membership { epoch: 0, first_height: Height(1), members: Vec::new() };
     let control = ControlState::new(parameters, membership);
@@ -122,7 +122,7 @@ fn checkpoint_with_fewer_objects_replaces_the_stored_one() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(16))]
+    #![proptest_config(ProptestConfig { cases: 16, ..selex_testing::create_config() })]
 
     #[test]
     fn power_loss_on_a_full_disk_yields_the_last_successful_save(

@@ -115,7 +115,7 @@ fn run_operations(directory: &TempDir, operations: &[Operation]) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(24))]
+    #![proptest_config(ProptestConfig { cases: 24, ..selex_testing::create_config() })]
 
     #[test]
     fn store_matches_the_model_and_retains_what_was_synced(

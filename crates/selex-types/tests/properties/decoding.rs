@@ -1,36 +1,19 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use proptest::collection::vec;
 use proptest::prelude::*;
-use proptest::sample::Index;
+use selex_testing::{Mutation, generate_mutation};
 use selex_types::*;
 
 use crate::certificate::{create_certificate, create_vote};
 use crate::snapshot::create_snapshot;
 use crate::{CLUSTER, create_config, create_key, create_membership};
 
-/// Overwrites some bytes of an encoding, and maybe truncates it.
-#[derive(Clone, Debug)]
-struct Mutation {
-    writes: Vec<(Index, u8)>,
-    length: Option<Index>,
-}
-
-fn generate_mutation() -> impl Strategy<Value = Mutation> {
-    let byte = prop_oneof![0..4u8, Just(255), any::<u8>()];
-    (vec((any::<Index>(), byte), 0..4), proptest::option::weighted(0.2, any::<Index>()))
-        .prop_map(|(writes, length)| Mutation { writes, length })
-}
-
 /// Checks that `value` survives encoding, and that its mutated encoding is rejected or canonical.
 fn check_decoder<T: BorshSerialize + BorshDeserialize>(value: &T, mutation: &Mutation) {
-    let mut bytes = encode(value).to_vec();
+    let bytes = encode(value);
     assert_eq!(encode(&decode::<T>(&bytes).unwrap()), bytes);
     assert!(decode::<T>(&[&bytes[..], &[0]].concat()).is_err(), "a trailing byte was accepted");
-    for (index, byte) in &mutation.writes {
-        *index.get_mut(&mut bytes) = *byte;
-    }
-    bytes.truncate(mutation.length.map_or(usize::MAX, |length| length.index(bytes.len())));
+    let bytes = mutation.apply_to(&bytes);
     if let Ok(decoded) = decode::<T>(&bytes) {
         assert_eq!(encode(&decoded), bytes);
     }

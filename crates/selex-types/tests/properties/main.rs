@@ -6,18 +6,10 @@ mod object;
 mod placement;
 mod snapshot;
 
-use proptest::test_runner::{Config, RngSeed};
+use selex_testing::create_config;
 use selex_types::{ClusterId, Height, Member, Membership, SecretKey};
 
 const CLUSTER: ClusterId = ClusterId([7; 16]);
-
-fn create_config() -> Config {
-    let config = Config { failure_persistence: None, ..Config::default() };
-    match config.rng_seed {
-        RngSeed::Random => Config { rng_seed: RngSeed::Fixed(1), ..config },
-        RngSeed::Fixed(_) => config,
-    }
-}
 
 fn create_key(replica: u8) -> SecretKey {
     SecretKey::from_seed([replica; 32])

@@ -1,0 +1,21 @@
+//! Each file of an import, among valid others.
+
+#![no_main]
+
+#[path = "../../crates/selex-margin-csv/tests/common/mod.rs"]
+mod common;
+
+const FILE_NAMES: [&str; 6] = [
+    "positions.csv",
+    "portfolios.csv",
+    "prices.csv",
+    "clients.csv",
+    "scenarios.csv",
+    "manifest.toml",
+];
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    for name in FILE_NAMES {
+        let _ = common::import_files(&[(name, bytes)]);
+    }
+});

@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use selex_client::{Client, Identity};
@@ -17,6 +16,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::access::{Access, check_access};
+use crate::body::OperationBody;
 use crate::idempotency::IdempotentCalls;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::{Server, StartError, Token};
@@ -104,6 +104,7 @@ fn build_document() -> utoipa::openapi::OpenApi {
         (status = 400, body = ErrorBody, description = "Malformed or out of range. Not executed."),
         (status = 401, body = ErrorBody, description = "The token is missing or wrong. Not executed."),
         (status = 403, body = ErrorBody, description = "The caller or the gateway's key is not accepted."),
+        (status = 408, body = ErrorBody, description = "The body was incomplete after 30 s. Not executed."),
         (status = 409, body = ErrorBody, description = "The key was used for another operation. Not executed."),
         (status = 413, body = ErrorBody, description = "The body exceeds 512 KiB. Not executed."),
         (status = 415, body = ErrorBody, description = "The body is not `application/json`. Not executed."),
@@ -117,9 +118,9 @@ fn build_document() -> utoipa::openapi::OpenApi {
 async fn call_operation(
     State(gateway): State<Arc<Gateway>>,
     headers: HeaderMap,
-    operation: Result<Json<Operation>, JsonRejection>,
+    OperationBody(operation): OperationBody,
 ) -> Result<JsonResponse, ErrorBody> {
-    let payload = operation.map_err(convert_rejection)?.encode();
+    let payload = operation.encode();
     let _permit = gateway.call_permits.try_acquire().map_err(|_| {
         ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
     })?;
@@ -136,13 +137,4 @@ async fn call_operation(
             Ok(gateway.client.send_request(&request, gateway.timeout).await.into())
         }
     }
-}
-
-fn convert_rejection(rejection: JsonRejection) -> ErrorBody {
-    let code = match rejection.status() {
-        StatusCode::PAYLOAD_TOO_LARGE => ErrorCode::TooLarge,
-        StatusCode::UNSUPPORTED_MEDIA_TYPE => ErrorCode::UnsupportedMediaType,
-        _ => ErrorCode::Invalid,
-    };
-    code.with_message(rejection.body_text())
 }

@@ -5,6 +5,7 @@
 //! page that compares the replicas' reports.
 
 mod access;
+mod body;
 mod dashboard;
 mod error;
 mod gateway;

@@ -1,0 +1,69 @@
+//! Reads the operation in a request's body, within a timeout.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
+use selex_margin::Operation;
+
+use crate::response::{ErrorBody, ErrorCode};
+
+/// Covers the whole body, so that a caller cannot hold a connection by sending single bytes.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) struct OperationBody(pub Operation);
+
+impl<S: Send + Sync> FromRequest<S> for OperationBody {
+    type Rejection = ErrorBody;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
+        match tokio::time::timeout(BODY_TIMEOUT, Json::from_request(request, state)).await {
+            Ok(Ok(Json(operation))) => Ok(Self(operation)),
+            Ok(Err(rejection)) => Err(convert_rejection(rejection)),
+            Err(_) => Err(ErrorCode::BodyTimeout
+                .with_message(format!("the request body was incomplete after {BODY_TIMEOUT:?}"))),
+        }
+    }
+}
+
+fn convert_rejection(rejection: JsonRejection) -> ErrorBody {
+    let code = match rejection.status() {
+        StatusCode::PAYLOAD_TOO_LARGE => ErrorCode::TooLarge,
+        StatusCode::UNSUPPORTED_MEDIA_TYPE => ErrorCode::UnsupportedMediaType,
+        _ => ErrorCode::Invalid,
+    };
+    code.with_message(rejection.body_text())
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use axum::routing::post;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::Server;
+
+    #[tokio::test]
+    async fn incomplete_body_gets_408_and_the_connection_closes() {
+        // The clock is paused only once the headers are read, so that their timeout cannot expire.
+        let handler = async |request: Request| {
+            tokio::time::pause();
+            OperationBody::from_request(request, &()).await.map(drop)
+        };
+        let router = Router::new().route("/", post(handler));
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), router).await.unwrap();
+        let mut socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
+        let started_at = tokio::time::Instant::now();
+        let request =
+            "POST / HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 9\r\n\r\n{";
+        socket.write_all(request.as_bytes()).await.unwrap();
+        tokio::spawn(server.serve(std::future::pending()));
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 408") && response.contains("body_timeout"));
+        assert!(started_at.elapsed() >= BODY_TIMEOUT);
+    }
+}

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import json
-import select
 from os import PathLike
 from typing import Generic, TypeVar, cast
 
@@ -82,18 +81,16 @@ class _BaseClient:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _start_call(
-        self,
-        request: Operation[ReplyT] | PreparedRequest[ReplyT],
-        timeout: float | None,
-        completions: _native.Completions,
-        call_id: int,
-    ) -> tuple[PreparedRequest[ReplyT], _native.Call]:
+    def _ensure_prepared(
+        self, request: Operation[ReplyT] | PreparedRequest[ReplyT]
+    ) -> PreparedRequest[ReplyT]:
         if not isinstance(request, PreparedRequest):
             request = self.prepare_request(request)
             request._is_held_by_caller = False
-        timeout = self.timeout if timeout is None else timeout
-        return request, self._connection.start_call(request._native, timeout, completions, call_id)
+        return request
+
+    def _get_timeout(self, timeout: float | None) -> float:
+        return self.timeout if timeout is None else timeout
 
 
 class Client(_BaseClient):
@@ -103,15 +100,8 @@ class Client(_BaseClient):
         self, request: Operation[ReplyT] | PreparedRequest[ReplyT], timeout: float | None = None
     ) -> ReplyT:
         """Returns the reply that f + 1 replicas agree on, retrying for `timeout` seconds."""
-        completions = _native.Completions()
-        prepared, call = self._start_call(request, timeout, completions, 0)
-        try:
-            poller = select.poll()
-            poller.register(completions, select.POLLIN)
-            poller.poll()
-        finally:
-            call.cancel()
-        [(_, outcome)] = completions.take_outcomes()
+        prepared = self._ensure_prepared(request)
+        outcome = self._connection.call(prepared._native, self._get_timeout(timeout))
         return prepared._decode_outcome(outcome)
 
 
@@ -156,7 +146,10 @@ class AsyncClient(_BaseClient):
         loop = asyncio.get_running_loop()
         dispatcher = _get_dispatcher(loop)
         call_id = next(dispatcher.call_ids)
-        prepared, call = self._start_call(request, timeout, dispatcher.completions, call_id)
+        prepared = self._ensure_prepared(request)
+        call = self._connection.start_call(
+            prepared._native, self._get_timeout(timeout), dispatcher.completions, call_id
+        )
         dispatcher.futures[call_id] = loop.create_future()
         try:
             return prepared._decode_outcome(await dispatcher.futures[call_id])

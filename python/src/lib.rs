@@ -1,22 +1,26 @@
 //! The native part of the `selex` Python package. Operations and outcomes cross as JSON.
 //!
-//! The client runs on its own thread, which never takes the interpreter's lock. Python waits for
-//! outcomes on a socket, so signals and event loops work as they do for any other I/O.
+//! The client runs on its own thread, which never takes the interpreter's lock. It wakes a blocking
+//! caller's thread directly, and an event loop through a socket.
 
-use std::io::{Read, Write};
-use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::net::UnixStream;
+mod blocking;
+mod completions;
+mod outcome;
+
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-use selex_client::{Accepted, CallError, Client, ClientOptions, Identity, Rejection};
-use selex_margin::{Operation, Reply};
-use serde_json::json;
+use selex_client::{Client, ClientOptions, Identity};
+use selex_margin::Operation;
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
+
+use crate::blocking::wait_for_future;
+use crate::completions::{Completion, Completions};
+use crate::outcome::encode_outcome;
 
 #[pyclass(frozen, module = "selex._native")]
 struct Connection {
@@ -53,6 +57,14 @@ impl Connection {
         self.use_session(|session| Request(session.identity.prepare_request(operation.encode())))
     }
 
+    /// Sends `request`, and returns its outcome.
+    fn call(&self, python: Python<'_>, request: &Request, timeout: f64) -> PyResult<String> {
+        let timeout = convert_timeout(timeout)?;
+        let client = self.use_session(|session| session.client.clone())?;
+        let call = async { encode_outcome(client.send_request(&request.0, timeout).await) };
+        wait_for_future(python, call)
+    }
+
     /// Sends `request` in the background, and adds its outcome to `completions` under `call_id`.
     fn start_call(
         &self,
@@ -61,15 +73,11 @@ impl Connection {
         completions: &Completions,
         call_id: u64,
     ) -> PyResult<Call> {
-        if timeout.is_nan() || timeout <= 0.0 {
-            return Err(convert_error(format!("timeout is {timeout}; expected a positive number")));
-        }
-        let timeout = Duration::try_from_secs_f64(timeout).unwrap_or(Duration::MAX);
-        let (request, queue) = (request.0.clone(), completions.0.clone());
+        let (request, timeout) = (request.0.clone(), convert_timeout(timeout)?);
         self.use_session(|session| {
             let client = session.client.clone();
             // Reports the call as stopped if the runtime drops it.
-            let mut completion = Completion { queue, call_id, result: None };
+            let mut completion = Completion::new(completions, call_id);
             let task = session.runtime.spawn(async move {
                 let result = client.send_request(&request, timeout).await;
                 drop(request);
@@ -121,81 +129,11 @@ impl Call {
     }
 }
 
-/// A queue of outcomes, with a socket that is readable while it is not empty.
-#[pyclass(frozen, module = "selex._native")]
-struct Completions(Arc<Queue>);
-
-struct Queue {
-    outcomes: Mutex<Vec<(u64, String)>>,
-    reader: UnixStream,
-    writer: UnixStream,
-}
-
-#[pymethods]
-impl Completions {
-    #[new]
-    fn new() -> PyResult<Self> {
-        let (reader, writer) = UnixStream::pair()?;
-        Ok(Self(Arc::new(Queue { outcomes: Mutex::default(), reader, writer })))
+fn convert_timeout(seconds: f64) -> PyResult<Duration> {
+    if seconds.is_nan() || seconds <= 0.0 {
+        return Err(convert_error(format!("timeout is {seconds}; expected a positive number")));
     }
-
-    fn fileno(&self) -> RawFd {
-        self.0.reader.as_raw_fd()
-    }
-
-    fn take_outcomes(&self) -> PyResult<Vec<(u64, String)>> {
-        let mut outcomes = self.0.outcomes.lock().expect("no holder of the lock panics");
-        if !outcomes.is_empty() {
-            (&self.0.reader).read_exact(&mut [0])?;
-        }
-        Ok(std::mem::take(&mut outcomes))
-    }
-}
-
-/// Adds a call's outcome to the queue when it is dropped.
-struct Completion {
-    queue: Arc<Queue>,
-    call_id: u64,
-    result: Option<Result<Accepted, CallError>>,
-}
-
-impl Completion {
-    fn set_result(&mut self, result: Result<Accepted, CallError>) {
-        self.result = Some(result);
-    }
-}
-
-impl Drop for Completion {
-    fn drop(&mut self) {
-        let stopped = Err(selex_client::Uncertainty::Stopped.into());
-        let outcome = encode_outcome(self.result.take().unwrap_or(stopped));
-        let mut outcomes = self.queue.outcomes.lock().expect("no holder of the lock panics");
-        if outcomes.is_empty() {
-            (&self.queue.writer).write_all(&[0]).expect("an empty socket pair accepts one byte");
-        }
-        outcomes.push((self.call_id, outcome));
-    }
-}
-
-/// Returns a reply, or an object with `error`, `message` and `sequence`.
-fn encode_outcome(result: Result<Accepted, CallError>) -> String {
-    let error = match result.map(|accepted| Reply::decode(&accepted.reply)) {
-        Ok(Ok(reply)) => {
-            return serde_json::to_string(&reply).expect("a reply has only string keys");
-        }
-        Ok(Err(error)) => {
-            return json!({"error": "unreadable", "message": error.to_string()}).to_string();
-        }
-        Err(error) => error,
-    };
-    let (kind, sequence) = match error {
-        CallError::Rejected(Rejection::Failed { sequence, .. }) => ("rejected", Some(sequence)),
-        CallError::Rejected(_) => ("rejected", None),
-        CallError::Unauthorized { .. } => ("unauthorized", None),
-        CallError::Overloaded { .. } => ("overloaded", None),
-        CallError::OutcomeUnknown(_) => ("outcome_unknown", None),
-    };
-    json!({"error": kind, "message": error.to_string(), "sequence": sequence}).to_string()
+    Ok(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
 }
 
 fn convert_error(error: impl ToString) -> PyErr {

@@ -137,6 +137,10 @@ def test_waiting_calls_can_be_ended(cluster: Cluster, client: selex.Client) -> N
         with pytest.raises(KeyboardInterrupt):
             threading.Timer(0.1, os.kill, [os.getpid(), signal.SIGINT]).start()
             client.call(read)
+        closed = selex.Client(cluster.directory, cluster.get_key_path())
+        threading.Timer(0.5, closed.close).start()
+        with pytest.raises(selex.OutcomeUnknownError, match="shut down"):
+            closed.call(read)
 
 
 def test_lying_replica_changes_no_reply(cluster: Cluster, client: selex.Client) -> None:

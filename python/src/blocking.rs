@@ -1,0 +1,34 @@
+//! Waits for a future on a Python thread.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::Thread;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+
+/// The longest delay of a signal handler, such as the one that raises `KeyboardInterrupt`.
+const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+struct ThreadWaker(Thread);
+
+impl Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+/// Releases the interpreter's lock between polls, and drops `future` if a signal handler raises an
+/// exception. The polls hold the lock, so that none races with `close` on another thread.
+pub fn wait_for_future<T>(python: Python<'_>, future: impl Future<Output = T>) -> PyResult<T> {
+    let mut future = pin!(future);
+    let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
+    loop {
+        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return Ok(output);
+        }
+        python.check_signals()?;
+        python.detach(|| std::thread::park_timeout(SIGNAL_CHECK_INTERVAL));
+    }
+}

@@ -2,10 +2,11 @@
 //!
 //! A segment is a sequence of batches, each with a length, a checksum, a version and records. A
 //! batch is synced before the next is written, and each process starts a new segment. So a crash can
-//! damage only a segment's last batch, whose requests were never sent.
+//! damage only a segment's last batch, whose requests were never sent. Zeros follow the last batch.
 
 use std::fs::{File, TryLockError};
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -23,7 +24,10 @@ use crate::StartError;
 const VERSION: u8 = 1;
 /// Marks the start of a batch, so that intact batches can be found behind a damaged one.
 const MAGIC: &[u8; 4] = b"sxik";
-const MAX_SEGMENT_BYTES: usize = 64 << 20;
+const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+/// A segment grows by this many zeros at a time, which later batches overwrite. Their syncs then
+/// change neither the file's length nor its extents, and so need no metadata write.
+const PREALLOCATION_BYTES: usize = 256 << 10;
 const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Completes when a record is on disk, or with the reason why it is not.
@@ -126,7 +130,10 @@ fn read_segment(bytes: &[u8], recover: &mut impl FnMut(Record)) -> Result<(), us
 struct Segment {
     file: File,
     number: u64,
-    byte_count: usize,
+    /// The length of the batches.
+    byte_count: u64,
+    /// The length of the file.
+    allocated_bytes: u64,
     created_at: Instant,
 }
 
@@ -140,7 +147,17 @@ impl Segment {
         }
         let file = File::create_new(directory.join(format!("{number:010}.keys")))?;
         sync_directory(directory)?;
-        Ok(Self { file, number, byte_count: 0, created_at: Instant::now() })
+        Ok(Self { file, number, byte_count: 0, allocated_bytes: 0, created_at: Instant::now() })
+    }
+
+    fn append_and_sync(&mut self, batch: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(batch, self.byte_count)?;
+        self.byte_count += batch.len() as u64;
+        if self.byte_count > self.allocated_bytes {
+            self.file.write_all_at(&vec![0; PREALLOCATION_BYTES], self.byte_count)?;
+            self.allocated_bytes = self.byte_count + PREALLOCATION_BYTES as u64;
+        }
+        self.file.sync_data()
     }
 }
 
@@ -171,9 +188,7 @@ impl Writer {
         if byte_count >= MAX_SEGMENT_BYTES || created_at.elapsed() > self.retention {
             self.segment = Segment::create(&self.directory, number + 1, self.retention)?;
         }
-        self.segment.byte_count += batch.len();
-        self.segment.file.write_all(batch)?;
-        self.segment.file.sync_data()
+        self.segment.append_and_sync(batch)
     }
 }
 
@@ -214,6 +229,20 @@ mod tests {
             damaged[offset] ^= 0x80;
             assert_eq!(count_records(&damaged), if offset < batch.len() { Err(0) } else { Ok(1) });
         }
+    }
+
+    #[test]
+    fn batches_survive_preallocation_and_a_torn_overwrite() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut segment = Segment::create(directory.path(), 0, RETENTION).unwrap();
+        let batch = encode_batch(&[&create_record(1, 1); 1000]);
+        let batch_count = 2 * PREALLOCATION_BYTES / batch.len();
+        (0..batch_count).for_each(|_| segment.append_and_sync(&batch).unwrap());
+        let mut bytes = std::fs::read(&list_segments(directory.path()).unwrap()[0].1).unwrap();
+        assert_eq!(count_records(&bytes), Ok(batch_count * 1000));
+        // A power loss may store the later sectors of the last batch without its first.
+        bytes[(batch_count - 1) * batch.len()..][..512].fill(0);
+        assert_eq!(count_records(&bytes), Ok((batch_count - 1) * 1000));
     }
 
     #[test]

@@ -105,17 +105,24 @@ impl<F: FnMut(Probe) -> anyhow::Result<PhaseReport>> CapacitySearch<F> {
         (self.run_probe)(Probe { rate, durations_s: &[LEAD_IN_S, duration_s], stops_early: true })
     }
 
-    /// Returns the highest rate that passed, or 0.
-    fn bisect_with_short_probes(&mut self, upper_bound: f64) -> anyhow::Result<f64> {
+    /// Returns the highest rate that passed, or 0. If no rate fails, a stall has lowered
+    /// `upper_bound`, and the search continues up to twice that.
+    fn bisect_with_short_probes(&mut self, mut upper_bound: f64) -> anyhow::Result<f64> {
         let (mut passed_rate, mut failed_rate) = (0.0, upper_bound);
-        for _ in 0..BISECTION_COUNT {
-            let rate = f64::midpoint(passed_rate, failed_rate);
-            // One stall fails a short probe at any rate, so a failure counts only if it repeats.
-            let has_passed = holds_limit(&self.measure_latency(rate, SHORT_PROBE_S)?)
-                || holds_limit(&self.measure_latency(rate, SHORT_PROBE_S)?);
-            *(if has_passed { &mut passed_rate } else { &mut failed_rate }) = rate;
+        loop {
+            for _ in 0..BISECTION_COUNT {
+                let rate = f64::midpoint(passed_rate, failed_rate);
+                // One stall fails a short probe at any rate, so a failure counts only if it repeats.
+                let has_passed = holds_limit(&self.measure_latency(rate, SHORT_PROBE_S)?)
+                    || holds_limit(&self.measure_latency(rate, SHORT_PROBE_S)?);
+                *(if has_passed { &mut passed_rate } else { &mut failed_rate }) = rate;
+            }
+            if failed_rate < upper_bound {
+                return Ok(passed_rate);
+            }
+            upper_bound *= 2.0;
+            failed_rate = upper_bound;
         }
-        Ok(passed_rate)
     }
 
     /// Returns the highest rate that passed, or 0. It takes growing steps from `rate` until one
@@ -170,7 +177,7 @@ mod tests {
             Ok(PhaseReport {
                 duration_s,
                 offered_per_s: rate,
-                accepted_per_s: rate.min(saturated),
+                accepted_per_s: rate.min(saturated) * if is_stalled { 0.5 } else { 1.0 },
                 p99_ms: if rate <= limit && !is_stalled { 30.0 } else { 90.0 },
                 ..PhaseReport::default()
             })
@@ -192,7 +199,7 @@ mod tests {
         for stalled_index in 0..16 {
             let (result, total_s) = search_model(1300.0, 1550.0, stalled_index);
             assert!((1220.0..=1300.0).contains(&result.capacity_per_s), "{result:?}");
-            assert!(total_s <= 135.0, "the probes took {total_s} s");
+            assert!(total_s <= 160.0, "the probes took {total_s} s");
         }
     }
 

@@ -54,11 +54,15 @@ pub struct Cluster {
 
 impl Cluster {
     /// Creates or opens the cluster directory, and starts nothing.
-    pub fn open(source: &ClusterSource, workload: &Workload, pins: bool) -> anyhow::Result<Self> {
+    pub fn open(
+        source: &ClusterSource,
+        workload: &Workload,
+        pins_cores: bool,
+    ) -> anyhow::Result<Self> {
         let guard = InterruptGuard::acquire();
         let assign_cores = |replica_count| {
-            let cores = CoreAssignment::divide(&list_cores()?, replica_count);
-            anyhow::Ok(if pins { cores } else { cores.into_unpinned() })
+            let cores = CoreAssignment::divide_cores(&list_cores()?, replica_count);
+            anyhow::Ok(if pins_cores { cores } else { cores.into_unpinned() })
         };
         let (directory, temporary_directory) = match source {
             ClusterSource::Existing(path) => (ClusterDirectory::new(path), None),

@@ -15,7 +15,7 @@ pub struct CoreAssignment {
 impl CoreAssignment {
     /// Gives each replica an equal share of `cores`, and the generator the rest: at least one.
     /// With too few cores for that, nothing is pinned.
-    pub fn divide(cores: &[usize], replica_count: usize) -> Self {
+    pub fn divide_cores(cores: &[usize], replica_count: usize) -> Self {
         let share = cores.len().saturating_sub(1) / replica_count;
         if share == 0 {
             return Self::create_unpinned(cores.len());
@@ -63,20 +63,20 @@ pub fn pin_thread(cores: &[usize]) {
 mod tests {
     use super::*;
 
-    fn divide_cores(core_count: usize) -> CoreAssignment {
-        CoreAssignment::divide(&Vec::from_iter(0..core_count), 10)
+    fn divide_among_ten_replicas(core_count: usize) -> CoreAssignment {
+        CoreAssignment::divide_cores(&Vec::from_iter(0..core_count), 10)
     }
 
     #[test]
     fn generator_gets_the_remaining_cores() {
-        let assignment = divide_cores(32);
+        let assignment = divide_among_ten_replicas(32);
         assert_eq!(assignment.replicas[9], [27, 28, 29]);
         assert_eq!((assignment.generator, assignment.replica_core_count), (vec![30, 31], 30));
-        assert_eq!(divide_cores(30).generator.len(), 10);
+        assert_eq!(divide_among_ten_replicas(30).generator.len(), 10);
     }
 
     #[test]
     fn nothing_is_pinned_on_too_few_cores() {
-        assert_eq!(divide_cores(10), CoreAssignment::create_unpinned(10));
+        assert_eq!(divide_among_ten_replicas(10), CoreAssignment::create_unpinned(10));
     }
 }

@@ -1,7 +1,7 @@
 //! Runs a workload against a cluster, injects its faults, checks the history and reports.
 //!
-//! [`Bench::prepare`] gives a cluster that is ready, [`Bench::run`] measures it, and
-//! [`UncheckedReport::check`] checks the history. Drop the [`Bench`] before the check, so that the
+//! [`Bench::prepare`] gives a cluster that is ready, [`Bench::run_load`] measures it, and
+//! [`UncheckedReport::check_history`] checks it. Drop the [`Bench`] before the check, so that the
 //! checker has all cores.
 
 mod capacity;

@@ -7,7 +7,6 @@ use selex_client::{Client, ClientOptions, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
 use selex_operations::RemoteCluster;
 use selex_types::Sequence;
-use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct ClusterArgument {
@@ -76,17 +75,31 @@ impl AdministratorArguments {
         Ok(RemoteCluster::connect(&config, &key)
             .with_timeout(Duration::from_secs(self.timeout.into())))
     }
+}
 
+/// For commands that write one checkpoint to a directory.
+#[derive(clap::Args)]
+pub struct CheckpointArguments {
+    #[command(flatten)]
+    pub administrator: AdministratorArguments,
+    /// The directory to create
+    #[arg(long, value_name = "DIR")]
+    pub output: PathBuf,
+    /// Wait for a checkpoint that includes the request with this sequence number [default: the
+    /// latest that the replicas report]
+    #[arg(long, value_name = "SEQUENCE")]
+    min_sequence: Option<Sequence>,
+}
+
+impl CheckpointArguments {
     /// Returns `min_sequence`, or by default the highest sequence that f + 1 replicas report.
-    pub async fn resolve_min_sequence(
-        &self,
-        min_sequence: Option<Sequence>,
-    ) -> anyhow::Result<Sequence> {
+    pub async fn resolve_min_sequence(&self) -> anyhow::Result<Sequence> {
         const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-        if let Some(sequence) = min_sequence {
+        if let Some(sequence) = self.min_sequence {
             return Ok(sequence);
         }
-        let connection = Connection::open(self.cluster.get_directory(), STATUS_TIMEOUT)?;
+        let directory = self.administrator.cluster.get_directory();
+        let connection = Connection::open(directory, STATUS_TIMEOUT)?;
         Ok(connection.client.get_cluster_status(STATUS_TIMEOUT).await.applied_sequence)
     }
 }
@@ -120,25 +133,4 @@ impl Drop for Connection {
             );
         }
     }
-}
-
-/// Runs an asynchronous command on the calling thread.
-pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
-}
-
-/// Runs a command that may block the calling thread, with other threads for its tasks. On SIGINT or
-/// SIGTERM it drops the command, so that its temporary files are removed, and returns `None`.
-pub fn block_on_until_signal<T>(
-    command: impl Future<Output = anyhow::Result<T>>,
-) -> anyhow::Result<Option<T>> {
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
-        tokio::select! {
-            result = command => result.map(Some),
-            _ = interrupt.recv() => Ok(None),
-            _ = terminate.recv() => Ok(None),
-        }
-    })
 }

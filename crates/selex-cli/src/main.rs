@@ -5,6 +5,7 @@ mod commands;
 mod connection;
 mod import;
 mod progress;
+mod runtime;
 mod topology;
 
 use std::io::IsTerminal;
@@ -32,7 +33,7 @@ fn main() -> ExitCode {
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .init();
-    match arguments.command.run() {
+    match arguments.command.run_command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -71,7 +71,7 @@ impl Client {
         });
         let (commands, receiver) = mpsc::unbounded_channel();
         let endpoint = Endpoint::new(cluster, options.administrator_key.as_ref());
-        tokio::spawn(Driver::new(endpoint, shared.clone()).run(receiver));
+        tokio::spawn(Driver::new(endpoint, shared.clone()).handle_commands(receiver));
         tokio::spawn(crate::refresh::follow_membership(commands.downgrade(), shared.clone()));
         Self { commands, shared, timeout: options.timeout, cluster }
     }

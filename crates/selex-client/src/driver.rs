@@ -78,7 +78,7 @@ impl Driver {
     }
 
     /// Runs until the last client handle is dropped.
-    pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+    pub async fn handle_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let mut batch = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(IDLE_SLEEP));
         loop {

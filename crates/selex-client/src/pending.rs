@@ -150,7 +150,7 @@ impl Pending {
         }
     }
 
-    pub fn finish(self, result: CallResult) {
+    pub fn notify_waiters(self, result: CallResult) {
         // Release the number first, so that the caller's next request acknowledges it.
         drop(self.request);
         for waiter in self.waiters {

@@ -60,7 +60,7 @@ mod tests {
         let request =
             "POST / HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 9\r\n\r\n{";
         socket.write_all(request.as_bytes()).await.unwrap();
-        tokio::spawn(server.serve(std::future::pending()));
+        tokio::spawn(server.serve_until(std::future::pending()));
         let mut response = String::new();
         socket.read_to_string(&mut response).await.unwrap();
         assert!(response.starts_with("HTTP/1.1 408") && response.contains("body_timeout"));

@@ -126,7 +126,7 @@ async fn call_operation(
     })?;
     match headers.get("idempotency-key") {
         Some(key) if (1..=MAX_KEY_BYTES).contains(&key.len()) => {
-            gateway.idempotent_calls.call(key.as_bytes(), payload, gateway.timeout).await
+            gateway.idempotent_calls.call_with_key(key.as_bytes(), payload, gateway.timeout).await
         }
         Some(key) => Err(ErrorCode::Invalid.with_message(format!(
             "Idempotency-Key has {} bytes; expected 1 to {MAX_KEY_BYTES}",

@@ -44,14 +44,14 @@ impl Server {
     pub async fn serve_until_signal(self) -> std::io::Result<()> {
         let (first_signal, second_signal) = (wait_for_signals(1)?, wait_for_signals(2)?);
         tokio::select! {
-            () = self.serve(first_signal) => {}
+            () = self.serve_until(first_signal) => {}
             () = second_signal => {}
         }
         Ok(())
     }
 
     /// Serves until `shutdown` completes and the requests in progress are answered.
-    pub async fn serve(mut self, shutdown: impl Future<Output = ()>) {
+    pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) {
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
         // `axum::serve` gives hyper no timer, and so has no header timeout.
@@ -102,7 +102,7 @@ mod tests {
         let mut socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
         let started_at = tokio::time::Instant::now();
         socket.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
-        tokio::spawn(server.serve(std::future::pending()));
+        tokio::spawn(server.serve_until(std::future::pending()));
         // A reset closes the connection too.
         let _ = socket.read_to_end(&mut Vec::new()).await;
         assert!(started_at.elapsed() >= HEADER_TIMEOUT);

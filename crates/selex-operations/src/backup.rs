@@ -71,7 +71,9 @@ impl Backup {
         let mut file = ValueReader::open(&directory.join(CHECKPOINT_FILE_NAME), CHECKPOINT_FORMAT)?;
         let trusted = select_trusted_cluster(directory, trusted)?;
         let header: CheckpointHeader = file.read_value()?;
-        header.verify(trusted.id, &trusted.membership).map_err(|error| file.reject_file(error))?;
+        header
+            .verify_trust(trusted.id, &trusted.membership)
+            .map_err(|error| file.reject_file(error))?;
         let checkpoint = header.into_checkpoint(file.read_value()?);
         let checkpoint = checkpoint.map_err(|error| file.reject_file(error))?;
         Ok(Self { directory: directory.into(), cluster: trusted.id, checkpoint })

@@ -55,7 +55,7 @@ impl CheckpointHeader {
     /// Checks that f + 1 members of `trusted` signed the manifest, so that a correct replica
     /// computed it, and that the certificate is complete under the manifest's own membership.
     /// `trusted` may therefore differ from that membership by f replacements.
-    pub fn verify(&self, cluster: ClusterId, trusted: &Membership) -> Result<(), TrustError> {
+    pub fn verify_trust(&self, cluster: ClusterId, trusted: &Membership) -> Result<(), TrustError> {
         let Self { certificate, manifest } = self;
         if manifest.compute_root() != certificate.root {
             return Err(TrustError::RootMismatch);

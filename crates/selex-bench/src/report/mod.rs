@@ -86,7 +86,7 @@ pub struct Report {
 const WHOLE_RUN: Interval = Interval { start_us: 0, end_us: u64::MAX };
 
 /// Returns 0 instead of a value that JSON cannot represent.
-fn divide(numerator: u64, denominator: u64) -> f64 {
+fn compute_ratio(numerator: u64, denominator: u64) -> f64 {
     if denominator == 0 { 0.0 } else { numerator as f64 / denominator as f64 }
 }
 
@@ -102,7 +102,8 @@ impl Report {
         let ordered_count = counters
             .get_total("ordered_request_count")
             .saturating_sub(counters.get_total("shared_write_count"));
-        let get_per_request = |name| divide(counters.get_combined_total(name), mix_count) as u64;
+        let get_per_request =
+            |name| compute_ratio(counters.get_combined_total(name), mix_count) as u64;
         let send_delays = Waits::from_durations(requests.iter().map(|sample| sample.send_delay_us));
         Self {
             workload: run.workload.name.clone(),
@@ -110,21 +111,24 @@ impl Report {
             execution: run.execution,
             pinned: run.is_pinned,
             roofline_per_s: run.roofline_per_s,
-            measured_cost_ms: divide(counters.get_total("execution_cpu_us"), execution_count) / 1e3,
+            measured_cost_ms: compute_ratio(
+                counters.get_total("execution_cpu_us"),
+                execution_count,
+            ) / 1e3,
             sent_count: requests.len() as u64,
             accepted_count,
             unanswered_count: requests.len() as u64 - accepted_count,
             check: CheckReport::default(),
             errors: recording.errors.clone(),
-            executions_per_request: divide(execution_count, mix_count),
-            cross_object_share: divide(
+            executions_per_request: compute_ratio(execution_count, mix_count),
+            cross_object_share: compute_ratio(
                 counters.get_total("cross_object_request_count"),
                 ordered_count,
             ),
             network_bytes_per_request: get_per_request("network_sent_bytes"),
             disk_bytes_per_request: get_per_request("disk_written_bytes"),
             capacity: recording.capacity,
-            polled_share: divide(recording.polled_count, accepted_count),
+            polled_share: compute_ratio(recording.polled_count, accepted_count),
             wrong_answer_count: recording.wrong_answer_count,
             send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
             generator_cpu_s: convert_to_s(recording.generator_cpu_us),

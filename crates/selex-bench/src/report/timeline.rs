@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::counters::CounterTotals;
-use super::{Recovery, Waits, divide};
+use super::{Recovery, Waits, compute_ratio};
 use crate::recording::{
     Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, convert_to_s,
     convert_to_us,
@@ -98,7 +98,7 @@ impl PhaseReport {
             p99_ms: waits.get_quantile_ms(0.99),
             p999_ms: waits.get_quantile_ms(0.999),
             max_ms: waits.get_max_ms(),
-            refused_share: divide(refused_count, offered_count),
+            refused_share: compute_ratio(refused_count, offered_count),
             cold_p99_ms: cold.get_quantile_ms(0.99),
         }
     }

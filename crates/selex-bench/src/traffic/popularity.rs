@@ -28,8 +28,8 @@ impl<'a> Popularity<'a> {
             zipf: Zipf::new(portfolio_count as f64, phase.zipf_exponent)
                 .expect("the workload was validated"),
             period_index,
-            popular: Permutation::draw(portfolio_count, &mut random),
-            hot: Permutation::draw(portfolio_count, &mut random),
+            popular: Permutation::draw_random(portfolio_count, &mut random),
+            hot: Permutation::draw_random(portfolio_count, &mut random),
         }
     }
 
@@ -47,17 +47,19 @@ impl<'a> Popularity<'a> {
     pub fn draw_portfolios(&self, count: usize, random: &mut impl Rng) -> Vec<u64> {
         let mut portfolios = Vec::with_capacity(count);
         if random.random_bool(self.phase.hot_share) {
-            portfolios.push(self.hot.apply(random.random_range(0..self.phase.hot_portfolio_count)));
+            portfolios.push(
+                self.hot.get_portfolio(random.random_range(0..self.phase.hot_portfolio_count)),
+            );
         }
         while portfolios.len() < count.min(self.portfolio_count as usize) {
             let mut rank = 0;
             for _ in 0..MAX_REDRAW_COUNT {
                 rank = random.sample(self.zipf) as u64 - 1;
-                if !portfolios.contains(&self.popular.apply(rank)) {
+                if !portfolios.contains(&self.popular.get_portfolio(rank)) {
                     break;
                 }
             }
-            let candidates = (rank..).map(|rank| self.popular.apply(rank));
+            let candidates = (rank..).map(|rank| self.popular.get_portfolio(rank));
             portfolios.extend({ candidates }.find(|portfolio| !portfolios.contains(portfolio)));
         }
         portfolios
@@ -65,7 +67,7 @@ impl<'a> Popularity<'a> {
 
     /// Returns whether `portfolio` is hot, whichever way it was drawn.
     pub fn is_hot(&self, portfolio: u64) -> bool {
-        self.hot.invert(portfolio) < self.phase.hot_portfolio_count
+        self.hot.get_rank(portfolio) < self.phase.hot_portfolio_count
     }
 }
 
@@ -79,7 +81,7 @@ struct Permutation {
 
 impl Permutation {
     /// `modulus` is below 2^32, so that products fit in 64 bits.
-    fn draw(modulus: u64, random: &mut impl Rng) -> Self {
+    fn draw_random(modulus: u64, random: &mut impl Rng) -> Self {
         loop {
             let factor = random.random_range(1..=modulus);
             let bezout = num_integer::Integer::extended_gcd(&(factor as i64), &(modulus as i64));
@@ -95,11 +97,11 @@ impl Permutation {
         }
     }
 
-    fn apply(&self, rank: u64) -> u64 {
+    fn get_portfolio(&self, rank: u64) -> u64 {
         (rank % self.modulus * self.factor + self.offset) % self.modulus
     }
 
-    fn invert(&self, portfolio: u64) -> u64 {
+    fn get_rank(&self, portfolio: u64) -> u64 {
         (portfolio + self.modulus - self.offset) % self.modulus * self.inverse_factor % self.modulus
     }
 }

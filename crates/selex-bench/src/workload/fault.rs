@@ -88,7 +88,7 @@ impl Workload {
             let highest = fault.replicas.iter().map(|replica| replica.index()).max().unwrap_or(0);
             let expected = format!("replicas below {replica_count}, the size of the cluster");
             let section = Section(format!("fault.{index}"));
-            section.require(highest < replica_count, "replicas", highest, expected)?;
+            section.check_value(highest < replica_count, "replicas", highest, expected)?;
         }
         let mut faults = self.faults.clone();
         if let Some(random) = self.random_faults {

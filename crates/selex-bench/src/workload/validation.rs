@@ -14,7 +14,7 @@ const MAX_DURATION_S: f64 = 86_400.0;
 pub(super) struct Section(pub String);
 
 impl Section {
-    pub(super) fn require(
+    pub(super) fn check_value(
         &self,
         is_valid: bool,
         key: &str,
@@ -38,7 +38,7 @@ impl Section {
         range: RangeInclusive<T>,
     ) -> Result<(), WorkloadError> {
         let expected = format!("a value from {:?} to {:?}", range.start(), range.end());
-        self.require(range.contains(&value), key, value, expected)
+        self.check_value(range.contains(&value), key, value, expected)
     }
 }
 
@@ -48,7 +48,7 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<(), WorkloadError
     let (cost, max_cost_ms) = (workload.cost, f64::from(MAX_REQUEST_COST_US) / 1000.0);
     root.require_range("cost.min_ms", cost.min_ms, 0.0..=max_cost_ms)?;
     root.require_range("cost.max_ms", cost.max_ms, cost.min_ms..=max_cost_ms)?;
-    root.require(!workload.phases.is_empty(), "phase", &workload.phases, "at least one phase")?;
+    root.check_value(!workload.phases.is_empty(), "phase", &workload.phases, "at least one phase")?;
     for (index, phase) in workload.phases.iter().enumerate() {
         let section = Section(format!("phase.{index}"));
         validate_arrivals(&section, phase, cost.get_mean_ms())?;
@@ -70,10 +70,15 @@ fn validate_arrivals(section: &Section, phase: &Phase, cost_ms: f64) -> Result<(
     match (phase.load, phase.rate) {
         (Some(load), None) => {
             section.require_range("load", load, 0.0..=100.0)?;
-            section.require(cost_ms > 0.0, "load", load, "rate instead, since the cost is 0")?;
+            section.check_value(
+                cost_ms > 0.0,
+                "load",
+                load,
+                "rate instead, since the cost is 0",
+            )?;
         }
         (None, Some(rate)) => section.require_range("rate", rate, 0.0..=1e7)?,
-        values => section.require(false, "(load, rate)", values, "exactly one of the two")?,
+        values => section.check_value(false, "(load, rate)", values, "exactly one of the two")?,
     }
     section.require_range("burst_factor", phase.burst_factor, 0.0..=1000.0)?;
     section.require_range("burst_period_ms", phase.burst_period_ms, 1.0..=MAX_DURATION_S * 1e3)?;
@@ -99,10 +104,10 @@ fn validate_requests(
     section.require_range("group_size_max", phase.group_size_max, group_sizes)?;
     phase.mix.values().try_for_each(|&weight| section.require_range("mix", weight, 0.0..=1e6))?;
     let total_weight: f64 = phase.mix.values().sum();
-    section.require(total_weight > 0.0, "mix", &phase.mix, "at least one value above 0")?;
+    section.check_value(total_weight > 0.0, "mix", &phase.mix, "at least one value above 0")?;
     let min_count = 1 + u64::from(has_groups || has_operation(MixOperation::TransferPosition));
     let expected = format!("at least {min_count} for the mix of {}", section.0);
-    Section("state".into()).require(
+    Section("state".into()).check_value(
         portfolio_count >= min_count,
         "portfolio_count",
         portfolio_count,
@@ -117,5 +122,5 @@ fn validate_fault(section: &Section, fault: &Fault, duration_s: f64) -> Result<(
     let is_distinct =
         (1..replicas.len()).all(|index| !replicas[..index].contains(&replicas[index]));
     let is_valid = !replicas.is_empty() && is_distinct;
-    section.require(is_valid, "replicas", replicas, "one or more distinct replicas")
+    section.check_value(is_valid, "replicas", replicas, "one or more distinct replicas")
 }

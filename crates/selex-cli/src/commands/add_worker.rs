@@ -26,7 +26,7 @@ pub struct Arguments {
     public_key: Option<PublicKey>,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { cluster, replica, address, metrics_address, public_key } = arguments;
     let directory = cluster.get_directory();
     let mut replica_settings = directory.load_replica(replica)?;

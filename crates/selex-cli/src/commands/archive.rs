@@ -6,7 +6,8 @@ use std::time::Duration;
 use selex_operations::{Archiver, OperationError};
 use selex_types::Sequence;
 
-use crate::connection::{AdministratorArguments, block_on_until_signal};
+use crate::connection::AdministratorArguments;
+use crate::runtime::block_on_until_signal;
 
 /// Replicas retain history for a few checkpoints at least, and cut about one a second.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,7 +24,9 @@ pub struct Arguments {
     until_sequence: Option<Sequence>,
 }
 
-pub fn run(Arguments { administrator, output, until_sequence }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(
+    Arguments { administrator, output, until_sequence }: Arguments,
+) -> anyhow::Result<()> {
     let mut archiver = None;
     block_on_until_signal(async {
         let archiver = archiver.insert(Archiver::open(&administrator.connect()?, &output).await?);

@@ -24,7 +24,7 @@ pub struct Arguments {
     scratch_directory: Option<PathBuf>,
 }
 
-pub fn run(
+pub fn run_command(
     Arguments { archive, source, backup, scratch_directory }: Arguments,
 ) -> anyhow::Result<()> {
     let (trusted, progress) = (source.load_cluster()?, Progress::new("files"));

@@ -92,7 +92,7 @@ struct ExistingArguments {
     merge: Vec<PathBuf>,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let options = arguments.create_options()?;
     let print_progress = |progress: Progress| match &progress {
         Progress::Second(second)
@@ -110,9 +110,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return report.ensure_success();
     }
     let unchecked = match (arguments.find_capacity, merge.is_empty()) {
-        (true, _) => bench.run(Load::CapacitySearch)?,
-        (false, true) => bench.run(Load::Phases)?,
-        (false, false) => bench.merge(merge)?,
+        (true, _) => bench.run_load(Load::CapacitySearch)?,
+        (false, true) => bench.run_load(Load::Phases)?,
+        (false, false) => bench.merge_histories(merge)?,
     };
     drop(bench);
     check_and_print(unchecked, &options)
@@ -121,7 +121,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 /// Checks the history, saves the report and prints its summary. Fails unless the run succeeded.
 pub fn check_and_print(unchecked: UncheckedReport, options: &BenchOptions) -> anyhow::Result<()> {
     eprintln!("checking the history");
-    let report = with_progress_bar(|report_progress| unchecked.check(options, report_progress))?;
+    let report =
+        with_progress_bar(|report_progress| unchecked.check_history(options, report_progress))?;
     println!("{report}");
     report.ensure_success()
 }

@@ -3,7 +3,8 @@
 use selex_margin::{Operation, PriceUpdate, Reply};
 use serde_json::Value;
 
-use crate::connection::{CallerArguments, ClusterArgument, block_on};
+use crate::connection::{CallerArguments, ClusterArgument};
+use crate::runtime::block_on;
 
 /// Without --as or --key-file, it calls as `clearing-house-0`, or as `prices` for update_prices.
 #[derive(clap::Args)]
@@ -128,7 +129,7 @@ impl From<OperationArguments> for Operation {
     }
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let operation = Operation::from(arguments.operation);
     let default_name = match operation {
         Operation::UpdatePrices { .. } => "prices",

@@ -41,7 +41,7 @@ impl CheckArguments {
     }
 }
 
-pub fn run(Arguments { histories, json, check }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(Arguments { histories, json, check }: Arguments) -> anyhow::Result<()> {
     let options = check.to_options();
     let report = with_progress_bar(|progress| check_histories(&histories, &options, progress))?;
     if json {

@@ -8,7 +8,8 @@ use selex_config::{ADMINISTRATOR_NAME, ClientKey, check_client_name};
 use selex_margin::{ROLES, StandardClient};
 use selex_types::{AdminCommand, ClientId, ClientProfile, PublicKey, SecretKey};
 
-use crate::connection::{CallerArguments, ClusterArgument, block_on};
+use crate::connection::{CallerArguments, ClusterArgument};
+use crate::runtime::block_on;
 
 /// Without --as or --key-file, it calls as `administrator`.
 #[derive(clap::Args)]
@@ -128,7 +129,7 @@ impl NewKey {
     }
 }
 
-pub fn run(Arguments { change }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(Arguments { change }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let (Change::Add { target, .. } | Change::Revoke { target } | Change::Rekey { target, .. }) =
             &change;

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use selex_client::{Client, ClientOptions};
 use selex_gateway::Dashboard;
 
-use crate::connection::{ClusterArgument, block_on};
+use crate::connection::ClusterArgument;
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,7 +17,7 @@ pub struct Arguments {
     listen: SocketAddr,
 }
 
-pub fn run(Arguments { cluster, listen }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(Arguments { cluster, listen }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let client = Client::open(cluster.get_directory().path(), ClientOptions::default())?;
         let server = Dashboard::bind(client, listen).await?;

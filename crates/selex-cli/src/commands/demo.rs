@@ -30,7 +30,7 @@ pub struct Arguments {
     keep_running: bool,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let report_directory = tempfile::tempdir()?;
     let options = create_options(report_directory.path())?;
     let print_progress = |progress: Progress| println!("{progress}");
@@ -40,7 +40,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let mut bench = Bench::prepare(&options, true, &print_progress)?;
     serve_dashboard(bench.connection())?;
-    let unchecked = bench.run(Load::Phases)?;
+    let unchecked = bench.run_load(Load::Phases)?;
     // The check takes seconds. Holding the cluster through it defers Ctrl-C until all is deleted.
     check_and_print(unchecked, &options)?;
     println!("Every request was answered, and every answer equals that of a serial execution.");
@@ -82,7 +82,7 @@ fn serve_dashboard(connection: &Connection) -> anyhow::Result<()> {
     let binding = Dashboard::bind(connection.client.clone(), (Ipv4Addr::LOCALHOST, 0).into());
     let server = connection.runtime.block_on(binding)?;
     println!("status page: http://{}/", server.local_address());
-    connection.runtime.spawn(server.serve(std::future::pending()));
+    connection.runtime.spawn(server.serve_until(std::future::pending()));
     Ok(())
 }
 

@@ -8,7 +8,8 @@ use clap::value_parser;
 use selex_client::{Client, ClientOptions};
 use selex_gateway::{Gateway, GatewayOptions, Token};
 
-use crate::connection::{ClusterArgument, block_on};
+use crate::connection::ClusterArgument;
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,7 +38,7 @@ pub struct Arguments {
     retention_memory: u32,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let directory = arguments.cluster.get_directory();
         let client = Client::open(directory.path(), ClientOptions::default())?;

@@ -38,7 +38,7 @@ pub struct Arguments {
     execution: ExecutionMode,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let topology = arguments.topology.create_topology()?;
     let directory = arguments.cluster.get_directory();
     let (firm_count, portfolio_count, load_command) = if let Some(source) = &arguments.import {

@@ -15,7 +15,7 @@ pub struct Arguments {
     client: Option<ClientId>,
 }
 
-pub fn run(Arguments { path, client }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(Arguments { path, client }: Arguments) -> anyhow::Result<()> {
     ensure!(!path.exists(), "{} exists; a key is never overwritten", path.display());
     let key = SecretKey::generate();
     let public_key = key.public_key();

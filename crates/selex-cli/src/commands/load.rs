@@ -38,7 +38,7 @@ pub struct Arguments {
     source: SourceArgument,
 }
 
-pub fn run(
+pub fn run_command(
     Arguments { cluster, replica, worker, data_directory, backup, import, source }: Arguments,
 ) -> anyhow::Result<()> {
     let (directory, process) = (cluster.get_directory(), ProcessId { replica, worker });

@@ -1,4 +1,4 @@
-//! One module per command, each with an `Arguments` type and a `run` function.
+//! One module per command, with its arguments and a `run_command` function.
 
 mod add_worker;
 mod archive;
@@ -21,6 +21,8 @@ mod status;
 mod up;
 
 use selex_margin::create_service;
+
+use crate::connection::CheckpointArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -55,9 +57,9 @@ pub enum Command {
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory
-    Backup(backup::Arguments),
+    Backup(CheckpointArguments),
     /// Write the state at one verified checkpoint as CSV files, which `init --import` reads
-    Export(export::Arguments),
+    Export(CheckpointArguments),
     /// Create a new cluster from a backup
     Restore(restore::Arguments),
     /// Follow the order, and write requests and outcomes to verifiable files
@@ -69,29 +71,29 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run_command(self) -> anyhow::Result<()> {
         match self {
-            Self::Demo(arguments) => demo::run(arguments),
-            Self::Init(arguments) => init::run(arguments),
-            Self::Up(arguments) => up::run(arguments),
-            Self::Call(arguments) => call::run(arguments),
-            Self::Status(arguments) => status::run(arguments),
-            Self::Gateway(arguments) => gateway::run(arguments),
-            Self::Dashboard(arguments) => dashboard::run(arguments),
-            Self::Bench(arguments) => bench::run(*arguments),
-            Self::Check(arguments) => check::run(arguments),
+            Self::Demo(arguments) => demo::run_command(arguments),
+            Self::Init(arguments) => init::run_command(arguments),
+            Self::Up(arguments) => up::run_command(arguments),
+            Self::Call(arguments) => call::run_command(arguments),
+            Self::Status(arguments) => status::run_command(arguments),
+            Self::Gateway(arguments) => gateway::run_command(arguments),
+            Self::Dashboard(arguments) => dashboard::run_command(arguments),
+            Self::Bench(arguments) => bench::run_command(*arguments),
+            Self::Check(arguments) => check::run_command(arguments),
             Self::Replica(arguments) => selex_replica::run_replica(arguments, create_service),
             Self::Worker(arguments) => selex_replica::run_worker(arguments, create_service),
-            Self::Load(arguments) => load::run(arguments),
-            Self::Replace(arguments) => replace::run(arguments),
-            Self::AddWorker(arguments) => add_worker::run(arguments),
-            Self::Client(arguments) => client::run(arguments),
-            Self::Export(arguments) => export::run(arguments),
-            Self::Backup(arguments) => backup::run(arguments),
-            Self::Restore(arguments) => restore::run(arguments),
-            Self::Archive(arguments) => archive::run(arguments),
-            Self::Audit(arguments) => audit::run(arguments),
-            Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Load(arguments) => load::run_command(arguments),
+            Self::Replace(arguments) => replace::run_command(arguments),
+            Self::AddWorker(arguments) => add_worker::run_command(arguments),
+            Self::Client(arguments) => client::run_command(arguments),
+            Self::Export(arguments) => export::run_command(arguments),
+            Self::Backup(arguments) => backup::run_command(arguments),
+            Self::Restore(arguments) => restore::run_command(arguments),
+            Self::Archive(arguments) => archive::run_command(arguments),
+            Self::Audit(arguments) => audit::run_command(arguments),
+            Self::Keygen(arguments) => keygen::run_command(arguments),
         }
     }
 }

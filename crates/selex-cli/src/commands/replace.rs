@@ -12,7 +12,8 @@ use selex_config::{ADMINISTRATOR_NAME, ClusterConfig, ClusterDirectory, read_tom
 use selex_replica::{StagingDirectory, Topology};
 use selex_types::{AdminCommand, Member, Membership, ReplicaId};
 
-use crate::connection::{CallerArguments, ClusterArgument, Connection, block_on};
+use crate::connection::{CallerArguments, ClusterArgument, Connection};
+use crate::runtime::block_on;
 
 const MEMBER_FILE_NAME: &str = "member.toml";
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,7 +39,7 @@ pub struct Arguments {
     workers: usize,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let directory = arguments.cluster.get_directory();
         let (connection, identity) = arguments.caller.connect(directory, ADMINISTRATOR_NAME)?;

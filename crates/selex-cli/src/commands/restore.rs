@@ -44,7 +44,9 @@ impl SourceArgument {
     }
 }
 
-pub fn run(Arguments { backup, cluster, source, topology }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(
+    Arguments { backup, cluster, source, topology }: Arguments,
+) -> anyhow::Result<()> {
     let (backup, topology) = (source.open_backup(&backup)?, topology.create_topology()?);
     let (directory, key_source) = (cluster.get_directory(), source.get_directory());
     let progress = Progress::new("objects");

@@ -7,7 +7,8 @@ use comfy_table::{Table, presets};
 use selex_client::{ClusterStatus, ReplicaReport};
 use selex_types::{Height, Timestamp};
 
-use crate::connection::{ClusterArgument, Connection, block_on};
+use crate::connection::{ClusterArgument, Connection};
+use crate::runtime::block_on;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const COLUMN_NAMES: [&str; 10] = [
@@ -33,7 +34,7 @@ pub struct Arguments {
 }
 
 /// Fails, after printing, if the cluster has no quorum.
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let connection = Connection::open(arguments.cluster.get_directory(), QUERY_TIMEOUT)?;
         let status = connection.client.get_cluster_status(QUERY_TIMEOUT).await;

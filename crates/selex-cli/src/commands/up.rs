@@ -22,7 +22,7 @@ pub struct Arguments {
 
 /// A process that ends during the start fails the command. One that ends later is a fault that the
 /// cluster may tolerate, so it is only reported.
-pub fn run(Arguments { cluster, enable_fault_injection }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(Arguments { cluster, enable_fault_injection }: Arguments) -> anyhow::Result<()> {
     let _guard = InterruptGuard::acquire();
     let options = LocalClusterOptions { enable_fault_injection, ..LocalClusterOptions::default() };
     let mut cluster = LocalCluster::start(cluster.get_directory(), options)?;

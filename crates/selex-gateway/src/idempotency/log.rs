@@ -1,33 +1,20 @@
 //! The idempotency keys on disk: numbered, append-only segment files, with group commit.
-//!
-//! A segment is a sequence of batches, each with a length, a checksum, a version and records. A
-//! batch is synced before the next is written, and each process starts a new segment. So a crash can
-//! damage only a segment's last batch, whose requests were never sent. Zeros follow the last batch.
 
 use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use selex_filesystem::{lock_directory, read_durable_file, sync_directory};
-use selex_types::{Digest, decode, encode};
+use selex_filesystem::{lock_directory, read_durable_file};
 use tokio::sync::oneshot;
 
+use super::segment::{Segment, encode_batch, list_segments, read_segment};
 use super::table::Record;
 use crate::StartError;
 
-const VERSION: u8 = 1;
-/// Marks the start of a batch, so that intact batches can be found behind a damaged one.
-const MAGIC: &[u8; 4] = b"sxik";
-const MAX_SEGMENT_BYTES: u64 = 64 << 20;
-/// A segment grows by this many zeros at a time, which later batches overwrite. Their syncs then
-/// change neither the file's length nor its extents, and so need no metadata write.
-const PREALLOCATION_BYTES: usize = 256 << 10;
 const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Completes when a record is on disk, or with the reason why it is not.
@@ -74,7 +61,7 @@ impl Log {
             .map_err(StartError::from_io(directory))?;
         let (appends, receiver) = mpsc::channel();
         let writer = Writer { directory: directory.into(), retention, segment };
-        std::thread::spawn(move || writer.run(&receiver));
+        std::thread::spawn(move || writer.write_appends(&receiver));
         Ok(Self { appends, _lock: lock })
     }
 
@@ -88,79 +75,6 @@ impl Log {
     }
 }
 
-fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
-    let mut segments = Vec::new();
-    for entry in directory.read_dir()? {
-        let path = entry?.path();
-        let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".keys"));
-        segments
-            .extend(name.and_then(|name| name.parse().ok()).map(|number| (number, path.clone())));
-    }
-    segments.sort_unstable();
-    Ok(segments)
-}
-
-fn encode_batch(records: &[&Record]) -> Bytes {
-    let body = encode(&(VERSION, records));
-    encode(&(MAGIC, Digest::of_bytes(&body), body))
-}
-
-/// Splits off the body of the batch at the start of `bytes`, if that is intact.
-fn split_batch(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (checksum, bytes) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
-    let (length, bytes) = bytes.split_first_chunk()?;
-    let (body, rest) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    (Digest::of_bytes(body).0 == *checksum).then_some((body, rest))
-}
-
-/// Returns the offset of any damage that a crash does not explain.
-fn read_segment(bytes: &[u8], recover: &mut impl FnMut(Record)) -> Result<(), usize> {
-    let mut unread = bytes;
-    while let Some((body, rest)) = split_batch(unread) {
-        let Ok((VERSION, records)) = decode::<(u8, Vec<Record>)>(body) else {
-            return Err(bytes.len() - unread.len());
-        };
-        records.into_iter().for_each(&mut *recover);
-        unread = rest;
-    }
-    let has_later_batch = (1..unread.len()).any(|offset| split_batch(&unread[offset..]).is_some());
-    if has_later_batch { Err(bytes.len() - unread.len()) } else { Ok(()) }
-}
-
-struct Segment {
-    file: File,
-    number: u64,
-    /// The length of the batches.
-    byte_count: u64,
-    /// The length of the file.
-    allocated_bytes: u64,
-    created_at: Instant,
-}
-
-impl Segment {
-    /// Also deletes the segments whose newest record is older than `retention`.
-    fn create(directory: &Path, number: u64, retention: Duration) -> io::Result<Self> {
-        for (_, path) in list_segments(directory)? {
-            if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > retention) {
-                std::fs::remove_file(path)?;
-            }
-        }
-        let file = File::create_new(directory.join(format!("{number:010}.keys")))?;
-        sync_directory(directory)?;
-        Ok(Self { file, number, byte_count: 0, allocated_bytes: 0, created_at: Instant::now() })
-    }
-
-    fn append_and_sync(&mut self, batch: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(batch, self.byte_count)?;
-        self.byte_count += batch.len() as u64;
-        if self.byte_count > self.allocated_bytes {
-            self.file.write_all_at(&vec![0; PREALLOCATION_BYTES], self.byte_count)?;
-            self.allocated_bytes = self.byte_count + PREALLOCATION_BYTES as u64;
-        }
-        self.file.sync_data()
-    }
-}
-
 struct Writer {
     directory: PathBuf,
     retention: Duration,
@@ -169,7 +83,7 @@ struct Writer {
 
 impl Writer {
     /// Stops at the first error, because a failed sync leaves the file's contents unknown.
-    fn run(mut self, appends: &mpsc::Receiver<Append>) {
+    fn write_appends(mut self, appends: &mpsc::Receiver<Append>) {
         while let Some(batch) = receive_batch(appends) {
             let records: Vec<_> = batch.iter().map(|append| &append.record).collect();
             let result =
@@ -184,9 +98,8 @@ impl Writer {
     }
 
     fn write_batch(&mut self, batch: &[u8]) -> io::Result<()> {
-        let Segment { number, byte_count, created_at, .. } = self.segment;
-        if byte_count >= MAX_SEGMENT_BYTES || created_at.elapsed() > self.retention {
-            self.segment = Segment::create(&self.directory, number + 1, self.retention)?;
+        if let Some(number) = self.segment.get_due_successor(self.retention) {
+            self.segment = Segment::create(&self.directory, number, self.retention)?;
         }
         self.segment.append_and_sync(batch)
     }
@@ -211,39 +124,6 @@ mod tests {
     use crate::idempotency::table::tests::create_record;
 
     const RETENTION: Duration = Duration::from_secs(60);
-
-    fn count_records(bytes: &[u8]) -> Result<usize, usize> {
-        let mut record_count = 0;
-        read_segment(bytes, &mut |_| record_count += 1).map(|()| record_count)
-    }
-
-    #[test]
-    fn torn_last_batch_is_ignored_and_earlier_damage_is_an_error() {
-        let batch = encode_batch(&[&create_record(1, 1)]);
-        let segment = batch.repeat(2);
-        for length in 0..=segment.len() {
-            assert_eq!(count_records(&segment[..length]), Ok(length / batch.len()));
-        }
-        for offset in 0..segment.len() {
-            let mut damaged = segment.clone();
-            damaged[offset] ^= 0x80;
-            assert_eq!(count_records(&damaged), if offset < batch.len() { Err(0) } else { Ok(1) });
-        }
-    }
-
-    #[test]
-    fn batches_survive_preallocation_and_a_torn_overwrite() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut segment = Segment::create(directory.path(), 0, RETENTION).unwrap();
-        let batch = encode_batch(&[&create_record(1, 1); 1000]);
-        let batch_count = 2 * PREALLOCATION_BYTES / batch.len();
-        (0..batch_count).for_each(|_| segment.append_and_sync(&batch).unwrap());
-        let mut bytes = std::fs::read(&list_segments(directory.path()).unwrap()[0].1).unwrap();
-        assert_eq!(count_records(&bytes), Ok(batch_count * 1000));
-        // A power loss may store the later sectors of the last batch without its first.
-        bytes[(batch_count - 1) * batch.len()..][..512].fill(0);
-        assert_eq!(count_records(&bytes), Ok((batch_count - 1) * 1000));
-    }
 
     #[test]
     fn segment_that_cannot_be_synced_is_not_recovered() {

@@ -5,6 +5,7 @@
 //! response is on disk. So after a crash, either the log has the response or the cluster does.
 
 mod log;
+mod segment;
 mod table;
 
 use std::sync::Arc;
@@ -49,7 +50,7 @@ impl IdempotentCalls {
         Ok(Arc::new(Self { client, identity, retention, max_retained_bytes, log, table }))
     }
 
-    pub async fn call(
+    pub async fn call_with_key(
         self: &Arc<Self>,
         key: &[u8],
         payload: Bytes,

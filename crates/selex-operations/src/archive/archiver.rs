@@ -179,7 +179,7 @@ async fn start_archive(
 fn resume_archive(cluster: &RemoteCluster, last_path: &Path) -> Result<HistoryPosition> {
     let header = HistoryReader::open(last_path)?.header;
     let membership = header.checkpoint.membership();
-    let result = header.checkpoint.verify(cluster.id(), membership);
+    let result = header.checkpoint.verify_trust(cluster.id(), membership);
     result.map_err(|error| OperationError::invalid_file(last_path, error))?;
     cluster.adopt_membership(membership);
     Ok(header.get_end())

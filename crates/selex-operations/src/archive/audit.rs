@@ -41,7 +41,7 @@ pub fn audit_archive(
     let mut position = base;
     for (done_count, path) in (1..).zip(&paths) {
         let mut reader = HistoryReader::open(path)?;
-        let result = reader.header.checkpoint.verify(id, &membership);
+        let result = reader.header.checkpoint.verify_trust(id, &membership);
         result.map_err(|error| OperationError::invalid_file(path, error))?;
         while reader.read_record()?.is_some() {}
         check_continuity(position, reader.header.base, path)?;

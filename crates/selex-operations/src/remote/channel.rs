@@ -40,7 +40,10 @@ impl<Response: Send + 'static> Channel<Response> {
     }
 
     /// Returns `None` after a timeout or a disconnection.
-    pub async fn call(&self, encode_request: impl FnOnce(u64) -> Bytes) -> Option<Response> {
+    pub async fn send_request(
+        &self,
+        encode_request: impl FnOnce(u64) -> Bytes,
+    ) -> Option<Response> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let (sender, receiver) = oneshot::channel();
         {

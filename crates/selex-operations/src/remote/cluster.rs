@@ -87,7 +87,7 @@ impl RemoteCluster {
         query: Query,
     ) -> Option<QueryResponse> {
         let channel = self.coordinators.read().channels.get(replica.index())?.clone();
-        channel.call(|query_id| encode(&ClientMessage::Query { query_id, query })).await
+        channel.send_request(|query_id| encode(&ClientMessage::Query { query_id, query })).await
     }
 
     /// Asks all replicas for their stable checkpoints, and waits for 2f + 1 responses or for the
@@ -115,7 +115,7 @@ impl RemoteCluster {
         let response_count = headers.len();
         headers.sort_by_key(|header| header.manifest.position.height);
         let is_valid = |header: &CheckpointHeader| {
-            response_count >= quorums.weak() && header.verify(self.id, &trusted).is_ok()
+            response_count >= quorums.weak() && header.verify_trust(self.id, &trusted).is_ok()
         };
         let latest = headers.into_iter().rfind(is_valid);
         latest.iter().for_each(|header| self.adopt_membership(header.membership()));

@@ -125,7 +125,7 @@ impl ObjectFetcher {
         let channel = self.find_owner(replica, bucket).await.ok_or(())?;
         let key = entry.key();
         let request = |fetch_id| encode(&FetchMessage::Request { fetch_id, key, base: Vec::new() });
-        let delta = channel.call(request).await.flatten().ok_or(())?;
+        let delta = channel.send_request(request).await.flatten().ok_or(())?;
         let object = Object::default().apply_delta(delta).ok();
         object.filter(|object| object.digest() == entry.digest).ok_or(())
     }

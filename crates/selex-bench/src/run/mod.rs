@@ -1,13 +1,17 @@
 //! A whole benchmark: prepares a cluster, measures it, checks the history and writes the report.
 
+mod check;
+mod distributed;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use selex_checker::{CheckOptions, Header, HistoryWriter, check_histories};
+use selex_checker::{CheckOptions, Header, HistoryWriter};
 use selex_types::{Digest, ExecutionMode, Sequence, Timestamp};
 
+pub use self::check::UncheckedReport;
 use crate::Workload;
 use crate::clock::RunClock;
 use crate::cluster::{Cluster, ClusterSource};
@@ -16,10 +20,9 @@ use crate::cores::pin_thread;
 use crate::injector::Injector;
 use crate::interrupt::check_interrupt;
 use crate::measurement::{Measurement, MeasurementSetup};
-use crate::part::{Part, RunIdentity};
 use crate::progress::{Progress, ProgressHandler};
 use crate::recording::Recording;
-use crate::report::{CheckReport, Report, RunDescription, get_sibling_path};
+use crate::report::{Report, RunDescription, get_sibling_path};
 use crate::sender::RequestSender;
 use crate::share::Share;
 use crate::state::{record_final_state, record_initial_state};
@@ -27,7 +30,6 @@ use crate::state::{record_final_state, record_initial_state};
 /// Time to load the clients' keys and to read the replicas' counters before the traffic starts.
 const START_DELAY: Duration = Duration::from_millis(500);
 const HISTORY_EXTENSION: &str = "history";
-const SAMPLES_EXTENSION: &str = "samples";
 
 #[derive(Clone, Debug)]
 pub struct BenchOptions {
@@ -55,14 +57,6 @@ pub struct Bench<'a> {
     cluster: Cluster,
     start_sequence: Sequence,
     roofline_per_s: f64,
-}
-
-/// A report whose history has not been checked yet.
-pub struct UncheckedReport {
-    report: Report,
-    histories: Vec<PathBuf>,
-    /// The requests that read the final state back, if it was recorded.
-    read_back_count: Option<u64>,
 }
 
 /// What a measurement sends.
@@ -136,7 +130,7 @@ impl<'a> Bench<'a> {
     }
 
     /// Sends all traffic from this process.
-    pub fn run(&mut self, load: Load) -> anyhow::Result<UncheckedReport> {
+    pub fn run_load(&mut self, load: Load) -> anyhow::Result<UncheckedReport> {
         let mut history = self.create_history()?;
         if self.start_sequence != Sequence(0) && self.options.earlier_histories.is_empty() {
             self.report_stage("recording the objects that earlier requests changed");
@@ -145,61 +139,12 @@ impl<'a> Bench<'a> {
         }
         let clock = RunClock::new(Timestamp::now() + START_DELAY);
         let sender = self.create_sender(clock)?;
-        let recording = self.measure(load, Share::WHOLE, clock, &sender, &mut history)?;
+        let recording = self.measure_load(load, Share::WHOLE, clock, &sender, &mut history)?;
         self.complete_history(recording, &sender, history, Vec::new())
-    }
-
-    /// Sends one share of the traffic from `start_time` on, and saves the measurements beside the
-    /// history for [`Self::merge`]. Returns the report of this share alone.
-    pub fn run_share(&mut self, share: Share, start_time: Timestamp) -> anyhow::Result<Report> {
-        let mut history = self.create_history()?;
-        let clock = RunClock::new(start_time);
-        let sender = self.create_sender(clock)?;
-        let late_by = Timestamp::now().duration_since(start_time);
-        ensure!(late_by.is_zero(), "the generator was ready {late_by:?} after its start time");
-        let recording = self.measure(Load::Phases, share, clock, &sender, &mut history)?;
-        history.finish()?;
-        let run = RunIdentity {
-            workload_digest: self.compute_workload_digest()?,
-            start_time,
-            start_sequence: self.start_sequence,
-            roofline_per_s: self.roofline_per_s,
-        };
-        let part = Part { run, share, recording };
-        part.save(&get_sibling_path(&self.options.report_path, SAMPLES_EXTENSION))?;
-        Ok(self.compute_report(&part.recording))
-    }
-
-    /// Combines the `histories` of all generators of one run with the cluster's final state.
-    pub fn merge(&mut self, histories: &[PathBuf]) -> anyhow::Result<UncheckedReport> {
-        ensure!(
-            !histories.contains(&self.get_history_path()),
-            "the merge needs its own report path"
-        );
-        let parts =
-            histories.iter().map(|path| Part::load(&path.with_extension(SAMPLES_EXTENSION)));
-        let Part { run, recording, .. } = Part::merge(parts.collect::<anyhow::Result<_>>()?)?;
-        ensure!(
-            run.workload_digest == self.compute_workload_digest()?,
-            "the generators ran another workload, seed or override than the merge was given"
-        );
-        ensure!(
-            run.start_sequence == Sequence(0) || !self.options.earlier_histories.is_empty(),
-            "the cluster had ordered {} requests before the run; pass the histories of all \
-             earlier runs with --earlier-history",
-            run.start_sequence
-        );
-        self.roofline_per_s = run.roofline_per_s;
-        let sender = self.create_sender(RunClock::new(run.start_time))?;
-        self.complete_history(recording, &sender, self.create_history()?, histories.to_vec())
     }
 
     fn report_stage(&self, text: &str) {
         (self.report_progress)(Progress::Stage(text.into()));
-    }
-
-    fn compute_workload_digest(&self) -> anyhow::Result<Digest> {
-        Ok(Digest::of_bytes(&serde_json::to_vec(&self.options.workload)?))
     }
 
     fn get_history_path(&self) -> PathBuf {
@@ -231,7 +176,7 @@ impl<'a> Bench<'a> {
     }
 
     /// Measures on a thread of its own, so that the caller's thread stays unpinned.
-    fn measure(
+    fn measure_load(
         &mut self,
         load: Load,
         share: Share,
@@ -304,29 +249,5 @@ impl<'a> Bench<'a> {
         histories.push(self.get_history_path());
         histories.extend(self.options.earlier_histories.iter().cloned());
         Ok(UncheckedReport { report, histories, read_back_count })
-    }
-}
-
-impl UncheckedReport {
-    /// Checks the histories on all cores, and saves the report.
-    pub fn check(
-        mut self,
-        options: &BenchOptions,
-        report_progress: impl Fn(u64, u64),
-    ) -> anyhow::Result<Report> {
-        let require_final_state = self.read_back_count.is_some();
-        let check_options = CheckOptions { require_final_state, ..options.check };
-        let result = check_histories(&self.histories, &check_options, report_progress)?;
-        let read_back_count = self.read_back_count.unwrap_or(0);
-        self.report.check = CheckReport {
-            checked_count: (result.checked_count + result.duplicate_count)
-                .saturating_sub(read_back_count),
-            violation_count: result.violation_count,
-            read_back_count,
-            final_object_count: result.checked_object_count,
-            violations: result.violations.iter().map(ToString::to_string).collect(),
-        };
-        self.report.save(&options.report_path)?;
-        Ok(self.report)
     }
 }

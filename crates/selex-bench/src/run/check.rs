@@ -1,0 +1,40 @@
+//! Checks the history of a finished run.
+
+use std::path::PathBuf;
+
+use selex_checker::{CheckOptions, check_histories};
+
+use super::BenchOptions;
+use crate::report::{CheckReport, Report};
+
+/// A report whose history has not been checked yet.
+pub struct UncheckedReport {
+    pub(super) report: Report,
+    pub(super) histories: Vec<PathBuf>,
+    /// The requests that read the final state back, if it was recorded.
+    pub(super) read_back_count: Option<u64>,
+}
+
+impl UncheckedReport {
+    /// Checks the histories on all cores, and saves the report.
+    pub fn check_history(
+        mut self,
+        options: &BenchOptions,
+        report_progress: impl Fn(u64, u64),
+    ) -> anyhow::Result<Report> {
+        let require_final_state = self.read_back_count.is_some();
+        let check_options = CheckOptions { require_final_state, ..options.check };
+        let result = check_histories(&self.histories, &check_options, report_progress)?;
+        let read_back_count = self.read_back_count.unwrap_or(0);
+        self.report.check = CheckReport {
+            checked_count: (result.checked_count + result.duplicate_count)
+                .saturating_sub(read_back_count),
+            violation_count: result.violation_count,
+            read_back_count,
+            final_object_count: result.checked_object_count,
+            violations: result.violations.iter().map(ToString::to_string).collect(),
+        };
+        self.report.save(&options.report_path)?;
+        Ok(self.report)
+    }
+}

@@ -1,0 +1,65 @@
+//! A run with several load generators: each sends a share, and a merge combines their histories.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use selex_types::{Digest, Sequence, Timestamp};
+
+use super::{Bench, Load, UncheckedReport};
+use crate::clock::RunClock;
+use crate::part::{Part, RunIdentity};
+use crate::report::{Report, get_sibling_path};
+use crate::share::Share;
+
+const SAMPLES_EXTENSION: &str = "samples";
+
+impl Bench<'_> {
+    /// Sends one share of the traffic from `start_time` on, and saves the measurements beside the
+    /// history for [`Self::merge_histories`]. Returns the report of this share alone.
+    pub fn run_share(&mut self, share: Share, start_time: Timestamp) -> anyhow::Result<Report> {
+        let mut history = self.create_history()?;
+        let clock = RunClock::new(start_time);
+        let sender = self.create_sender(clock)?;
+        let late_by = Timestamp::now().duration_since(start_time);
+        ensure!(late_by.is_zero(), "the generator was ready {late_by:?} after its start time");
+        let recording = self.measure_load(Load::Phases, share, clock, &sender, &mut history)?;
+        history.finish()?;
+        let run = RunIdentity {
+            workload_digest: self.compute_workload_digest()?,
+            start_time,
+            start_sequence: self.start_sequence,
+            roofline_per_s: self.roofline_per_s,
+        };
+        let part = Part { run, share, recording };
+        part.save(&get_sibling_path(&self.options.report_path, SAMPLES_EXTENSION))?;
+        Ok(self.compute_report(&part.recording))
+    }
+
+    /// Combines the `histories` of all generators of one run with the cluster's final state.
+    pub fn merge_histories(&mut self, histories: &[PathBuf]) -> anyhow::Result<UncheckedReport> {
+        ensure!(
+            !histories.contains(&self.get_history_path()),
+            "the merge needs its own report path"
+        );
+        let parts =
+            histories.iter().map(|path| Part::load(&path.with_extension(SAMPLES_EXTENSION)));
+        let Part { run, recording, .. } = Part::merge(parts.collect::<anyhow::Result<_>>()?)?;
+        ensure!(
+            run.workload_digest == self.compute_workload_digest()?,
+            "the generators ran another workload, seed or override than the merge was given"
+        );
+        ensure!(
+            run.start_sequence == Sequence(0) || !self.options.earlier_histories.is_empty(),
+            "the cluster had ordered {} requests before the run; pass the histories of all \
+             earlier runs with --earlier-history",
+            run.start_sequence
+        );
+        self.roofline_per_s = run.roofline_per_s;
+        let sender = self.create_sender(RunClock::new(run.start_time))?;
+        self.complete_history(recording, &sender, self.create_history()?, histories.to_vec())
+    }
+
+    fn compute_workload_digest(&self) -> anyhow::Result<Digest> {
+        Ok(Digest::of_bytes(&serde_json::to_vec(&self.options.workload)?))
+    }
+}

@@ -50,7 +50,12 @@ by side and stalled in the same second, in one of them 0.5 s before a replacemen
 the machine, but is not confirmed. The harness has reported slow disk syncs since then, and the stall did not recur.
 
 One further run aborted from a bug in the harness: it tried to delete a data directory that a replacement had not yet
-created, and left all replicas down. With that fixed, the same seed and schedule passed. No second party checked that fix.
+created, and left all replicas down. With that fixed, the same seed and schedule passed.
+
+A second model, which had not written the harness, reviewed that fix and found it **slightly less strict**: it accepted a
+missing directory for any replica, so a wrong path would have made a wipe do nothing, silently. It now accepts one only
+for a replacement. The same review found that the gateway's port was free for others between two gateway processes; the
+harness now holds it.
 
 ## Findings
 

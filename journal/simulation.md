@@ -39,7 +39,7 @@ None gave a wrong answer or lost data.
 | Scenario: throttled sync | A transfer restarted each second and dropped late chunks | Late chunks count; restart only when f + 1 peers lack the checkpoint, or after 10 s |
 | Scenario: overloaded object | One request past its client's blocked lane put other clients behind the whole lane | Bound each step of the pool's virtual time |
 | 1 of 841 seeds | Under loss the receipt timeout rose to 5 s and stayed, and each lost receipt of a chain cost one timeout | Query after 500 ms at most; let the average fall quickly after an outage |
-| Reading | Faulty reporters could fill every block's limit of reports | Two reports per reporter. No test covers this |
+| Reading | Faulty reporters could fill every block's limit of reports | Two reports per reporter. `report_limits.rs` fails without it |
 
 ## Errors in the checks themselves
 
@@ -52,3 +52,26 @@ None gave a wrong answer or lost data.
   connection cannot do.
 
 The first two were confirmed by running the failing seed again at its commit, with the change.
+
+## Second review of those corrections
+
+By a model that had written neither the simulation nor the corrections. Each correction had a valid reason, but four of the
+five were weaker than that reason required.
+
+| Correction | As strict as the original? | Now |
+|---|---|---|
+| Vote in the tick of a scrubber's deletion | No. The deletion exempted all of the node's claims, also of intact objects, before the worker had reported anything | It exempts only the deleted version |
+| One more checkpoint before the final checks | No. The final conditions were the same, but the two new waits added up to 60 s to the 300 s for restoration | All three waits share the 300 s. The checkpoint itself is needed, and gives pruning that much longer |
+| Damage on a stopped replica | No. It exempted every Byzantine replica, also running ones | It exempts only stopped ones |
+| Receipts at the edge of the timeout | No. It passed with a planted bug that lets the slowest replica set the timeout (184 ms against a limit of 200 ms) | A second test sends independent reads, expects no escalation as the original did, and then a wait of 80 to 110 ms. It measures 93 ms, and 183 ms with the bug |
+| The burst that was reordered | Yes, as far as can be told. It fails when the bound on the pool's virtual time is removed | Unchanged |
+
+The first versions of the two scenarios were never committed, so they were judged by their description and by planted bugs.
+With the narrower checks, seeds 0 to 1,499 passed (677,567 requests).
+
+## Decoders outside the simulation
+
+Agreement, the stores and the transport each have a `fuzzing` module with the properties of their decoders, which both a
+seeded property test and a fuzz target call. The store's and the log's inputs also get a valid checksum, since otherwise
+almost none would reach a decoder. Each new target ran for 100 s with debug assertions, no sanitizer and a limit of 64 MB per
+allocation, and found nothing: `agreement` 15.8 million inputs, `framing` 1.5 million, `store` 200,000, `margin_csv` 11,852.

@@ -76,8 +76,8 @@ fn withheld_replies_are_replaced_by_polling() {
     assert_eq!(count_escalations(&cluster), 0);
 }
 
-#[test]
-fn receipts_just_inside_the_timeout_do_not_raise_it() {
+/// Two maintainers of [`OBJECT`] delay their receipts by 60 ms. The timeout is 80 ms.
+fn start_cluster_with_late_receipts() -> Cluster {
     let mut cluster = start_cluster(3);
     for slow_replica in get_ranked(&cluster, 0..2).iter() {
         let delay = Some(60 * MILLISECOND);
@@ -86,6 +86,27 @@ fn receipts_just_inside_the_timeout_do_not_raise_it() {
             Withhold { delay, ..Withhold::drop_all(Traffic::Receipts) },
         );
     }
+    cluster
+}
+
+#[test]
+fn receipts_just_inside_the_timeout_do_not_raise_it() {
+    let mut cluster = start_cluster_with_late_receipts();
+    for _ in 0..60 {
+        cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+        cluster.run_for(80 * MILLISECOND);
+    }
+    assert_eq!(count_escalations(&cluster), 0);
+    // No replica is suspected, so the next request waits for one whole timeout.
+    cluster.crash(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+    let request = cluster.submit(CLIENT, Operation::read(OBJECT));
+    let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+    assert!((80 * MILLISECOND..110 * MILLISECOND).contains(&latency), "{latency:?}");
+}
+
+#[test]
+fn receipts_just_inside_the_timeout_demote_no_one_under_load() {
+    let mut cluster = start_cluster_with_late_receipts();
     assert!(measure_max_latency(&mut cluster, 5 * SECOND) < 400 * MILLISECOND);
     let counters = cluster.get_status(cluster.rank_replicas(OBJECT)[9]).counters;
     assert!(counters.certification_wait_us / counters.certified_request_count > 30_000);

@@ -1,0 +1,19 @@
+# Ports of local clusters
+
+## Problem
+
+CI failed with `Address already in use`. Each `selex init` probed a random range of 22,000 ports and released it. A free port
+may belong to a cluster that has not started yet, or to a stopped replica, so parallel tests could get overlapping ranges.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| A lock held for the cluster's lifetime | No process lives that long: `init` exits before the replicas start, and `replace` and `add-worker` allocate later |
+| A random 127.x.y.z per cluster | It is only unlikely to collide, works only on Linux, and changes the addresses that users see |
+| One cursor file per user, advanced under a lock | Chosen. No caller changes, and it covers tests, the example, Python, `demo` and `bench` alike |
+
+A port is allocated again only after the cursor has passed all 22,000, and then only if it is free. Processes of different
+users, or with different `TMPDIR`s, have separate cursors, which start at random.

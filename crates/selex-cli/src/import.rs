@@ -5,11 +5,13 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};
-use selex_config::{ClientKey, check_client_name};
+use selex_config::{ClientKey, ClusterDirectory, check_client_name};
 use selex_margin::{MARKET_OBJECT, Settings};
 use selex_margin_csv::{Import, ImportedClient};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
-use selex_types::{ClientId, ExecutionMode, Object, ObjectId, Parameters, SecretKey, Sequence};
+use selex_types::{
+    ClientId, ClientRecord, ExecutionMode, Object, ObjectId, Parameters, SecretKey, Sequence,
+};
 
 use crate::progress::Progress;
 
@@ -32,8 +34,14 @@ pub fn import_cluster(
     let parameters = Parameters::new(execution, import.portfolio_count(), settings.encode());
     let mut builder = ClusterBuilder::create(path, topology, parameters)?;
     let clients = std::mem::take(&mut import.clients);
-    import_objects(import, builder.loader(), builder.directory().path())?;
-    add_clients(&mut builder, clients)?;
+    let (directory, loader) = (builder.directory(), builder.loader());
+    // Creating thousands of key files takes as long as importing hundreds of megabytes.
+    let records = std::thread::scope(|scope| {
+        let records = scope.spawn(|| create_client_keys(directory, clients));
+        import_objects(import, loader, directory.path())?;
+        records.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })?;
+    records.into_iter().for_each(|(id, record)| builder.add_client(id, record, None));
     builder.finish(Sequence(0))?;
     Ok(())
 }
@@ -64,12 +72,13 @@ pub fn import_objects(
     })
 }
 
-/// Registers each client with a new key, which is saved unless the client is revoked. A client
-/// whose name is not a usable or unique file name gets `client-ID.key`.
-fn add_clients(
-    builder: &mut ClusterBuilder,
+/// Gives each client a new key, which is saved unless the client is revoked. A client whose
+/// name is not a usable or unique file name gets `client-ID.key`.
+fn create_client_keys(
+    directory: &ClusterDirectory,
     clients: BTreeMap<ClientId, ImportedClient>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<(ClientId, ClientRecord)>> {
+    let mut records = Vec::new();
     let mut used_names: HashSet<String> = clients.keys().map(|id| format!("client-{id}")).collect();
     for (id, client) in clients {
         let key = SecretKey::generate();
@@ -78,9 +87,9 @@ fn add_clients(
             let name = &record.profile.name;
             let is_usable = check_client_name(name).is_ok() && used_names.insert(name.clone());
             let name = if is_usable { name.clone() } else { format!("client-{id}") };
-            builder.directory().write_client_keys([(&name[..], &ClientKey { client: id, key })])?;
+            directory.write_client_keys([(&name[..], &ClientKey { client: id, key })])?;
         }
-        builder.add_client(id, record, None);
+        records.push((id, record));
     }
-    Ok(())
+    Ok(records)
 }

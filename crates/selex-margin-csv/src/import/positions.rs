@@ -9,8 +9,9 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
@@ -46,25 +47,15 @@ impl Import {
         let (mut runs, mut offset) = (Vec::new(), 0);
         let Table { layout, chunks: reader } = &mut self.positions;
         let sorter = ChunkSorter { layout, summaries: &self.summaries, market: &self.market };
-        let mut read_chunks = || -> Result<Vec<Chunk>, CsvError> {
-            let chunks = std::iter::from_fn(|| reader.read_chunk(layout).transpose());
-            chunks.take(PARALLEL_CHUNK_COUNT).collect()
-        };
-        let mut next_chunks = read_chunks();
-        while let chunks @ [_, ..] = &next_chunks?[..] {
-            let sort_chunks = || chunks.par_iter().map(|chunk| sorter.sort_chunk(chunk)).collect();
-            let results: Vec<_>;
-            (next_chunks, results) = rayon::join(&mut read_chunks, sort_chunks);
-            for (chunk, result) in chunks.iter().zip(results) {
-                let bytes = result?;
-                file.write_all(&bytes).map_err(&to_error)?;
-                let range = offset..offset + bytes.len() as u64;
-                offset = range.end;
-                let reader = RunReader { file: file.clone(), range };
-                runs.push(BufReader::with_capacity(RUN_BUFFER_BYTES, reader));
-                report_progress(chunk.bytes.len() as u64)?;
-            }
-        }
+        let chunks = std::iter::from_fn(|| reader.read_chunk(layout).transpose());
+        sorter.sort_chunks(chunks, |run, chunk_bytes| {
+            file.write_all(&run).map_err(&to_error)?;
+            let range = offset..offset + run.len() as u64;
+            offset = range.end;
+            let reader = RunReader { file: file.clone(), range };
+            runs.push(BufReader::with_capacity(RUN_BUFFER_BYTES, reader));
+            report_progress(chunk_bytes)
+        })?;
         let mut summaries: Vec<_> = self.summaries.into_iter().collect();
         summaries.sort_unstable_by_key(|&(portfolio, _)| Reverse(portfolio));
         let (path, next_groups) = (self.positions.layout.path, BinaryHeap::new());
@@ -81,6 +72,30 @@ struct ChunkSorter<'a> {
 }
 
 impl ChunkSorter<'_> {
+    /// Calls `handle_run` with each chunk's run and length, in file order, until the first error.
+    /// Reading, sorting and `handle_run` overlap.
+    fn sort_chunks<E: From<CsvError>>(
+        &self,
+        chunks: impl Iterator<Item = Result<Chunk, CsvError>> + Send,
+        mut handle_run: impl FnMut(Vec<u8>, u64) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let sort_chunk = |chunk: Chunk| Ok((self.sort_chunk(&chunk)?, chunk.bytes.len() as u64));
+        std::thread::scope(|scope| {
+            let (sender, sorts) = mpsc::sync_channel(PARALLEL_CHUNK_COUNT);
+            scope.spawn(move || {
+                let mut started =
+                    chunks.map(|chunk| scope.spawn(move || chunk.and_then(sort_chunk)));
+                // An error drops the receiver, which ends the reading.
+                started.try_for_each(|sort| sender.send(sort)).ok();
+            });
+            sorts.into_iter().try_for_each(|sort| {
+                let (run, chunk_bytes) =
+                    sort.join().unwrap_or_else(|panic| resume_unwind(panic))?;
+                handle_run(run, chunk_bytes)
+            })
+        })
+    }
+
     /// Returns a run: each portfolio's identifier as `Some` followed by its group, then `None`.
     fn sort_chunk(&self, chunk: &Chunk) -> Result<Vec<u8>, CsvError> {
         let mut groups = BTreeMap::<u64, Group>::new();

@@ -29,6 +29,7 @@ def _convert_value(value: Any) -> object:
 
 
 _ENCODER = json.JSONEncoder(default=_convert_value)
+_DECODER = json.JSONDecoder()
 
 
 def encode_operation(operation: operations.Operation[Any]) -> str:
@@ -36,6 +37,12 @@ def encode_operation(operation: operations.Operation[Any]) -> str:
     if name is None:
         raise TypeError(f"expected an operation such as selex.GetMargin, got {operation!r}")
     return _ENCODER.encode({"operation": name, **vars(operation)})
+
+
+def parse_outcome(outcome: str) -> dict[str, Any]:
+    # The native part writes no whitespace, so this skips the regular expressions of `json.loads`.
+    fields: dict[str, Any] = _DECODER.raw_decode(outcome)[0]
+    return fields
 
 
 def decode_reply(fields: dict[str, Any]) -> replies.Reply:

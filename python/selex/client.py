@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 from os import PathLike
 from typing import Generic, TypeVar, cast
 
@@ -24,7 +23,7 @@ class PreparedRequest(Generic[ReplyT]):
         self._is_held_by_caller = True
 
     def _decode_outcome(self, outcome: str) -> ReplyT:
-        fields = json.loads(outcome)
+        fields = _codec.parse_outcome(outcome)
         kind = fields.get("error")
         if not self._is_held_by_caller and kind not in ("overloaded", "outcome_unknown"):
             # A stored exception refers to this object, and must not keep the reply retained.

@@ -19,16 +19,24 @@ impl Wake for ThreadWaker {
     }
 }
 
-/// Releases the interpreter's lock between polls, and drops `future` if a signal handler raises an
-/// exception. The polls hold the lock, so that none races with `close` on another thread.
-pub fn wait_for_future<T>(python: Python<'_>, future: impl Future<Output = T>) -> PyResult<T> {
+/// Drops `future` if a signal handler raises an exception. Only the first poll holds the
+/// interpreter's lock: it submits the request, which must not race with `close` on another thread.
+pub fn wait_for_future<T: Send>(
+    python: Python<'_>,
+    future: impl Future<Output = T> + Send,
+) -> PyResult<T> {
     let mut future = pin!(future);
     let waker = Waker::from(Arc::new(ThreadWaker(std::thread::current())));
+    let mut poll_future = || future.as_mut().poll(&mut Context::from_waker(&waker));
+    let mut progress = poll_future();
     loop {
-        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+        if let Poll::Ready(output) = progress {
             return Ok(output);
         }
         python.check_signals()?;
-        python.detach(|| std::thread::park_timeout(SIGNAL_CHECK_INTERVAL));
+        progress = python.detach(|| {
+            std::thread::park_timeout(SIGNAL_CHECK_INTERVAL);
+            poll_future()
+        });
     }
 }

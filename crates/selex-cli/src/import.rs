@@ -52,6 +52,7 @@ pub fn import_objects(
     loader: &StateLoader,
     temporary_directory: &Path,
 ) -> anyhow::Result<()> {
+    loader.bypass_page_cache()?;
     let add_object = |id, bytes| loader.add_object(id, Sequence(0), &Object::from_bytes(bytes)?);
     add_object(MARKET_OBJECT, import.market.encode()?)?;
     let portfolio_count = import.portfolio_count();

@@ -132,6 +132,13 @@ impl AppendFile {
         }
     }
 
+    /// Asks the kernel to drop the file's synced pages from its cache.
+    pub fn evict_cached_pages(&self) {
+        // A failure only leaves the pages cached.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
     /// Makes the file's contents and its directory entry durable.
     pub fn sync(&mut self) -> Result<()> {
         if self.synced_length == self.length {

@@ -64,6 +64,11 @@ impl StateLoader {
         Ok(Self { control, object_stores, bucket_stores, checkpoint_stores, entries })
     }
 
+    /// See [`BulkLoader::bypass_page_cache`].
+    pub fn bypass_page_cache(&self) -> anyhow::Result<()> {
+        Ok(self.object_stores.iter().try_for_each(BulkLoader::bypass_page_cache)?)
+    }
+
     fn get_stores(&self, object: ObjectId) -> &[usize] {
         &self.bucket_stores[get_bucket(object, self.control.parameters.bucket_count).index()]
     }

@@ -22,6 +22,16 @@ impl BulkLoader {
         Ok(Self { store })
     }
 
+    /// Drops written pages from the kernel's cache, which then reuses the same memory instead of
+    /// growing by the whole state. That speeds up a large load (journal/csv-import-export.md). It is
+    /// off by default, since the first reads then come from the disk.
+    pub fn bypass_page_cache(&self) -> Result<()> {
+        self.store.apply_change(|writer| {
+            writer.bypass_page_cache();
+            Ok(())
+        })
+    }
+
     pub fn add(&self, key: ObjectVersion, object: &Object) -> Result<()> {
         // Nothing reads the store, so its pages may stay in the write buffer.
         self.store.apply_change(|writer| {

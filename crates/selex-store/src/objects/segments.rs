@@ -48,6 +48,8 @@ pub(super) struct SegmentWriter {
     /// Full segments that are not yet durable, oldest first.
     unsynced_files: VecDeque<AppendFile>,
     pacer: WritePacer,
+    /// Whether each full segment leaves the page cache once the next one is full.
+    pub evicts_full_segments: bool,
 }
 
 impl SegmentWriter {
@@ -61,6 +63,7 @@ impl SegmentWriter {
             buffer,
             unsynced_files,
             pacer: WritePacer::new(Instant::now()),
+            evicts_full_segments: false,
         }
     }
 
@@ -118,8 +121,15 @@ impl SegmentWriter {
             self.unsynced_files.push_back(file);
         }
         (self.active_segment, self.active_length) = (self.active_segment + 1, 0);
-        let excess_count = self.unsynced_files.len().saturating_sub(MAX_UNSYNCED_SEGMENT_COUNT);
-        self.unsynced_files.drain(..excess_count).try_for_each(|mut file| file.sync())
+        let max_count = if self.evicts_full_segments { 1 } else { MAX_UNSYNCED_SEGMENT_COUNT };
+        let excess_count = self.unsynced_files.len().saturating_sub(max_count);
+        for mut file in self.unsynced_files.drain(..excess_count) {
+            file.sync()?;
+            if self.evicts_full_segments {
+                file.evict_cached_pages();
+            }
+        }
+        Ok(())
     }
 }
 

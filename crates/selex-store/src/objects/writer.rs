@@ -37,6 +37,10 @@ impl Writer {
         Self { shared, segments, journal, changed_objects, rewrite_cursor, compaction }
     }
 
+    pub fn bypass_page_cache(&mut self) {
+        self.segments.evicts_full_segments = true;
+    }
+
     /// Adds a version that concurrent readers may load at once.
     pub fn write_version(&mut self, key: ObjectVersion, object: &Object) -> Result<()> {
         if let Some(version) = self.append_pages(key, object)? {

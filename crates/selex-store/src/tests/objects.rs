@@ -178,6 +178,19 @@ fn bulk_loader_fills_only_an_empty_store() {
 }
 
 #[test]
+fn bulk_load_that_bypasses_the_page_cache_is_durable() {
+    let directory = tempdir().unwrap();
+    let loader = BulkLoader::create(directory.path(), BUCKET_COUNT).unwrap();
+    loader.bypass_page_cache().unwrap();
+    (0..100).for_each(|id| loader.add(create_key(id, 0), &create_object(&[id as u8; 4])).unwrap());
+    loader.finish().unwrap();
+    disk::simulate_power_loss(directory.path(), 0);
+    let store = open_store(&directory);
+    assert_eq!(store.scrub(u64::MAX).unwrap(), []);
+    assert_eq!(store.get_statistics().object_count, 100);
+}
+
+#[test]
 fn locked_directory_and_unknown_format_are_refused() {
     let (directory, store) = create_three_versions();
     let open = || ObjectStore::open(directory.path(), BUCKET_COUNT);

@@ -23,3 +23,30 @@ Shuffled rows cost 6.3 to 7.2 s of user CPU time at 400 MB, against 4.2 to 5.0 s
 Of 132 rewritten forms of the three sample files, 82 gave the same genesis root, 3 lacked data on purpose, and 47 were
 rejected with the cause. None was misread. `1,200`, `1.200` and exponents stay errors: the first two are ambiguous, and
 the last is how a spreadsheet shows an integer that it has rounded.
+
+## Ten replicas on a quiet machine
+
+The import of 400 MB ran at 102 MB/s. A trace of one run of 3.5 s showed 0.9 s of sorting, 1.1 s of writing objects, and
+then 1.1 s of creating 3,017 key files on one thread. In a profile, 37% of the CPU time was the kernel initializing new
+pages. That is slow on this virtual machine: `dd` with a sync wrote 219 MB/s through the page cache and 1.2 GB/s with
+`O_DIRECT`. Four copies on one disk therefore limit an import to 300 MB/s.
+
+| Version | 400 MB | 4 GB | System CPU at 4 GB |
+|---|---|---|---|
+| Before | 3.91, 3.99, 1.93 s | not run | |
+| Keys written during the import; reading, sorting and writing runs as a pipeline | 1.52, 1.92, 1.32 s | 24.1 s | 86 s |
+| **The same, and each full segment is synced and evicted from the page cache** | 1.46, 1.45, 1.49 s | 15.7 s | 23 s |
+
+The two changes of the second row were not measured apart. Only the first two rows alternated, and 4 GB ran once each.
+Eviction applies only to imports. A generated state stays cached, as a benchmark's first reads would otherwise go to the
+disk. `O_DIRECT` was not tried: it needs aligned buffers, and a second write path in the store.
+
+| State, and how it was imported | Export | Backup |
+|---|---|---|
+| 400 MB, first row | 1.80 s | 1.87 s |
+| 400 MB, second row | 1.34, 1.17, 1.11 s | 1.33, 1.47, 1.29 s |
+| 4 GB, second row | 13.8 s | 16.9 s |
+| 4 GB, third row, so read from the disk | 17.8 s | 17.2 s |
+
+Export and backup did not change. At 4 GB both are near the rate of `dd` through the page cache, and slower than the
+earlier runs above, which had four replicas or kept the replicas' data in memory. Evicting their output might help too.

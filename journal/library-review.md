@@ -68,7 +68,7 @@ read a journal frame that is not on the disk. Such a disk has to count as faulty
 
 - Four addresses can still take every client connection of a replica, since connections are anonymous.
 - Nothing limits the rate of a peer's small agreement messages, or of a client's heartbeats. They get a bounded turn each.
-- The gateway has no timeout for a body. Only a caller that passes the access check can use that.
+- The gateway had no timeout for a body, which only a caller that passes the access check could use. It now has one of 30 s.
 
 ## Readability
 

@@ -34,3 +34,16 @@ counts as part of each wait, so it can only make the system look slower, and the
   20 s. Starved execution threads are the likely cause; the two priorities were not compared at equal load.
 - **A backlog has a time limit.** A cluster that accepted about 10 requests/s of a backlog of 42,000 kept resetting the stall
   timeout, and one run went on for more than 11 minutes.
+
+## The capacity search
+
+At full size the first search was stopped after 165 s. It started from 70% of the roofline, took one failed probe of 3 s as
+a final upper bound, began each probe 300 ms after the last reply, and had no limit on its probes of 20 s.
+
+Now a short overload gives the upper bound, a short probe fails only if it fails twice, and each probe waits until no replica
+has a backlog, a demotion or a repair. Probes of 20 s still get one attempt per rate: repeating them until one passes would
+weaken the definition. Their limit was first a count of four. On a busy machine, probes that failed within a second used
+that up, and the search ended between 153 and about 300 requests/s. So the limit is their total time.
+
+In a model with a capacity of 1,300/s, a stall in any one probe costs at most 6% (`capacity.rs` tests this). Stalls in
+most probes still give a low capacity, as they should: pinned replicas on cores shared with compilers got 0.

@@ -65,7 +65,10 @@ pub fn find_capacity(
     let min_rate = MIN_RATE_SHARE * upper_bound;
     let first_rate = search.bisect_with_short_probes(upper_bound)?.max(min_rate);
     let capacity_per_s = search.confirm_with_long_probes(first_rate, min_rate)?;
-    let overload_rate = OVERLOAD_FACTOR * upper_bound.max(capacity_per_s);
+    // A capacity above the bound shows that a stall lowered it, and is itself below saturation.
+    let expected_saturated_rate =
+        if capacity_per_s > upper_bound { OVERLOAD_FACTOR * capacity_per_s } else { upper_bound };
+    let overload_rate = OVERLOAD_FACTOR * expected_saturated_rate;
     let saturated_per_s = search.measure_saturated_rate(overload_rate, &LONG_OVERLOAD_S)?;
     Ok(Capacity { capacity_per_s, saturated_per_s })
 }

@@ -17,3 +17,10 @@ Only the last was built.
 
 A port is allocated again only after the cursor has passed all 22,000, and then only if it is free. Processes of different
 users, or with different `TMPDIR`s, have separate cursors, which start at random.
+
+## Another flaky test
+
+`repair_rejects_wrong_bytes_and_finishes_after_the_fault` failed in one full run. The `wrong_object` fault draws, from the
+wall clock, whether each 700 ms period corrupts bytes or delays correct ones. A repair that saw only delaying periods finished
+without the report that the test waited for. The test now starts further jobs until one meets a corrupting period. It fails if a
+job finishes sooner than delayed bytes could arrive, and still requires the report and the end of that job.

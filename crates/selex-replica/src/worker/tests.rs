@@ -1,6 +1,7 @@
 //! Workers with real stores, threads and links. The test plays their coordinators.
 
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_faults::Faults;
@@ -85,8 +86,8 @@ impl TestWorker {
         values
     }
 
-    /// Creates objects 1 to `count`, each by the request with its number.
-    async fn create_objects(&mut self, count: u64) -> Vec<ObjectEntry> {
+    /// Creates the objects `numbers`, each by the request with its number.
+    async fn create_objects(&mut self, numbers: Range<u64>) -> Vec<ObjectEntry> {
         let create_task = |number| Task {
             sequence: Sequence(number),
             time: Timestamp(0),
@@ -100,9 +101,9 @@ impl TestWorker {
             inputs: vec![TaskInput::Absent],
         };
         self.commands
-            .send((1..=count).map(create_task).map(WorkerCommand::Execute).collect())
+            .send(numbers.clone().map(create_task).map(WorkerCommand::Execute).collect())
             .unwrap();
-        self.collect_events(count as usize, |event| {
+        self.collect_events(numbers.count(), |event| {
             let WorkerEvent::Executed { sequence, outcome, .. } = event else { return None };
             let digest = outcome.write_digests[0];
             Some(ObjectEntry { object: ObjectId(sequence.0), version: sequence, digest })
@@ -152,20 +153,30 @@ async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWo
 #[tokio::test]
 async fn repair_rejects_wrong_bytes_and_finishes_after_the_fault() {
     let (_root, [mut producer, mut repairer]) = start_workers(&SecretKey::generate()).await;
-    let entries = producer.create_objects(50).await;
     producer.faults.set_faults(Faults { wrong_object: true, ..Faults::default() });
-    repairer.start_hold_job(&entries, true);
-    let select_report = |event| (event == WorkerEvent::WrongBytes(ReplicaId(0))).then_some(());
-    repairer.collect_events(1, select_report).await;
-    producer.faults.set_faults(Faults::default());
-    repairer.wait_until_held().await;
+    let select_result =
+        |event| matches!(event, WorkerEvent::WrongBytes(_) | WorkerEvent::Held(_)).then_some(event);
+    // In half of its 700 ms periods, the fault sends correct bytes 1 s late instead of wrong ones.
+    // A job that falls entirely into such periods finishes, so jobs follow until one does not.
+    for first_number in (1..2000).step_by(50) {
+        let entries = producer.create_objects(first_number..first_number + 50).await;
+        let started_at = Instant::now();
+        repairer.start_hold_job(&entries, true);
+        let events = repairer.collect_events(1, select_result).await;
+        if events[0] == WorkerEvent::WrongBytes(ReplicaId(0)) {
+            producer.faults.set_faults(Faults::default());
+            return repairer.wait_until_held().await;
+        }
+        assert!(started_at.elapsed() >= Duration::from_secs(1), "{events:?} without late bytes");
+    }
+    panic!("no job reported wrong bytes");
 }
 
 #[tokio::test]
 async fn administrator_pipelines_fetches_and_other_keys_are_refused() {
     let administrator = SecretKey::generate();
     let (_root, [mut worker, _other]) = start_workers(&administrator).await;
-    let entries = worker.create_objects(300).await;
+    let entries = worker.create_objects(1..301).await;
     let connect = async |key: Option<&SecretKey>| {
         let WorkerInfo { address, key: worker_key, .. } = &worker.info;
         Endpoint::new(CLUSTER, key).connect(address, *worker_key, Purpose::Fetch).await

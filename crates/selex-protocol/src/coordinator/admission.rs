@@ -183,22 +183,18 @@ impl Coordinator {
 
     /// Compares the work that each replica has not finished with the selector's account of it.
     fn compute_load_corrections(&self) -> Vec<i32> {
-        let standings = self.state.control.standings.iter();
-        let mut errors_us: Vec<_> =
-            standings.map(|standing| -(standing.excess_load_us as i64)).collect();
-        for stored in self.log.iter_open() {
-            for executor in stored.timing.expected.iter() {
-                errors_us[executor.index()] += i64::from(stored.request.plan.cost_us);
-            }
-        }
+        let compute_error_us = |replica: ReplicaId| {
+            let assigned_us = self.state.control.standings[replica.index()].excess_load_us;
+            self.log.get_expected_cost_us(replica) as i64 - assigned_us as i64
+        };
         // This replica's own receipts arrive sooner than the others', so they do not compare.
-        let unreliable = self.state.control.get_demoted().union(self.health.suspected());
+        let unreliable = self.state.control.get_demoted().union(self.health.get_suspected());
         let observed = self.outbox.peers.difference(unreliable);
-        let total_us: i64 = observed.iter().map(|peer| errors_us[peer.index()]).sum();
+        let total_us: i64 = observed.iter().map(compute_error_us).sum();
         let mean_us = total_us / observed.len().max(1) as i64;
         let compute_correction = |replica: ReplicaId| {
             let error_us =
-                if observed.contains(replica) { errors_us[replica.index()] - mean_us } else { 0 };
+                if observed.contains(replica) { compute_error_us(replica) - mean_us } else { 0 };
             (error_us / CORRECTION_DAMPING) as i32
         };
         self.quorums.all().iter().map(compute_correction).collect()

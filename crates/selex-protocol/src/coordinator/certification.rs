@@ -76,11 +76,11 @@ impl Coordinator {
         let (is_believed, is_certified) = (tally.get_believed().is_some(), tally.is_certified());
         let wrong_senders = tally.find_wrong_senders().difference(known_wrong_senders);
         let has_mismatch = tally.has_mismatch();
-        if worker.is_some() && stored.timing.expected.contains(sender) {
-            stored.timing.expected.remove(sender);
-            if let Some(ready_at) = stored.timing.ready_at {
-                self.health.record_latency(sender, self.clock.duration_since(ready_at));
-            }
+        let latency = stored.timing.ready_at.map(|ready_at| self.clock.duration_since(ready_at));
+        if worker.is_some()
+            && !self.log.remove_expected(sequence, ReplicaSet::single(sender)).is_empty()
+        {
+            self.health.record_delivery(sender, sequence, latency);
         }
 
         self.record_wrong_receipts(wrong_senders);

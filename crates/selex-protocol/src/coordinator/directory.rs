@@ -98,7 +98,7 @@ impl Coordinator {
     }
 
     fn publish_directory(&mut self) {
-        let (demoted, suspected) = (self.state.control.get_demoted(), self.health.suspected());
+        let (demoted, suspected) = (self.state.control.get_demoted(), self.health.get_suspected());
         let administrator_keys = self.state.registry.administrator_keys();
         let is_current = self.directory.as_ref().is_some_and(|directory| {
             (directory.demoted, directory.suspected) == (demoted, suspected)

@@ -1,8 +1,8 @@
 //! Makes substitutes execute the requests that lack f + 1 matching receipts.
 //!
 //! Every replica decides locally whether it is one of the substitutes. So that overload does not
-//! look like a fault, a request's timer starts only when its inputs are believed and it is near
-//! the head of the queue, and substitutes' work is budgeted, oldest request first.
+//! look like a fault, a request's timer starts only when its inputs are certified, its timeout
+//! includes its executors' queues, and substitutes' work is budgeted, oldest request first.
 
 use std::time::Duration;
 
@@ -41,13 +41,17 @@ impl Coordinator {
         });
         let head: Vec<Sequence> = head.map(|stored| stored.sequence).collect();
         let mut queries = Vec::new();
+        let mut is_behind = false;
         for sequence in head {
             let timeouts = self.count_timeouts(sequence);
             if timeouts > 0 {
                 self.record_overdue_executors(sequence);
             }
             if self.log[sequence].tally.is_certified() {
-                self.close_request(sequence, timeouts > 0);
+                // An executor keeps certified requests, so that its peers can judge it. Once one is
+                // overdue it cancels them all, or each later receipt would be just too late as well.
+                is_behind |= timeouts > 0 && self.is_cancellable(sequence);
+                self.close_request(sequence, is_behind);
                 continue;
             }
             let is_late = self.log[sequence].timing.is_late;
@@ -75,7 +79,7 @@ impl Coordinator {
         if stored.execution != Execution::NotStarted {
             return;
         }
-        let (executors, suspected) = (stored.assignment.executors, self.health.suspected());
+        let (executors, suspected) = (stored.assignment.executors, self.health.get_suspected());
         let unavailable = stored.tally.senders().union(suspected);
         let pending =
             if round == 0 { executors.difference(unavailable) } else { ReplicaSet::EMPTY };
@@ -105,30 +109,32 @@ impl Coordinator {
     fn count_timeouts(&mut self, sequence: Sequence) -> u32 {
         let stored = &self.log[sequence];
         let Some(ready_at) = stored.timing.ready_at else {
-            if stored.tally.is_certified() || self.log.are_inputs_believed(stored) {
+            if stored.tally.is_certified() || self.log.are_inputs_certified(stored) {
                 self.log[sequence].timing.ready_at = Some(self.clock);
             }
             return 0;
         };
         let cost = Duration::from_micros(stored.request.get_charged_cost_us());
-        let timeout = self.health.receipt_timeout() + 2 * cost;
+        let timeout = self.health.get_receipt_timeout() + 2 * cost + stored.timing.queue_time;
         self.clock.duration_since(ready_at).div_duration_f32(timeout) as u32
     }
 
     fn record_overdue_executors(&mut self, sequence: Sequence) {
-        for executor in std::mem::take(&mut self.log[sequence].timing.expected).iter() {
-            self.health.record_miss(executor, self.clock);
+        for executor in self.log.remove_expected(sequence, self.quorums.all()).iter() {
+            self.health.record_miss(executor, sequence, self.clock);
         }
     }
 
-    /// Stops tracking a certified request once nothing more is expected of it.
-    fn close_request(&mut self, sequence: Sequence, is_overdue: bool) {
+    fn is_cancellable(&self, sequence: Sequence) -> bool {
         let stored = &self.log[sequence];
-        // An executor keeps a certified request until it is overdue, so that its peers can judge it.
-        let is_cancellable = self.config.parameters.execution == ExecutionMode::Selective
+        self.config.parameters.execution == ExecutionMode::Selective
             && !stored.assignment.is_shared_write
-            && matches!(stored.execution, Execution::Running(_, Purpose::Assigned));
-        if is_overdue && is_cancellable {
+            && matches!(stored.execution, Execution::Running(_, Purpose::Assigned))
+    }
+
+    /// Stops tracking a certified request once nothing more is expected of it.
+    fn close_request(&mut self, sequence: Sequence, is_behind: bool) {
+        if is_behind && self.is_cancellable(sequence) {
             self.cancel_execution(sequence);
         }
         let stored = &self.log[sequence];
@@ -144,9 +150,9 @@ impl Coordinator {
         let is_stuck = stored.timing.is_late
             || timeouts > 0
             || self.clock > stored.timing.ordered_at + MAX_QUERY_DELAY
-            || missing.difference(self.health.suspected()).is_empty();
+            || missing.difference(self.health.get_suspected()).is_empty();
         let timing = &mut stored.timing;
-        let interval = self.health.receipt_timeout() / 4 * (1 + timeouts.min(LAST_ROUND));
+        let interval = self.health.get_receipt_timeout() / 4 * (1 + timeouts.min(LAST_ROUND));
         if !is_stuck || self.clock < timing.last_queried_at + interval.min(MAX_QUERY_DELAY) {
             return false;
         }
@@ -166,7 +172,10 @@ impl Coordinator {
         }
         if stored.assignment.executors.contains(self.config.replica) {
             self.start_execution(sequence, Purpose::Assigned, None);
-        } else if round > 0 || stored.tally.has_mismatch() || !self.health.suspected().is_empty() {
+        } else if round > 0
+            || stored.tally.has_mismatch()
+            || !self.health.get_suspected().is_empty()
+        {
             self.escalate_request(sequence, round);
         }
     }

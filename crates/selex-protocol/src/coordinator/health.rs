@@ -1,19 +1,23 @@
 //! This replica's local judgement of its peers.
 //!
-//! Suspicion is quick and cheap: it only adds a substitute to the suspect's requests for a moment.
-//! A fault, which is reported for demotion, takes proof or sustained evidence.
+//! Suspicion adds a substitute to each of the suspect's requests. A fault, which is reported for
+//! demotion, takes proof or sustained evidence. Both add load to the other replicas, so lateness
+//! counts only in comparison with them: overload makes all replicas late (journal/suspicion.md).
 
 use std::time::Duration;
 
-use selex_types::{FaultKind, Quorums, ReplicaId, ReplicaSet, Timestamp};
+use selex_types::{FaultKind, Quorums, ReplicaId, ReplicaSet, Sequence, Timestamp};
 
 /// Late receipts within one slot count once, so that a single stall is not a fault.
 const MISS_SLOT: Duration = Duration::from_millis(100);
-/// A streak of late receipts ends after this long without one.
-const STREAK_TIMEOUT: Duration = Duration::from_millis(1500);
-const FAULTY_STREAK_LENGTH: u32 = 7;
-/// Suspicion after a late receipt lasts this long for each slot of the streak.
-const SUSPICION_PER_SLOT: Duration = Duration::from_millis(200);
+/// The time constant of the decay of `miss_score`.
+const MISS_MEMORY: Duration = Duration::from_secs(4);
+/// A miss score counts only above this multiple of the median.
+const MEDIAN_SCORE_FACTOR: f32 = 3.0;
+const SUSPICIOUS_EXCESS_SCORE: f32 = 3.0;
+const FAULTY_EXCESS_SCORE: f32 = 6.5;
+/// Suspicion lasts this long for each unit above `SUSPICIOUS_EXCESS_SCORE`.
+const SUSPICION_PER_SCORE: Duration = Duration::from_millis(400);
 /// How long a fault is remembered, and how long a restored replica stays suspected.
 const FAULT_MEMORY: Duration = Duration::from_secs(2);
 const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(300);
@@ -35,14 +39,24 @@ enum Evidence {
 struct PeerHealth {
     /// An average that rises faster than it falls, and so follows the upper percentiles.
     latency: Duration,
-    streak_length: u32,
+    /// The decaying count of slots with a late receipt.
+    miss_score: f32,
     last_miss_slot: Timestamp,
+    /// The peer is stalled while its newest overdue request is newer than its newest timely one.
+    newest_missed: Sequence,
+    newest_delivered: Sequence,
     suspected_until: Timestamp,
     probation_until: Timestamp,
     fault: Option<(FaultKind, Timestamp)>,
     /// When the peer last said that it was ready.
     last_ready_at: Timestamp,
     missed_vote_count: u32,
+}
+
+impl PeerHealth {
+    fn is_stalled(&self, now: Timestamp) -> bool {
+        self.newest_missed > self.newest_delivered && now < self.last_miss_slot + FAULT_MEMORY
+    }
 }
 
 pub(super) struct Health {
@@ -52,6 +66,8 @@ pub(super) struct Health {
     suspected: ReplicaSet,
     min_receipt_timeout: Duration,
     receipt_timeout: Duration,
+    median_miss_score: f32,
+    updated_at: Timestamp,
 }
 
 impl Health {
@@ -69,15 +85,17 @@ impl Health {
             suspected: ReplicaSet::EMPTY,
             min_receipt_timeout: receipt_timeout,
             receipt_timeout,
+            median_miss_score: 0.0,
+            updated_at: now,
         }
     }
 
     /// At most f replicas, never this one.
-    pub fn suspected(&self) -> ReplicaSet {
+    pub fn get_suspected(&self) -> ReplicaSet {
         self.suspected
     }
 
-    pub fn receipt_timeout(&self) -> Duration {
+    pub fn get_receipt_timeout(&self) -> Duration {
         self.receipt_timeout
     }
 
@@ -85,7 +103,21 @@ impl Health {
         self.peers[peer.index()].last_ready_at = now;
     }
 
-    pub fn record_latency(&mut self, executor: ReplicaId, sample: Duration) {
+    /// Records a receipt that was not overdue. Its `latency` is known once the request's timer runs.
+    pub fn record_delivery(
+        &mut self,
+        executor: ReplicaId,
+        sequence: Sequence,
+        latency: Option<Duration>,
+    ) {
+        let peer = &mut self.peers[executor.index()];
+        peer.newest_delivered = peer.newest_delivered.max(sequence);
+        if let Some(latency) = latency {
+            self.record_latency(executor, latency);
+        }
+    }
+
+    fn record_latency(&mut self, executor: ReplicaId, sample: Duration) {
         let latency = &mut self.peers[executor.index()].latency;
         // A far lower sample means that the average is left over from an outage.
         let weight = if sample > *latency || sample < *latency / 8 { 8 } else { 64 };
@@ -93,17 +125,20 @@ impl Health {
     }
 
     /// Records that an executor's receipt is overdue.
-    pub fn record_miss(&mut self, executor: ReplicaId, now: Timestamp) {
+    pub fn record_miss(&mut self, executor: ReplicaId, sequence: Sequence, now: Timestamp) {
         self.record_latency(executor, self.receipt_timeout);
         let peer = &mut self.peers[executor.index()];
-        let gap = now.duration_since(peer.last_miss_slot);
-        if gap >= MISS_SLOT.max(self.receipt_timeout / 2) {
-            peer.streak_length = if gap > STREAK_TIMEOUT { 1 } else { peer.streak_length + 1 };
-            peer.last_miss_slot = now;
+        peer.newest_missed = peer.newest_missed.max(sequence);
+        if now.duration_since(peer.last_miss_slot) < MISS_SLOT.max(self.receipt_timeout / 2) {
+            return;
         }
-        let suspicion = (SUSPICION_PER_SLOT * peer.streak_length).min(FAULT_MEMORY);
-        peer.suspected_until = peer.suspected_until.max(now + suspicion);
-        if peer.streak_length >= FAULTY_STREAK_LENGTH {
+        peer.last_miss_slot = now;
+        peer.miss_score += 1.0;
+        let excess_score = peer.miss_score - MEDIAN_SCORE_FACTOR * self.median_miss_score;
+        let suspicion =
+            SUSPICION_PER_SCORE.mul_f32((excess_score - SUSPICIOUS_EXCESS_SCORE).max(0.0));
+        peer.suspected_until = peer.suspected_until.max(now + suspicion.min(FAULT_MEMORY));
+        if excess_score >= FAULTY_EXCESS_SCORE {
             self.record_fault(executor, FaultKind::LateReceipts, now);
         }
     }
@@ -160,7 +195,7 @@ impl Health {
                 let evidence = match health.suspected_until {
                     _ if !self.is_responsive(peer, now) => Evidence::Silence,
                     _ if demoted.contains(peer) => Evidence::Demotion,
-                    until if until <= now => return None,
+                    until if until <= now && !health.is_stalled(now) => return None,
                     _ if health.probation_until > now => Evidence::Probation,
                     _ => Evidence::Lateness,
                 };
@@ -171,12 +206,21 @@ impl Health {
         let worst = suspects.iter().rev().take(self.quorums.max_faults());
         self.suspected = worst.map(|&(_, _, peer)| peer).collect();
 
-        // With at most f faulty among at least 2f + 1, the median lies between correct replicas.
-        let active = self.quorums.all().difference(demoted).iter();
-        let mut latencies: Vec<_> = active.map(|peer| self.peers[peer.index()].latency).collect();
-        latencies.sort_unstable();
-        let typical = latencies[(latencies.len() - 1) / 2];
+        let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
+        let decay = (-elapsed.div_duration_f32(MISS_MEMORY)).exp();
+        self.peers.iter_mut().for_each(|peer| peer.miss_score *= decay);
+        self.median_miss_score = self.find_median(demoted, |peer| peer.miss_score);
+        let typical =
+            Duration::from_secs_f32(self.find_median(demoted, |peer| peer.latency.as_secs_f32()));
         self.receipt_timeout =
             (typical * 5 / 2).min(MAX_RECEIPT_TIMEOUT).max(self.min_receipt_timeout);
+    }
+
+    /// With at most f faulty among at least 2f + 1, the median lies between correct replicas.
+    fn find_median(&self, demoted: ReplicaSet, get_value: impl Fn(&PeerHealth) -> f32) -> f32 {
+        let active = self.quorums.all().difference(demoted).iter();
+        let mut values: Vec<_> = active.map(|peer| get_value(&self.peers[peer.index()])).collect();
+        values.sort_unstable_by(f32::total_cmp);
+        values[(values.len() - 1) / 2]
     }
 }

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use selex_types::{
-    Caller, Location, ObjectId, ObjectVersion, Receipt, ReplicaSet, ResultSlot, Sequence,
-    Timestamp, WorkerId,
+    Caller, Location, ObjectId, ObjectVersion, Receipt, ReplicaId, ReplicaSet, ResultSlot,
+    Sequence, Timestamp, WorkerId,
 };
 
 use super::PlannedRequest;
@@ -53,8 +54,10 @@ pub(super) struct Timing {
     /// The block was old when it arrived, so the request is probably certified elsewhere.
     pub is_late: bool,
     pub ordered_at: Timestamp,
-    /// When all inputs were believed and the request was near the head of the queue.
+    /// When all inputs were certified and the request was near the head of the queue.
     pub ready_at: Option<Timestamp>,
+    /// How long the busiest executor needs for the work that was ahead of the request.
+    pub queue_time: Duration,
     pub first_queried_at: Option<Timestamp>,
     pub last_queried_at: Timestamp,
     /// Executors that have not stated an outcome from their own execution, and are not yet overdue.
@@ -106,10 +109,12 @@ pub(super) struct RequestLog {
     pub uncertified_cost_us: u64,
     pub stored_cost_us: u64,
     pub stored_bytes: usize,
+    /// For each replica, the cost of the requests for which its receipt is expected.
+    expected_costs_us: Vec<u64>,
 }
 
 impl RequestLog {
-    pub fn new(stable_sequence: Sequence) -> Self {
+    pub fn new(stable_sequence: Sequence, replica_count: usize) -> Self {
         Self {
             first: stable_sequence.next(),
             requests: VecDeque::new(),
@@ -118,6 +123,7 @@ impl RequestLog {
             uncertified_cost_us: 0,
             stored_cost_us: 0,
             stored_bytes: 0,
+            expected_costs_us: vec![0; replica_count],
         }
     }
 
@@ -163,7 +169,24 @@ impl RequestLog {
             self.uncertified_count += 1;
             self.uncertified_cost_us += stored.request.get_charged_cost_us();
         }
+        for executor in stored.timing.expected.iter() {
+            self.expected_costs_us[executor.index()] += u64::from(stored.request.plan.cost_us);
+        }
         self.requests.push_back(Box::new(stored));
+    }
+
+    pub fn get_expected_cost_us(&self, executor: ReplicaId) -> u64 {
+        self.expected_costs_us[executor.index()]
+    }
+
+    /// Stops expecting the receipts of `executors`, and returns those that were still expected.
+    pub fn remove_expected(&mut self, sequence: Sequence, executors: ReplicaSet) -> ReplicaSet {
+        let stored = &mut self[sequence];
+        let removed = stored.timing.expected.intersection(executors);
+        stored.timing.expected = stored.timing.expected.difference(removed);
+        let cost_us = u64::from(stored.request.plan.cost_us);
+        removed.iter().for_each(|executor| self.expected_costs_us[executor.index()] -= cost_us);
+        removed
     }
 
     pub fn record_certification(&mut self, sequence: Sequence) {
@@ -174,9 +197,11 @@ impl RequestLog {
     /// Removes and returns the oldest request if it is at or before `last`.
     pub fn pop_through(&mut self, last: Sequence) -> Option<Box<StoredRequest>> {
         let oldest = self.get(self.first).filter(|oldest| oldest.sequence <= last)?;
+        let expected = oldest.timing.expected;
         if !oldest.tally.is_certified() {
             self.record_certification(self.first);
         }
+        self.remove_expected(self.first, expected);
         let stored = self.requests.pop_front()?;
         self.first = self.first.next();
         self.open.remove(&stored.sequence);
@@ -185,10 +210,9 @@ impl RequestLog {
         Some(stored)
     }
 
-    /// Returns whether the digest of every input of `stored` is believed.
-    pub fn are_inputs_believed(&self, stored: &StoredRequest) -> bool {
+    pub fn are_inputs_certified(&self, stored: &StoredRequest) -> bool {
         let mut producers = stored.iter_inputs().filter_map(|input| self.get(input.version));
-        producers.all(|producer| producer.tally.get_believed().is_some())
+        producers.all(|producer| producer.tally.is_certified())
     }
 }
 

@@ -141,7 +141,7 @@ impl Coordinator {
             planned_blocks: VecDeque::new(),
             blocks: VecDeque::new(),
             state: state::ReplicatedState::decode(stable.snapshot.clone())?,
-            log: log::RequestLog::new(stable.snapshot.position().sequence),
+            log: log::RequestLog::new(stable.snapshot.position().sequence, quorums.replica_count),
             scan_allowance: 0,
             peers: peers::Peers::new(quorums),
             health: health::Health::new(config.replica, quorums, config.receipt_timeout, now),

@@ -173,6 +173,11 @@ impl Coordinator {
         // Only f + 1 executors leave no receipt to spare, so only then is each one expected.
         let is_each_expected = !is_late && executors.len() == self.quorums.weak();
         let expected = if is_each_expected { executors } else { ReplicaSet::EMPTY };
+        let queued_us = (expected.difference(self.health.get_suspected()).iter())
+            .map(|executor| self.log.get_expected_cost_us(executor));
+        let queue_time = Duration::from_micros(
+            queued_us.max().unwrap_or(0) / self.peers.get_median_thread_count(),
+        );
         self.log.push(StoredRequest {
             sequence,
             block_time: self.state.position.time,
@@ -185,7 +190,13 @@ impl Coordinator {
             subscribers,
             waiting_workers: Vec::new(),
             waiting_peers: ReplicaSet::EMPTY,
-            timing: Timing { is_late, ordered_at: self.clock, expected, ..Timing::default() },
+            timing: Timing {
+                is_late,
+                ordered_at: self.clock,
+                queue_time,
+                expected,
+                ..Timing::default()
+            },
         });
         if executors.is_empty() {
             self.handle_belief(sequence);
@@ -198,14 +209,14 @@ impl Coordinator {
     fn begin_request(&mut self, sequence: selex_types::Sequence) {
         let stored = &self.log[sequence];
         let executors = stored.assignment.executors;
-        if self.log.are_inputs_believed(stored) {
+        if self.log.are_inputs_certified(stored) {
             self.log[sequence].timing.ready_at = Some(self.clock);
         } else {
             self.register_waiting_peers(sequence);
         }
         if executors.contains(self.config.replica) {
             self.start_execution(sequence, Purpose::Assigned, None);
-        } else if !executors.intersection(self.health.suspected()).is_empty() {
+        } else if !executors.intersection(self.health.get_suspected()).is_empty() {
             self.escalate_request(sequence, 0);
         }
     }

@@ -54,7 +54,7 @@ impl Coordinator {
             stable_root: self.state.base.root(),
             stable_time: stable.time,
             demoted: demoted.collect(),
-            suspected: self.health.suspected(),
+            suspected: self.health.get_suspected(),
             incomplete_bucket_count: self.count_incomplete_buckets() as u32,
             repairing: self.repairing,
             stored_request_count: self.log.len() as u64,

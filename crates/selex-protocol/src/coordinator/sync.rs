@@ -118,7 +118,10 @@ impl Coordinator {
         let running = self.log.iter().filter(|stored| stored.is_running());
         let running: Vec<_> = running.map(|stored| stored.sequence).collect();
         running.into_iter().for_each(|sequence| self.cancel_execution(sequence));
-        let log = std::mem::replace(&mut self.log, RequestLog::new(position.sequence));
+        let log = std::mem::replace(
+            &mut self.log,
+            RequestLog::new(position.sequence, self.quorums.replica_count),
+        );
         self.outbox.push(Action::RunJob(Job::drop_value(log)));
         let is_skipping = !self.has_state || self.state.position.height < position.height;
         self.state = ReplicatedState::new(checkpoint.snapshot.clone(), client_tables);

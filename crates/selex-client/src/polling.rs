@@ -16,8 +16,8 @@ use tokio::time::Instant;
 
 const MIN_DELAY: Duration = Duration::from_millis(10);
 const MAX_DELAY: Duration = Duration::from_millis(100);
-/// The delay when only suspected replicas may be missing.
-pub(crate) const SUSPECT_DELAY: Duration = Duration::from_millis(4);
+/// The least delay when only suspected replicas may be missing.
+const MIN_SUSPECT_DELAY: Duration = Duration::from_millis(4);
 /// A poll helped if the request was accepted this soon after it.
 const HELPFUL_POLL_LATENCY: Duration = Duration::from_millis(3);
 /// The delay grows only for this many requests after a poll that did not help.
@@ -25,6 +25,8 @@ const GROWTH_WINDOW: u32 = 100;
 const DELAY_GROWTH: f64 = 0.05;
 /// The share of requests that poll once the delay has settled.
 const TARGET_POLL_SHARE: f64 = 0.025;
+/// The share of requests that poll in vain because of a suspect, which may not be their executor.
+const TARGET_SUSPECT_POLL_SHARE: f64 = 0.1;
 
 /// How long after a request's acceptance a correct replica may take to answer its poll.
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
@@ -33,6 +35,8 @@ const MAX_WATCHED_COUNT: usize = 256;
 
 pub(crate) struct PollPolicy {
     pub delay: Duration,
+    /// The delay when only suspected replicas may be missing.
+    pub suspect_delay: Duration,
     remaining_growth_window: u32,
     /// The replicas that have not yet answered a poll, for a sample of accepted requests.
     watched: HashMap<Digest, ReplicaSet>,
@@ -44,6 +48,7 @@ impl PollPolicy {
     pub fn new() -> Self {
         Self {
             delay: MIN_DELAY,
+            suspect_delay: MIN_SUSPECT_DELAY,
             remaining_growth_window: 0,
             watched: HashMap::new(),
             watch_deadlines: VecDeque::new(),
@@ -62,6 +67,15 @@ impl PollPolicy {
         let is_growing = poll_age.is_some() && self.remaining_growth_window > 0;
         let change = if is_growing { DELAY_GROWTH } else { -DELAY_GROWTH * TARGET_POLL_SHARE };
         self.delay = self.delay.mul_f64(1.0 + change).clamp(MIN_DELAY, MAX_DELAY);
+    }
+
+    /// Adapts `suspect_delay` to an accepted request that polled early `poll_age` ago, if at all.
+    pub fn adapt_suspect_delay(&mut self, poll_age: Option<Duration>) {
+        let was_in_vain = poll_age.is_some_and(|age| age > HELPFUL_POLL_LATENCY);
+        let change =
+            if was_in_vain { DELAY_GROWTH } else { -DELAY_GROWTH * TARGET_SUSPECT_POLL_SHARE };
+        self.suspect_delay =
+            self.suspect_delay.mul_f64(1.0 + change).clamp(MIN_SUSPECT_DELAY, self.delay);
     }
 
     /// Suspects those of `polled` that send nothing more about the accepted request.
@@ -120,6 +134,15 @@ mod tests {
         let mut policy = PollPolicy::new();
         (0..1000).for_each(|_| policy.adapt_delay(Some(Duration::from_millis(1))));
         assert_eq!(policy.delay, MIN_DELAY);
+    }
+
+    #[test]
+    fn suspect_delay_follows_only_the_polls_that_were_in_vain() {
+        let mut policy = PollPolicy::new();
+        (0..100).for_each(|_| policy.adapt_suspect_delay(Some(Duration::from_millis(20))));
+        assert_eq!(policy.suspect_delay, policy.delay);
+        (0..1000).for_each(|_| policy.adapt_suspect_delay(Some(Duration::from_millis(1))));
+        assert_eq!(policy.suspect_delay, MIN_SUSPECT_DELAY);
     }
 
     #[test]

@@ -1,8 +1,9 @@
 //! Limits the wake-ups of a single-threaded runtime while it handles many requests.
 //!
 //! Each wake-up costs a context switch and causes small writes, which wake further threads. At a
-//! high rate the thread therefore sleeps until [`MIN_WAKE_INTERVAL`] has passed, and then handles
-//! all that has arrived. At lower rates nothing is delayed.
+//! high rate, or while blocks are widely spaced because the executors are busy, the thread therefore
+//! sleeps until an interval has passed, and then handles all that has arrived. Otherwise nothing is
+//! delayed.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -10,12 +11,21 @@ use std::time::{Duration, Instant};
 const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(1000);
 const PERIOD: Duration = Duration::from_millis(100);
 const MIN_REQUESTS_PER_SECOND: f64 = 5000.0;
+const MIN_LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
+const WAKES_PER_BLOCK: u32 = 12;
 
 thread_local! {
     static REQUEST_COUNT: Cell<u32> = const { Cell::new(0) };
     static PERIOD_START: Cell<Instant> = Cell::new(Instant::now());
-    /// Present while the rate is high.
-    static NEXT_WAKE_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+    static IS_RATE_HIGH: Cell<bool> = const { Cell::new(false) };
+    static LOAD_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static LAST_WAKE_AT: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// Sets the calling thread's interval from the present interval between blocks.
+pub(crate) fn follow_block_interval(block_interval: Duration) {
+    let is_loaded = block_interval >= MIN_LOADED_BLOCK_INTERVAL;
+    LOAD_INTERVAL.set(if is_loaded { block_interval / WAKES_PER_BLOCK } else { Duration::ZERO });
 }
 
 /// Counts a request toward the rate of the calling thread.
@@ -30,10 +40,10 @@ pub(crate) fn delay_next_wake() {
     if elapsed >= PERIOD {
         PERIOD_START.set(now);
         let rate = f64::from(REQUEST_COUNT.take()) / elapsed.as_secs_f64();
-        NEXT_WAKE_AT.set((rate >= MIN_REQUESTS_PER_SECOND).then_some(now));
+        IS_RATE_HIGH.set(rate >= MIN_REQUESTS_PER_SECOND);
     }
-    if let Some(wake_at) = NEXT_WAKE_AT.get() {
-        std::thread::sleep(wake_at.saturating_duration_since(now));
-        NEXT_WAKE_AT.set(Some(wake_at.max(now) + MIN_WAKE_INTERVAL));
-    }
+    let rate_interval = if IS_RATE_HIGH.get() { MIN_WAKE_INTERVAL } else { Duration::ZERO };
+    let wake_at = now.max(LAST_WAKE_AT.get() + rate_interval.max(LOAD_INTERVAL.get()));
+    std::thread::sleep(wake_at - now);
+    LAST_WAKE_AT.set(wake_at);
 }

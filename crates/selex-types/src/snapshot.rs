@@ -250,6 +250,11 @@ impl Snapshot {
         self.control().parameters.bucket_count
     }
 
+    pub fn count_objects(&self) -> u64 {
+        let tables = &self.partitions[..self.bucket_count().into()];
+        tables.iter().map(|table| (table.len() / ObjectEntry::BYTE_COUNT) as u64).sum()
+    }
+
     pub fn iter_bucket(&self, bucket: BucketId) -> impl Iterator<Item = ObjectEntry> + '_ {
         iter_object_table(&self.partitions[bucket.index()])
     }

@@ -20,7 +20,7 @@ use selex_types::{Answer, ClientMessage, Digest, Quorums, Refusal, ReplicaId, Re
 use tokio::time::Instant;
 
 use crate::pending::{CallResult, Pending, Waiter};
-use crate::polling::{PollPolicy, SUSPECT_DELAY};
+use crate::polling::PollPolicy;
 use crate::{CallError, PreparedRequest};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
@@ -143,7 +143,7 @@ impl Tracker {
             let due_at = if pending.has_mismatch() {
                 now
             } else if senders.union(doubtful).len() >= self.quorums.weak() {
-                now + SUSPECT_DELAY
+                now + self.policy.suspect_delay
             } else {
                 first_answer_at + self.policy.delay
             };
@@ -171,6 +171,7 @@ impl Tracker {
             poll_age.zip(pending.first_answer_at).is_some_and(|(age, first_answer_at)| {
                 (now - first_answer_at).saturating_sub(age) < self.policy.delay.mul_f64(0.9)
             });
+        self.policy.adapt_suspect_delay(poll_age.filter(|_| was_early && wrong_senders.is_empty()));
         if wrong_senders.is_empty() && !was_early {
             self.policy.adapt_delay(poll_age);
         }

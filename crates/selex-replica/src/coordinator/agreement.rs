@@ -101,7 +101,10 @@ impl AgreementLink {
         };
         match command {
             AgreementCommand::NotifyWork => handle.notify_work(),
-            AgreementCommand::SetBlockInterval(interval) => handle.set_block_interval(interval),
+            AgreementCommand::SetBlockInterval(interval) => {
+                handle.set_block_interval(interval);
+                crate::coalescing::follow_block_interval(interval);
+            }
             AgreementCommand::AvoidLeaders(replicas) => handle.set_avoided_leaders(replicas),
             AgreementCommand::Prune(height) => handle.prune(height),
             AgreementCommand::SkipTo { position, memberships } => {

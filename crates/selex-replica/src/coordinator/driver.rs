@@ -26,6 +26,8 @@ use crate::worker_link::create_timer;
 const MAX_WORKER_EVENT_COUNT: usize = 256;
 const MAX_PEER_EVENT_COUNT: usize = 256;
 const MAX_CLIENT_MESSAGE_COUNT: usize = 256;
+/// How long signature checks wait for a proposal or a vote to start their batch.
+const BATCH_TICK_COUNT: u64 = 4;
 /// How often the unsent bytes of all client connections are summed.
 const CLIENT_SWEEP_TICK_COUNT: u64 = 20;
 
@@ -109,7 +111,9 @@ impl Driver {
         if std::mem::replace(&mut self.is_voting, is_voting) != is_voting {
             self.handle_input(Input::Voting(is_voting));
         }
-        self.verifier.start_batch();
+        if self.tick_count.is_multiple_of(BATCH_TICK_COUNT) {
+            self.verifier.start_batch();
+        }
         self.handle_input(Input::Tick);
         self.outputs.agreement.apply_injected_faults();
         self.tick_count += 1;

@@ -1,6 +1,6 @@
 //! Checks the signatures of requests in batches, which are several times cheaper per signature.
 //!
-//! Requests wait until a batch is full, the next tick, or the next proposal or vote, so batching
+//! Requests wait until a batch is full, the next proposal or vote, or a few ticks, so batching
 //! needs no timer of its own. Short batches, which is all of them at low rates, are checked on the
 //! calling thread and cost no wake-up. Longer ones go to a pool of threads, which is apart from the
 //! runtime, so that agreement and the links never queue behind signature checks.

@@ -181,7 +181,7 @@ impl ExecutionThread {
     }
 }
 
-pub fn spawn_thread(
+fn spawn_thread(
     name: String,
     use_idle_priority: bool,
     run: impl FnOnce() + Send + 'static,

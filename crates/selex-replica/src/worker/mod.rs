@@ -69,12 +69,10 @@ impl WorkerDriver {
             Some(thread_count) => thread_count,
             None => std::thread::available_parallelism()?.get().try_into()?,
         };
-        prefault::start_prefault(
-            settings.cache_bytes,
-            store.get_statistics().live_bytes,
-            thread_count.into(),
-            settings.use_idle_priority,
-        )?;
+        let (cache_bytes, stored_bytes) = (settings.cache_bytes, store.get_statistics().live_bytes);
+        let prefault_memory =
+            move || prefault::prefault_memory(cache_bytes, stored_bytes, thread_count.into());
+        tokio::task::spawn_blocking(prefault_memory).await?;
         Ok(Self {
             info: WorkerInfo {
                 id: address.worker,

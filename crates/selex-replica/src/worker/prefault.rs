@@ -1,4 +1,4 @@
-//! Faults in the cache's memory at startup.
+//! Faults in the cache's memory before the worker takes its first task.
 //!
 //! In a virtual machine, the first touch of memory costs several times as much as reading and
 //! hashing an object into it, and a huge page stalls the touching thread for milliseconds. This
@@ -7,33 +7,28 @@
 
 use std::time::{Duration, Instant};
 
-use super::executor::spawn_thread;
-
 /// Memory for fetch buffers and outputs, beyond the cache.
 const WORKING_BYTES: u64 = 128 << 20;
 const CHUNK_BYTES: usize = 8 << 20;
 const OS_PAGE_BYTES: usize = 4 << 10;
-/// A thread that gets no CPU gives up, because its memory adds to that of the growing cache.
-const TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the delay of a start.
+const TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Touches and frees, in the background, the memory that a worker with `stored_bytes` will use.
-pub fn start_prefault(
-    cache_bytes: u64,
-    stored_bytes: u64,
-    thread_count: usize,
-    use_idle_priority: bool,
-) -> std::io::Result<()> {
+/// Touches and frees the memory that a worker with `stored_bytes` will use.
+pub fn prefault_memory(cache_bytes: u64, stored_bytes: u64, thread_count: usize) {
     // The cache also fills with objects that other replicas maintain.
     let byte_count = (cache_bytes + WORKING_BYTES).min(2 * stored_bytes) as usize;
     let chunk_count = byte_count / CHUNK_BYTES / thread_count;
     let deadline = Instant::now() + TIMEOUT;
-    for index in 0..thread_count {
-        spawn_thread(format!("prefault-{index}"), use_idle_priority, move || {
-            let indexes = (0..chunk_count).take_while(|_| Instant::now() < deadline);
-            drop(indexes.map(|_| allocate_touched_chunk()).collect::<Vec<_>>());
-        })?;
-    }
-    Ok(())
+    let allocate_chunks = || {
+        let indexes = (0..chunk_count).take_while(|_| Instant::now() < deadline);
+        indexes.map(|_| allocate_touched_chunk()).collect::<Vec<_>>()
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(allocate_chunks)).collect();
+        // The chunks are freed last, so that no thread reuses those of another.
+        drop(threads.into_iter().map(|thread| thread.join()).collect::<Vec<_>>());
+    });
 }
 
 fn allocate_touched_chunk() -> Vec<u8> {

@@ -39,11 +39,17 @@ async def send_http_request(
         writer.close()
 
 
+def parse_outcomes(output: str) -> list[Json]:
+    """Returns the sequence numbers that administrative commands printed."""
+    return [{"sequence": int(number)} for number in re.findall(r"sequence (\d+)", output)]
+
+
 class Cluster:
-    def __init__(self, program: str, work_directory: Path) -> None:
+    def __init__(self, program: str, work_directory: Path, directory: Path | None = None) -> None:
+        """`directory` is that of an existing cluster. By default, it is in `work_directory`."""
         self.program = program
         self.work_directory = work_directory
-        self.directory = work_directory / "cluster"
+        self.directory = directory or work_directory / "cluster"
         self.replica_directories = dict.fromkeys(REPLICAS, self.directory)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.administrative_calls: list[Call] = []
@@ -125,7 +131,7 @@ class Cluster:
             "replace", "--timeout", 60, "--replica", replica, "--output", output_directory
         )
         call.accepted_at = time.monotonic()
-        call.outcomes = [{"sequence": int(n)} for n in re.findall(r"sequence (\d+)", output)]
+        call.outcomes = parse_outcomes(output)
         if old_process := self.processes.pop(f"replica-{replica}", None):
             self.processes[f"retired-{old_process.pid}"] = old_process
         self.replica_directories[replica] = output_directory

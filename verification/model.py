@@ -9,6 +9,7 @@ from typing import Any
 Json = dict[str, Any]
 
 PORTFOLIO_COUNT = 200
+MAX_INITIAL_LOT_COUNT = 900
 INSTRUMENT_COUNT = 8
 RISK_CLASS_COUNT = 3
 SCENARIO_COUNT = 16
@@ -41,7 +42,7 @@ class Model:
         ]
         self.portfolios = {index: Portfolio() for index in range(PORTFOLIO_COUNT)}
         for portfolio in self.portfolios.values():
-            for _ in range(generator.randint(1, 900)):
+            for _ in range(generator.randint(1, MAX_INITIAL_LOT_COUNT)):
                 instrument = generator.randrange(INSTRUMENT_COUNT)
                 portfolio.append_lot(instrument, generator.choice([-9, -2, 3, 10]), 1000, None)
             portfolio.collateral = self._compute_margin([portfolio])["requirement"] + 10_000

@@ -9,6 +9,7 @@ import random
 import sys
 import time
 from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 
 from checker import Call, find_violations
@@ -19,6 +20,9 @@ from traffic import Traffic
 
 SCENARIO_TIMEOUT_S = 40
 DRAIN_TIMEOUT_S = 15
+
+# The calls, and the failures that they do not show.
+History = tuple[list[Call], list[str]]
 
 
 def measure_sync_time(path: Path) -> float:
@@ -39,27 +43,37 @@ async def report_disk_stalls(path: Path) -> None:
         await asyncio.sleep(0.1)
 
 
-async def record_history(
-    cluster: Cluster, scenario: str, seed: int
-) -> tuple[list[Call], list[str]]:
-    """Returns the calls, and the failures that they do not show."""
+async def run_scenario(cluster: Cluster, scenario: str, seed: int) -> History:
     Model(seed).write_import(cluster.work_directory / "import")
     await cluster.run_command("init", "--import", cluster.work_directory / "import")
     cluster.start_replicas(REPLICAS)
+
+    async def inject_faults() -> None:
+        await asyncio.sleep(2)
+        victims = random.Random(seed).sample(REPLICAS, FAULT_LIMIT)
+        print(f"{scenario}, seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
+        monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))
+        try:
+            await asyncio.wait_for(SCENARIOS[scenario](cluster, victims), SCENARIO_TIMEOUT_S)
+        finally:
+            monitor.cancel()
+
+    return await record_history(cluster, seed, inject_faults)
+
+
+async def record_history(
+    cluster: Cluster, seed: int, inject_faults: Callable[[], Awaitable[None]]
+) -> History:
+    """Sends requests until `inject_faults` returns, and then reads all portfolios."""
     cluster.restart_gateway()
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
     traffic, failures = Traffic(cluster, seed), []
     sender = asyncio.create_task(traffic.send_forever())
-    monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))
-    await asyncio.sleep(2)
-    victims = random.Random(seed).sample(REPLICAS, FAULT_LIMIT)
-    print(f"{scenario}, seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
     try:
-        await asyncio.wait_for(SCENARIOS[scenario](cluster, victims), SCENARIO_TIMEOUT_S)
+        await inject_faults()
     except OSError as error:
         failures.append(f"scenario failed: {error!r}")
     sender.cancel()
-    monitor.cancel()
     await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
     traffic.read_all_portfolios()
     finished, unfinished = await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
@@ -83,25 +97,35 @@ def print_summary(calls: list[Call]) -> None:
     print("longest wait by second, in s:", *(f"{wait:.2f}" for wait in waits_by_second.values()))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=SCENARIOS)
+def check_history(cluster: Cluster, seed: int, recording: Coroutine[None, None, History]) -> None:
+    """Runs `recording`, saves and checks its history, and exits with 1 after a violation."""
+    cluster.work_directory.mkdir(parents=True)
+    try:
+        calls, failures = asyncio.run(recording)
+    finally:
+        cluster.kill_processes(list(cluster.processes))
+    with open(cluster.work_directory / "history.jsonl", "w") as file:
+        file.writelines(json.dumps(dataclasses.asdict(call)) + "\n" for call in calls)
+    print_summary(calls)
+    failures += find_violations(calls, Model(seed))
+    print(f"violations: {len(failures)}", *(line[:700] for line in failures[:5]), sep="\n")
+    sys.exit(bool(failures))
+
+
+def add_common_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     parser.add_argument("--program", default="selex", help="the selex binary")
     parser.add_argument("--seed", type=int, default=1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    add_common_arguments(parser)
     arguments = parser.parse_args()
-    arguments.output.mkdir(parents=True)
     cluster = Cluster(arguments.program, arguments.output)
-    try:
-        calls, failures = asyncio.run(record_history(cluster, arguments.scenario, arguments.seed))
-    finally:
-        cluster.kill_processes(list(cluster.processes))
-    with open(arguments.output / "history.jsonl", "w") as file:
-        file.writelines(json.dumps(dataclasses.asdict(call)) + "\n" for call in calls)
-    print_summary(calls)
-    failures += find_violations(calls, Model(arguments.seed))
-    print(f"violations: {len(failures)}", *(line[:700] for line in failures[:5]), sep="\n")
-    sys.exit(bool(failures))
+    recording = run_scenario(cluster, arguments.scenario, arguments.seed)
+    check_history(cluster, arguments.seed, recording)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ import dataclasses
 import json
 import random
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -12,12 +13,13 @@ import selex
 
 from checker import Call
 from cluster import Cluster, send_http_request
-from model import INSTRUMENT_COUNT, PORTFOLIO_COUNT, Json
+from model import INSTRUMENT_COUNT, MAX_INITIAL_LOT_COUNT, PORTFOLIO_COUNT, Json
 
 RATE_PER_S = 200
 HOT_PORTFOLIO_COUNT = 4
 REPEATED_SHARE = 0.2
 MAX_COMMAND_COUNT = 4
+PAGE_LOT_COUNT = 2000
 # Short, so that every fault causes retries.
 ATTEMPT_TIMEOUT_S = 0.2
 POSITIONAL_PARAMETERS = ("operation", "portfolio", "source", "destination")
@@ -78,9 +80,13 @@ class Traffic:
                 self._start_call("http" if draw < 0.5 else "python", operation)
 
     def read_all_portfolios(self) -> None:
+        """Reads enough pages even if each call appended a lot to each portfolio that it names."""
+        names = ("portfolio", "source", "destination")
+        call_counts = Counter(call.operation.get(name) for call in self.calls for name in names)
         for portfolio in range(PORTFOLIO_COUNT):
-            page = {"portfolio": portfolio, "offset": 0, "limit": 2000}
-            self._start_call("python", {"operation": "get_positions", **page})
+            for offset in range(0, MAX_INITIAL_LOT_COUNT + call_counts[portfolio], PAGE_LOT_COUNT):
+                page = {"portfolio": portfolio, "offset": offset, "limit": PAGE_LOT_COUNT}
+                self._start_call("python", {"operation": "get_positions", **page})
 
     def _start_call(self, route: str, operation: Json) -> None:
         call = Call(route, operation, time.monotonic())

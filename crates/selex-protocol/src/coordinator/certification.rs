@@ -107,7 +107,7 @@ impl Coordinator {
         let is_replier = executors.is_empty()
             || executors.contains(self.config.replica)
             || stored.execution != Execution::NotStarted
-            || !executors.difference(stored.tally.senders()).is_empty();
+            || !executors.difference(stored.tally.get_senders()).is_empty();
         for (connection, has_polled) in std::mem::take(&mut stored.subscribers.0) {
             if is_replier || has_polled {
                 let answer = Answer::Ordered { sequence, result: result.clone() };

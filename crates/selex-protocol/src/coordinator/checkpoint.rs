@@ -70,7 +70,7 @@ impl Checkpoints {
         (self.votes, self.round_count) = (previous.votes, previous.round_count);
     }
 
-    pub fn stable_height(&self) -> Height {
+    pub fn get_stable_height(&self) -> Height {
         self.stable.certificate.height
     }
 
@@ -98,7 +98,7 @@ impl Coordinator {
     /// While this replica is still writing, its peers probably are too, and substitutes would only
     /// add writes to the disks. Returns whether that is a reason to wait.
     fn postpone_substitution(&mut self) -> bool {
-        let stable_height = self.checkpoints.stable_height();
+        let stable_height = self.checkpoints.get_stable_height();
         let rounds = &mut self.checkpoints.rounds;
         let oldest = rounds.iter().find(|round| round.height() > stable_height);
         if rounds.len() == MAX_ROUND_COUNT
@@ -115,7 +115,7 @@ impl Coordinator {
 
     fn substitute_if_overdue(&mut self) {
         // Substitutes for the newest overdue checkpoint also cover the changes of older ones.
-        let stable_height = self.checkpoints.stable_height();
+        let stable_height = self.checkpoints.get_stable_height();
         let is_overdue = |round: &Round| self.clock > round.written_at + SUBSTITUTION_INTERVAL;
         if let Some(index) = self.checkpoints.rounds.iter().rposition(is_overdue) {
             let round = &mut self.checkpoints.rounds[index];
@@ -158,7 +158,7 @@ impl Coordinator {
         let max_bytes = 256 + usize::from(self.config.parameters.bucket_count) / 4;
         let key = self.config.membership.members[sender.index()].key;
         if vote.body.voter == sender
-            && vote.body.height >= self.checkpoints.stable_height()
+            && vote.body.height >= self.checkpoints.get_stable_height()
             && get_encoded_length(&vote) <= max_bytes
             && self.peers.charge_budget(sender, SIGNATURE_COST_BYTES)
             && vote.is_signed_by(self.config.cluster, key)
@@ -183,7 +183,7 @@ impl Coordinator {
         if self.checkpoints.saving.is_some() {
             return;
         }
-        let stable_height = self.checkpoints.stable_height();
+        let stable_height = self.checkpoints.get_stable_height();
         let own = self.checkpoints.rounds.iter().rev().find_map(|round| {
             let certificate =
                 round.certificate.as_ref().filter(|_| round.height() > stable_height)?;
@@ -207,7 +207,7 @@ impl Coordinator {
 
     pub(super) fn handle_checkpoint_saved(&mut self) {
         match self.checkpoints.saving.take() {
-            Some(Save::Own(checkpoint, changes)) => self.stabilize(checkpoint, changes),
+            Some(Save::Own(checkpoint, changes)) => self.stabilize_checkpoint(checkpoint, changes),
             Some(Save::Adopted(adoption)) => self.adopt_checkpoint(adoption),
             None => {}
         }
@@ -215,7 +215,7 @@ impl Coordinator {
     }
 
     /// Discards what a checkpoint that this replica built and saved makes unnecessary.
-    fn stabilize(&mut self, checkpoint: StableCheckpoint, changes: Arc<Changes>) {
+    fn stabilize_checkpoint(&mut self, checkpoint: StableCheckpoint, changes: Arc<Changes>) {
         let position = checkpoint.snapshot.position();
         let previous = std::mem::replace(&mut self.checkpoints.stable, checkpoint);
         let is_superseded = |round: &mut Round| round.height() < position.height;

@@ -58,7 +58,7 @@ impl Coordinator {
     }
 
     /// Sends the periodic messages to peers, and any change of the directory to the workers.
-    pub(super) fn announce(&mut self) {
+    pub(super) fn send_announcements(&mut self) {
         if !self.workers.has_owners() && self.workers.len() > 0 && self.can_assign_buckets() {
             self.handle_worker_change();
         }
@@ -99,7 +99,7 @@ impl Coordinator {
 
     fn publish_directory(&mut self) {
         let (demoted, suspected) = (self.state.control.get_demoted(), self.health.get_suspected());
-        let administrator_keys = self.state.registry.administrator_keys();
+        let administrator_keys = self.state.registry.get_administrator_keys();
         let is_current = self.directory.as_ref().is_some_and(|directory| {
             (directory.demoted, directory.suspected) == (demoted, suspected)
                 && directory.membership.epoch == self.config.membership.epoch

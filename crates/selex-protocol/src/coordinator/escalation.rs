@@ -80,7 +80,7 @@ impl Coordinator {
             return;
         }
         let (executors, suspected) = (stored.assignment.executors, self.health.get_suspected());
-        let unavailable = stored.tally.senders().union(suspected);
+        let unavailable = stored.tally.get_senders().union(suspected);
         let pending =
             if round == 0 { executors.difference(unavailable) } else { ReplicaSet::EMPTY };
         let expected_count = stored.tally.count_reliable_receipts(suspected) + pending.len();
@@ -146,7 +146,7 @@ impl Coordinator {
     /// Returns whether to ask the peers now for their receipts of an uncertified request.
     fn begin_query(&mut self, sequence: Sequence, timeouts: u32) -> bool {
         let stored = &mut self.log[sequence];
-        let missing = stored.assignment.executors.difference(stored.tally.senders());
+        let missing = stored.assignment.executors.difference(stored.tally.get_senders());
         let is_stuck = stored.timing.is_late
             || timeouts > 0
             || self.clock > stored.timing.ordered_at + MAX_QUERY_DELAY

@@ -188,7 +188,7 @@ impl Health {
     }
 
     /// Recomputes the suspected set and the timeout.
-    pub fn update(&mut self, demoted: ReplicaSet, now: Timestamp) {
+    pub fn update_suspicion(&mut self, demoted: ReplicaSet, now: Timestamp) {
         let mut suspects: Vec<_> = (self.quorums.all().without(self.replica).iter())
             .filter_map(|peer| {
                 let health = &self.peers[peer.index()];
@@ -222,5 +222,61 @@ impl Health {
         let mut values: Vec<_> = active.map(|peer| get_value(&self.peers[peer.index()])).collect();
         values.sort_unstable_by(f32::total_cmp);
         values[(values.len() - 1) / 2]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Timestamp = Timestamp(1_000_000_000);
+
+    fn create_health() -> Health {
+        Health::new(ReplicaId(0), Quorums { replica_count: 10 }, Duration::from_millis(80), START)
+    }
+
+    /// Makes `late` miss one receipt and deliver a later one in each of `slot_count` slots.
+    fn run_slots(health: &mut Health, late: ReplicaSet, slot_count: u32) -> Timestamp {
+        let mut now = START;
+        for slot in 0..u64::from(slot_count) {
+            now = now + MISS_SLOT;
+            for peer in health.quorums.all().iter() {
+                health.record_ready(peer, now);
+                if late.contains(peer) {
+                    health.record_miss(peer, Sequence(2 * slot + 1), now);
+                }
+                health.record_delivery(peer, Sequence(2 * slot + 2), Some(Duration::ZERO));
+            }
+            health.update_suspicion(ReplicaSet::EMPTY, now);
+        }
+        now
+    }
+
+    #[test]
+    fn stalled_peer_is_suspected_until_it_delivers_a_later_receipt() {
+        let (mut health, peer) = (create_health(), ReplicaId(1));
+        health.record_miss(peer, Sequence(5), START);
+        for (delivered, expected) in [(4, ReplicaSet::single(peer)), (6, ReplicaSet::EMPTY)] {
+            health.record_delivery(peer, Sequence(delivered), None);
+            health.update_suspicion(ReplicaSet::EMPTY, START);
+            assert_eq!(health.get_suspected(), expected);
+        }
+    }
+
+    #[test]
+    fn peers_that_are_persistently_later_than_the_others_are_faulty() {
+        let (mut health, late) = (create_health(), (1..=3).map(ReplicaId).collect());
+        let now = run_slots(&mut health, late, 8);
+        assert_eq!(health.get_suspected(), late);
+        assert_eq!(health.find_fault(ReplicaId(1), now), Some(FaultKind::LateReceipts));
+        assert_eq!(health.find_fault(ReplicaId(4), now), None);
+    }
+
+    #[test]
+    fn lateness_of_most_peers_is_neither_suspicious_nor_a_fault() {
+        let (mut health, late) = (create_health(), (1..=7).map(ReplicaId).collect());
+        let now = run_slots(&mut health, late, 100);
+        assert_eq!(health.get_suspected(), ReplicaSet::EMPTY);
+        assert_eq!(health.find_fault(ReplicaId(1), now), None);
     }
 }

@@ -95,7 +95,7 @@ impl Coordinator {
         let position = self.state.base.position();
         while self.has_state
             && self.workers.has_owners()
-            && self.holdings.repair_count() < MAX_REPAIRS_PER_WORKER * self.workers.len()
+            && self.holdings.get_repair_count() < MAX_REPAIRS_PER_WORKER * self.workers.len()
             && let Some(bucket) = self.holdings.repair_queue.pop_front()
         {
             if self.holdings.is_repairing(bucket) {

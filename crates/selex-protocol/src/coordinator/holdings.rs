@@ -82,7 +82,7 @@ impl Holdings {
         self.buckets[bucket.index()].is_repairing
     }
 
-    pub fn repair_count(&self) -> usize {
+    pub fn get_repair_count(&self) -> usize {
         self.repair_count
     }
 

@@ -105,6 +105,8 @@ impl Job {
             segment.shrink_to_fit();
             let snapshot =
                 previous.create_successor(cut.position, history_digest, cut.control, partitions);
+            // A replica that starts from this snapshot must cut where the others do.
+            debug_assert_eq!(snapshot.count_objects(), cut.object_count);
             let changes = Changes::find(&snapshot, stable_sequence);
             Output::Built { previous, snapshot: Arc::new(snapshot), changes, segment }
         }))

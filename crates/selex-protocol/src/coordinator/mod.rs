@@ -202,8 +202,8 @@ impl Coordinator {
 
     fn handle_tick(&mut self) {
         self.peers.refill_budgets();
-        self.health.update(self.state.control.get_demoted(), self.clock);
-        self.announce();
+        self.health.update_suspicion(self.state.control.get_demoted(), self.clock);
+        self.send_announcements();
         self.scan_allowance += SCANNED_REQUESTS_PER_TICK;
         if self.scan_allowance >= self.log.open.len() {
             self.scan_allowance = 0;

@@ -13,7 +13,7 @@ impl Coordinator {
         query: Query,
     ) -> QueryResponse {
         self.advance_clock(now);
-        let administrator_keys = self.state.registry.administrator_keys();
+        let administrator_keys = self.state.registry.get_administrator_keys();
         let is_administrator = key.is_some_and(|key| administrator_keys.contains(&key));
         match query {
             Query::Status => QueryResponse::Status(Box::new(self.get_status())),

@@ -25,7 +25,7 @@ impl Coordinator {
         let time = self.state.position.time.max(self.wall_time);
         let disposition = match (classify_request(record, &request, time), record) {
             (Disposition::New, Some(record)) => {
-                let (weight, client_count) = (record.profile.weight, registry.client_count());
+                let (weight, client_count) = (record.profile.weight, registry.get_client_count());
                 if let Some(pooled) = self.pool.insert(request, weight, client_count, self.clock) {
                     pooled.subscribers.add(connection, false);
                     return self.outbox.notify_work();

@@ -93,7 +93,7 @@ impl Coordinator {
     }
 
     pub(super) fn advance_sync(&mut self) {
-        let stable_height = self.checkpoints.stable_height();
+        let stable_height = self.checkpoints.get_stable_height();
         let ahead: ReplicaSet = (self.outbox.peers.iter())
             .filter(|&peer| self.peers.get_heartbeat(peer).stable_height > stable_height)
             .collect();
@@ -148,7 +148,7 @@ impl Coordinator {
 
     fn handle_certificate(&mut self, certificate: Certificate, manifest: Manifest) {
         let height = certificate.height;
-        if height <= self.checkpoints.stable_height().max(self.sync.get_newest_height())
+        if height <= self.checkpoints.get_stable_height().max(self.sync.get_newest_height())
             || !self.is_certified(&certificate, &manifest)
         {
             return;
@@ -191,7 +191,7 @@ impl Coordinator {
                 || self.clock > transfer.progressed_at + STALL_TIMEOUT
         });
         // A completed transfer is adopted first: the replica can probably go on from there.
-        let is_adopting = sync.transferred_height > self.checkpoints.stable_height();
+        let is_adopting = sync.transferred_height > self.checkpoints.get_stable_height();
         if is_replaceable
             && !is_adopting
             && let Some(target) = sync.candidate.take()

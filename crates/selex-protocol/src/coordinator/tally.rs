@@ -83,7 +83,7 @@ impl Tally {
         self.is_certified
     }
 
-    pub fn senders(&self) -> ReplicaSet {
+    pub fn get_senders(&self) -> ReplicaSet {
         self.senders
     }
 

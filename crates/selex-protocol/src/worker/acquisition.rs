@@ -36,7 +36,7 @@ pub enum Progress {
         is_repair: bool,
     },
     Unavailable(ObjectVersion),
-    /// The backoff has ended. Call [`Acquirer::retry`] or [`Acquirer::cancel`].
+    /// The backoff has ended. Call [`Acquirer::retry_acquisition`] or [`Acquirer::cancel_acquisition`].
     RetryDue(ObjectVersion),
 }
 
@@ -138,7 +138,7 @@ impl Acquirer {
     }
 
     /// Starts to acquire a version that is not in memory, or joins its running acquisition.
-    pub fn acquire(
+    pub fn acquire_version(
         &mut self,
         context: &mut Context,
         key: ObjectVersion,
@@ -185,20 +185,20 @@ impl Acquirer {
         self.insert_acquisition(key, acquisition);
     }
 
-    pub fn retry(&mut self, context: &mut Context, key: ObjectVersion) {
+    pub fn retry_acquisition(&mut self, context: &mut Context, key: ObjectVersion) {
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
         start_load(context, key, &mut acquisition);
         self.insert_acquisition(key, acquisition);
     }
 
-    pub fn cancel(&mut self, key: ObjectVersion) {
+    pub fn cancel_acquisition(&mut self, key: ObjectVersion) {
         self.take_acquisition(key);
     }
 
     /// Ends the acquisition that an own execution has made unnecessary.
     pub fn accept_output(&mut self, key: ObjectVersion, object: &Object) {
         if self.acquisitions.get(&key).is_some_and(|running| running.digest == object.digest()) {
-            self.cancel(key);
+            self.cancel_acquisition(key);
         }
     }
 
@@ -251,8 +251,8 @@ impl Acquirer {
                 context.outbox.counters.fetched_bytes += byte_count as u64;
                 return self.finish_acquisition(verified);
             }
-            self.sources.penalize(source.replica, context.now + WRONG_BYTES_PENALTY);
-            context.outbox.report(WorkerEvent::WrongBytes(source.replica));
+            self.sources.penalize_replica(source.replica, context.now + WRONG_BYTES_PENALTY);
+            context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
         }
         if acquisition.stage == (Stage::Asking { fetch_id, source }) {
             self.ask_next_source(context, key, &mut acquisition);
@@ -265,7 +265,7 @@ impl Acquirer {
         let requests = self.requests.iter().filter(|(_, request)| request.source == source);
         let fetch_ids: Vec<u64> = requests.map(|(&fetch_id, _)| fetch_id).collect();
         for fetch_id in fetch_ids {
-            self.sources.penalize(source.replica, context.now + UNRESPONSIVE_PENALTY);
+            self.sources.penalize_replica(source.replica, context.now + UNRESPONSIVE_PENALTY);
             self.handle_response(context, source, fetch_id, None);
         }
     }
@@ -299,7 +299,7 @@ impl Acquirer {
     ) {
         match acquisition.stage {
             Stage::Asking { source, .. } => {
-                self.sources.penalize(source.replica, context.now + UNRESPONSIVE_PENALTY);
+                self.sources.penalize_replica(source.replica, context.now + UNRESPONSIVE_PENALTY);
                 acquisition.timeout_count += 1;
                 self.ask_next_source(context, key, acquisition);
             }

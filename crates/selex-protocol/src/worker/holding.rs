@@ -151,7 +151,7 @@ impl Holder {
     }
 
     /// Counts older versions of these objects as held.
-    pub fn supersede(&mut self, context: &mut Context, keys: &[ObjectVersion]) {
+    pub fn supersede_versions(&mut self, context: &mut Context, keys: &[ObjectVersion]) {
         if self.jobs.is_empty() {
             return;
         }
@@ -162,13 +162,13 @@ impl Holder {
         self.finish_obsolete_acquisitions(context.now);
     }
 
-    pub fn prune(&mut self, context: &mut Context, keys: Vec<ObjectVersion>) {
-        self.supersede(context, &keys);
+    pub fn prune_versions(&mut self, context: &mut Context, keys: Vec<ObjectVersion>) {
+        self.supersede_versions(context, &keys);
         self.store.delete_versions(context, StoreOperation::Prune(keys));
     }
 
     /// Has the effect of completing the earlier jobs first: they write nothing that is released.
-    pub fn release(&mut self, context: &mut Context, bucket: BucketId, sequence: Sequence) {
+    pub fn release_bucket(&mut self, context: &mut Context, bucket: BucketId, sequence: Sequence) {
         if !self.jobs.is_empty() {
             self.obsolescence.releases.insert(bucket, (sequence, self.next_job));
             self.finish_obsolete_acquisitions(context.now);
@@ -247,7 +247,13 @@ impl Holder {
                 self.finish_entry(context.now, entry.job);
             } else if !self.finish_from_memory(context, &entry) {
                 let (key, is_repair) = (entry.row.key(), kind == LaneKind::Repair);
-                acquirer.acquire(context, key, entry.row.digest, &entry.producers, is_repair);
+                acquirer.acquire_version(
+                    context,
+                    key,
+                    entry.row.digest,
+                    &entry.producers,
+                    is_repair,
+                );
                 self.acquiring.entry(key).or_default().push(entry);
                 self.lanes[kind as usize].acquiring_count += 1;
                 if is_repair {

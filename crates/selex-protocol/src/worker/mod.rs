@@ -112,17 +112,19 @@ impl Worker {
                 self.acquirer.set_directory(*directory);
             }
             WorkerCommand::Execute(task) => self.scheduler.add_task(task),
-            WorkerCommand::Resolve { key, location } => self.scheduler.resolve(key, &location),
+            WorkerCommand::Resolve { key, location } => {
+                self.scheduler.resolve_input(key, &location)
+            }
             WorkerCommand::Cancel(sequence) => self.scheduler.cancel_task(sequence),
             WorkerCommand::Hold(job) => self.holder.add_job(context, job),
             WorkerCommand::Stabilize { sequence, changes } => {
                 self.scheduler.cancel_tasks_through(sequence);
-                self.holder.supersede(context, &changes);
+                self.holder.supersede_versions(context, &changes);
                 context.memory.release_outputs_through(sequence);
             }
-            WorkerCommand::Prune(keys) => self.holder.prune(context, keys),
+            WorkerCommand::Prune(keys) => self.holder.prune_versions(context, keys),
             WorkerCommand::Release { bucket, sequence } => {
-                self.holder.release(context, bucket, sequence);
+                self.holder.release_bucket(context, bucket, sequence);
             }
         }
     }
@@ -144,7 +146,7 @@ impl Worker {
     fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {
         let ExecutionOutput { sequence, outcome, versions } = output;
         self.scheduler.finish_task(sequence);
-        self.context.outbox.report(WorkerEvent::Executed { sequence, outcome, cpu_us });
+        self.context.outbox.report_event(WorkerEvent::Executed { sequence, outcome, cpu_us });
         for (key, object) in versions {
             self.acquirer.accept_output(key, &object);
             self.supply_version(key, &object);
@@ -183,15 +185,15 @@ impl Worker {
                     }
                 }
                 Progress::Unavailable(key) if self.is_needed(key) => {
-                    self.context.outbox.report(WorkerEvent::Unavailable(key));
+                    self.context.outbox.report_event(WorkerEvent::Unavailable(key));
                 }
-                Progress::Unavailable(key) => self.acquirer.cancel(key),
+                Progress::Unavailable(key) => self.acquirer.cancel_acquisition(key),
                 Progress::RetryDue(key) => {
                     self.holder.postpone_entries(key);
                     if self.is_needed(key) {
-                        self.acquirer.retry(&mut self.context, key);
+                        self.acquirer.retry_acquisition(&mut self.context, key);
                     } else {
-                        self.acquirer.cancel(key);
+                        self.acquirer.cancel_acquisition(key);
                     }
                 }
             }

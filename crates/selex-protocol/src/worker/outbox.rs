@@ -18,13 +18,13 @@ impl Outbox {
         self.actions.push(action);
     }
 
-    pub fn report(&mut self, event: WorkerEvent) {
+    pub fn report_event(&mut self, event: WorkerEvent) {
         self.push(Action::Report(event));
     }
 
     pub fn report_damage(&mut self, object: ObjectId) {
         self.counters.damaged_object_count += 1;
-        self.report(WorkerEvent::Damaged(object));
+        self.report_event(WorkerEvent::Damaged(object));
     }
 
     pub fn send(&mut self, recipient: Peer, message: FetchMessage) {

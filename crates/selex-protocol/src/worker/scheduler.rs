@@ -113,7 +113,7 @@ impl Scheduler {
         self.tasks.insert(sequence, pending);
     }
 
-    pub fn resolve(&mut self, key: ObjectVersion, location: &Location) {
+    pub fn resolve_input(&mut self, key: ObjectVersion, location: &Location) {
         for sequence in self.list_waiting_tasks(key) {
             let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
             let index = pending.find_input_index(key);
@@ -221,7 +221,7 @@ impl Scheduler {
         } else if let Some(location) = location
             && !self.is_pending(key.version)
         {
-            acquirer.acquire(context, key, location.digest, &location.producers, false);
+            acquirer.acquire_version(context, key, location.digest, &location.producers, false);
         }
     }
 

@@ -149,7 +149,7 @@ impl Sources {
     }
 
     /// Asks `replica` last until `until`.
-    pub fn penalize(&mut self, replica: ReplicaId, until: Timestamp) {
+    pub fn penalize_replica(&mut self, replica: ReplicaId, until: Timestamp) {
         if let Some(penalized_until) = self.penalized_until.get_mut(replica.index()) {
             *penalized_until = until.max(*penalized_until);
         }

@@ -108,7 +108,7 @@ impl<T> StoreQueue<T> {
             (Completion::Sync(jobs), StoreResult::Done) => {
                 self.is_syncing = false;
                 if !jobs.is_empty() {
-                    context.outbox.report(WorkerEvent::Held(jobs));
+                    context.outbox.report_event(WorkerEvent::Held(jobs));
                 }
             }
             (Completion::Deletion, StoreResult::Done) => {}

@@ -60,6 +60,7 @@ pub(super) struct OrderedRequest {
 pub(super) struct Cut {
     pub position: Position,
     pub control: ControlState,
+    pub object_count: u64,
     /// The client partitions that changed since the previous cut.
     pub client_tables: Vec<(usize, ClientTable)>,
 }
@@ -162,6 +163,7 @@ impl ReplicatedState {
         Some(Cut {
             position: self.position,
             control: self.control.clone(),
+            object_count: self.object_count,
             client_tables: self.registry.take_changed_tables(),
         })
     }

@@ -31,11 +31,11 @@ impl Registry {
         registry
     }
 
-    pub fn client_count(&self) -> usize {
+    pub fn get_client_count(&self) -> usize {
         self.client_count
     }
 
-    pub fn administrator_keys(&self) -> &[PublicKey] {
+    pub fn get_administrator_keys(&self) -> &[PublicKey] {
         &self.administrator_keys
     }
 

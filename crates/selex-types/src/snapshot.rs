@@ -264,20 +264,9 @@ impl Snapshot {
         (0..self.bucket_count()).flat_map(|bucket| self.iter_bucket(BucketId(bucket)))
     }
 
-    /// Brings the rows near `objects` into the CPU's cache, with overlapping misses.
-    pub fn prefetch_objects(&self, objects: &[ObjectId]) {
-        for &object in objects {
-            std::hint::black_box(self.find_candidate_rows(object));
-        }
-    }
-
-    fn find_candidate_rows(&self, object: ObjectId) -> &[EncodedEntry] {
-        let rows = self.partitions[get_bucket(object, self.bucket_count()).index()].as_chunks().0;
-        narrow_rows(rows, object)
-    }
-
     pub fn find_object(&self, object: ObjectId) -> Option<ObjectEntry> {
-        let rows = self.find_candidate_rows(object);
+        let rows = self.partitions[get_bucket(object, self.bucket_count()).index()].as_chunks().0;
+        let rows = narrow_rows(rows, object);
         search_rows(rows, object).ok().map(|index| ObjectEntry::from_row(&rows[index]))
     }
 

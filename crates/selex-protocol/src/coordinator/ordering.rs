@@ -3,20 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::{Block, BucketId, Membership, Outcome, ReplicaSet, Report, Signed, Timestamp};
+use selex_types::limits::MAX_BLOCK_BYTES;
+use selex_types::{
+    Block, BlockPayload, BucketId, Membership, Outcome, ReplicaSet, Report, Signed, Timestamp,
+};
 
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::pool::Subscribers;
 use super::state::{Assignment, OrderedRequest};
 use super::tally::Tally;
-use super::{Action, AgreementCommand, Coordinator, DecodedPayload, PlannedRequest};
+use super::{Action, AgreementCommand, Coordinator, PlannedRequest};
 
 /// A block is late if it arrives this long after its time, or this far behind f + 1 peers.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(2);
 pub(super) const MAX_HEIGHT_LAG: u64 = 32;
 const MAX_PLANNED_BLOCK_COUNT: usize = 16;
-/// The state of this many requests fits into the CPU's cache.
-const PREFETCH_LENGTH: usize = 64;
 
 /// A well-formed block payload.
 #[derive(Default)]
@@ -33,25 +34,22 @@ impl Coordinator {
         if let Some((_, planned)) = cached.find(|(payload, _)| *payload == block.payload) {
             return Ok(planned.clone());
         }
-        self.plan_payload(DecodedPayload::decode(block.payload.clone())?)
-    }
-
-    /// Saves the coordinator's thread the decoding of a block that it is about to check.
-    pub fn prepare_block(&mut self, payload: DecodedPayload) {
-        // Checking the block reports the same error.
-        let _ = self.plan_payload(payload);
-    }
-
-    fn plan_payload(&mut self, payload: DecodedPayload) -> Result<Arc<PlannedBlock>, String> {
-        let DecodedPayload { bytes, reports, requests, load_corrections_us } = payload;
+        if block.payload.len() > MAX_BLOCK_BYTES {
+            let byte_count = block.payload.len();
+            return Err(format!(
+                "the block has {byte_count} bytes; the limit is {MAX_BLOCK_BYTES}"
+            ));
+        }
+        let BlockPayload { reports, requests, load_corrections_us } =
+            BlockPayload::decode(&block.payload).map_err(|error| error.to_string())?;
         if reports.len() > self.get_max_report_count() {
             let (count, limit) = (reports.len(), self.get_max_report_count());
             return Err(format!("the block has {count} reports; the limit is {limit}"));
         }
         let requests = (requests.into_iter())
-            .map(|request| match self.pool.get(request.digest) {
+            .map(|request| match self.pool.get(request.compute_digest()) {
                 Some(pooled) => Ok(pooled.request.clone()),
-                None => PlannedRequest::new(self.service.as_ref(), request.request).map(Arc::new),
+                None => PlannedRequest::new(self.service.as_ref(), request).map(Arc::new),
             })
             .collect::<Result<_, _>>()
             .map_err(|error| error.to_string())?;
@@ -59,7 +57,7 @@ impl Coordinator {
         if self.planned_blocks.len() == MAX_PLANNED_BLOCK_COUNT {
             self.planned_blocks.pop_front();
         }
-        self.planned_blocks.push_back((bytes, planned.clone()));
+        self.planned_blocks.push_back((block.payload.clone(), planned.clone()));
         Ok(planned)
     }
 
@@ -96,13 +94,14 @@ impl Coordinator {
         self.handle_standing_changes(demoted);
         let cost_us = planned.requests.iter().map(|request| u64::from(request.plan.cost_us)).sum();
         self.state.correct_loads(&planned.load_corrections_us, cost_us);
-        for requests in planned.requests.chunks(PREFETCH_LENGTH) {
-            self.state.prefetch_requests(requests);
-            let pooled: Vec<_> =
-                requests.iter().map(|request| self.pool.remove(request.digest)).collect();
-            for (request, pooled) in requests.iter().zip(pooled) {
-                let subscribers = pooled.map(|pooled| pooled.subscribers).unwrap_or_default();
-                self.apply_request(request, subscribers, is_late);
+        for request in &planned.requests {
+            let subscribers = self.pool.remove(request.digest).map(|pooled| pooled.subscribers);
+            let subscribers = subscribers.unwrap_or_default();
+            match self.state.apply_request(request) {
+                Ok(ordered) => self.store_request(request.clone(), ordered, subscribers, is_late),
+                Err(disposition) => {
+                    self.answer_subscribers(request.digest, subscribers, disposition)
+                }
             }
         }
         if !had_next_membership && let Some(next) = self.state.control.next_membership.clone() {
@@ -146,18 +145,6 @@ impl Coordinator {
         }
     }
 
-    fn apply_request(
-        &mut self,
-        request: &Arc<PlannedRequest>,
-        subscribers: Subscribers,
-        is_late: bool,
-    ) {
-        match self.state.apply_request(request) {
-            Ok(ordered) => self.store_request(request.clone(), ordered, subscribers, is_late),
-            Err(disposition) => self.answer_subscribers(request.digest, subscribers, disposition),
-        }
-    }
-
     fn store_request(
         &mut self,
         request: Arc<PlannedRequest>,
@@ -170,7 +157,7 @@ impl Coordinator {
             Ok(assignment) => (assignment, Tally::default()),
             Err(result) => {
                 let assignment = Assignment {
-                    inputs: Default::default(),
+                    inputs: Vec::new(),
                     primary_bucket: BucketId::SHARED,
                     executors: ReplicaSet::EMPTY,
                     is_shared_write: false,

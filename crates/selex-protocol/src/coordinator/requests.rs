@@ -1,22 +1,17 @@
 //! Clients' submissions and polls, and the replies to them.
 
-use selex_types::{Answer, Digest, Refusal, RequestId, ServerMessage};
+use selex_types::{Answer, Digest, Refusal, Request, RequestId, ServerMessage};
 
 use super::pool::Subscribers;
 use super::state::session::{Disposition, classify_request, find_request};
-use super::{ConnectionId, Coordinator, DigestedRequest, PlannedRequest};
+use super::{ConnectionId, Coordinator, PlannedRequest};
 
 impl Coordinator {
     /// Returns whether `request` is pooled or was ordered, so that its signature is known to be valid.
-    pub fn has_request(&self, request: &DigestedRequest) -> bool {
-        let (id, digest) = (request.id(), request.digest);
+    pub fn has_request(&self, request: &Request) -> bool {
+        let (id, digest) = (request.body.id, request.compute_digest());
         self.pool.contains(digest)
             || matches!(self.find_request(id, digest), Disposition::Duplicate(..))
-    }
-
-    /// Speeds up the handling of a batch of submissions. It changes no state.
-    pub fn prefetch_sessions(&self, ids: impl Iterator<Item = RequestId>) {
-        self.state.prefetch_sessions(ids);
     }
 
     pub(super) fn handle_submit(&mut self, connection: ConnectionId, request: PlannedRequest) {

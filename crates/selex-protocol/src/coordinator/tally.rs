@@ -3,19 +3,18 @@
 use std::sync::Arc;
 
 use selex_types::{Outcome, ReplicaId, ReplicaSet, WorkerAddress, WorkerId};
-use smallvec::{SmallVec, smallvec};
 
 /// The replicas that stated one outcome.
 struct Claim {
     outcome: Arc<Outcome>,
     senders: ReplicaSet,
-    producers: SmallVec<[WorkerAddress; 4]>,
+    producers: Vec<WorkerAddress>,
 }
 
 #[derive(Default)]
 pub(super) struct Tally {
     /// The believed claim, if any, is first.
-    claims: SmallVec<[Claim; 1]>,
+    claims: Vec<Claim>,
     senders: ReplicaSet,
     is_believed: bool,
     is_certified: bool,
@@ -29,8 +28,7 @@ impl Tally {
     /// Returns the tally of an outcome that the order alone decides.
     pub fn from_order(outcome: Outcome) -> Self {
         let senders = ReplicaSet::EMPTY;
-        let claims =
-            smallvec![Claim { outcome: Arc::new(outcome), senders, producers: SmallVec::new() }];
+        let claims = vec![Claim { outcome: Arc::new(outcome), senders, producers: Vec::new() }];
         Self { claims, senders, is_believed: true, is_certified: true }
     }
 
@@ -50,7 +48,8 @@ impl Tally {
             return Ok(());
         }
         let index = index.unwrap_or_else(|| {
-            let (senders, producers) = (ReplicaSet::EMPTY, SmallVec::new());
+            let (senders, producers) = (ReplicaSet::EMPTY, Vec::with_capacity(quorum));
+            self.claims.reserve_exact(1);
             self.claims.push(Claim { outcome: Arc::new(outcome), senders, producers });
             self.claims.len() - 1
         });

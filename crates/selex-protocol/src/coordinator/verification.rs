@@ -1,11 +1,10 @@
 //! The checks on a request that need no replicated state, so that any thread can run them.
 
-use bytes::Bytes;
 use selex_service::{Service, plan_request};
-use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
+use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
-    Answer, BlockPayload, ClusterId, Command, Digest, Plan, Report, Request, RequestId,
-    ServerMessage, Signed, get_encoded_length, verify_batch,
+    Answer, ClusterId, Command, Digest, Plan, Request, ServerMessage, get_encoded_length,
+    verify_batch,
 };
 
 /// What a request is charged at least, for the work of ordering it.
@@ -14,55 +13,6 @@ const MIN_COST_US: u32 = 50;
 const OVERHEAD_BYTES: usize = 1024;
 /// A failed batch is split into batches of this length before signatures are checked one by one.
 const RECHECK_BATCH_LENGTH: usize = 16;
-
-/// A request with its digest, which a thread other than the coordinator's can compute.
-#[derive(Debug)]
-pub struct DigestedRequest {
-    pub(crate) request: Request,
-    pub(crate) digest: Digest,
-}
-
-impl DigestedRequest {
-    pub fn new(request: Request) -> Self {
-        Self { digest: request.compute_digest(), request }
-    }
-
-    pub fn id(&self) -> RequestId {
-        self.request.body.id
-    }
-
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
-
-    pub fn into_request(self) -> Request {
-        self.request
-    }
-}
-
-/// A block's payload with the digests of its requests.
-#[derive(Debug)]
-pub struct DecodedPayload {
-    pub(super) bytes: Bytes,
-    pub(super) reports: Vec<Signed<Report>>,
-    pub(super) requests: Vec<DigestedRequest>,
-    pub(super) load_corrections_us: Vec<i32>,
-}
-
-impl DecodedPayload {
-    pub fn decode(bytes: Bytes) -> Result<Self, String> {
-        if bytes.len() > MAX_BLOCK_BYTES {
-            let byte_count = bytes.len();
-            return Err(format!(
-                "the block has {byte_count} bytes; the limit is {MAX_BLOCK_BYTES}"
-            ));
-        }
-        let BlockPayload { reports, requests, load_corrections_us } =
-            BlockPayload::decode(&bytes).map_err(|error| error.to_string())?;
-        let requests = requests.into_iter().map(DigestedRequest::new).collect();
-        Ok(Self { bytes, reports, requests, load_corrections_us })
-    }
-}
 
 /// A well-formed request with its digest and plan. Its signature is unchecked.
 #[derive(Clone, Debug)]
@@ -108,12 +58,6 @@ impl PlannedRequest {
 /// A well-formed request that is signed by the key that it names.
 #[derive(Clone, Debug)]
 pub struct VerifiedRequest(pub(crate) PlannedRequest);
-
-impl VerifiedRequest {
-    pub fn id(&self) -> RequestId {
-        self.0.request.body.id
-    }
-}
 
 /// A request that no correct replica ever orders.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use selex_agreement::{Agreement, Application, BlockId, Config, Handle, Status, Timeouts, Verdict};
-use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedPayload, Input};
+use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, Input};
 use selex_types::{Block, Height, Membership, Position, Timestamp};
 use tokio::sync::oneshot;
 
@@ -147,11 +147,6 @@ fn get_block_id(position: Position) -> BlockId {
     BlockId { height: position.height, digest: position.block_digest, time: position.time }
 }
 
-fn reject_block(height: Height, reason: &str) -> Verdict {
-    tracing::warn!(%height, reason, "rejected a proposed block");
-    Verdict::Invalid
-}
-
 /// Queues agreement's calls for the driver, in order.
 struct DriverApplication(EventSender);
 
@@ -170,17 +165,11 @@ impl Application for DriverApplication {
 
     fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
         let (height, (verdict, receiver)) = (block.height, oneshot::channel());
-        match DecodedPayload::decode(block.payload.clone()) {
-            Ok(payload) => {
-                self.0.send_control_event(ControlEvent::Call(AgreementCall::CheckBlock {
-                    block,
-                    payload,
-                    ancestors,
-                    verdict,
-                }))
-            }
-            Err(reason) => return std::future::ready(reject_block(height, &reason)).boxed(),
-        }
+        self.0.send_control_event(ControlEvent::Call(AgreementCall::CheckBlock {
+            block,
+            ancestors,
+            verdict,
+        }));
         let future = async move {
             let reason = match receiver.await {
                 Ok((BlockVerdict::Valid { unverified }, checker)) => {
@@ -192,7 +181,8 @@ impl Application for DriverApplication {
                 Ok((BlockVerdict::Invalid(reason), _)) => reason,
                 Ok((BlockVerdict::Abstain, _)) | Err(_) => return Verdict::Abstain,
             };
-            reject_block(height, &reason)
+            tracing::warn!(%height, reason, "rejected a proposed block");
+            Verdict::Invalid
         };
         future.boxed()
     }

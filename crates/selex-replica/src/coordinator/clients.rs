@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use selex_protocol::coordinator::{ConnectionId, DigestedRequest};
+use selex_protocol::coordinator::ConnectionId;
 use selex_transport::{
     FrameReceiver, FrameSender, Limits, Listener, Priority, Purpose, TransportError,
 };
@@ -22,7 +22,7 @@ use selex_types::{
 };
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use super::events::{ClientBatch, ClientEvent, ControlEvent, EventSender};
+use super::events::{ClientEvent, ControlEvent, EventSender};
 
 const LIMITS: Limits = Limits::new(MAX_CLIENT_MESSAGE_BYTES, 16 << 20);
 /// The bounds on messages that are read but not yet handled.
@@ -139,13 +139,13 @@ impl Reader {
 
     async fn read_messages(&mut self) -> anyhow::Result<()> {
         loop {
-            let (batch, byte_count) = self.read_batch().await?;
+            let (messages, byte_count) = self.read_batch().await?;
             let permits = [
                 self.budgets[0].clone().acquire_many_owned(byte_count).await?,
                 self.budgets[1].clone().acquire_many_owned(byte_count).await?,
             ];
             let permit = ClientPermit { connection: self.client.clone(), _permits: permits };
-            self.events.send_client_event(ClientEvent::Messages { batch, permit });
+            self.events.send_client_event(ClientEvent::Messages { messages, permit });
             let invalid_count = self.client.invalid_request_count.swap(0, Ordering::Relaxed);
             if invalid_count > 0 {
                 let delay = INVALID_REQUEST_DELAY.saturating_mul(invalid_count);
@@ -155,24 +155,19 @@ impl Reader {
     }
 
     /// Waits for one message, and adds those that have already arrived.
-    async fn read_batch(&mut self) -> anyhow::Result<(ClientBatch, u32)> {
-        let (mut batch, mut byte_count) = (ClientBatch::default(), 0);
+    async fn read_batch(&mut self) -> anyhow::Result<(Vec<ClientMessage>, u32)> {
+        let (mut messages, mut byte_count) = (Vec::new(), 0);
         let mut next = Some(self.receiver.receive().await);
         while let Some(result) = next {
             let frame = self.check_frame(result)?;
             let message =
                 decode(&frame).inspect_err(|error| self.client.reject_frame(&frame, error));
-            match message? {
-                ClientMessage::Submit(request) => {
-                    batch.submissions.push(DigestedRequest::new(request))
-                }
-                message => batch.others.push(message),
-            }
+            messages.push(message?);
             byte_count += frame.len() + MESSAGE_OVERHEAD_BYTES;
             let has_capacity = byte_count < BATCH_BYTES;
             next = has_capacity.then(|| self.receiver.receive().now_or_never()).flatten();
         }
-        Ok((batch, byte_count as u32))
+        Ok((messages, byte_count as u32))
     }
 
     fn check_frame(&self, result: Result<Bytes, TransportError>) -> Result<Bytes, TransportError> {

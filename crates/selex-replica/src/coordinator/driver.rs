@@ -9,16 +9,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::StreamExt;
-use selex_protocol::coordinator::{
-    Coordinator, DigestedRequest, Input, TICK_INTERVAL, VerifiedRequest,
-};
-use selex_types::{ClientMessage, QueryResponse, ServerMessage, Timestamp};
+use selex_protocol::coordinator::{Coordinator, Input, TICK_INTERVAL};
+use selex_types::{ClientMessage, QueryResponse, Request, ServerMessage, Timestamp};
 use tokio::time::Interval;
 
 use super::clients::ClientPermit;
 use super::events::{
-    AgreementCall, ClientBatch, ClientEvent, ControlEvent, Inbox, PeerEvent, WorkerLinkEvent,
-    WorkerLinkId,
+    AgreementCall, ClientEvent, ControlEvent, Inbox, PeerEvent, WorkerLinkEvent, WorkerLinkId,
 };
 use super::outputs::Outputs;
 use super::verifier::{VerifiedBatch, Verifier};
@@ -171,10 +168,7 @@ impl Driver {
             AgreementCall::Propose { ancestors, payload } if !payload.is_closed() => {
                 drop(payload.send(self.coordinator.propose(self.now, &ancestors)));
             }
-            AgreementCall::CheckBlock { block, payload, ancestors, verdict }
-                if !verdict.is_closed() =>
-            {
-                self.coordinator.prepare_block(payload);
+            AgreementCall::CheckBlock { block, ancestors, verdict } if !verdict.is_closed() => {
                 let result = self.coordinator.check_block(self.now, &block, &ancestors);
                 drop(verdict.send((result, self.verifier.get_checker())));
             }
@@ -251,12 +245,10 @@ impl Driver {
                     drop(self.outputs.clients.0.insert(client.id, client))
                 }
                 ClientEvent::Closed(connection) => drop(self.outputs.clients.0.remove(&connection)),
-                ClientEvent::Messages { batch: ClientBatch { submissions, others }, permit } => {
-                    message_count += submissions.len() + others.len();
+                ClientEvent::Messages { messages, permit } => {
+                    message_count += messages.len();
                     let permit = Arc::new(permit);
-                    self.coordinator.prefetch_sessions(submissions.iter().map(DigestedRequest::id));
-                    submissions.into_iter().for_each(|item| self.handle_submission(item, &permit));
-                    others.into_iter().for_each(|item| self.handle_client_message(item, &permit));
+                    messages.into_iter().for_each(|item| self.handle_client_message(item, &permit));
                 }
             }
         }
@@ -269,9 +261,7 @@ impl Driver {
     fn handle_client_message(&mut self, message: ClientMessage, permit: &Arc<ClientPermit>) {
         let connection = permit.connection.id;
         match message {
-            ClientMessage::Submit(request) => {
-                self.handle_submission(DigestedRequest::new(request), permit)
-            }
+            ClientMessage::Submit(request) => self.handle_submission(request, permit),
             ClientMessage::Poll { id, request_digest } => {
                 self.handle_input(Input::Poll { connection, id, request_digest });
             }
@@ -288,19 +278,17 @@ impl Driver {
     }
 
     /// A request that the coordinator already has needs no second signature check.
-    fn handle_submission(&mut self, request: DigestedRequest, permit: &Arc<ClientPermit>) {
+    fn handle_submission(&mut self, request: Request, permit: &Arc<ClientPermit>) {
         if self.coordinator.has_request(&request) {
-            let (id, request_digest) = (request.id(), request.digest());
+            let (id, request_digest) = (request.body.id, request.compute_digest());
             let connection = permit.connection.id;
             return self.handle_input(Input::Poll { connection, id, request_digest });
         }
         count_request();
-        self.verifier.add_request(request.into_request(), permit.clone());
+        self.verifier.add_request(request, permit.clone());
     }
 
     fn handle_verified_batch(&mut self, batch: VerifiedBatch) {
-        let requests = batch.iter().filter_map(|(_, result)| result.as_ref().ok());
-        self.coordinator.prefetch_sessions(requests.map(VerifiedRequest::id));
         for (permit, result) in batch {
             let connection = permit.connection.id;
             match result {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selex_protocol::coordinator::{BlockVerdict, DecodedPayload, DigestedRequest, Input};
+use selex_protocol::coordinator::{BlockVerdict, Input};
 use selex_types::{
     Block, ClientMessage, PeerMessage, ReplicaId, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
 };
@@ -25,16 +25,8 @@ pub(super) enum ControlEvent {
 }
 
 pub(super) enum AgreementCall {
-    Propose {
-        ancestors: Vec<Block>,
-        payload: oneshot::Sender<Bytes>,
-    },
-    CheckBlock {
-        block: Block,
-        payload: DecodedPayload,
-        ancestors: Vec<Block>,
-        verdict: oneshot::Sender<CheckedBlock>,
-    },
+    Propose { ancestors: Vec<Block>, payload: oneshot::Sender<Bytes> },
+    CheckBlock { block: Block, ancestors: Vec<Block>, verdict: oneshot::Sender<CheckedBlock> },
 }
 
 /// The state machine's verdict, and the means to check the signatures that it leaves open.
@@ -48,16 +40,8 @@ pub(super) struct PeerEvent {
 
 pub(super) enum ClientEvent {
     Opened(Arc<ClientConnection>),
-    Messages { batch: ClientBatch, permit: ClientPermit },
+    Messages { messages: Vec<ClientMessage>, permit: ClientPermit },
     Closed(ConnectionId),
-}
-
-/// Consecutive messages of one connection.
-#[derive(Default)]
-pub(super) struct ClientBatch {
-    pub submissions: Vec<DigestedRequest>,
-    /// These are handled after the submissions, which they may refer to.
-    pub others: Vec<ClientMessage>,
 }
 
 /// Distinguishes successive connections of one worker.

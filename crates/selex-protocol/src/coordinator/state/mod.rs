@@ -8,15 +8,14 @@ mod registry;
 mod selector;
 pub(super) mod session;
 
-use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::{
     AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
-    ObjectId, Placement, Plan, Position, Report, RequestId, RequestResult, ResultSlot, Sequence,
-    Signed, Snapshot, Timestamp,
+    ObjectId, Placement, Plan, Position, Report, RequestResult, ResultSlot, Sequence, Signed,
+    Snapshot, Timestamp,
 };
 
 use super::PlannedRequest;
@@ -113,33 +112,6 @@ impl ReplicatedState {
         self.balancer = Balancer::new(&mut self.control, corrections_us, cost_us);
     }
 
-    /// Reads the sessions of `ids`, one level at a time. In these short loops the CPU overlaps the
-    /// cache misses of several requests, which it would otherwise take one by one.
-    pub fn prefetch_sessions(&self, ids: impl Iterator<Item = RequestId>) {
-        let records: Vec<_> =
-            ids.filter_map(|id| Some((id, self.registry.get(id.client)?))).collect();
-        let sessions: Vec<_> = (records.into_iter())
-            .filter_map(|(id, record)| {
-                black_box(record.profile.key);
-                Some((id.number, record.sessions.get(&id.session)?))
-            })
-            .collect();
-        for (number, session) in sessions {
-            black_box(session.replies.contains_key(&number));
-        }
-    }
-
-    /// Reads the sessions and versions that applying `requests` reads.
-    pub fn prefetch_requests(&self, requests: &[Arc<PlannedRequest>]) {
-        self.prefetch_sessions(requests.iter().map(|request| request.request.body.id));
-        let accesses = requests.iter().flat_map(|request| &request.plan.accesses);
-        let objects: Vec<_> = accesses.map(|access| access.object).collect();
-        self.base.prefetch_objects(&objects);
-        for object in objects {
-            black_box(self.find_recent_version(object));
-        }
-    }
-
     /// Gives `request` the next sequence number, or returns why it has no effect.
     pub fn apply_request(
         &mut self,
@@ -206,7 +178,7 @@ impl ReplicatedState {
     }
 
     fn assign_request(&mut self, caller: Caller, plan: &Plan) -> Result<Assignment, Failure> {
-        let inputs: selector::Inputs =
+        let inputs: Vec<_> =
             plan.accesses.iter().map(|access| self.find_version(access.object)).collect();
         let mut created_count = 0;
         for (access, _) in plan.accesses.iter().zip(&inputs).filter(|(_, input)| input.is_none()) {

@@ -8,7 +8,6 @@
 use selex_types::{
     BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Sequence,
 };
-use smallvec::SmallVec;
 
 /// The difference in load at which a read of a recently written object moves to another replica,
 /// which probably has most of the object's pages from an earlier fetch.
@@ -26,12 +25,10 @@ const MAX_CORRECTION_PERCENT: u64 = 40;
 /// The share of a block above which the tolerances grow.
 const REFERENCE_SHARE_US: u64 = 45_000;
 
-/// The version of each accessed object, or `None` if the request creates it.
-pub(crate) type Inputs = SmallVec<[Option<Sequence>; 3]>;
-
 #[derive(Debug)]
 pub(crate) struct Assignment {
-    pub inputs: Inputs,
+    /// The version of each accessed object, or `None` if the request creates it.
+    pub inputs: Vec<Option<Sequence>>,
     /// Its ranking gives the substitutes.
     pub primary_bucket: BucketId,
     pub executors: ReplicaSet,
@@ -46,7 +43,7 @@ pub(super) fn select_executors(
     balancer: Balancer,
     sequence: Sequence,
     plan: &Plan,
-    inputs: Inputs,
+    inputs: Vec<Option<Sequence>>,
 ) -> Assignment {
     let (quorums, demoted) = (placement.quorums(), control.get_demoted());
     let accesses = plan.accesses.iter().zip(inputs.iter().copied());

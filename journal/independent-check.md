@@ -1,7 +1,8 @@
 # Independent check
 
-A model that had written none of the product checked it as a user, with the harness in `verification/`. The last run was
-on commit `faec50f`: **8 fault schedules, 33,146 requests, no violation.** No run found a wrong answer or lost data.
+A model that had written none of the product checked it as a user, with the harness in `verification/`. The last runs were
+on commit `b50c048`: **two schedules on separate machines and eight on one, 134,428 requests, no violation.** No run found a
+wrong answer or lost data. Two runs failed: a control without syncs, and one with a second, unrecorded client. Both are below.
 
 ## Promises
 
@@ -25,6 +26,92 @@ is transfers. The model follows `docs/margin.md`; its author also read the servi
 
 The checker rejected five changes to a real record: an amount off by one, a removed write, a shifted time, a different
 reply to a repetition, and a missing lot. `test_checker.py` has seven such cases.
+
+## Results on `b50c048`
+
+Another model, which had written neither the product nor the harness, added `external.py` and made these runs. The binary and
+the Python package were both built from that commit.
+
+### Separate machines
+
+Ten virtual machines with one core each ran the replicas, one more took the replacement, and one with two cores ran the
+clients. A power loss kills the processes and drops their unsynced writes. Partitions were in the network, not the product's
+switch. The gateway was killed every 25 s. The replicas' cores were 80 to 90% busy, their network tunnels included, and the
+longest wait of a second without a fault was 0.1 to 0.4 s, so these runs do not measure latency.
+
+| Schedule | Seed | Requests | Repeated after acceptance | Retried | Longest wait | Violations |
+|---|---|---|---|---|---|---|
+| Fixed, 300 s, embedded workers | 81 | 60,400 | 11,683 | 6,266 | 7.62 s, with a 5 s outage | 0 |
+| Random, 210 s, two worker processes beside each coordinator | 83 | 42,064 | 8,252 | 10,800 | 5.04 s, with two outages in a row | 0 |
+
+The routes were Python (52,455), HTTP (47,452), `selex call` (2,556) and `selex replace` (1).
+
+The fixed schedule, in order:
+
+1. All ten lose power. Three are killed for 8 s, and three paused for 9 s.
+2. Partitions: three from the rest, five from five, and three in one direction only.
+3. Three lie, first with equal wrong results and then in all four ways. Meanwhile three correct replicas lose power.
+4. The three liars are rolled back by 100 s, and then wiped.
+5. With 1% packet loss, 3 ms of delay and disks capped at 300 operations/s, all ten lose power.
+6. All ten lose power, and only seven return for 15 s.
+7. A running replica is replaced by the spare machine. The old process exits, and later refuses to start.
+8. All ten lose power, and only seven return, the new member among them. The final read uses those seven.
+
+Without a quorum, requests waited until about 1 to 3 s after it returned. Otherwise the longest wait was 1.08 s, with exactly seven
+replicas running, and at most 0.45 s in the 10 s after the replacement.
+
+The random schedule drew a fault about every 4 s: 9 power losses of all ten and 6 of one, 10 wipes of the same three replicas,
+lies of those three, pauses and partitions. Correct replicas on these saturated cores were at times demoted for late receipts.
+In both runs, the logs show demotions for wrong results of all three liars, and of no other replica.
+
+### One machine
+
+Seed 61, two clusters at a time on one virtual machine with eight cores: 31,964 requests and no violation.
+
+| Schedule | Requests | Longest wait |
+|---|---|---|
+| `crash_and_pause` | 4,654 | 0.48 s |
+| `lie_in_each_way` | 4,654 | 0.43 s |
+| `lose_disks` | 3,498 | 0.23 s |
+| `replace_running_replicas` | 3,054 | 0.22 s |
+| `replace_faulty_replicas` | 3,703 | 0.26 s |
+| `kill_all_replicas` | 3,935 | 5.04 s, with the outages |
+| `kill_all_and_lose_disks` | 3,563 | 3.55 s, with the outage |
+| `inject_random_faults` | 4,903 | 2.05 s, with the outages |
+
+### Rehearsals on `3ac99e9`, with the two failed runs
+
+| Run | Seed | Requests | Violations |
+|---|---|---|---|
+| The fixed schedule, with an older build of the Python package | 71 | 59,654 | 0 |
+| Control: `fsync` and `fdatasync` do nothing, through `LD_PRELOAD`; then all ten lose power | 72 | 4,440 | **2,133** |
+| A random schedule, with a stray second recorder | 73 | 47,410 | **48,182** |
+| The same seed and schedule, with one recorder | 73 | 43,081 | 0 |
+| The eight schedules on one machine | 51 | 31,793 | 0 |
+
+The control had to fail, and shows that these power losses expose missing syncs. After the restart, the cluster answered nothing.
+
+The other failure was the operator's error. A start with missing cluster files had left a recorder waiting for the cluster.
+When the next start succeeded, it sent requests that the second recorder did not know, so 1,245 sequence numbers had no request
+and the model's state was wrong from the start. Its own record was lost, but the gaps match its behavior. 779 precede the first
+recorded request, and 266 fall in the next 20 s. None follow for its drain timeout, and then come exactly 200, its final read of
+200 portfolios. The remaining 200 s have none. No recorded request was unanswered or contradicted, or shared its number. The run
+was repeated once, with nothing else changed but a newer build of the Python package.
+
+## Review of a rewritten test
+
+`ac66068` rewrote `repair_rejects_wrong_bytes_and_finishes_after_the_fault`. A model that had not written the change read both
+versions and the fault's code, without running mutants, and found the new one **as strict as the original**.
+
+- The original was wrong. `wrong_object` sends late but correct bytes in half of its periods, so a correct repair could finish
+  without the report that the test awaited.
+- The only way to pass is still a `WrongBytes` report that names replica 0, followed by `Held` once the fault ends. The
+  timeout and the 50 objects per job are unchanged.
+- A worker that accepts wrong bytes silently finishes a job within 1 s, or never reports in 40 jobs. Both fail. So does one that
+  never reports, blames another replica, or does not resume.
+- The one new allowance is a job that finishes without a report after at least 1 s. That is the legitimate case, and it only
+  starts another job. A report that is lost only sometimes could pass, as it could before.
+- Neither version reads the stored bytes back.
 
 ## Results on `faec50f`, seed 42
 
@@ -78,8 +165,10 @@ it, `demo --keep-running`, `pip install ./python`, curl, `keygen`, `client add`,
 
 ## Not checked
 
-- Power loss: SIGKILL keeps the page cache, so a missing sync would not show.
-- Separate workers, several machines, message loss, clock skew, and full or damaged disks.
-- Overload, large states, the netting of old lots, and runs longer than about 30 s.
+- Torn writes within a 4 KiB block, lost directory entries (in these power losses, any sync saves all creates and renames), and a
+  power loss of the gateway's machine.
+- Workers on other machines than their coordinator, the loss of a single worker, clock skew, and full or damaged disks.
+- Overload, large states, simulated cost, the netting of old lots, and runs longer than 300 s.
+- The real-time order of `selex replace` on separate machines: only its sequence number is recorded.
 - Lies other than those of the product's own fault switches, and faulty clients.
 - The Rust crate called directly. All three routes use it.

@@ -36,3 +36,23 @@ disk reads 0.03, the coordinator's state machine 0.02, allocation 0.02, the runt
 
 Not built: executing notarized blocks, which could save the second voting round, at most half of the 5 ms from proposal to
 delivery; and pushing cross-object inputs, since tasks already fetch while they wait in the queue.
+
+## Coalescing after all, and the slow start
+
+Since the worker has its own thread, the coordinator's sleep no longer delays the next execution. One run each; the measured cost
+varied from 3.6 to 4.3 ms, so the share of the 30 cores that executed requests is the better figure.
+
+| Least time between wake-ups at saturation | Accepted | Measured cost | Executing |
+|---|---|---|---|
+| none | 1,508/s | 4.22 ms | 85% |
+| 2.5 ms | 1,640/s | 3.98 ms | 87% |
+| 4 ms, with prefaulting | 1,566/s | 4.25 ms | 89% |
+
+At load 0.72, 0.9 ms lowered the coordinator's thread from 0.28 to 0.25 core, with a p99 of 73 ms against 121. The chosen interval is a
+twelfth of the block interval, from 11 ms blocks on. At the same load, these showed no gain: 16 ms blocks (p99 118 ms), a third of the
+spill thresholds (77 ms, with 31% more fetches), and half of them with a 1 GiB cache (67 ms). At that load the cores are 94% busy, so
+a p99 of 50 ms needs less overhead, not better balance.
+
+The first second after a start had a p99 of 500 ms. The threads that prefault the cache ran beside the first requests, at the
+executors' priority. Without prefaulting, the first seconds were slow too (p99 254 ms and 4.3 s at load 0.7). A worker now prefaults
+before it takes tasks, for at most 1.5 s, and the first 3 s at load 0.72 have a p99 of 95 ms.

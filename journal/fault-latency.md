@@ -38,7 +38,9 @@ Under strict fair order, a stall of about 0.4 s made some requests wait 2.3 s wh
 now serves a short backlog in arrival order. Without pacing, `max_ms` with three paused was then 130, 284, 316 and 228.
 The stalls differed between runs, so this does not isolate the gain.
 
-## Still open
+## Left open at that time
+
+suspicion.md resolves the first item.
 
 - In `overload`, four correct replicas were demoted as the backlog ended. A shortened run had 2,400 escalations a second at
   that point. Probably the remaining requests are those of the busiest portfolios, whose maintainers then look late.

@@ -80,3 +80,22 @@ with nothing unanswered. The rule that early polls wait 3 s was added after that
 
 One run of the unchanged `many_objects.toml` on `faec50f`, on a quiet machine: 1,201,173 requests, none unanswered, no
 violation, but p99 11.3 s, longest wait 29 s, 4.59 executions per request and 13 demotions. The backlog began before the pause.
+
+## Checkpoints as the tail
+
+The collapse was the feedback of suspicion.md. Without it, a 15 s run with no fault had a p99 of 151 ms. A profile in steps of 50 ms
+showed each checkpoint taking a whole core for 250 ms, and again for 130 ms to save it and free the log. Seconds without that work have
+a p99 of about 45 ms. One run each:
+
+| Change | Result | Kept |
+|---|---|---|
+| One more checkpoint interval per million objects, and the client's adaptive delay for suspects | p50 from 59 to 37 ms, p99 from 151 to 127 ms, 2.30 to 2.08 cores, 25% to 12% polled | yes |
+| Inline storage for inputs, subscribers and claims | coordinator's thread from 0.47 to 0.46 core | no |
+| The same, and prefetching before a block is applied | 0.44 core, but executions were 10% cheaper in that run too | no |
+| Inline storage and thin link-time optimization | 0.45 core | no |
+| Checkpoint jobs under `SCHED_IDLE` | whole workload: p99 200 ms | no |
+| Checkpoint jobs paced to 30% of a core, in slices of 0.5 ms | whole workload: p99 213 ms | no |
+
+I expected pacing to remove the spikes. It did not: the seconds before the fault still had a p99 of 77 to 164 ms. So the build job is
+not the only cause. The profile also shows first touches of memory on the coordinator's thread, of up to 16 ms, and the load generator
+needs a whole core of its two. A table that is updated in place, with a tree of digests, would remove most of the job; it was not built.

@@ -84,3 +84,19 @@ The check of that run is incomplete. Its merge checked one shard of 161, with th
 31 had finished when the machines had to be returned. All 31 failed, as the real-time check is in every shard. The two whose last
 line was read reported exactly 19 violations; the counts of the others were not collected. The two earlier runs were checked in full,
 in 40 shards of up to 466 s. Most of a shard's time is the serial pass over all writes, so more shards barely help.
+
+## A pipelined coordinator, tried and reverted
+
+Commit d015d3d moves work that needs no replicated state to other threads: readers hash submissions, and agreement's task decodes
+and hashes blocks. It also stores a request's small lists inline, and reads the sessions and versions of 64 requests level by level
+before it applies them, so that cache misses overlap. Four replicas with one worker each ran on one 32-core machine, with six protocol
+threads, 900,000 portfolios and 30,000 requests/s, alternately:
+
+| Build | Main thread, µs per request | Cores per replica |
+|---|---|---|
+| Before | 14.7, 13.9, 14.8 | 2.80, 2.77, 2.84 |
+| Pipelined | 12.5, 12.9, 15.7 (under the profiler) | 2.78, 2.85, 2.81 |
+
+That is about 11% of one thread and nothing overall, for 160 more lines, so it was reverted. The profile stayed flat: object lookups
+9%, allocation 8%, context switches 6%, copies 4%, and nothing else above 3%. What remains needs the replicated state, so 100,000/s
+needs the pool, the sessions and the tallies sharded across threads. That is still not tried.

@@ -96,6 +96,8 @@ a p99 of about 45 ms. One run each:
 | Checkpoint jobs under `SCHED_IDLE` | whole workload: p99 200 ms | no |
 | Checkpoint jobs paced to 30% of a core, in slices of 0.5 ms | whole workload: p99 213 ms | no |
 
-I expected pacing to remove the spikes. It did not: the seconds before the fault still had a p99 of 77 to 164 ms. So the build job is
-not the only cause. The profile also shows first touches of memory on the coordinator's thread, of up to 16 ms, and the load generator
+I expected either to remove the spikes. Neither did: with pacing, the seconds before the fault still had a p99 of 77 to 164 ms, so the
+build job is not the only cause. A later run of the whole workload with neither gave 291 ms, so they may have helped after all; they
+deserve alternating runs.
+The profile also shows first touches of memory on the coordinator's thread, of up to 16 ms, and the load generator
 needs a whole core of its two. A table that is updated in place, with a tree of digests, would remove most of the job; it was not built.

@@ -36,6 +36,13 @@ One run each on 32 cores. The five rules were not measured apart.
 | `many_objects` without its fault, substitutes per request | 0.7 | 0.01 |
 | Load sweep of `peak` into overload, executions per request | 4.12 | 4.009 |
 | `overload`, demotions | 4 | 0 |
-| `many_objects`, p99 (with the changes in high-request-rates.md) | 11.3 s | 200 ms |
+| `many_objects`, p99 (with the changes in high-request-rates.md) | 11.3 s | 291 ms |
 
 The price is a longer wait when a replica fails while queues are long. The rules have not run at the full size.
+
+## A probable cost
+
+With three replicas paused, two alternating pairs of 22 s runs gave a `steady_p99_ms` of 76 and 56 before (249f553), and of 145 and 72
+after (b50c048), with 12 and 8 replays against 70 and 67. The difference lies in the first 7 s of the fault. The newer build also has
+the coalescing of block-pacing.md. The suspects are the queue time in the timeout, which delays substitutes for a correct replica that
+stalls, and the later start of timers. Neither has been isolated.

@@ -46,3 +46,6 @@ With three replicas paused, two alternating pairs of 22 s runs gave a `steady_p9
 after (b50c048), with 12 and 8 replays against 70 and 67. The difference lies in the first 7 s of the fault. The newer build also has
 the coalescing of block-pacing.md. The suspects are the queue time in the timeout, which delays substitutes for a correct replica that
 stalls, and the later start of timers. Neither has been isolated.
+
+Two more runs of the newer build, under the profiler, gave 95 and 259 ms. The second was slow before its fault too. Its profile, from
+seconds 2 to 6 of the fault, shows a correct replica's cores 95% busy, with 4.5% in first touches of memory by the worker and the disk writer.

@@ -45,7 +45,8 @@ The price is a longer wait when a replica fails while queues are long. The rules
 With three replicas paused, two alternating pairs of 22 s runs gave a `steady_p99_ms` of 76 and 56 before (249f553), and of 145 and 72
 after (b50c048), with 12 and 8 replays against 70 and 67. The difference lies in the first 7 s of the fault. The newer build also has
 the coalescing of block-pacing.md. The suspects are the queue time in the timeout, which delays substitutes for a correct replica that
-stalls, and the later start of timers. Neither has been isolated.
+stalls, and the later start of timers. The condition that starts a timer also decides whether an executor asks for
+its inputs' receipts early, so that changed too. None has been isolated.
 
 Two more runs of the newer build, under the profiler, gave 95 and 259 ms. The second was slow before its fault too. Its profile, from
 seconds 2 to 6 of the fault, shows a correct replica's cores 95% busy, with 4.5% in first touches of memory by the worker and the disk writer.

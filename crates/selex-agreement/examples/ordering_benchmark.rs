@@ -187,7 +187,7 @@ async fn start_replica(
     tokio::spawn(async move {
         loop {
             let (sender, frame) = receiver.receive().await;
-            inbound.receive(sender, frame);
+            inbound.receive_message(sender, frame);
         }
     });
     Ok(handle)
@@ -229,7 +229,7 @@ impl Application for FixedLoad {
     fn deliver(&mut self, block: Block) {
         let now = Timestamp::now();
         self.deliveries.lock().unwrap().push((now, now.duration_since(block.time)));
-        self.handle.acknowledge(block.height);
-        self.handle.prune(Height(block.height.0.saturating_sub(RETAINED_BLOCK_COUNT)));
+        self.handle.acknowledge_blocks(block.height);
+        self.handle.prune_blocks(Height(block.height.0.saturating_sub(RETAINED_BLOCK_COUNT)));
     }
 }

@@ -76,12 +76,12 @@ impl BlockStore {
     }
 
     /// Keeps the block `digest` until it is pruned.
-    pub fn retain(&mut self, digest: Digest) {
+    pub fn retain_block(&mut self, digest: Digest) {
         self.raise_retention(digest, Retention::InMemory);
     }
 
     /// Retains the block `digest`, and appends it to `log` unless it is there.
-    pub fn persist(&mut self, digest: Digest, log: &mut Log) {
+    pub fn persist_block(&mut self, digest: Digest, log: &mut Log) {
         if let Some(block) = self.raise_retention(digest, Retention::Logged) {
             log.append_block(block.clone());
         }
@@ -102,7 +102,7 @@ impl BlockStore {
     }
 
     /// Discards the retained blocks up to `height`.
-    pub fn prune(&mut self, height: Height) {
+    pub fn prune_blocks(&mut self, height: Height) {
         while let Some(&(oldest_height, digest)) = self.retained.first()
             && oldest_height <= height
         {

@@ -70,7 +70,7 @@ impl Chain {
     }
 
     /// Records that the block `digest` is final.
-    pub fn finalize(&mut self, digest: Digest) {
+    pub fn finalize_block(&mut self, digest: Digest) {
         if digest == self.delivered.digest || self.store.get(digest).is_some() {
             self.unresolved.clear();
             self.extend_backlog(digest);
@@ -88,7 +88,7 @@ impl Chain {
             && self.is_needed(block.height)
         {
             let (id, parent, size) = (block.to_id(digest), block.parent, block.get_memory_bytes());
-            self.store.retain(digest);
+            self.store.retain_block(digest);
             self.gaps.remove(&id.height);
             self.backlog.insert(id.height, (id, size));
             self.backlog_bytes += size;
@@ -127,7 +127,7 @@ impl Chain {
             return Ok(None);
         }
         let id = self.pop_backlog().expect("the backlog has the next height");
-        self.store.persist(id.digest, log);
+        self.store.persist_block(id.digest, log);
         let block = self.store.get(id.digest).expect("the store retains the backlog");
         if block.parent != self.delivered.digest {
             let (expected, actual) = (self.delivered.digest, block.parent);
@@ -137,7 +137,7 @@ impl Chain {
         Ok(Some(block.to_block(id.digest)))
     }
 
-    pub fn acknowledge(&mut self, height: Height) {
+    pub fn acknowledge_blocks(&mut self, height: Height) {
         self.acknowledged_height = self.acknowledged_height.max(height.min(self.delivered.height));
     }
 
@@ -150,13 +150,13 @@ impl Chain {
                 self.pop_backlog();
             }
         }
-        self.acknowledge(block.height);
+        self.acknowledge_blocks(block.height);
     }
 
-    pub fn prune(&mut self, height: Height, log: &mut Log) {
+    pub fn prune_blocks(&mut self, height: Height, log: &mut Log) {
         let height = height.min(self.delivered.height);
-        self.store.prune(height);
-        log.prune(height);
+        self.store.prune_blocks(height);
+        log.prune_files(height);
     }
 
     /// Returns the path to `tip`. Fails, with the blocks to fetch if that would help, if `tip` is
@@ -167,8 +167,9 @@ impl Chain {
         while digest != self.delivered.digest {
             let expected_height = blocks.last().map(|child| child.height.0 - 1);
             let Some(block) = self.store.get(digest) else {
-                let count = expected_height.map_or(1, |height| height - self.delivered.height.0);
-                return Err((count > 0).then_some(Fetch { digest, count }));
+                let block_count =
+                    expected_height.map_or(1, |height| height - self.delivered.height.0);
+                return Err((block_count > 0).then_some(Fetch { digest, block_count }));
             };
             let distance = block.height.0.saturating_sub(self.delivered.height.0);
             if !(1..=MEMBERSHIP_ACTIVATION_DELAY).contains(&distance)
@@ -189,9 +190,9 @@ impl Chain {
         let gaps = self.gaps.iter().take(MAX_FETCH_COUNT).map(|(&height, &digest)| {
             let below = self.backlog.range(..height).next_back().map(|(&below, _)| below);
             let floor = below.unwrap_or(self.delivered.height.max(self.discarded_height));
-            Fetch { digest, count: height.0 - floor.0 }
+            Fetch { digest, block_count: height.0 - floor.0 }
         });
-        self.unresolved.iter().map(|&digest| Fetch { digest, count: 1 }).chain(gaps)
+        self.unresolved.iter().map(|&digest| Fetch { digest, block_count: 1 }).chain(gaps)
     }
 
     /// Returns the absent block that delivery waits for, or the nearest known descendant of it.

@@ -69,8 +69,8 @@ impl Agreement {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now()));
         self.update_time();
         while self.pass_inputs()? {
-            for action in self.node.step()? {
-                operations.perform(action, self.disk.as_mut(), &network, &mut application);
+            for action in self.node.process_inputs()? {
+                operations.perform_action(action, self.disk.as_mut(), &network, &mut application);
             }
             self.status.send_replace(self.node.get_status());
             if !self.node.has_work() {
@@ -121,13 +121,13 @@ impl Operations {
     async fn wait_for_completion(&mut self) -> Result<Completion, Error> {
         tokio::select! {
             biased;
-            result = finish(&mut self.write) => result.map(|()| Completion::Write),
-            payload = finish(&mut self.payload) => Ok(Completion::Payload(payload)),
-            verdict = finish(&mut self.verdict) => Ok(Completion::Verdict(verdict)),
+            result = wait_for_operation(&mut self.write) => result.map(|()| Completion::Write),
+            payload = wait_for_operation(&mut self.payload) => Ok(Completion::Payload(payload)),
+            verdict = wait_for_operation(&mut self.verdict) => Ok(Completion::Verdict(verdict)),
         }
     }
 
-    fn perform(
+    fn perform_action(
         &mut self,
         action: Action,
         disk: &mut dyn Disk,
@@ -149,7 +149,7 @@ impl Operations {
 }
 
 /// Awaits and removes `operation`. It never completes if there is none.
-async fn finish<T>(operation: &mut Option<BoxFuture<'static, T>>) -> T {
+async fn wait_for_operation<T>(operation: &mut Option<BoxFuture<'static, T>>) -> T {
     let Some(future) = operation else { return std::future::pending().await };
     let output = future.await;
     *operation = None;

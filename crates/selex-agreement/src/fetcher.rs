@@ -12,11 +12,11 @@ use selex_types::{Digest, ReplicaId, ReplicaSet};
 use crate::block::BlockBody;
 use crate::block_store::BlockStore;
 
-/// A block and its ancestors, `count` in all.
+/// A block and its ancestors, `block_count` in all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fetch {
     pub digest: Digest,
-    pub count: u64,
+    pub block_count: u64,
 }
 
 #[derive(Default)]
@@ -39,7 +39,7 @@ struct Request {
 impl Fetcher {
     /// Makes `fetches` the set of needed blocks, and returns the requests to send.
     /// The peers in `suspects` are asked last.
-    pub fn update(
+    pub fn update_requests(
         &mut self,
         fetches: &[Fetch],
         peers: ReplicaSet,
@@ -54,7 +54,7 @@ impl Fetcher {
         let mut outputs = Vec::new();
         for &fetch in fetches {
             // A single block is probably still on its way from the leader.
-            let deadline = if fetch.count == 1 { now + timeout / 16 } else { now };
+            let deadline = if fetch.block_count == 1 { now + timeout / 16 } else { now };
             let new =
                 Request { peer: None, asked: ReplicaSet::EMPTY, deadline, is_exhausted: false };
             let request = self.requests.entry(fetch.digest).or_insert(new);
@@ -104,7 +104,7 @@ pub fn collect_response(store: &BlockStore, fetch: Fetch) -> Vec<BlockBody> {
     let mut blocks = Vec::new();
     let mut byte_count = 0;
     for (_, block) in store.iterate_ancestry(fetch.digest) {
-        if blocks.len() as u64 >= fetch.count || byte_count >= SYNC_CHUNK_BYTES {
+        if blocks.len() as u64 >= fetch.block_count || byte_count >= SYNC_CHUNK_BYTES {
             break;
         }
         byte_count += block.get_memory_bytes();

@@ -65,7 +65,7 @@ mod tests {
             for message in [
                 Message::Engine { epoch: 1, channel: Channel::Vote, bytes: vec![0; 36].into() },
                 Message::Proposal(create_block()),
-                Message::BlockRequest { digest: Digest::ZERO, count: 2 },
+                Message::BlockRequest { digest: Digest::ZERO, block_count: 2 },
                 Message::BlockResponse { digest: Digest::ZERO, blocks: vec![create_block(); 2] },
                 Message::Probe { nonce: 3 },
                 Message::Summary { nonce: Some(3), origin: create_origin() },

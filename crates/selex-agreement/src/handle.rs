@@ -56,7 +56,7 @@ impl Handle {
     }
 
     /// Accepts a message that `sender` passed to its [`Network`](crate::Network).
-    pub fn receive(&self, sender: ReplicaId, message: Bytes) {
+    pub fn receive_message(&self, sender: ReplicaId, message: Bytes) {
         self.mailbox.push_frame(sender, message);
     }
 
@@ -68,12 +68,12 @@ impl Handle {
 
     /// Reports that the blocks up to `height` are applied. This replica proposes and votes at most
     /// `MEMBERSHIP_ACTIVATION_DELAY` blocks past it.
-    pub fn acknowledge(&self, height: Height) {
+    pub fn acknowledge_blocks(&self, height: Height) {
         self.mailbox.push_command(Command::Acknowledge(height));
     }
 
     /// Discards the blocks up to `height`, which a stable checkpoint on the local disk covers.
-    pub fn prune(&self, height: Height) {
+    pub fn prune_blocks(&self, height: Height) {
         self.mailbox.push_command(Command::Prune(height));
     }
 
@@ -109,7 +109,7 @@ impl Handle {
 
     /// Ends the agreement task.
     pub fn stop(&self) {
-        self.mailbox.stop();
+        self.mailbox.request_stop();
     }
 
     pub fn get_status(&self) -> Status {

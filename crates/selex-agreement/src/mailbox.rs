@@ -56,7 +56,7 @@ impl Mailbox {
         self.wakeup.notify_one();
     }
 
-    pub fn stop(&self) {
+    pub fn request_stop(&self) {
         self.state.lock().is_stopped = true;
         self.wakeup.notify_one();
     }

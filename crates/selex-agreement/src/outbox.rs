@@ -58,13 +58,13 @@ impl Outbox {
         if Statement::decode(&bytes).is_some_and(|vote| vote.kind == Kind::Finalize) {
             self.last_finalize_vote_write = self.last_vote_write;
         }
-        self.hold(Output::Vote(Message::Engine { epoch, channel: Channel::Vote, bytes }));
+        self.hold_output(Output::Vote(Message::Engine { epoch, channel: Channel::Vote, bytes }));
     }
 
     pub fn add_resolver_message(&mut self, epoch: u64, recipients: ReplicaSet, bytes: Bytes) {
         if self.held.len() < MAX_HELD_COUNT_FOR_RESOLVER {
             let message = Message::Engine { epoch, channel: Channel::Resolver, bytes };
-            self.hold(Output::Resolver(recipients, message));
+            self.hold_output(Output::Resolver(recipients, message));
         }
     }
 
@@ -76,10 +76,10 @@ impl Outbox {
             let finalization = Finalization { digest, position, certificate: bytes.clone() };
             self.held_finalizations.push_back((self.last_finalize_vote_write, finalization));
         }
-        self.hold(Output::Certificate(position, statement.kind, bytes));
+        self.hold_output(Output::Certificate(position, statement.kind, bytes));
     }
 
-    fn hold(&mut self, output: Output) {
+    fn hold_output(&mut self, output: Output) {
         if self.held.len() < MAX_HELD_COUNT {
             self.held.push_back((self.last_vote_write, output));
         }

@@ -48,7 +48,7 @@ impl Rejoin {
     }
 
     /// `observed` and `latest_finalized` come from verified certificates.
-    pub fn update(
+    pub fn update_state(
         &mut self,
         quorums: Quorums,
         observed: Position,

@@ -61,10 +61,10 @@ pub enum Message {
         bytes: Bytes,
     },
     Proposal(BlockBody),
-    /// Asks for the block `digest` and its nearest ancestors, `count` blocks at most.
+    /// Asks for the block `digest` and its nearest ancestors, `block_count` blocks at most.
     BlockRequest {
         digest: Digest,
-        count: u64,
+        block_count: u64,
     },
     /// Newest first, up to the block that reaches `SYNC_CHUNK_BYTES`. Empty if the sender lacks the
     /// block.
@@ -94,12 +94,15 @@ pub fn decode_frame(mut bytes: &[u8]) -> io::Result<(Header, Vec<Message>)> {
     if version != WIRE_VERSION {
         return reject(format!("wire version {version} is not {WIRE_VERSION}"));
     }
-    let (header, count) = <(Header, u32)>::deserialize(&mut bytes)?;
-    if count as usize > MAX_FRAME_MESSAGE_COUNT {
-        return reject(format!("{count} messages exceed the limit of {MAX_FRAME_MESSAGE_COUNT}"));
+    let (header, message_count) = <(Header, u32)>::deserialize(&mut bytes)?;
+    if message_count as usize > MAX_FRAME_MESSAGE_COUNT {
+        return reject(format!(
+            "{message_count} messages exceed the limit of {MAX_FRAME_MESSAGE_COUNT}"
+        ));
     }
-    let messages =
-        (0..count).map(|_| Message::deserialize(&mut bytes)).collect::<io::Result<Vec<_>>>()?;
+    let messages = (0..message_count)
+        .map(|_| Message::deserialize(&mut bytes))
+        .collect::<io::Result<Vec<_>>>()?;
     if !bytes.is_empty() {
         return reject(format!("{} bytes follow the last message", bytes.len()));
     }
@@ -148,7 +151,7 @@ mod tests {
             let response = Message::BlockResponse { digest, blocks: blocks.to_vec() };
             decode_frame(&encode_frame(Header::default(), &[response])).is_ok()
         };
-        let mut blocks = collect_response(&store, Fetch { digest, count: u64::MAX });
+        let mut blocks = collect_response(&store, Fetch { digest, block_count: u64::MAX });
         assert!(is_accepted(&blocks) && is_accepted(&[]));
         blocks.push(blocks[0].clone());
         assert!(!is_accepted(&blocks));

@@ -84,7 +84,7 @@ impl Cluster {
             self.agreement.round += 1;
             duration
         });
-        self.schedule(delay, Event::AgreementRound);
+        self.schedule_event(delay, Event::AgreementRound);
     }
 
     /// Returns the duration of the round, or `None` if the leader waits for work.

@@ -91,7 +91,7 @@ impl Clients {
 
 impl Cluster {
     /// Sends the next request of the client's session, and retries it until it has an answer.
-    pub fn submit(&mut self, client: ClientId, operation: Operation) -> RequestHandle {
+    pub fn submit_operation(&mut self, client: ClientId, operation: Operation) -> RequestHandle {
         let command = self.create_command(operation);
         let request = self.create_request(client, command);
         self.submit_request(request)
@@ -99,8 +99,8 @@ impl Cluster {
 
     /// Submits `operation`, and runs until it is accepted as ordered.
     #[track_caller]
-    pub fn call(&mut self, client: ClientId, operation: Operation) -> RequestResult {
-        let handle = self.submit(client, operation);
+    pub fn call_operation(&mut self, client: ClientId, operation: Operation) -> RequestResult {
+        let handle = self.submit_operation(client, operation);
         self.wait_for_answer(handle).get_result().clone()
     }
 
@@ -170,12 +170,12 @@ impl Cluster {
         handle
     }
 
-    pub fn resubmit(&mut self, handle: RequestHandle) {
+    pub fn resubmit_request(&mut self, handle: RequestHandle) {
         self.submit_request(self.get_submission(handle).request.clone());
     }
 
     /// Stops retrying a request.
-    pub fn abandon(&mut self, handle: RequestHandle) {
+    pub fn abandon_request(&mut self, handle: RequestHandle) {
         self.clients.pending.remove(&handle);
     }
 
@@ -239,7 +239,7 @@ impl Cluster {
         }
         let attempt = attempt + 1;
         let delay = MAX_RETRY_DELAY.min(FIRST_RETRY_DELAY * attempt);
-        self.schedule(delay, Event::Client(ClientEvent::Retry { handle, attempt }));
+        self.schedule_event(delay, Event::Client(ClientEvent::Retry { handle, attempt }));
     }
 
     fn count_reply(&mut self, handle: RequestHandle, sender: ReplicaId, answer: Answer) {

@@ -76,7 +76,7 @@ impl Cluster {
             cluster.nodes[node].load_genesis(&genesis, &cluster.placement);
             cluster.start_node(node);
         }
-        cluster.schedule(Duration::ZERO, Event::AgreementRound);
+        cluster.schedule_event(Duration::ZERO, Event::AgreementRound);
         cluster.wait_until_ready(cluster.get_replicas());
         cluster
     }
@@ -135,7 +135,7 @@ impl Cluster {
     }
 
     /// Asks a running replica, on a connection that is authenticated with `key`.
-    pub fn query(
+    pub fn query_replica(
         &mut self,
         replica: ReplicaId,
         key: Option<PublicKey>,
@@ -187,7 +187,7 @@ impl Cluster {
         &mut self.nodes[self.members[replica.index()]]
     }
 
-    pub(crate) fn schedule(&mut self, delay: Duration, event: Event) {
+    pub(crate) fn schedule_event(&mut self, delay: Duration, event: Event) {
         self.queue.push(self.now() + delay, event);
     }
 

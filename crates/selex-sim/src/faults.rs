@@ -48,7 +48,7 @@ impl Cluster {
     }
 
     /// Cuts all links between `side` and the other replicas.
-    pub fn partition(&mut self, side: ReplicaSet) {
+    pub fn partition_network(&mut self, side: ReplicaSet) {
         let others = self.get_replicas().difference(side);
         self.cut_links(side, others);
         self.cut_links(others, side);
@@ -68,14 +68,14 @@ impl Cluster {
         }
     }
 
-    pub fn pause(&mut self, replica: ReplicaId) {
+    pub fn pause_replica(&mut self, replica: ReplicaId) {
         if let Some(process) = &mut self.get_node_mut(replica).process {
             process.paused_events.get_or_insert_default();
         }
     }
 
     /// Ends a pause, or starts a stopped replica. Also starts its stopped workers.
-    pub fn resume(&mut self, replica: ReplicaId) {
+    pub fn resume_replica(&mut self, replica: ReplicaId) {
         let node = self.members[replica.index()];
         let Some(process) = &mut self.nodes[node].process else { return self.start_node(node) };
         let (id, events) = (process.id, process.paused_events.take().unwrap_or_default());
@@ -88,8 +88,8 @@ impl Cluster {
         }
     }
 
-    /// Stops all of a replica's processes until [`Self::resume`].
-    pub fn crash(&mut self, replica: ReplicaId, loss: DataLoss) {
+    /// Stops all of a replica's processes until [`Self::resume_replica`].
+    pub fn crash_replica(&mut self, replica: ReplicaId, loss: DataLoss) {
         let now = self.now();
         let node = &mut self.nodes[self.members[replica.index()]];
         node.process = None;
@@ -107,7 +107,7 @@ impl Cluster {
                 node.disks = node.backup.clone().expect("the replica has a backup")
             }
             DataLoss::Checkpoint => node.disks.checkpoint = None,
-            DataLoss::Wipe => node.disks.erase(),
+            DataLoss::Wipe => node.disks.erase_all(),
         }
         node.lost_data_at = Some(now);
     }
@@ -135,7 +135,7 @@ impl Cluster {
         self.get_node(replica).disks.stores.keys().copied().collect()
     }
 
-    /// Stops one worker until [`Self::resume`]. Its unsynced writes are lost.
+    /// Stops one worker until [`Self::resume_replica`]. Its unsynced writes are lost.
     pub fn crash_worker(&mut self, replica: ReplicaId, worker: WorkerId) {
         let node = self.members[replica.index()];
         if self.nodes[node].process.is_some() {

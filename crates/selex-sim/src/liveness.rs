@@ -12,7 +12,7 @@ const MAX_BLOCK_AGE: Duration = Duration::from_secs(12);
 /// Repeated demotions have a long backoff.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(300);
 
-fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), String> {
+fn check_condition(condition: bool, describe: impl FnOnce() -> String) -> Result<(), String> {
     if condition { Ok(()) } else { Err(describe()) }
 }
 
@@ -45,7 +45,9 @@ impl Cluster {
         let height = self.agreement.get_height();
         self.run_until(TIMEOUT, |cluster| {
             let stable_height = cluster.get_stable_snapshot().position().height;
-            require(stable_height > height, || format!("no checkpoint after {height} is stable"))
+            check_condition(stable_height > height, || {
+                format!("no checkpoint after {height} is stable")
+            })
         })
     }
 
@@ -58,7 +60,9 @@ impl Cluster {
     pub fn wait_until_demoted(&mut self, expected: ReplicaSet) -> Duration {
         self.run_until(RESTORATION_TIMEOUT, |cluster| {
             let actual = cluster.get_demoted();
-            require(actual == expected, || format!("{actual:?} are demoted; expected {expected:?}"))
+            check_condition(actual == expected, || {
+                format!("{actual:?} are demoted; expected {expected:?}")
+            })
         })
     }
 
@@ -102,7 +106,9 @@ impl Cluster {
             .filter(|node| !node.is_byzantine || node.process.is_some())
             .flat_map(|node| node.disks.stores.values())
             .flat_map(|store| store.versions.values());
-        require(!versions.any(|stored| stored.damage.is_some()), || "damage is undetected".into())?;
+        check_condition(!versions.any(|stored| stored.damage.is_some()), || {
+            "damage is undetected".into()
+        })?;
         let demoted = self.get_demoted();
         self.check_statuses(correct, "reports an unfinished repair", |status| {
             status.is_ready
@@ -119,7 +125,7 @@ impl Cluster {
 
     fn check_answer(&self, handle: RequestHandle) -> Result<(), String> {
         let Submission { request, accepted, replies, refusals, .. } = self.get_submission(handle);
-        require(accepted.is_some(), || {
+        check_condition(accepted.is_some(), || {
             let (id, refusal) = (request.body.id, refusals.last());
             format!("{id:?} has no answer; replies: {replies:?}; last refusal: {refusal:?}")
         })
@@ -128,13 +134,13 @@ impl Cluster {
     fn check_statuses(
         &self,
         replicas: ReplicaSet,
-        complaint: &str,
+        failure_text: &str,
         is_expected: impl Fn(&ReplicaStatus) -> bool,
     ) -> Result<(), String> {
         replicas.iter().try_for_each(|replica| {
             let status = self.get_node(replica).get_status();
-            require(status.as_ref().is_some_and(&is_expected), || {
-                format!("replica {replica} {complaint}")
+            check_condition(status.as_ref().is_some_and(&is_expected), || {
+                format!("replica {replica} {failure_text}")
             })
         })
     }
@@ -144,7 +150,7 @@ impl Cluster {
         let oldest_block = disks.block_heights.first();
         let oldest_time = oldest_block
             .map_or(self.now(), |height| self.agreement.chain[height.0 as usize - 1].time);
-        require(self.now() < oldest_time + MAX_BLOCK_AGE, || {
+        check_condition(self.now() < oldest_time + MAX_BLOCK_AGE, || {
             format!("replica {replica} retains block {oldest_block:?}")
         })?;
         let mut actual: Vec<_> =
@@ -156,6 +162,6 @@ impl Cluster {
             let index = actual.iter().position(|stored| *stored == key);
             actual.swap_remove(index.ok_or_else(|| format!("replica {replica} lacks {key:?}"))?);
         }
-        require(actual.is_empty(), || format!("replica {replica} retains {actual:?}"))
+        check_condition(actual.is_empty(), || format!("replica {replica} retains {actual:?}"))
     }
 }

@@ -97,7 +97,7 @@ impl Cluster {
         let sender = self.nodes[node].replica;
         for arrival in self.draw_arrivals() {
             let event = ClientEvent::Message { sender, message: message.clone() };
-            self.schedule(delay + arrival, Event::Client(event));
+            self.schedule_event(delay + arrival, Event::Client(event));
         }
     }
 

@@ -47,20 +47,20 @@ impl Cluster {
         match class {
             FaultClass::Network => self.conditions = self.draw_conditions(),
             FaultClass::Partition => match (self.draw_replica_set(), self.draw_replica_set()) {
-                (side, _) if self.random.random() => self.partition(side),
+                (side, _) if self.random.random() => self.partition_network(side),
                 (senders, recipients) => self.cut_links(senders, recipients),
             },
-            FaultClass::Pause => self.pause(replica),
+            FaultClass::Pause => self.pause_replica(replica),
             FaultClass::Crash => {
                 let loss =
                     if self.random.random() { DataLoss::None } else { DataLoss::UnsyncedWrites };
-                self.crash(replica, loss);
+                self.crash_replica(replica, loss);
             }
             FaultClass::PowerLossOnAll => {
                 for replica in self.get_replicas().iter() {
-                    self.crash(replica, DataLoss::UnsyncedWrites);
+                    self.crash_replica(replica, DataLoss::UnsyncedWrites);
                 }
-                self.get_replicas().iter().for_each(|replica| self.resume(replica));
+                self.get_replicas().iter().for_each(|replica| self.resume_replica(replica));
             }
             FaultClass::WorkerChange => {
                 let workers = self.get_workers(replica);
@@ -85,7 +85,7 @@ impl Cluster {
     pub(crate) fn heal_some_faults(&mut self) {
         for replica in self.get_replicas().iter() {
             if self.random.random_bool(0.4) {
-                self.resume(replica);
+                self.resume_replica(replica);
             }
             if self.random.random_bool(0.05) {
                 self.make_correct(replica);
@@ -110,7 +110,7 @@ impl Cluster {
         for _ in 0..self.random.random_range(0..=self.options.max_faults) {
             let replica = self.draw_replica_within_budget();
             tracing::info!(%replica, "stopping");
-            self.crash(replica, DataLoss::None);
+            self.crash_replica(replica, DataLoss::None);
             self.get_node_mut(replica).is_byzantine = true;
         }
     }
@@ -121,7 +121,9 @@ impl Cluster {
         let kind = self.random.random_range(0..5);
         tracing::info!(%replica, kind, "losing data");
         match kind {
-            0 if self.get_node(replica).backup.is_some() => self.crash(replica, DataLoss::Rollback),
+            0 if self.get_node(replica).backup.is_some() => {
+                self.crash_replica(replica, DataLoss::Rollback)
+            }
             1 if workers.len() > 1 => self.destroy_worker(replica, workers[0]),
             2 => {
                 for damage in [Damage::Unreadable, Damage::WrongBytes].repeat(3) {
@@ -129,8 +131,8 @@ impl Cluster {
                     self.damage_object(replica, object, damage);
                 }
             }
-            3 => self.crash(replica, DataLoss::Checkpoint),
-            _ => self.crash(replica, DataLoss::Wipe),
+            3 => self.crash_replica(replica, DataLoss::Checkpoint),
+            _ => self.crash_replica(replica, DataLoss::Wipe),
         }
     }
 

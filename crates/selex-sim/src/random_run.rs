@@ -55,7 +55,7 @@ pub fn run_seed(seed: u64) -> RunSummary {
     tracing::info!("healing all but f replicas");
     cluster.set_conditions(Conditions::default());
     cluster.restore_links();
-    cluster.get_replicas().iter().for_each(|replica| cluster.resume(replica));
+    cluster.get_replicas().iter().for_each(|replica| cluster.resume_replica(replica));
     cluster.finish_replacement();
     cluster.stop_tolerated_replicas();
     cluster.run_workload(MAX_STEP_DURATION, rate);
@@ -66,7 +66,7 @@ pub fn run_seed(seed: u64) -> RunSummary {
     tracing::info!("making every replica correct");
     for replica in cluster.get_replicas().iter() {
         cluster.make_correct(replica);
-        cluster.resume(replica);
+        cluster.resume_replica(replica);
     }
     cluster.run_workload(MAX_STEP_DURATION, rate);
     cluster.wait_until_settled();

@@ -18,7 +18,7 @@ impl Cluster {
         while self.now() < end {
             let client = self.draw_client();
             let operation = self.draw_operation();
-            self.submit(client, operation);
+            self.submit_operation(client, operation);
             let gap = self.draw_delay(Duration::from_secs(2) / requests_per_second);
             self.run_for(gap.min(end.duration_since(self.now())));
         }
@@ -37,7 +37,7 @@ impl Cluster {
                 }
             }
             2 => {
-                let first: RequestHandle = self.submit(client, operation.clone());
+                let first: RequestHandle = self.submit_operation(client, operation.clone());
                 let body = self.get_submission(first).request.body.clone();
                 let command = self.create_command(operation);
                 self.submit_body(RequestBody { command, ..body });
@@ -45,10 +45,13 @@ impl Cluster {
             3 => {
                 let object = self.draw_object();
                 for _ in 0..20 {
-                    self.submit(client, Operation { cost_us: 5000, ..Operation::write(object) });
+                    self.submit_operation(
+                        client,
+                        Operation { cost_us: 5000, ..Operation::write(object) },
+                    );
                 }
             }
-            _ => drop(self.submit(client, Operation { cost_us: u32::MAX, ..operation })),
+            _ => drop(self.submit_operation(client, Operation { cost_us: u32::MAX, ..operation })),
         }
     }
 

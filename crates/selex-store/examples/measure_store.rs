@@ -34,7 +34,7 @@ fn load_random_object(
     object_count: u64,
 ) -> Result<(ObjectId, Object), StoreError> {
     let id = ObjectId(rand::random_range(0..object_count));
-    match store.load(ObjectVersion { object: id, version: Sequence(u64::MAX) })? {
+    match store.load_version(ObjectVersion { object: id, version: Sequence(u64::MAX) })? {
         Loaded::Found { object, .. } => Ok((id, object)),
         loaded => panic!("object {id} is {loaded:?}"),
     }
@@ -62,7 +62,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let start = Instant::now();
     let loader = BulkLoader::create(directory, BUCKET_COUNT)?;
     for id in 0..object_count {
-        loader.add(ObjectVersion { object: ObjectId(id), version: Sequence(0) }, &initial)?;
+        loader
+            .add_version(ObjectVersion { object: ObjectId(id), version: Sequence(0) }, &initial)?;
     }
     loader.finish()?;
     println!("bulk load: {:.2?}", start.elapsed());
@@ -79,8 +80,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         let keys: Vec<_> = versions.iter().map(|&(key, _)| key).collect();
         measure_cpu(&mut write_time, || {
-            versions.iter().try_for_each(|(key, object)| store.write(*key, object))?;
-            store.sync().and_then(|()| store.prune(&keys))
+            versions.iter().try_for_each(|(key, object)| store.write_version(*key, object))?;
+            store.sync().and_then(|()| store.prune_older_versions(&keys))
         })?;
         measure_cpu(&mut load_time, || {
             (0..load_count).try_for_each(|_| load_random_object(&store, object_count).map(drop))

@@ -76,7 +76,8 @@ impl CheckpointStore {
     pub fn load(&self) -> Result<Option<StableCheckpoint>> {
         let result = self.writer.lock().apply_change(|writer| {
             let mut replay = Replay::default();
-            let skipped_count = writer.journal.replay(|payload| replay.apply_frame(payload))?;
+            let skipped_count =
+                writer.journal.replay_frames(|payload| replay.apply_frame(payload))?;
             let result = replay.build_checkpoint(skipped_count);
             let checkpoint = result.as_ref().ok().and_then(Option::as_ref);
             writer.base = checkpoint.map(|checkpoint| checkpoint.snapshot.clone());
@@ -122,7 +123,7 @@ impl Writer {
         }
         let manifest = Manifest { partitions: Vec::new(), ..snapshot.manifest().clone() };
         let certificate = Certificate::clone(&checkpoint.certificate);
-        self.journal.append(&encode(&Frame { certificate, manifest, updates }))?;
+        self.journal.append_frame(&encode(&Frame { certificate, manifest, updates }))?;
         self.base = Some(snapshot.clone());
         if self.rewrite_cursor == partitions.len() {
             self.rewrite_cursor = 0;

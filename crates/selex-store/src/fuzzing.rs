@@ -23,13 +23,13 @@ pub fn check_object_journal(directory: &Path, bytes: &[u8]) {
     write_journals(directory, bytes);
     std::fs::write(directory.join("0000000000.pages"), [1; 16 << 10]).unwrap();
     let store = ObjectStore::open(directory, BUCKET_COUNT).unwrap();
-    store.scrub(u64::MAX).unwrap();
+    store.scrub_versions(u64::MAX).unwrap();
     let key = ObjectVersion { object: ObjectId(7), version: Sequence(9) };
     let object = Object::from_bytes("contents".into()).unwrap();
-    store.write(key, &object).unwrap();
-    assert_eq!(store.load(key).unwrap(), Loaded::Found { version: key.version, object });
+    store.write_version(key, &object).unwrap();
+    assert_eq!(store.load_version(key).unwrap(), Loaded::Found { version: key.version, object });
     for bucket in (0..BUCKET_COUNT).map(BucketId) {
-        store.release(bucket, Sequence(u64::MAX)).unwrap();
+        store.release_bucket(bucket, Sequence(u64::MAX)).unwrap();
     }
     assert_eq!(store.get_statistics().live_bytes, 0);
 }

@@ -37,7 +37,7 @@ impl Journal {
 
     /// Passes each intact frame to `handle_frame`, oldest first. Returns how many frames were
     /// incomplete or damaged.
-    pub fn replay(&self, mut handle_frame: impl FnMut(&[u8])) -> Result<usize> {
+    pub fn replay_frames(&self, mut handle_frame: impl FnMut(&[u8])) -> Result<usize> {
         let mut skipped_count = 0;
         for &(number, length) in &self.files {
             let path = self.directory.get_file_path(number, EXTENSION);
@@ -55,7 +55,7 @@ impl Journal {
     }
 
     /// Appends one frame, atomically and durably.
-    pub fn append(&mut self, payload: &[u8]) -> Result<()> {
+    pub fn append_frame(&mut self, payload: &[u8]) -> Result<()> {
         let file = match &mut self.active_file {
             Some(file) => file,
             None => {

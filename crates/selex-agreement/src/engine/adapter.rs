@@ -71,7 +71,7 @@ pub struct Adapter {
 }
 
 impl Adapter {
-    fn emit(&self, event: Event) -> Feedback {
+    fn emit_event(&self, event: Event) -> Feedback {
         self.events.lock().push(event);
         Feedback::Ok
     }
@@ -81,7 +81,7 @@ impl Adapter {
         create_event: impl FnOnce(oneshot::Sender<T>) -> Event,
     ) -> oneshot::Receiver<T> {
         let (reply, receiver) = oneshot::channel();
-        self.emit(create_event(reply));
+        self.emit_event(create_event(reply));
         receiver
     }
 
@@ -142,13 +142,13 @@ impl Reporter for Adapter {
             Activity::Nullification(inner) => Certificate::Nullification(inner),
             Activity::Finalization(inner) => Certificate::Finalization(inner),
             Activity::Certification(inner) => {
-                return self.emit(Event::Certified { view: inner.view().get() });
+                return self.emit_event(Event::Certified { view: inner.view().get() });
             }
             _ => return Feedback::Ok,
         };
         let bytes = certificate.encode();
         let statement = Statement::decode(&bytes).expect("the engine's own certificate decodes");
-        self.emit(Event::Certificate(statement, bytes))
+        self.emit_event(Event::Certificate(statement, bytes))
     }
 }
 
@@ -157,7 +157,7 @@ impl Blocker for Adapter {
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
         let replica = self.committee.find_replica(&peer);
-        replica.map_or(Feedback::Ok, |replica| self.emit(Event::Misbehaved(replica)))
+        replica.map_or(Feedback::Ok, |replica| self.emit_event(Event::Misbehaved(replica)))
     }
 
     /// Returns a closed subscription: bans are short, and applied before the engine.
@@ -205,7 +205,11 @@ impl CheckedSender for ChannelSender {
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let bytes = message.into().coalesce().into();
         let recipients = self.resolve_recipients();
-        Unreliable::new(self.adapter.emit(Event::Send { channel: self.channel, recipients, bytes }))
+        Unreliable::new(self.adapter.emit_event(Event::Send {
+            channel: self.channel,
+            recipients,
+            bytes,
+        }))
     }
 }
 

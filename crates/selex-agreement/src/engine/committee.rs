@@ -41,8 +41,10 @@ impl Committee {
     pub fn new(epoch: u64, keys: &[selex_types::PublicKey]) -> Result<Self, Error> {
         let reject = |reason: String| Error::InvalidMembership { epoch, reason };
         if keys.is_empty() || keys.len() > MAX_REPLICA_COUNT {
-            let count = keys.len();
-            return Err(reject(format!("{count} members are not within 1..={MAX_REPLICA_COUNT}")));
+            let member_count = keys.len();
+            return Err(reject(format!(
+                "{member_count} members are not within 1..={MAX_REPLICA_COUNT}"
+            )));
         }
         let decode_key = |key: &selex_types::PublicKey| {
             PublicKey::decode(Bytes::copy_from_slice(&key.0))

@@ -58,7 +58,7 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Starts the epoch of `record`. The first [`run`](Self::run) replays `journal`.
+    /// Starts the epoch of `record`. The first [`Self::process_inputs`] replays `journal`.
     pub fn start(
         config: &Config,
         record: &EpochRecord,
@@ -97,7 +97,7 @@ impl Engine {
 
     /// Queues `input` and returns true, unless it is for another epoch or a certificate has made it
     /// obsolete.
-    pub fn receive(&mut self, input: Input) -> bool {
+    pub fn queue_input(&mut self, input: Input) -> bool {
         let is_obsolete = input.statement.is_some_and(|Statement { view, kind, .. }| {
             view <= self.finalized_view || self.certificates.contains(&(view, kind))
         });
@@ -119,7 +119,7 @@ impl Engine {
     }
 
     /// Processes all queued inputs and replies, and returns the outputs in order.
-    pub fn run(&mut self, now: Instant) -> Vec<Event> {
+    pub fn process_inputs(&mut self, now: Instant) -> Vec<Event> {
         self.executor.get_shared().real_clock.set_elapsed(now - self.started_at);
         self.executor.run_until_stalled();
         let events = std::mem::take(&mut *self.adapter.events.lock());

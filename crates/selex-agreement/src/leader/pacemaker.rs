@@ -90,7 +90,7 @@ impl Pacemaker {
     }
 
     /// Follows the engine's current and finalized views.
-    pub fn update(&mut self, position: Position, finalized: Position, now: Instant) {
+    pub fn update_views(&mut self, position: Position, finalized: Position, now: Instant) {
         if finalized > self.finalized {
             (self.finalized, self.unfinalized_since) = (finalized, None);
             self.backoff.record_finalization(now);
@@ -191,7 +191,7 @@ impl Pacemaker {
 
     pub fn report_faulty_leader(&mut self, now: Instant) {
         if !std::mem::replace(&mut self.view.is_leader_faulty, true) {
-            self.suspicion.penalize(self.get_leader(), now);
+            self.suspicion.penalize_replica(self.get_leader(), now);
         }
     }
 
@@ -263,7 +263,7 @@ impl Pacemaker {
             self.failed_term = term;
             self.timeout_count += 1;
             self.backoff.record_timeout(now);
-            self.suspicion.penalize(self.get_leader(), now);
+            self.suspicion.penalize_replica(self.get_leader(), now);
         }
     }
 

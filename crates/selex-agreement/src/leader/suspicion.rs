@@ -131,7 +131,7 @@ impl Suspicion {
         let average = &mut self.peers[leader.index()].view_duration;
         update_average(average, duration.min(limit * MAX_SAMPLE_FACTOR));
         if *average > limit {
-            self.penalize(leader, now);
+            self.penalize_replica(leader, now);
         }
     }
 
@@ -151,7 +151,7 @@ impl Suspicion {
         *values.select_nth_unstable(self.peers.len() / 2).1
     }
 
-    pub fn penalize(&mut self, replica: ReplicaId, now: Instant) {
+    pub fn penalize_replica(&mut self, replica: ReplicaId, now: Instant) {
         let penalty = &mut self.peers[replica.index()].penalty;
         let exponent = penalty.map_or(0, |previous| {
             (previous.exponent + u32::from(now >= previous.get_end())).min(MAX_PENALTY_EXPONENT)

@@ -143,7 +143,7 @@ impl Log {
     }
 
     /// Allows the reuse of files that have no block above `height`.
-    pub fn prune(&mut self, height: Height) {
+    pub fn prune_files(&mut self, height: Height) {
         self.pruned_height = self.pruned_height.max(height);
     }
 

@@ -16,7 +16,7 @@ use crate::{BlockId, Error};
 const OWNER: Digest = Digest([1; 32]);
 
 /// Returns the log, and the heights of its blocks above `pruned_height`.
-fn recover(disk: &mut dyn Disk, pruned_height: u64) -> (Log, Vec<u64>) {
+fn recover_log(disk: &mut dyn Disk, pruned_height: u64) -> (Log, Vec<u64>) {
     let (log, blocks) = Log::recover(disk, OWNER, Height(pruned_height), rand::make_rng()).unwrap();
     if log.get_journal().get_epoch().is_none() {
         let genesis = BlockId { height: Height(0), digest: Digest::ZERO, time: Timestamp(0) };
@@ -66,16 +66,16 @@ async fn write_torn_at_any_offset_is_all_or_nothing() {
     let mut outcomes = [0, 0];
     for torn_bytes in (0..200).chain((200..8192).step_by(61)) {
         let mut disk = MemoryDisk::default();
-        let (mut log, _) = recover(&mut disk, 0);
+        let (mut log, _) = recover_log(&mut disk, 0);
         write_view(&mut log, &mut disk, 1, 10).await;
         drop(disk.write(append_view(&mut log, 2, 6000)));
         disk.finish_write(torn_bytes);
-        let (mut log, heights) = recover(&mut disk, 0);
+        let (mut log, heights) = recover_log(&mut disk, 0);
         let height = heights.len() as u64;
         assert_journal(&log, height);
         outcomes[heights.len() - 1] += 1;
         write_view(&mut log, &mut disk, height + 1, 10).await;
-        assert_eq!(recover(&mut disk, 0).1, (1..=height + 1).collect::<Vec<_>>());
+        assert_eq!(recover_log(&mut disk, 0).1, (1..=height + 1).collect::<Vec<_>>());
     }
     assert!(outcomes[0] > 0 && outcomes[1] > 0);
 }
@@ -84,19 +84,19 @@ async fn write_torn_at_any_offset_is_all_or_nothing() {
 async fn crashes_during_file_reuse_lose_no_durable_write() {
     let mut random = StdRng::seed_from_u64(1);
     let mut disk = MemoryDisk::default();
-    let (mut log, _) = recover(&mut disk, 0);
+    let (mut log, _) = recover_log(&mut disk, 0);
     let (mut height, mut pruned_height) = (0, 0);
     for _ in 0..30 {
         for _ in 0..random.random_range(0..10) {
             height += 1;
             write_view(&mut log, &mut disk, height, random.random_range(0..2 << 20)).await;
             pruned_height = height.saturating_sub(8);
-            log.prune(Height(pruned_height));
+            log.prune_files(Height(pruned_height));
         }
         drop(disk.write(append_view(&mut log, height + 1, 3 << 20)));
         disk.finish_write(random.random_range(0..3 << 20));
         let heights;
-        (log, heights) = recover(&mut disk, pruned_height);
+        (log, heights) = recover_log(&mut disk, pruned_height);
         assert_eq!(heights, (pruned_height + 1..=height).collect::<Vec<_>>());
         assert_journal(&log, height);
     }
@@ -106,12 +106,12 @@ async fn crashes_during_file_reuse_lose_no_durable_write() {
 #[tokio::test(start_paused = true)]
 async fn damaged_batch_ends_its_segment() {
     let mut disk = MemoryDisk::default();
-    let (mut log, _) = recover(&mut disk, 0);
+    let (mut log, _) = recover_log(&mut disk, 0);
     for height in 1..=4 {
         write_view(&mut log, &mut disk, height, 1000).await;
     }
     disk.0.lock().files[0][2 * 4096 + 500] ^= 1;
-    let (log, heights) = recover(&mut disk, 0);
+    let (log, heights) = recover_log(&mut disk, 0);
     assert_eq!(heights, [1, 2]);
     assert_journal(&log, 2);
 }
@@ -122,13 +122,13 @@ async fn files_survive_reopening_and_belong_to_one_owner_and_process() {
     let path = directory.path().join("replica/log");
     let mut disk = FileDisk::open(&path).unwrap();
     assert!(matches!(FileDisk::open(&path), Err(Error::DirectoryLocked { .. })));
-    let (mut log, _) = recover(&mut disk, 0);
+    let (mut log, _) = recover_log(&mut disk, 0);
     for height in 1..=5 {
         write_view(&mut log, &mut disk, height, 3 << 20).await;
     }
     drop(disk);
     let mut disk = FileDisk::open(&path).unwrap();
-    let (log, heights) = recover(&mut disk, 1);
+    let (log, heights) = recover_log(&mut disk, 1);
     assert_eq!(heights, [2, 3, 4, 5]);
     assert_journal(&log, 5);
     let foreign = Log::recover(&mut disk, Digest::ZERO, Height(0), rand::make_rng());
@@ -139,7 +139,7 @@ async fn files_survive_reopening_and_belong_to_one_owner_and_process() {
 async fn failed_write_names_the_file() {
     let directory = tempfile::tempdir().unwrap();
     let mut disk = FileDisk::open(directory.path()).unwrap();
-    let (mut log, _) = recover(&mut disk, 0);
+    let (mut log, _) = recover_log(&mut disk, 0);
     fs::create_dir(directory.path().join("segment-0")).unwrap();
     let error = disk.write(append_view(&mut log, 1, 10)).await.unwrap_err();
     assert!(error.to_string().contains("segment-0"), "{error}");

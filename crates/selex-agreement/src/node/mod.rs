@@ -1,7 +1,7 @@
 //! One replica's agreement as a state machine without I/O.
 //!
-//! The driver passes in time and inputs, calls [`Node::step`], and performs the resulting actions
-//! in order.
+//! The driver passes in time and inputs, calls [`Node::process_inputs`], and performs the resulting
+//! actions in order.
 
 mod proposing;
 mod receiving;
@@ -129,8 +129,8 @@ impl Node {
 
     pub fn handle_command(&mut self, command: Command) -> Result<(), Error> {
         match command {
-            Command::Acknowledge(height) => self.chain.acknowledge(height),
-            Command::Prune(height) => self.chain.prune(height, &mut self.log),
+            Command::Acknowledge(height) => self.chain.acknowledge_blocks(height),
+            Command::Prune(height) => self.chain.prune_blocks(height, &mut self.log),
             Command::SkipTo(block, memberships) => {
                 memberships.into_iter().try_for_each(|next| self.epochs.add_membership(next))?;
                 self.chain.skip_to(block);
@@ -157,7 +157,7 @@ impl Node {
     }
 
     /// Processes everything that was passed in, and returns the actions to perform.
-    pub fn step(&mut self) -> Result<impl Iterator<Item = Action>, Error> {
+    pub fn process_inputs(&mut self) -> Result<impl Iterator<Item = Action>, Error> {
         self.run_until_stalled()?;
         let mut inputs = std::mem::take(&mut self.inputs);
         inputs.sort_by_key(Input::get_priority);
@@ -195,9 +195,9 @@ impl Node {
 
     fn run_engine(&mut self) {
         let Some(engine) = &mut self.engine else { return };
-        let events = engine.run(self.now);
+        let events = engine.process_inputs(self.now);
         let position = engine.get_position();
-        self.pacemaker.update(position, engine.get_finalized_position(), self.now);
+        self.pacemaker.update_views(position, engine.get_finalized_position(), self.now);
         for event in events {
             self.handle_event(position.epoch, event);
         }
@@ -226,7 +226,7 @@ impl Node {
     fn apply_finalization(&mut self, finalization: Finalization) {
         let last = self.last_finalization.as_ref();
         if last.is_none_or(|last| last.position < finalization.position) {
-            self.chain.finalize(finalization.digest);
+            self.chain.finalize_block(finalization.digest);
             self.last_finalization = Some(finalization);
         }
     }
@@ -251,7 +251,7 @@ impl Node {
         self.engine = Some(Engine::start(&self.config, record, journal, random, self.now)?);
         self.epochs.set_running(record.origin);
         if record.origin.genesis.height > self.chain.get_delivered().height {
-            self.chain.finalize(record.origin.genesis.digest);
+            self.chain.finalize_block(record.origin.genesis.digest);
         }
         Ok(())
     }
@@ -261,10 +261,16 @@ impl Node {
             let (observed, finalized) =
                 (engine.get_observed_position(), engine.get_finalized_position());
             let timeout = self.config.timeouts.rejoin;
-            self.rejoin.update(self.epochs.get_quorums(), observed, finalized, timeout, self.now);
+            self.rejoin.update_state(
+                self.epochs.get_quorums(),
+                observed,
+                finalized,
+                timeout,
+                self.now,
+            );
         }
         if let Some((recipients, nonce)) = self.rejoin.poll_probe(self.peers, self.now) {
-            self.send(recipients, vec![Message::Probe { nonce }], Urgency::Immediate);
+            self.send_messages(recipients, vec![Message::Probe { nonce }], Urgency::Immediate);
         }
     }
 
@@ -286,7 +292,7 @@ impl Node {
         self.rejoin.is_complete() && self.engine.as_ref().is_some_and(Engine::is_member)
     }
 
-    /// Returns when to call [`step`](Self::step) again if there is no input.
+    /// Returns when to call [`Self::process_inputs`] again if there is no input.
     pub fn get_deadline(&self) -> Instant {
         let deadlines = [
             self.engine.as_ref().and_then(Engine::get_deadline),

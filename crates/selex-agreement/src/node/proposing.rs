@@ -89,7 +89,7 @@ impl Node {
         let block = BlockBody { height, time, parent: request.parent, payload };
         let urgency =
             if byte_count < IMMEDIATE_BLOCK_BYTES { Urgency::Deferred } else { Urgency::Immediate };
-        self.send(self.peers, vec![Message::Proposal(block.clone())], urgency);
+        self.send_messages(self.peers, vec![Message::Proposal(block.clone())], urgency);
         // The block is logged before the finalize vote, which keeps the notarize vote's write small.
         let digest = self.chain.add_block(self.config.replica, block);
         self.finish_proposal(digest, started_at, byte_count > 0);

@@ -72,8 +72,8 @@ impl Node {
             Message::Proposal(block) => {
                 self.chain.add_block(sender, block);
             }
-            Message::BlockRequest { digest, count } => {
-                self.send_blocks(sender, Fetch { digest, count });
+            Message::BlockRequest { digest, block_count } => {
+                self.send_blocks(sender, Fetch { digest, block_count });
             }
             Message::BlockResponse { digest, blocks } => {
                 self.fetcher.handle_response(sender, digest, self.now);
@@ -106,12 +106,12 @@ impl Node {
         {
             self.pacemaker.record_notarize_vote(input.sender, view, digest, self.now);
         }
-        engine.receive(input)
+        engine.queue_input(input)
     }
 
     pub(super) fn ban_peer(&mut self, peer: ReplicaId) {
         self.peer_limits[peer.index()].banned_until = self.now + BAN_DURATION;
-        self.pacemaker.suspicion.penalize(peer, self.now);
+        self.pacemaker.suspicion.penalize_replica(peer, self.now);
     }
 
     fn is_banned(&self, peer: ReplicaId) -> bool {
@@ -124,7 +124,7 @@ impl Node {
             let blocks = fetcher::collect_response(&self.chain.store, fetch);
             let byte_count: usize = blocks.iter().map(BlockBody::get_memory_bytes).sum();
             limits.busy_until += RESPONSE_COST_PER_BYTE * byte_count as u32;
-            self.reply(peer, vec![Message::BlockResponse { digest: fetch.digest, blocks }]);
+            self.send_reply(peer, vec![Message::BlockResponse { digest: fetch.digest, blocks }]);
         }
     }
 
@@ -142,10 +142,10 @@ impl Node {
         }
         let origin = self.epochs.get_origin(self.chain.get_delivered());
         messages.push(Message::Summary { nonce, origin });
-        self.reply(peer, messages);
+        self.send_reply(peer, messages);
     }
 
-    fn reply(&mut self, peer: ReplicaId, messages: Vec<Message>) {
-        self.send(ReplicaSet::single(peer), messages, Urgency::Immediate);
+    fn send_reply(&mut self, peer: ReplicaId, messages: Vec<Message>) {
+        self.send_messages(ReplicaSet::single(peer), messages, Urgency::Immediate);
     }
 }

@@ -29,19 +29,20 @@ impl Node {
         while let Some((recipients, messages)) =
             self.outbox.release_frame(self.peers, &self.log, self.now)
         {
-            self.send(recipients, messages, Urgency::Immediate);
+            self.send_messages(recipients, messages, Urgency::Immediate);
         }
         self.fetches.extend(self.chain.list_fetches());
         let (suspects, timeout) =
             (self.pacemaker.suspicion.get_suspects(), self.pacemaker.get_timeout());
-        let requests = self.fetcher.update(&self.fetches, self.peers, suspects, timeout, self.now);
-        for (peer, Fetch { digest, count }) in requests {
-            let request = Message::BlockRequest { digest, count };
-            self.send(ReplicaSet::single(peer), vec![request], Urgency::Immediate);
+        let requests =
+            self.fetcher.update_requests(&self.fetches, self.peers, suspects, timeout, self.now);
+        for (peer, Fetch { digest, block_count }) in requests {
+            let request = Message::BlockRequest { digest, block_count };
+            self.send_messages(ReplicaSet::single(peer), vec![request], Urgency::Immediate);
         }
         if self.get_announcement_deadline().is_some_and(|deadline| deadline <= self.now) {
             let certificates = self.outbox.take_unsent_certificates();
-            self.send(self.peers, certificates, Urgency::Immediate);
+            self.send_messages(self.peers, certificates, Urgency::Immediate);
         }
     }
 
@@ -62,7 +63,7 @@ impl Node {
         Some(waiting_since.into_iter().flatten().min()? + self.pacemaker.get_retry_interval())
     }
 
-    pub(super) fn send(
+    pub(super) fn send_messages(
         &mut self,
         recipients: ReplicaSet,
         messages: Vec<Message>,

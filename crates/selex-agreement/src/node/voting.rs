@@ -75,7 +75,7 @@ impl Node {
         }
         let Some(ancestry) = self.find_ancestry(parent) else { return Stage::Waiting };
         let Some(block) = self.chain.store.get(digest) else {
-            self.fetches.push(Fetch { digest, count: 1 });
+            self.fetches.push(Fetch { digest, block_count: 1 });
             return Stage::Waiting;
         };
         if ancestry.tip.height.next() > self.chain.get_voting_limit() {
@@ -125,7 +125,7 @@ impl Node {
     fn persist_ancestry(&mut self, tip: Digest) -> bool {
         let Some(ancestry) = self.find_ancestry(tip) else { return false };
         for block in ancestry.blocks {
-            self.chain.store.persist(block.digest, &mut self.log);
+            self.chain.store.persist_block(block.digest, &mut self.log);
         }
         true
     }

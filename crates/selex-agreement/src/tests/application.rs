@@ -103,8 +103,9 @@ impl Application for TestApplication {
     }
 
     fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
-        let count = self.world.lock().count_requests(self.instance, block.height, &ancestors);
-        let is_valid = decode_range(&block).is_none_or(|(start, _)| start == count);
+        let request_count =
+            self.world.lock().count_requests(self.instance, block.height, &ancestors);
+        let is_valid = decode_range(&block).is_none_or(|(start, _)| start == request_count);
         Box::pin(std::future::ready(if is_valid { Verdict::Valid } else { Verdict::Invalid }))
     }
 
@@ -132,7 +133,7 @@ impl Application for TestApplication {
             self.handle.schedule_membership(next.clone());
         }
         if replica.behavior != Behavior::WithholdsAcknowledgements {
-            self.handle.acknowledge(block.height);
+            self.handle.acknowledge_blocks(block.height);
         }
     }
 }

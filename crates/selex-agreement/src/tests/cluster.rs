@@ -72,7 +72,7 @@ impl Cluster {
         };
         for slot in 0..replica_count {
             let instance = cluster.add_instance(ReplicaId(slot), slot);
-            cluster.restart(instance);
+            cluster.restart_instance(instance);
         }
         cluster.wait_for_recovery(millis(2000)).await;
         cluster
@@ -90,19 +90,19 @@ impl Cluster {
             key: create_key(key_number),
             is_paused: watch::Sender::new(false),
         });
-        self.wipe(self.instances.len() - 1);
+        self.wipe_instance(self.instances.len() - 1);
         self.instances.len() - 1
     }
 
     /// Starts an instance from its disk, after a crash if it is running.
-    pub fn restart(&mut self, index: usize) {
+    pub fn restart_instance(&mut self, index: usize) {
         let memberships =
             self.world.lock().list_memberships(self.instances[index].checkpoint.height);
         self.restart_with_memberships(index, memberships);
     }
 
     pub fn restart_with_memberships(&mut self, index: usize, memberships: Vec<Membership>) {
-        self.crash(index);
+        self.crash_instance(index);
         let config = self.create_config(index, memberships);
         let (instance, mut links) = (&mut self.instances[index], self.links.lock());
         let (started_at, clock_offset) = (self.started_at, instance.clock_offset);
@@ -133,7 +133,7 @@ impl Cluster {
     }
 
     /// Cuts an instance's power.
-    pub fn crash(&mut self, index: usize) {
+    pub fn crash_instance(&mut self, index: usize) {
         let (instance, mut links) = (&mut self.instances[index], self.links.lock());
         instance.task.take().inspect(JoinHandle::abort);
         instance.is_paused.send_replace(false);
@@ -142,8 +142,8 @@ impl Cluster {
     }
 
     /// Stops an instance and empties its disk.
-    pub fn wipe(&mut self, index: usize) {
-        self.crash(index);
+    pub fn wipe_instance(&mut self, index: usize) {
+        self.crash_instance(index);
         let instance = &mut self.instances[index];
         (instance.disk, instance.checkpoint) = (MemoryDisk::default(), GENESIS);
         instance.disk.0.lock().latency = millis(1);
@@ -290,7 +290,7 @@ impl Cluster {
             let checkpoint = &mut self.instances[index].checkpoint;
             if checkpoint.height < height && world.replicas[index].applied_height >= height {
                 *checkpoint = stable;
-                handle.prune(height);
+                handle.prune_blocks(height);
             }
         }
     }

@@ -23,7 +23,7 @@ pub struct DiskState {
 
 impl MemoryDisk {
     /// Returns an independent disk with the same durable contents.
-    pub fn copy(&self) -> Self {
+    pub fn copy_durable_contents(&self) -> Self {
         let state = self.0.lock();
         let copy = DiskState {
             files: state.files.clone(),

@@ -27,7 +27,7 @@ async fn check_three_faulty_leaders(
 
 #[tokio::test(start_paused = true)]
 async fn crashed_leaders_are_skipped() {
-    check_three_faulty_leaders(Cluster::crash).await;
+    check_three_faulty_leaders(Cluster::crash_instance).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,22 +17,22 @@ async fn new_machine_takes_over_a_slot_and_the_old_key_no_longer_votes() {
     assert!(cluster.measure_max_latency(millis(2000)).await < millis(60));
     assert_eq!(cluster.get_status(3).epoch, 1);
     assert!(!cluster.get_status(3).is_voting);
-    cluster.crash(3);
+    cluster.crash_instance(3);
     let replacement = cluster.add_instance(ReplicaId(3), 100);
     cluster.restart_with_memberships(replacement, vec![membership]);
     cluster.wait_for_recovery(millis(1000)).await;
-    cluster.crash(0);
+    cluster.crash_instance(0);
     assert!(cluster.measure_max_latency(millis(1000)).await < millis(200));
 }
 
 #[tokio::test(start_paused = true)]
 async fn new_epoch_starts_when_its_first_quorum_needs_the_new_machine() {
     let mut cluster = Cluster::start(4, 1).await;
-    cluster.crash(0);
+    cluster.crash_instance(0);
     let membership = cluster.replace_key(3, 100);
     wait_for_epoch(&mut cluster, 1, 1).await;
     cluster.run_for(millis(50)).await;
-    cluster.crash(3);
+    cluster.crash_instance(3);
     let replacement = cluster.add_instance(ReplicaId(3), 100);
     cluster.restart_with_memberships(replacement, vec![membership]);
     cluster.wait_for_recovery(millis(2000)).await;
@@ -41,14 +41,14 @@ async fn new_epoch_starts_when_its_first_quorum_needs_the_new_machine() {
 #[tokio::test(start_paused = true)]
 async fn replica_that_missed_two_epochs_catches_up() {
     let mut cluster = Cluster::start(7, 1).await;
-    cluster.crash(0);
+    cluster.crash_instance(0);
     for epoch in 1..=2 {
         cluster.replace_key(6, 100 + epoch as u8);
         wait_for_epoch(&mut cluster, 1, epoch).await;
     }
-    cluster.crash(6);
+    cluster.crash_instance(6);
     cluster.run_for(millis(1000)).await;
-    cluster.restart(0);
+    cluster.restart_instance(0);
     // The application learns of a later epoch only from a checkpoint.
     let stable = cluster.instances[1].checkpoint;
     let memberships = cluster.world.lock().list_memberships(stable.height);
@@ -65,7 +65,7 @@ async fn power_loss_on_all_replicas_at_the_epoch_boundary_loses_nothing() {
         let is_near = |cluster: &Cluster| cluster.get_height().0 + 1 >= boundary;
         cluster.wait_until(millis(3000), "the boundary", is_near).await;
         cluster.run_for(millis(16 + 2 * offset)).await;
-        (0..4).for_each(|index| cluster.restart(index));
+        (0..4).for_each(|index| cluster.restart_instance(index));
         wait_for_epoch(&mut cluster, 0, 1).await;
         cluster.wait_for_recovery(millis(2000)).await;
     }

@@ -116,7 +116,7 @@ fn spawn_link(
             if let Some(links) = links.upgrade()
                 && let Some(handle) = &links.lock().endpoints[recipient].handle
             {
-                handle.receive(sender, frame);
+                handle.receive_message(sender, frame);
             }
         }
     });

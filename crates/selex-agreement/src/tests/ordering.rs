@@ -66,7 +66,7 @@ async fn ordering_waits_for_acknowledgements() {
     cluster.run_for(millis(3000)).await;
     let height = cluster.get_height();
     assert!((limit - 1..=limit).contains(&height.0), "height {height}, limit {limit}");
-    (0..4).for_each(|index| cluster.get_handle(index).acknowledge(height));
+    (0..4).for_each(|index| cluster.get_handle(index).acknowledge_blocks(height));
     cluster.wait_for_recovery(millis(300)).await;
 }
 
@@ -103,7 +103,7 @@ async fn ordering_continues_under_message_loss() {
 #[tokio::test(start_paused = true)]
 async fn malformed_frames_harm_nothing() {
     let mut cluster = Cluster::start(4, 1).await;
-    cluster.crash(3);
+    cluster.crash_instance(3);
     let position = Position { epoch: u64::MAX, view: u64::MAX };
     let header = Header { position, is_abandoning: true, ..Header::default() };
     let mut frames = vec![Bytes::new(), Bytes::from(vec![0xff; 100])];
@@ -113,7 +113,7 @@ async fn malformed_frames_harm_nothing() {
     }
     for frame in frames {
         for sender in [0, 3, 200] {
-            cluster.get_handle(0).receive(ReplicaId(sender), frame.clone());
+            cluster.get_handle(0).receive_message(ReplicaId(sender), frame.clone());
         }
         assert!(cluster.measure_max_latency(millis(1100)).await < millis(200));
     }
@@ -135,7 +135,9 @@ async fn randomly_damaged_frames_of_one_replica_harm_nothing() {
         for mut frame in std::mem::take(&mut *frames.lock()) {
             let index = random.random_range(0..frame.len());
             frame[index] = [0, 0xff, random.random()][random.random_range(0..3)];
-            cluster.get_handle(random.random_range(0..3)).receive(ReplicaId(3), frame.into());
+            cluster
+                .get_handle(random.random_range(0..3))
+                .receive_message(ReplicaId(3), frame.into());
         }
     }
     assert!(cluster.measure_max_latency(millis(500)).await < millis(200));
@@ -145,7 +147,7 @@ async fn randomly_damaged_frames_of_one_replica_harm_nothing() {
 async fn blocks_of_a_leader_with_a_wrong_clock_are_not_ordered() {
     let mut cluster = Cluster::start(4, 1).await;
     cluster.instances[2].clock_offset = millis(3_600_000);
-    cluster.restart(2);
+    cluster.restart_instance(2);
     assert!(cluster.measure_max_latency(millis(4000)).await < millis(200));
     assert!(cluster.get_status(0).skipped_leaders.contains(ReplicaId(2)));
     let (_, &(last, _)) = cluster.world.lock().order.last_key_value().unwrap();

@@ -45,7 +45,7 @@ async fn run_faults(seed: u64) -> Cluster {
     let mut byzantine: Vec<usize> = (0..max_faults.into()).collect();
     if random.random_bool(0.5) {
         let twin = cluster.add_instance(ReplicaId(0), 0);
-        cluster.restart(twin);
+        cluster.restart_instance(twin);
         byzantine.push(twin);
     }
     for &index in &byzantine {
@@ -58,8 +58,8 @@ async fn run_faults(seed: u64) -> Cluster {
         inject_fault(&mut cluster, &byzantine, &mut random);
         cluster.run_for(millis(random.random_range(0..400))).await;
     }
-    heal(&mut cluster);
-    byzantine.into_iter().for_each(|index| cluster.crash(index));
+    remove_faults(&mut cluster);
+    byzantine.into_iter().for_each(|index| cluster.crash_instance(index));
     cluster.wait_for_recovery(millis(10_000)).await;
     cluster
 }
@@ -69,8 +69,8 @@ fn inject_fault(cluster: &mut Cluster, byzantine: &[usize], random: &mut StdRng)
     let index = random.random_range(0..instance_count);
     let byzantine_index = byzantine[random.random_range(0..byzantine.len())];
     match random.random_range(0..14) {
-        0 => cluster.crash(index),
-        1 => cluster.restart(index),
+        0 => cluster.crash_instance(index),
+        1 => cluster.restart_instance(index),
         2 => cluster.set_paused(index, true),
         3 => cluster.links.lock().loss_probability = random.random_range(0.0..0.3),
         4 | 5 => {
@@ -85,26 +85,26 @@ fn inject_fault(cluster: &mut Cluster, byzantine: &[usize], random: &mut StdRng)
         }
         7 => cluster.instances[index].disk.0.lock().latency = millis(random.random_range(1..40)),
         8 => {
-            cluster.wipe(byzantine_index);
-            cluster.restart(byzantine_index);
+            cluster.wipe_instance(byzantine_index);
+            cluster.restart_instance(byzantine_index);
         }
         9 if cluster.list_running().contains(&byzantine_index) => {
             cluster.set_equivocating(byzantine_index);
         }
         10 if random.random_bool(0.3) => {
-            (0..instance_count).for_each(|index| cluster.restart(index))
+            (0..instance_count).for_each(|index| cluster.restart_instance(index))
         }
-        _ => heal(cluster),
+        _ => remove_faults(cluster),
     }
 }
 
-fn heal(cluster: &mut Cluster) {
+fn remove_faults(cluster: &mut Cluster) {
     cluster.links.lock().loss_probability = 0.0;
     for index in 0..cluster.instances.len() {
         cluster.update_endpoint(index, |endpoint| (endpoint.side, endpoint.delay) = (0, millis(0)));
         cluster.set_paused(index, false);
         if cluster.instances[index].task.is_none() {
-            cluster.restart(index);
+            cluster.restart_instance(index);
         }
     }
 }

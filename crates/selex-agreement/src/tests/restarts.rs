@@ -16,7 +16,7 @@ async fn power_loss_on_all_replicas_loses_no_delivered_block() {
     // The crashes fall on every phase of a view. Delivery checks the order against the first one.
     for offset in 0..12 {
         cluster.run_for(millis(100 + 2 * offset)).await;
-        (0..4).for_each(|index| cluster.restart(index));
+        (0..4).for_each(|index| cluster.restart_instance(index));
         cluster.wait_for_recovery(millis(1500)).await;
     }
 }
@@ -35,7 +35,7 @@ async fn block_is_on_the_disks_of_a_quorum_when_it_is_first_delivered() {
 }
 
 fn has_block(cluster: &Cluster, index: usize, digest: Digest) -> bool {
-    let mut disk = cluster.instances[index].disk.copy();
+    let mut disk = cluster.instances[index].disk.copy_durable_contents();
     let owner = cluster.create_config(index, Vec::new()).compute_log_owner();
     let (_, blocks) = Log::recover(&mut disk, owner, Height(0), StdRng::seed_from_u64(0)).unwrap();
     blocks.iter().any(|block| block.compute_digest() == digest)
@@ -58,7 +58,7 @@ async fn isolated_replica_redelivers_from_its_disk_but_does_not_vote() {
     cluster.run_for(millis(500)).await;
     let height = cluster.get_applied_height(0);
     cluster.update_endpoint(0, |endpoint| (endpoint.side, endpoint.vote_count) = (1, 0));
-    cluster.restart(0);
+    cluster.restart_instance(0);
     cluster.run_for(millis(5000)).await;
     assert!(cluster.get_applied_height(0).0 + 1 >= height.0);
     assert_eq!(cluster.update_endpoint(0, |endpoint| endpoint.vote_count), 0);
@@ -69,8 +69,8 @@ async fn every_replica_in_turn_is_wiped_and_votes_again() {
     let mut cluster = Cluster::start(4, 1).await;
     for index in (0..4).chain(0..4) {
         cluster.run_for(millis(500 + 3 * index as u64)).await;
-        cluster.wipe(index);
-        cluster.restart(index);
+        cluster.wipe_instance(index);
+        cluster.restart_instance(index);
         cluster.wait_for_recovery(millis(1000)).await;
     }
     assert!(cluster.instances[0].checkpoint.height > Height(100), "peers pruned");
@@ -82,11 +82,11 @@ async fn leader_with_a_rolled_back_disk_casts_no_conflicting_vote() {
     for age in [4, 10, 30, 1000] {
         let leader = cluster.get_status(0).leader.unwrap().index();
         let instance = &cluster.instances[leader];
-        let (disk, checkpoint) = (instance.disk.copy(), instance.checkpoint);
+        let (disk, checkpoint) = (instance.disk.copy_durable_contents(), instance.checkpoint);
         cluster.run_for(millis(age)).await;
-        cluster.crash(leader);
+        cluster.crash_instance(leader);
         (cluster.instances[leader].disk, cluster.instances[leader].checkpoint) = (disk, checkpoint);
-        cluster.restart(leader);
+        cluster.restart_instance(leader);
         cluster.wait_for_recovery(millis(1000)).await;
     }
 }
@@ -94,11 +94,11 @@ async fn leader_with_a_rolled_back_disk_casts_no_conflicting_vote() {
 #[tokio::test(start_paused = true)]
 async fn ordering_resumes_when_one_of_f_plus_one_absent_replicas_returns() {
     let mut cluster = Cluster::start(10, 1).await;
-    (0..3).for_each(|index| cluster.crash(index));
+    (0..3).for_each(|index| cluster.crash_instance(index));
     cluster.run_for(millis(2000)).await;
-    cluster.crash(3);
+    cluster.crash_instance(3);
     cluster.run_for(millis(3000)).await;
-    cluster.restart(0);
+    cluster.restart_instance(0);
     cluster.wait_for_recovery(millis(2000)).await;
 }
 
@@ -107,7 +107,7 @@ async fn catch_up_ignores_false_views_and_a_peer_that_serves_nothing() {
     let mut cluster = Cluster::start(7, 1).await;
     cluster.checkpoint_interval = u64::MAX;
     cluster.world.lock().padding_bytes = 100 << 10;
-    cluster.crash(0);
+    cluster.crash_instance(0);
     cluster.update_endpoint(1, |endpoint| {
         endpoint.rewrite = Some(Box::new(|header, messages| {
             header.position.view += 1_000_000;
@@ -116,7 +116,7 @@ async fn catch_up_ignores_false_views_and_a_peer_that_serves_nothing() {
     });
     cluster.run_for(millis(2000)).await;
     let height = cluster.get_height();
-    cluster.restart(0);
+    cluster.restart_instance(0);
     let has_caught_up = |cluster: &Cluster| cluster.get_applied_height(0) >= height;
     cluster.wait_until(millis(200), "the catch-up", has_caught_up).await;
     cluster.wait_for_recovery(millis(1000)).await;
@@ -130,7 +130,7 @@ async fn full_disk_stops_the_replica_and_a_restart_recovers() {
     let result = cluster.instances[0].task.take().unwrap().await.unwrap();
     assert!(matches!(result, Err(Error::Disk { .. })), "{result:?}");
     cluster.instances[0].disk.0.lock().is_full = false;
-    cluster.restart(0);
+    cluster.restart_instance(0);
     cluster.wait_for_recovery(millis(1000)).await;
 }
 
@@ -144,9 +144,9 @@ async fn cluster_without_any_log_continues_from_a_shared_checkpoint() {
     for index in 0..4 {
         // The views start again from 1.
         cluster.update_endpoint(index, |endpoint| endpoint.is_faulty = true);
-        cluster.wipe(index);
+        cluster.wipe_instance(index);
         cluster.instances[index].checkpoint = checkpoint;
-        cluster.restart(index);
+        cluster.restart_instance(index);
     }
     cluster.wait_for_recovery(millis(2000)).await;
 }
@@ -169,8 +169,8 @@ async fn leader_that_forgot_its_vote_sits_out_the_unfinished_view() {
     let vote_count = count_votes(&cluster);
     cluster.run_for(millis(30)).await;
     assert_eq!(count_votes(&cluster), vote_count + 1);
-    cluster.wipe(leader);
-    cluster.restart(leader);
+    cluster.wipe_instance(leader);
+    cluster.restart_instance(leader);
     cluster.run_for(millis(200)).await;
     assert_eq!(cluster.get_status(leader).view, view);
     assert_eq!(count_votes(&cluster), vote_count + 1);
@@ -181,7 +181,7 @@ async fn leader_that_forgot_its_vote_sits_out_the_unfinished_view() {
 #[tokio::test(start_paused = true)]
 async fn replica_delivers_no_block_on_its_own_unsynced_finalize_vote() {
     let mut cluster = Cluster::start(4, 1).await;
-    cluster.crash(3);
+    cluster.crash_instance(3);
     cluster.instances[0].disk.0.lock().latency = millis(20);
     for _ in 0..20 {
         let previous = cluster.get_applied_height(0);

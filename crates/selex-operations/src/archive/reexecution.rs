@@ -48,7 +48,7 @@ pub fn reexecute_archive(
     let service = create_service(&snapshot.control().parameters.service);
     let service = service.map_err(|cause| OperationError::invalid_file(backup.path(), cause))?;
     let loader = BulkLoader::create(scratch_directory, snapshot.bucket_count())?;
-    backup.read_objects(|entry, object| Ok(loader.add(entry.key(), &object)?))?;
+    backup.read_objects(|entry, object| Ok(loader.add_version(entry.key(), &object)?))?;
     loader.finish()?;
     let store = ObjectStore::open(scratch_directory, snapshot.bucket_count())?;
     let executor = Executor { service: &*service, store, scratch_directory };
@@ -106,7 +106,8 @@ impl Executor<'_> {
             results.into_iter().collect::<Result<()>>()?;
         }
         let create_key = |(object, (version, _))| ObjectVersion { object, version };
-        self.store.prune(&last_writes.into_iter().map(create_key).collect::<Vec<_>>())?;
+        self.store
+            .prune_older_versions(&last_writes.into_iter().map(create_key).collect::<Vec<_>>())?;
         // Only a sync returns the pruned versions' space.
         self.store.sync()?;
         Ok(levels.values().map(|level| level.len() as u64).sum())
@@ -139,7 +140,7 @@ impl Executor<'_> {
             return Err(create_mismatch(record, cause));
         }
         for (object, output) in plan.iter_writes().zip(&outputs) {
-            self.store.write(ObjectVersion { object, version: record.sequence }, output)?;
+            self.store.write_version(ObjectVersion { object, version: record.sequence }, output)?;
         }
         Ok(())
     }
@@ -150,7 +151,7 @@ impl Executor<'_> {
         Access { object, mode }: Access,
     ) -> Result<Object> {
         let version = Sequence(record.sequence.0 - 1);
-        match self.store.load(ObjectVersion { object, version })? {
+        match self.store.load_version(ObjectVersion { object, version })? {
             Loaded::Found { object, .. } => Ok(object),
             Loaded::Absent if mode == AccessMode::Create => Ok(Object::default()),
             Loaded::Absent => {

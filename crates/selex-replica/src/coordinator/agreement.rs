@@ -106,7 +106,7 @@ impl AgreementLink {
                 crate::coalescing::follow_block_interval(interval);
             }
             AgreementCommand::AvoidLeaders(replicas) => handle.set_avoided_leaders(replicas),
-            AgreementCommand::Prune(height) => handle.prune(height),
+            AgreementCommand::Prune(height) => handle.prune_blocks(height),
             AgreementCommand::SkipTo { position, memberships } => {
                 handle.skip_to(get_block_id(position), memberships);
             }
@@ -129,7 +129,7 @@ impl AgreementLink {
     pub fn acknowledge_blocks(&mut self, height: Height) {
         if let Some(handle) = self.handle.get().filter(|_| height > self.acknowledged_height) {
             self.acknowledged_height = height;
-            handle.acknowledge(height);
+            handle.acknowledge_blocks(height);
         }
     }
 

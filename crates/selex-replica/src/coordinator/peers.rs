@@ -93,7 +93,7 @@ impl PeerLinks {
                 continue;
             }
             if frame.first() == Some(&AGREEMENT_TAG) {
-                agreement.get().inspect(|handle| handle.receive(sender, frame.slice(1..)));
+                agreement.get().inspect(|handle| handle.receive_message(sender, frame.slice(1..)));
                 continue;
             }
             let byte_count = (frame.len() + MESSAGE_OVERHEAD_BYTES) as u32;

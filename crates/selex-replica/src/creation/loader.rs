@@ -87,7 +87,7 @@ impl StateLoader {
     ) -> anyhow::Result<()> {
         let entry = ObjectEntry { object: id, version, digest: object.digest() };
         for &index in self.get_stores(id) {
-            self.object_stores[index].add(entry.key(), object)?;
+            self.object_stores[index].add_version(entry.key(), object)?;
         }
         self.entries.lock().expect("no holder of the lock panics").push(entry);
         Ok(())

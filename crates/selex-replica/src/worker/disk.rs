@@ -97,7 +97,7 @@ impl DiskClient {
     pub fn start_scrub_step(&mut self) {
         if !std::mem::replace(&mut self.is_scrubbing, true) {
             self.submit_job(&self.threads.background_loads, |store| {
-                store.scrub(SCRUB_STEP_BYTES).map(Completion::Scrubbed)
+                store.scrub_versions(SCRUB_STEP_BYTES).map(Completion::Scrubbed)
             });
         }
     }
@@ -143,7 +143,7 @@ fn load_version(
     if purpose == LoadPurpose::Serving && store.get_digests(&[key]) == [None] {
         return Ok(LoadResult::Absent);
     }
-    Ok(match store.load(key)? {
+    Ok(match store.load_version(key)? {
         Loaded::Found { version, object } => LoadResult::Found { version, object },
         Loaded::Absent => LoadResult::Absent,
         Loaded::Damaged => LoadResult::Damaged,
@@ -162,11 +162,11 @@ fn run_operation(
             return Ok(StoreResult::Presence(presence.collect()));
         }
         StoreOperation::Write(versions) => {
-            versions.into_iter().try_for_each(|(key, object)| store.write(key, &object))?;
+            versions.into_iter().try_for_each(|(key, object)| store.write_version(key, &object))?;
         }
         StoreOperation::Sync => store.sync()?,
-        StoreOperation::Prune(keys) => store.prune(&keys)?,
-        StoreOperation::Release { bucket, sequence } => store.release(bucket, sequence)?,
+        StoreOperation::Prune(keys) => store.prune_older_versions(&keys)?,
+        StoreOperation::Release { bucket, sequence } => store.release_bucket(bucket, sequence)?,
     }
     Ok(StoreResult::Done)
 }

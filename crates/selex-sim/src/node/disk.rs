@@ -55,7 +55,7 @@ impl Disks {
         copies.filter(|copy| copy.is_synced)
     }
 
-    pub fn erase(&mut self) {
+    pub fn erase_all(&mut self) {
         self.checkpoint = None;
         self.block_heights.clear();
         self.stores.values_mut().for_each(|store| store.versions.clear());
@@ -95,7 +95,7 @@ impl ObjectStore {
     }
 
     /// Removes the damaged versions, and returns their keys.
-    pub fn scrub(&mut self) -> Vec<ObjectVersion> {
+    pub fn scrub_versions(&mut self) -> Vec<ObjectVersion> {
         let damaged = self.versions.extract_if(.., |_, stored| stored.damage.is_some());
         damaged.map(|(key, _)| key).collect()
     }

@@ -181,7 +181,7 @@ impl Cluster {
     /// Does nothing if the node is stopped.
     pub(crate) fn schedule_on_node(&mut self, node: NodeId, delay: Duration, event: NodeEvent) {
         if let Some(process) = &self.nodes[node].process {
-            self.schedule(delay, Event::Node { node, process: process.id, event });
+            self.schedule_event(delay, Event::Node { node, process: process.id, event });
         }
     }
 

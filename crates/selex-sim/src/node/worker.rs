@@ -115,7 +115,7 @@ impl Cluster {
         let mut damaged = Vec::new();
         for worker in workers {
             let store = self.nodes[node].disks.get_store(worker);
-            damaged.extend(store.scrub().into_iter().map(|key| (worker, key)));
+            damaged.extend(store.scrub_versions().into_iter().map(|key| (worker, key)));
         }
         let now = self.now();
         for (worker, key) in damaged {
@@ -226,7 +226,8 @@ impl Cluster {
                 let factor: u32 = behaviors.map(|behavior| behavior.get_slowdown()).product();
                 let duration = factor * Duration::from_micros(execution.task().plan.cost_us.into());
                 let threads = self.get_worker(node, worker).thread_times.iter_mut();
-                let delay = enqueue(threads.min().expect("a worker has a thread"), now, duration);
+                let delay =
+                    enqueue_work(threads.min().expect("a worker has a thread"), now, duration);
                 self.schedule_on_worker(
                     node,
                     worker,
@@ -241,7 +242,8 @@ impl Cluster {
             Action::Store(operation) => {
                 let divisor = if matches!(operation, StoreOperation::Sync) { 1 } else { 20 };
                 let duration = self.draw_delay(self.conditions.max_disk_delay / divisor);
-                let delay = enqueue(&mut self.get_worker(node, worker).store_time, now, duration);
+                let delay =
+                    enqueue_work(&mut self.get_worker(node, worker).store_time, now, duration);
                 let step = WorkerStep::FinishStoreOperation(operation);
                 self.schedule_on_worker(node, worker, delay, step);
             }
@@ -273,7 +275,7 @@ impl Cluster {
 
 /// Queues work of `duration` on a resource that is busy until `free_time`. Returns the delay until
 /// the work finishes.
-fn enqueue(free_time: &mut Timestamp, now: Timestamp, duration: Duration) -> Duration {
+fn enqueue_work(free_time: &mut Timestamp, now: Timestamp, duration: Duration) -> Duration {
     *free_time = now.max(*free_time) + duration;
     free_time.duration_since(now)
 }

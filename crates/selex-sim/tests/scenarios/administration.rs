@@ -13,9 +13,9 @@ fn run_command(cluster: &mut Cluster, caller: ClientId, command: AdminCommand) -
 
 #[track_caller]
 fn assert_unauthorized(cluster: &mut Cluster, client: ClientId) {
-    let request = cluster.submit(client, Operation::write(OBJECT));
+    let request = cluster.submit_operation(client, Operation::write(OBJECT));
     cluster.run_for(50 * MILLISECOND);
-    cluster.abandon(request);
+    cluster.abandon_request(request);
     let submission = cluster.get_submission(request);
     assert_eq!(submission.get_answer(), None);
     assert_eq!(
@@ -31,7 +31,7 @@ fn client_is_added_revoked_and_given_a_new_key() {
     assert_unauthorized(&mut cluster, client);
     let profile = create_profile(client);
     run_command(&mut cluster, ADMINISTRATOR, AdminCommand::AddClient { client, profile }).unwrap();
-    cluster.call(client, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(client, Operation::write(OBJECT)).unwrap();
     run_command(&mut cluster, ADMINISTRATOR, AdminCommand::RevokeClient { client }).unwrap();
     assert_unauthorized(&mut cluster, client);
     let key = new_key.public_key();
@@ -41,7 +41,7 @@ fn client_is_added_revoked_and_given_a_new_key() {
     cluster.wait_until_ready(cluster.get_replicas());
     assert_unauthorized(&mut cluster, client);
     cluster.open_session(client, new_key);
-    cluster.call(client, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(client, Operation::write(OBJECT)).unwrap();
 }
 
 #[test]
@@ -50,9 +50,10 @@ fn commands_and_queries_need_an_administrator() {
     let result =
         run_command(&mut cluster, CLIENT, AdminCommand::RevokeClient { client: OTHER_CLIENT });
     assert!(matches!(result, Err(Failure::Admin(_))));
-    cluster.call(OTHER_CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.call_operation(OTHER_CLIENT, Operation::read(OBJECT)).unwrap();
     for key in [None, Some(create_client_key(CLIENT).public_key())] {
-        let response = cluster.query(ReplicaId(0), key, Query::History { first: Sequence(1) });
+        let response =
+            cluster.query_replica(ReplicaId(0), key, Query::History { first: Sequence(1) });
         assert_eq!(response, QueryResponse::Unauthorized);
     }
 }
@@ -80,7 +81,7 @@ fn lying_replica_is_replaced_under_load() {
     assert!(measure_max_latency(&mut cluster, 3 * SECOND) < SECOND);
     cluster.wait_until_settled();
     assert_eq!(cluster.sum_statuses(|status| status.epoch), 4);
-    cluster.crash(ReplicaId(0), DataLoss::Wipe);
+    cluster.crash_replica(ReplicaId(0), DataLoss::Wipe);
     assert!(measure_max_latency(&mut cluster, SECOND) < SECOND);
 }
 
@@ -88,14 +89,14 @@ fn lying_replica_is_replaced_under_load() {
 fn certificate_with_the_vote_of_a_replaced_key_is_adopted() {
     let mut cluster = start_cluster(1);
     let (paused, replaced) = (ReplicaId(0), ReplicaId(3));
-    cluster.pause(paused);
+    cluster.pause_replica(paused);
     cluster.run_workload(12 * SECOND, 20);
     cluster.replace_replica(replaced);
     cluster.finish_replacement();
     // Without the paused replica or the new member, no block follows the replaced member's last vote.
-    cluster.crash(replaced, DataLoss::None);
-    cluster.resume(paused);
-    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.crash_replica(replaced, DataLoss::None);
+    cluster.resume_replica(paused);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     assert!(cluster.get_status(paused).counters.state_sync_count > 0);
 }

@@ -17,7 +17,10 @@ fn overload_cluster(cluster: &mut Cluster, clients: &[ClientId], seconds: u64) {
     for index in 0..100 * seconds {
         for &client in clients {
             let object = ObjectId((index + 7 * u64::from(client.0)) % 40);
-            cluster.submit(client, Operation { cost_us: COST_US, ..Operation::read(object) });
+            cluster.submit_operation(
+                client,
+                Operation { cost_us: COST_US, ..Operation::read(object) },
+            );
         }
         cluster.run_for(10 * MILLISECOND);
     }
@@ -52,14 +55,14 @@ fn overloaded_cluster_serves_clients_by_weight() {
 fn overloaded_object_does_not_delay_other_objects() {
     let mut cluster = start_cluster(1);
     for _ in 0..500 {
-        cluster.submit(CLIENT, Operation { cost_us: 5000, ..Operation::write(OBJECT) });
+        cluster.submit_operation(CLIENT, Operation { cost_us: 5000, ..Operation::write(OBJECT) });
         // The gap exceeds the network's jitter, so requests arrive in order, as on one connection.
         cluster.run_for(MILLISECOND);
     }
-    let request = cluster.submit(CLIENT, Operation::write(ObjectId(0)));
+    let request = cluster.submit_operation(CLIENT, Operation::write(ObjectId(0)));
     assert!(cluster.wait_for_answer(request).get_latency() < Some(50 * MILLISECOND));
     assert!(count_accepted(&cluster, CLIENT) < 200);
-    let request = cluster.submit(OTHER_CLIENT, Operation::write(OBJECT));
+    let request = cluster.submit_operation(OTHER_CLIENT, Operation::write(OBJECT));
     assert!(cluster.wait_for_answer(request).get_latency() < Some(300 * MILLISECOND));
 }
 
@@ -76,7 +79,7 @@ fn leader_cannot_order_a_long_dependency_chain() {
         let proposal = ForcedProposal(chain.collect());
         cluster.add_behavior(ReplicaId(0), proposal);
         cluster.run_for(SECOND);
-        let request = cluster.submit(CLIENT, Operation::read(OBJECT));
+        let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
         assert!(cluster.wait_for_answer(request).get_latency() < Some(100 * MILLISECOND));
         assert_eq!(cluster.get_status(ReplicaId(1)).applied_sequence.0, 1);
     }

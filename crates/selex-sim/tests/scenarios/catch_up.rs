@@ -49,9 +49,9 @@ fn wipe_laggard_after_workload(cluster: &mut Cluster) {
 #[test]
 fn long_pause_ends_with_one_sync_and_no_replay() {
     let mut cluster = start_cluster(1);
-    cluster.pause(LAGGARD);
+    cluster.pause_replica(LAGGARD);
     cluster.run_workload(20 * SECOND, 100);
-    cluster.resume(LAGGARD);
+    cluster.resume_replica(LAGGARD);
     assert!(measure_rejoin_time(&mut cluster) < 2 * SECOND);
     let status = cluster.get_status(LAGGARD);
     assert_eq!(status.counters.state_sync_count, 1);
@@ -63,10 +63,10 @@ fn long_pause_ends_with_one_sync_and_no_replay() {
 fn deep_lag_with_tiny_queues_and_caches_converges() {
     let mut cluster =
         Cluster::start(Options { queue_length: 4, cache_bytes: 1, ..Options::new(1) });
-    cluster.pause(LAGGARD);
+    cluster.pause_replica(LAGGARD);
     cluster.run_workload(6 * SECOND, 400);
     assert_eq!(cluster.get_status(LAGGARD).applied_sequence.0, 0);
-    cluster.resume(LAGGARD);
+    cluster.resume_replica(LAGGARD);
     assert!(measure_rejoin_time(&mut cluster) < 2 * SECOND);
     cluster.wait_until_settled();
 }
@@ -87,11 +87,11 @@ fn sync_survives_the_crash_of_each_source_in_turn() {
     cluster.run_for(100 * MILLISECOND);
     for source in (1..7).map(ReplicaId) {
         assert_eq!(cluster.get_status(LAGGARD).counters.state_sync_count, 0);
-        cluster.crash(source, DataLoss::None);
+        cluster.crash_replica(source, DataLoss::None);
         cluster.run_for(40 * MILLISECOND);
-        cluster.resume(source);
+        cluster.resume_replica(source);
     }
-    cluster.crash(ReplicaId(1), DataLoss::None);
+    cluster.crash_replica(ReplicaId(1), DataLoss::None);
     assert!(measure_rejoin_time(&mut cluster) < 3 * SECOND);
 }
 
@@ -112,7 +112,7 @@ fn table_of_several_chunks_is_synced_despite_loss_and_a_faulty_peer() {
     let operation =
         Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
     for _ in 0..50 {
-        cluster.submit(ClientId(3), operation.clone());
+        cluster.submit_operation(ClientId(3), operation.clone());
     }
     cluster.wait_for_all_answers();
     cluster.wait_for_checkpoint();
@@ -140,11 +140,11 @@ fn service_resumes_when_one_of_three_long_absent_replicas_replaces_a_fourth() {
     let mut cluster = start_cluster(3);
     crash_replicas(&mut cluster, ReplicaSet::all(3), DataLoss::UnsyncedWrites);
     cluster.run_workload(15 * SECOND, 30);
-    cluster.crash(ReplicaId(3), DataLoss::UnsyncedWrites);
-    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    cluster.crash_replica(ReplicaId(3), DataLoss::UnsyncedWrites);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.get_submission(request).get_answer(), None);
-    cluster.resume(LAGGARD);
+    cluster.resume_replica(LAGGARD);
     assert!(cluster.wait_for_all_answers() < 3 * SECOND);
     cluster.wait_for_checkpoint();
 }
@@ -157,7 +157,7 @@ fn timeouts_return_to_normal_after_heavy_loss() {
     cluster.set_conditions(Conditions::default());
     assert!(cluster.wait_for_all_answers() + cluster.wait_for_checkpoint() < 5 * SECOND);
     cluster.run_workload(3 * SECOND, 50);
-    cluster.crash(cluster.get_maintainers(OBJECT).iter().next().unwrap(), DataLoss::None);
+    cluster.crash_replica(cluster.get_maintainers(OBJECT).iter().next().unwrap(), DataLoss::None);
     assert!(measure_max_latency(&mut cluster, 2 * SECOND) < 500 * MILLISECOND);
 }
 
@@ -165,12 +165,12 @@ fn timeouts_return_to_normal_after_heavy_loss() {
 fn recovery_after_a_long_outage_is_quick() {
     let mut cluster = start_cluster(1);
     cluster.run_workload(SECOND, 200);
-    cluster.partition(ReplicaSet::all(2));
-    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    cluster.partition_network(ReplicaSet::all(2));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     cluster.run_for(120 * SECOND);
     assert_eq!(cluster.get_submission(request).get_answer(), None);
     cluster.restore_links();
     assert!(cluster.wait_for_all_answers() < SECOND);
-    cluster.crash(LAGGARD, DataLoss::None);
+    cluster.crash_replica(LAGGARD, DataLoss::None);
     assert!(measure_max_latency(&mut cluster, 2 * SECOND) < SECOND);
 }

@@ -37,7 +37,7 @@ impl Behavior for Impersonation {
 fn vote_in_the_name_of_another_replica_counts_for_nothing() {
     let mut cluster = start_cluster(2);
     cluster.add_behavior(ReplicaId(0), Impersonation(ReplicaId(1)));
-    cluster.crash(ReplicaId(1), DataLoss::None);
+    cluster.crash_replica(ReplicaId(1), DataLoss::None);
     cluster.wait_for_checkpoint();
     cluster.wait_for_checkpoint();
     let voters =
@@ -50,7 +50,7 @@ fn substitute_holds_the_changes_of_a_maintainer_that_withholds_its_votes() {
     let mut cluster = start_cluster(3);
     let ranking = cluster.rank_replicas(OBJECT);
     cluster.add_behavior(ranking[0], Withhold::drop_all(Traffic::CheckpointVotes));
-    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     cluster.run_for(2 * SECOND);
     assert!(cluster.get_holders(OBJECT).contains(ranking[4]));
@@ -67,21 +67,21 @@ fn false_claims_of_three_maintainers_leave_a_correct_holder() {
     faulty_replicas
         .iter()
         .for_each(|faulty_replica| cluster.add_behavior(faulty_replica, FalseClaims));
-    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     cluster.run_for(100 * MILLISECOND);
     let certificate = get_certificate(&mut cluster, correct_replica);
     assert!(certificate.votes.iter().any(|vote| vote.body.holds_all.count_members() == 11));
     cut_power(&mut cluster);
     crash_replicas(&mut cluster, faulty_replicas, DataLoss::Wipe);
-    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
 }
 
 #[test]
 fn power_loss_while_a_checkpoint_is_stable_on_only_some_replicas() {
     let mut cluster = start_cluster(3);
     cluster.wait_for_checkpoint();
-    let write = |object| cluster.submit(CLIENT, Operation::write(ObjectId(object)));
+    let write = |object| cluster.submit_operation(CLIENT, Operation::write(ObjectId(object)));
     let requests: Vec<RequestHandle> = (0..20).map(write).collect();
     cluster.wait_for_all_answers();
     cluster
@@ -95,7 +95,7 @@ fn power_loss_while_a_checkpoint_is_stable_on_only_some_replicas() {
     cut_power(&mut cluster);
     for request in requests {
         let expected = cluster.get_submission(request).get_answer().cloned();
-        cluster.resubmit(request);
+        cluster.resubmit_request(request);
         assert_eq!(cluster.wait_for_answer(request).get_answer(), expected.as_ref());
     }
     cluster.wait_until_settled();
@@ -118,7 +118,7 @@ fn power_loss_at_every_step_of_a_checkpoint_loses_nothing() {
 #[test]
 fn storage_levels_off_while_one_replica_is_silent() {
     let mut cluster = start_cluster(1);
-    cluster.pause(ReplicaId(3));
+    cluster.pause_replica(ReplicaId(3));
     for _ in 0..30 {
         cluster.run_workload(SECOND, 100);
         for replica in (0..3).map(ReplicaId) {
@@ -127,7 +127,7 @@ fn storage_levels_off_while_one_replica_is_silent() {
         }
     }
     assert!(cluster.get_stable_snapshot().position().sequence.0 > 2500);
-    cluster.resume(ReplicaId(3));
+    cluster.resume_replica(ReplicaId(3));
     cluster.wait_until_settled();
 }
 
@@ -136,7 +136,7 @@ fn crash_before_pruning_leaves_no_superseded_version() {
     let mut cluster = start_cluster(1);
     let maintainer = cluster.rank_replicas(OBJECT)[0];
     let initial_count = cluster.count_stored_versions(maintainer);
-    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     cluster.run_for(100 * MILLISECOND);
     assert_eq!(cluster.count_stored_versions(maintainer), initial_count + 1);
@@ -152,7 +152,7 @@ fn leased_versions_stay_until_the_lease_expires() {
     let lease = Query::LeaseObjects(cluster.get_status(maintainer).stable_height);
     let response = query_as_administrator(&mut cluster, maintainer, lease);
     assert_eq!(response, QueryResponse::LeaseObjects { is_granted: true });
-    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.run_for(55 * SECOND);
     assert_eq!(cluster.count_stored_versions(maintainer), initial_count + 1);
     cluster.wait_until_settled();

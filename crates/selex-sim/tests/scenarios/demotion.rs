@@ -49,7 +49,7 @@ fn silent_replicas_displace_demoted_correct_ones() {
     // Repeated demotions make the backoff outlast the end of the test.
     for _ in 0..4 {
         cluster.wait_until_demoted(ReplicaSet::EMPTY);
-        cluster.partition(correct);
+        cluster.partition_network(correct);
         cluster.wait_until_demoted(correct);
         cluster.restore_links();
     }

@@ -15,8 +15,8 @@ fn count_escalations(cluster: &Cluster) -> u64 {
 fn substitute_fetches_only_the_requested_object() {
     let mut cluster = start_cluster(3);
     let ranking = cluster.rank_replicas(OBJECT);
-    cluster.crash(ranking[0], DataLoss::None);
-    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.crash_replica(ranking[0], DataLoss::None);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     let key = cluster.get_stable_snapshot().find_object(OBJECT).unwrap().key();
     assert_eq!(cluster.take_fetches(), [(ranking[4], key)]);
 }
@@ -28,7 +28,7 @@ fn three_colluding_maintainers_are_outvoted() {
     for faulty_replica in faulty_replicas.iter() {
         cluster.add_behavior(faulty_replica, Faults { wrong_result: true, ..Faults::default() });
     }
-    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     let submission = cluster.wait_for_answer(request);
     let wrong_reply =
         submission.replies.iter().find(|(_, senders)| *senders == faulty_replicas).unwrap();
@@ -44,8 +44,8 @@ fn wrong_object_bytes_are_rejected() {
     for faulty_replica in faulty_replicas.iter() {
         cluster.add_behavior(faulty_replica, Faults { wrong_object: true, ..Faults::default() });
     }
-    cluster.call(CLIENT, Operation::write(distant)).unwrap();
-    cluster.call(CLIENT, Operation::new(AccessMode::Read, [OBJECT, distant])).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(distant)).unwrap();
+    cluster.call_operation(CLIENT, Operation::new(AccessMode::Read, [OBJECT, distant])).unwrap();
     cluster.run_for(100 * MILLISECOND);
     assert!(cluster.get_replicas().iter().any(|replica| {
         !cluster.get_status(replica).suspected.intersection(faulty_replicas).is_empty()
@@ -58,7 +58,7 @@ fn receipts_sent_to_only_some_replicas_reach_the_others_by_query() {
     let recipients = get_ranked(&cluster, 5..10);
     let withhold = Withhold { traffic: Traffic::Receipts, recipients, delay: None };
     cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], withhold);
-    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.run_for(30 * MILLISECOND);
     assert_eq!(cluster.sum_statuses(|status| status.uncertified_request_count), 5);
     cluster.run_for(200 * MILLISECOND);
@@ -71,7 +71,7 @@ fn withheld_replies_are_replaced_by_polling() {
     for executor in get_ranked(&cluster, 0..3).iter() {
         cluster.add_behavior(executor, Withhold::drop_all(Traffic::Replies));
     }
-    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     assert!(cluster.wait_for_answer(request).get_latency() < Some(150 * MILLISECOND));
     assert_eq!(count_escalations(&cluster), 0);
 }
@@ -93,13 +93,13 @@ fn start_cluster_with_late_receipts() -> Cluster {
 fn receipts_just_inside_the_timeout_do_not_raise_it() {
     let mut cluster = start_cluster_with_late_receipts();
     for _ in 0..60 {
-        cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
         cluster.run_for(80 * MILLISECOND);
     }
     assert_eq!(count_escalations(&cluster), 0);
     // No replica is suspected, so the next request waits for one whole timeout.
-    cluster.crash(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
-    let request = cluster.submit(CLIENT, Operation::read(OBJECT));
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
     let latency = cluster.wait_for_answer(request).get_latency().unwrap();
     assert!((80 * MILLISECOND..110 * MILLISECOND).contains(&latency), "{latency:?}");
 }
@@ -111,8 +111,8 @@ fn receipts_just_inside_the_timeout_demote_no_one_under_load() {
     let counters = cluster.get_status(cluster.rank_replicas(OBJECT)[9]).counters;
     assert!(counters.certification_wait_us / counters.certified_request_count > 30_000);
     assert_eq!(counters.demotion_count, 0);
-    cluster.crash(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
-    let request = cluster.submit(CLIENT, Operation::read(OBJECT));
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
     assert!(cluster.wait_for_answer(request).get_latency() < Some(200 * MILLISECOND));
 }
 
@@ -123,12 +123,12 @@ fn certified_version_that_no_holder_delivers_is_rebuilt() {
     cluster.add_behavior(ranking[0], Withhold::drop_all(Traffic::Objects));
     cluster.wait_for_checkpoint();
     for _ in 0..3 {
-        cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     }
     cluster.run_for(50 * MILLISECOND);
     cluster.crash_worker(ranking[1], cluster.get_workers(ranking[1])[0]);
-    cluster.resume(ranking[1]);
-    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.resume_replica(ranking[1]);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     assert!(cluster.sum_statuses(|status| status.counters.replayed_request_count) >= 3);
 }
 
@@ -148,7 +148,7 @@ fn faulty_replicas_add_little_latency_once_they_are_known() {
         for replica in get_ranked(&cluster, 0..2).iter() {
             match faults {
                 Some(faults) => cluster.add_behavior(replica, faults),
-                None => cluster.pause(replica),
+                None => cluster.pause_replica(replica),
             }
         }
         let onset = measure_max_latency(&mut cluster, 3 * SECOND);

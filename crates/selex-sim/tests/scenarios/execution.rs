@@ -13,9 +13,9 @@ fn start_in_mode(execution: ExecutionMode) -> Cluster {
 fn run_cross_object_request(cluster: &mut Cluster) {
     let objects = [OBJECT, find_distant_object(cluster)];
     for object in objects {
-        cluster.call(CLIENT, Operation::write(object)).unwrap();
+        cluster.call_operation(CLIENT, Operation::write(object)).unwrap();
     }
-    cluster.call(CLIENT, Operation::new(AccessMode::Read, objects)).unwrap();
+    cluster.call_operation(CLIENT, Operation::new(AccessMode::Read, objects)).unwrap();
     cluster.run_for(100 * MILLISECOND);
 }
 
@@ -40,7 +40,9 @@ fn replay_mode_executes_on_all_maintainers_and_rebuilds_other_inputs() {
 #[test]
 fn full_mode_executes_everywhere_and_fetches_nothing() {
     let mut cluster = start_in_mode(ExecutionMode::Full);
-    cluster.call(CLIENT, Operation::new(AccessMode::Write, (0..8).map(ObjectId))).unwrap();
+    cluster
+        .call_operation(CLIENT, Operation::new(AccessMode::Write, (0..8).map(ObjectId)))
+        .unwrap();
     cluster.wait_for_checkpoint();
     assert_eq!(cluster.sum_statuses(|status| status.counters.execution_count), 7);
     assert_eq!(cluster.take_fetches(), []);
@@ -49,7 +51,7 @@ fn full_mode_executes_everywhere_and_fetches_nothing() {
 #[test]
 fn shared_write_reaches_every_replica_without_a_fetch() {
     let mut cluster = start_cluster(1);
-    cluster.call(CLIENT, Operation::write(SHARED_OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(SHARED_OBJECT)).unwrap();
     cluster.wait_until_settled();
     assert_eq!(cluster.get_holders(SHARED_OBJECT), cluster.get_replicas());
     assert_eq!(cluster.take_fetches(), []);
@@ -60,7 +62,8 @@ fn service_error_and_panic_are_outcomes_that_change_no_bytes() {
     let mut cluster = start_cluster(1);
     let initial = cluster.get_stable_snapshot().find_object(OBJECT).unwrap();
     for ending in [Ending::Error, Ending::Panic] {
-        let result = cluster.call(CLIENT, Operation { ending, ..Operation::write(OBJECT) });
+        let result =
+            cluster.call_operation(CLIENT, Operation { ending, ..Operation::write(OBJECT) });
         assert!(matches!(result, Err(Failure::Service(_))));
     }
     cluster.wait_for_checkpoint();

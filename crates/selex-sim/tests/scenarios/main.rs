@@ -43,12 +43,12 @@ fn find_distant_object(cluster: &Cluster) -> ObjectId {
 }
 
 fn crash_replicas(cluster: &mut Cluster, replicas: ReplicaSet, loss: DataLoss) {
-    replicas.iter().for_each(|replica| cluster.crash(replica, loss));
+    replicas.iter().for_each(|replica| cluster.crash_replica(replica, loss));
 }
 
 fn restart_replicas(cluster: &mut Cluster, replicas: ReplicaSet, loss: DataLoss) {
     crash_replicas(cluster, replicas, loss);
-    replicas.iter().for_each(|replica| cluster.resume(replica));
+    replicas.iter().for_each(|replica| cluster.resume_replica(replica));
 }
 
 fn cut_power(cluster: &mut Cluster) {
@@ -69,5 +69,5 @@ fn query_as_administrator(
     replica: ReplicaId,
     query: Query,
 ) -> QueryResponse {
-    cluster.query(replica, Some(create_client_key(ADMINISTRATOR).public_key()), query)
+    cluster.query_replica(replica, Some(create_client_key(ADMINISTRATOR).public_key()), query)
 }

@@ -24,12 +24,12 @@ impl Behavior for NoFetches {
 #[test]
 fn three_of_four_maintainers_lose_their_disks() {
     let mut cluster = start_cluster(3);
-    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     let wiped = get_ranked(&cluster, 0..3);
     restart_replicas(&mut cluster, wiped, DataLoss::Wipe);
     assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 3..4));
-    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     cluster.wait_until_settled();
     assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 0..4));
 }
@@ -55,11 +55,11 @@ fn former_maintainers_keep_their_copies_until_the_present_ones_are_complete() {
     let (absent, holders) = (get_ranked(&cluster, 0..2), get_ranked(&cluster, 2..5));
     crash_replicas(&mut cluster, absent, DataLoss::Wipe);
     cluster.wait_until_demoted(absent);
-    cluster.call(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.wait_for_checkpoint();
     for replica in absent.iter() {
         cluster.add_behavior(replica, NoFetches);
-        cluster.resume(replica);
+        cluster.resume_replica(replica);
     }
     cluster.wait_until_demoted(ReplicaSet::EMPTY);
     cluster.run_for(5 * SECOND);
@@ -72,7 +72,7 @@ fn former_maintainers_keep_their_copies_until_the_present_ones_are_complete() {
 #[test]
 fn buckets_of_a_long_absent_replica_are_replicated_again() {
     let mut cluster = start_cluster(1);
-    cluster.crash(cluster.rank_replicas(OBJECT)[0], DataLoss::Wipe);
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[0], DataLoss::Wipe);
     cluster.run_for(30 * SECOND);
     assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 1..2));
     cluster.run_for(40 * SECOND);
@@ -90,7 +90,7 @@ fn damaged_object_is_found_and_repaired() {
         cluster.wait_until_settled();
         cluster.damage_object(maintainer, OBJECT, damage);
         if is_read {
-            cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+            cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
         }
         cluster.wait_until_settled();
         assert!(cluster.get_status(maintainer).worker_counters.damaged_object_count > 0);

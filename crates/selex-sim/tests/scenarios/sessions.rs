@@ -17,7 +17,7 @@ fn count_ordered_requests(cluster: &mut Cluster) -> u64 {
 #[test]
 fn duplicate_gets_the_first_reply_after_a_checkpoint_a_restart_and_a_placement_change() {
     let mut cluster = start_cluster(1);
-    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     let expected = cluster.wait_for_answer(request).get_result().clone();
     let demote_maintainer = |cluster: &mut Cluster| {
         let maintainer = get_ranked(cluster, 0..1);
@@ -28,7 +28,7 @@ fn duplicate_gets_the_first_reply_after_a_checkpoint_a_restart_and_a_placement_c
         [|cluster: &mut Cluster| cluster.run_for(3 * SECOND), cut_power, demote_maintainer]
     {
         change(&mut cluster);
-        cluster.resubmit(request);
+        cluster.resubmit_request(request);
         assert_eq!(*cluster.wait_for_answer(request).get_result(), expected);
     }
     assert_eq!(count_ordered_requests(&mut cluster), 1);
@@ -37,12 +37,12 @@ fn duplicate_gets_the_first_reply_after_a_checkpoint_a_restart_and_a_placement_c
 #[test]
 fn request_that_a_leader_proposes_again_takes_effect_once() {
     let mut cluster = start_cluster(1);
-    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     let request = cluster.wait_for_answer(request).request.clone();
     cluster.add_behavior(ReplicaId(0), ForcedProposal(vec![request; 2]));
     assert_eq!(count_ordered_requests(&mut cluster), 1);
     // The second request acknowledges the first, whose reply is then discarded.
-    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     assert_eq!(count_ordered_requests(&mut cluster), 2);
 }
 
@@ -52,7 +52,7 @@ fn retry_after_a_lost_attempt_or_lost_replies_gets_a_result() {
     let total_loss = Conditions { loss_probability: 1.0, ..Conditions::default() };
     for is_attempt_lost in [true, false] {
         cluster.set_conditions(if is_attempt_lost { total_loss } else { Conditions::default() });
-        let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+        let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
         cluster.set_conditions(total_loss);
         cluster.run_for(250 * MILLISECOND);
         assert_eq!(cluster.get_submission(request).replies, []);
@@ -65,7 +65,7 @@ fn retry_after_a_lost_attempt_or_lost_replies_gets_a_result() {
 #[test]
 fn only_one_of_two_requests_with_one_number_takes_effect() {
     let mut cluster = start_cluster(1);
-    let first = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let first = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     let command = cluster.create_command(Operation::write(OBJECT));
     let second = cluster
         .submit_body(RequestBody { command, ..cluster.get_submission(first).request.body.clone() });
@@ -78,25 +78,25 @@ fn only_one_of_two_requests_with_one_number_takes_effect() {
 #[test]
 fn acknowledged_request_does_not_execute_again() {
     let mut cluster = start_cluster(1);
-    let request = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     cluster.wait_for_answer(request);
-    cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
-    cluster.resubmit(request);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.resubmit_request(request);
     assert_eq!(cluster.wait_for_answer(request).get_answer(), Some(&Answer::Acknowledged));
 }
 
 #[test]
 fn session_flood_evicts_only_the_flooder_and_its_sessions_never_execute_again() {
     let mut cluster = start_cluster(1);
-    let [own, other] =
-        [CLIENT, OTHER_CLIENT].map(|client| cluster.submit(client, Operation::write(OBJECT)));
+    let [own, other] = [CLIENT, OTHER_CLIENT]
+        .map(|client| cluster.submit_operation(client, Operation::write(OBJECT)));
     cluster.wait_for_all_answers();
     for _ in 0..2 * MAX_SESSION_COUNT {
         cluster.open_session(CLIENT, create_client_key(CLIENT));
-        cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     }
-    cluster.resubmit(own);
-    cluster.resubmit(other);
+    cluster.resubmit_request(own);
+    cluster.resubmit_request(other);
     assert_eq!(cluster.wait_for_answer(own).get_answer(), Some(&Answer::SessionExpired));
     assert!(cluster.wait_for_answer(other).get_result().is_ok());
     let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
@@ -108,12 +108,12 @@ fn burst_of_new_sessions_evicts_none_until_they_are_idle() {
     let mut cluster = start_cluster(1);
     let call_in_new_session = |cluster: &mut Cluster| {
         cluster.open_session(CLIENT, create_client_key(CLIENT));
-        cluster.call(CLIENT, Operation::read(OBJECT)).unwrap();
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     };
-    let first = cluster.submit(CLIENT, Operation::write(OBJECT));
+    let first = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     cluster.wait_for_answer(first);
     (0..2 * BASE_SESSION_COUNT).for_each(|_| call_in_new_session(&mut cluster));
-    cluster.resubmit(first);
+    cluster.resubmit_request(first);
     assert!(cluster.wait_for_answer(first).get_result().is_ok());
 
     cluster.run_for(Duration::from_secs(31));
@@ -128,7 +128,8 @@ fn unknown_objects_cost_no_execution_and_no_state() {
     let mut cluster = start_cluster(1);
     let objects: Vec<ObjectId> = (1000..33_000).map(ObjectId).collect();
     for objects in objects.chunks(MAX_ACCESS_COUNT) {
-        cluster.submit(CLIENT, Operation::new(AccessMode::Write, objects.iter().copied()));
+        cluster
+            .submit_operation(CLIENT, Operation::new(AccessMode::Write, objects.iter().copied()));
     }
     cluster.wait_until_settled();
     let mut results = cluster.get_submissions().iter().map(Submission::get_result);
@@ -142,13 +143,13 @@ fn object_creation_ends_at_the_quota() {
     let mut cluster = start_cluster(1);
     let create =
         |objects: std::ops::Range<u64>| Operation::new(AccessMode::Create, objects.map(ObjectId));
-    cluster.call(CLIENT, create(100..104)).unwrap();
-    cluster.call(CLIENT, create(100..104)).unwrap();
+    cluster.call_operation(CLIENT, create(100..104)).unwrap();
+    cluster.call_operation(CLIENT, create(100..104)).unwrap();
     assert_eq!(
-        cluster.call(CLIENT, create(104..105)),
+        cluster.call_operation(CLIENT, create(104..105)),
         Err(Failure::ObjectQuotaExceeded { quota: 4 })
     );
-    cluster.call(OTHER_CLIENT, create(104..105)).unwrap();
+    cluster.call_operation(OTHER_CLIENT, create(104..105)).unwrap();
 }
 
 #[test]
@@ -156,7 +157,8 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     let mut cluster = start_cluster(1);
     let operation =
         Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
-    let requests: Vec<_> = (0..70).map(|_| cluster.submit(CLIENT, operation.clone())).collect();
+    let requests: Vec<_> =
+        (0..70).map(|_| cluster.submit_operation(CLIENT, operation.clone())).collect();
     cluster.run_for(SECOND);
     let refused = requests.iter().map(|&request| cluster.get_submission(request));
     let refused: Vec<_> = refused.filter(|submission| submission.accepted.is_none()).collect();

@@ -32,7 +32,7 @@ impl BulkLoader {
         })
     }
 
-    pub fn add(&self, key: ObjectVersion, object: &Object) -> Result<()> {
+    pub fn add_version(&self, key: ObjectVersion, object: &Object) -> Result<()> {
         // Nothing reads the store, so its pages may stay in the write buffer.
         self.store.apply_change(|writer| {
             if let Some(version) = writer.append_pages(key, object)? {

@@ -31,7 +31,7 @@ use crate::journal::Journal;
 const MIN_SCRUB_BYTES: u64 = 16 << 10;
 const FORMAT: &str = "selex objects 1";
 
-/// The result of [`ObjectStore::load`].
+/// The result of [`ObjectStore::load_version`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Loaded {
     /// `object` has the digest that it had when it was written.
@@ -84,7 +84,7 @@ impl ObjectStore {
     }
 
     /// Returns the newest stored version of the object that is not newer than `at_most`.
-    pub fn load(&self, at_most: ObjectVersion) -> Result<Loaded> {
+    pub fn load_version(&self, at_most: ObjectVersion) -> Result<Loaded> {
         loop {
             let Some(stored) = self.shared.index.read().find_version(at_most).cloned() else {
                 return Ok(Loaded::Absent);
@@ -115,7 +115,7 @@ impl ObjectStore {
     /// Stores `object` as `key`, writing only the pages that no stored version of it has. It does
     /// nothing if the version is stored, and replaces one that is stored with another digest.
     /// It sleeps to spread a burst of writes over time.
-    pub fn write(&self, key: ObjectVersion, object: &Object) -> Result<()> {
+    pub fn write_version(&self, key: ObjectVersion, object: &Object) -> Result<()> {
         self.apply_change(|writer| writer.write_version(key, object))
     }
 
@@ -125,30 +125,30 @@ impl ObjectStore {
     }
 
     /// Deletes every version that is older than its object's version in `keys`.
-    pub fn prune(&self, keys: &[ObjectVersion]) -> Result<()> {
+    pub fn prune_older_versions(&self, keys: &[ObjectVersion]) -> Result<()> {
         self.apply_change(|writer| {
             let remove_older = |key: &ObjectVersion| {
                 writer.remove_versions(key.object, |stored| stored.sequence < key.version)
             };
             let freed_bytes = keys.iter().map(remove_older).sum();
-            writer.compact(freed_bytes)
+            writer.compact_segments(freed_bytes)
         })
     }
 
     /// Deletes every version up to `sequence` of every object in `bucket`.
-    pub fn release(&self, bucket: BucketId, sequence: Sequence) -> Result<()> {
+    pub fn release_bucket(&self, bucket: BucketId, sequence: Sequence) -> Result<()> {
         self.apply_change(|writer| {
             let objects = self.shared.index.read().list_bucket(bucket);
             let remove_covered =
                 |object| writer.remove_versions(object, |stored| stored.sequence <= sequence);
             let freed_bytes = objects.into_iter().map(remove_covered).sum();
-            writer.compact(freed_bytes)
+            writer.compact_segments(freed_bytes)
         })
     }
 
     /// Verifies about `byte_budget` more bytes of an endless cycle through all versions, and
     /// returns the objects of which it removed a damaged version. A call stops at the cycle's end.
-    pub fn scrub(&self, mut byte_budget: u64) -> Result<Vec<ObjectId>> {
+    pub fn scrub_versions(&self, mut byte_budget: u64) -> Result<Vec<ObjectId>> {
         let mut cursor = self.scrub_cursor.lock();
         let mut damaged_objects = Vec::new();
         while byte_budget > 0 {
@@ -159,7 +159,8 @@ impl ObjectStore {
             *cursor = next.as_ref().map(|&(object, _)| object);
             let Some((object, versions)) = next else { break };
             for stored in versions {
-                let loaded = self.load(ObjectVersion { object, version: stored.sequence })?;
+                let loaded =
+                    self.load_version(ObjectVersion { object, version: stored.sequence })?;
                 damaged_objects.extend((loaded == Loaded::Damaged).then_some(object));
                 let page_bytes = stored.pages.iter().map(|page| u64::from(page.extent.length));
                 byte_budget =

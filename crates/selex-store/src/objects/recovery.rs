@@ -19,7 +19,7 @@ pub(super) fn recover_index(
     bucket_count: u16,
 ) -> Result<(Index, SegmentId)> {
     let mut objects = HashMap::new();
-    let skipped_count = journal.replay(|mut frame| {
+    let skipped_count = journal.replay_frames(|mut frame| {
         while let Ok((object, versions)) = decode_record(&mut frame) {
             objects.insert(object, versions);
         }

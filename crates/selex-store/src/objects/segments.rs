@@ -72,7 +72,7 @@ impl SegmentWriter {
     }
 
     /// Appends one page, which is readable after the next flush.
-    pub fn append(&mut self, page: &[u8]) -> Result<Extent> {
+    pub fn append_page(&mut self, page: &[u8]) -> Result<Extent> {
         let length = u16::try_from(page.len()).expect("a page has at most PAGE_BYTES bytes");
         if self.active_length + u32::from(length) > SEGMENT_BYTES {
             self.seal_segment()?;

@@ -67,7 +67,7 @@ impl Writer {
             let mut candidates = versions.iter().rev().filter_map(|old| old.pages.get(position));
             let extent = match candidates.find(|stored| stored.digest == page.digest()) {
                 Some(stored) => stored.extent,
-                None => self.segments.append(page.bytes())?,
+                None => self.segments.append_page(page.bytes())?,
             };
             pages.push(StoredPage { digest: page.digest(), extent });
         }
@@ -91,7 +91,7 @@ impl Writer {
     }
 
     /// Moves pages out of sparse segments, in proportion to the `freed_bytes` of a deletion.
-    pub fn compact(&mut self, freed_bytes: u64) -> Result<()> {
+    pub fn compact_segments(&mut self, freed_bytes: u64) -> Result<()> {
         let mut budget = Compaction::compute_budget(freed_bytes);
         let mut moved = Vec::new();
         while budget > 0 {
@@ -125,7 +125,7 @@ impl Writer {
                 // An unreadable page becomes zeros, which the next load or scrub reports as damage.
                 let bytes = self.shared.reader.read_page(*extent)?;
                 let bytes = bytes.unwrap_or_else(|| vec![0; extent.length.into()]);
-                entry.insert(self.segments.append(&bytes)?);
+                entry.insert(self.segments.append_page(&bytes)?);
                 copied_bytes += bytes.len() as u64;
             }
             *extent = copies[&extent.offset];
@@ -160,14 +160,14 @@ impl Writer {
         let mut frame = Vec::new();
         for object in objects {
             if frame.len() >= MAX_FRAME_BYTES {
-                self.journal.append(&frame)?;
+                self.journal.append_frame(&frame)?;
                 frame.clear();
             }
             encode_record(&mut frame, object, index.get_versions(object));
         }
         let Some(budget) = self.journal.plan_rewrite(index.record_bytes(), frame.len() as u64)
         else {
-            return self.journal.append(&frame);
+            return self.journal.append_frame(&frame);
         };
         let frame_limit = frame.len() + budget as usize;
         let mut remaining = index.iter_after(self.rewrite_cursor).peekable();
@@ -175,7 +175,7 @@ impl Writer {
             encode_record(&mut frame, object, versions);
             self.rewrite_cursor = Some(object);
         }
-        self.journal.append(&frame)?;
+        self.journal.append_frame(&frame)?;
         if remaining.peek().is_none() {
             self.rewrite_cursor = None;
             self.journal.finish_rewrite()?;

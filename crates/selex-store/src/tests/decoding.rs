@@ -27,8 +27,8 @@ fn check_mutations(directory: &Path, check_journal: fn(&Path, &[u8])) {
 fn object_store_is_usable_after_any_mutation_of_its_journal() {
     let directory = tempdir().unwrap();
     let store = open_store(&directory);
-    store.write(create_key(7, 1), &create_object(&[1, 1])).unwrap();
-    store.write(create_key(7, 2), &create_object(&[1, 2])).unwrap();
+    store.write_version(create_key(7, 1), &create_object(&[1, 1])).unwrap();
+    store.write_version(create_key(7, 2), &create_object(&[1, 2])).unwrap();
     store.sync().unwrap();
     check_mutations(directory.path(), check_object_journal);
 }

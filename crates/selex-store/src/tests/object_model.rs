@@ -47,7 +47,7 @@ fn read_contents(store: &ObjectStore) -> Model {
     let mut contents = Model::new();
     for index in 0..OBJECT_COUNT * VERSION_COUNT {
         let key = create_key(index / VERSION_COUNT, index % VERSION_COUNT);
-        match store.load(key).unwrap() {
+        match store.load_version(key).unwrap() {
             Loaded::Found { version, object } => {
                 contents.insert(ObjectVersion { version, ..key }, object)
             }
@@ -69,17 +69,17 @@ fn apply_operation(
             let mut bytes = create_object(page_values).to_vec();
             bytes.truncate(bytes.len().saturating_sub(trimmed_bytes));
             current.insert(key, Object::from_bytes(bytes.into()).unwrap());
-            store.write(key, &current[&key])
+            store.write_version(key, &current[&key])
         }
         Operation::Prune(key) => {
             current.retain(|other, _| other.object != key.object || other.version >= key.version);
-            store.prune(&[key])
+            store.prune_older_versions(&[key])
         }
         Operation::Release(bucket, sequence) => {
             current.retain(|key, _| {
                 get_bucket(key.object, BUCKET_COUNT) != bucket || key.version > sequence
             });
-            store.release(bucket, sequence)
+            store.release_bucket(bucket, sequence)
         }
         Operation::Sync => store.sync(),
         Operation::LimitDisk { free_bytes, sync_count } => {

@@ -31,7 +31,7 @@ fn create_three_versions() -> (TempDir, ObjectStore) {
     let directory = tempdir().unwrap();
     let store = open_store(&directory);
     for (version, pages) in [(1, [1, 2]), (2, [1, 3]), (3, [4, 3])] {
-        store.write(create_key(7, version), &create_object(&pages)).unwrap();
+        store.write_version(create_key(7, version), &create_object(&pages)).unwrap();
         store.sync().unwrap();
     }
     (directory, store)
@@ -44,11 +44,11 @@ fn list_versions(store: &ObjectStore) -> Vec<u64> {
 #[test]
 fn load_returns_the_newest_version_at_or_below_the_key() {
     let (_directory, store) = create_three_versions();
-    store.write(create_key(7, 9), &create_object(&[5])).unwrap();
+    store.write_version(create_key(7, 9), &create_object(&[5])).unwrap();
     let expected = Loaded::Found { version: Sequence(3), object: create_object(&[4, 3]) };
-    assert_eq!(store.load(create_key(7, 8)).unwrap(), expected);
-    assert_eq!(store.load(create_key(7, 0)).unwrap(), Loaded::Absent);
-    assert_eq!(store.load(create_key(8, 100)).unwrap(), Loaded::Absent);
+    assert_eq!(store.load_version(create_key(7, 8)).unwrap(), expected);
+    assert_eq!(store.load_version(create_key(7, 0)).unwrap(), Loaded::Absent);
+    assert_eq!(store.load_version(create_key(8, 100)).unwrap(), Loaded::Absent);
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn write_stores_only_new_pages_and_is_idempotent() {
     let (directory, store) = create_three_versions();
     assert_eq!(disk::sum_lengths(directory.path(), "pages"), 4 * PAGE);
     let statistics = store.get_statistics();
-    store.write(create_key(7, 2), &create_object(&[1, 3])).unwrap();
+    store.write_version(create_key(7, 2), &create_object(&[1, 3])).unwrap();
     store.sync().unwrap();
     assert_eq!(store.get_statistics(), statistics);
 }
@@ -65,21 +65,23 @@ fn write_stores_only_new_pages_and_is_idempotent() {
 fn damaged_page_removes_each_version_that_shares_it_until_it_is_written_again() {
     let (directory, store) = create_three_versions();
     disk::flip_bit(&disk::list_files(directory.path(), "pages")[0], 100);
-    assert_eq!(store.load(create_key(7, 2)).unwrap(), Loaded::Damaged);
+    assert_eq!(store.load_version(create_key(7, 2)).unwrap(), Loaded::Damaged);
     drop(store);
     let store = open_store(&directory);
     assert_eq!(list_versions(&store), [3]);
-    store.write(create_key(7, 2), &create_object(&[1, 3])).unwrap();
-    assert!(matches!(store.load(create_key(7, 2)).unwrap(), Loaded::Found { .. }));
+    store.write_version(create_key(7, 2), &create_object(&[1, 3])).unwrap();
+    assert!(matches!(store.load_version(create_key(7, 2)).unwrap(), Loaded::Found { .. }));
 }
 
 #[test]
 fn scrub_finds_damage_incrementally() {
     let directory = tempdir().unwrap();
     let store = open_store(&directory);
-    (0..6).for_each(|object| store.write(create_key(object, 0), &create_object(&[1])).unwrap());
+    (0..6).for_each(|object| {
+        store.write_version(create_key(object, 0), &create_object(&[1])).unwrap()
+    });
     disk::flip_bit(&disk::list_files(directory.path(), "pages")[0], 4 * PAGE);
-    let damaged: Vec<_> = (0..14).flat_map(|_| store.scrub(PAGE).unwrap()).collect();
+    let damaged: Vec<_> = (0..14).flat_map(|_| store.scrub_versions(PAGE).unwrap()).collect();
     assert_eq!(damaged, [ObjectId(4)]);
     assert_eq!(store.get_statistics().object_count, 5);
 }
@@ -100,7 +102,7 @@ fn journal_with_a_torn_tail_or_a_flipped_bit_at_any_offset_yields_whole_versions
     let journal = fs::read(path).unwrap();
     let list_whole_versions = || {
         let store = open_store(&directory);
-        assert_eq!(store.scrub(u64::MAX).unwrap(), []);
+        assert_eq!(store.scrub_versions(u64::MAX).unwrap(), []);
         list_versions(&store)
     };
     let mut torn_results = Vec::new();
@@ -119,10 +121,10 @@ fn journal_with_a_torn_tail_or_a_flipped_bit_at_any_offset_yields_whole_versions
 fn full_disk_stops_changes_but_not_reads_or_a_restart() {
     let (directory, store) = create_three_versions();
     disk::set_limits(100, usize::MAX);
-    let result = store.write(create_key(7, 4), &create_object(&[5]));
+    let result = store.write_version(create_key(7, 4), &create_object(&[5]));
     assert!(matches!(result, Err(StoreError::DiskFull { .. })), "{result:?}");
     assert!(matches!(store.sync(), Err(StoreError::Failed { .. })));
-    assert!(matches!(store.load(create_key(7, 4)).unwrap(), Loaded::Found { .. }));
+    assert!(matches!(store.load_version(create_key(7, 4)).unwrap(), Loaded::Found { .. }));
     drop(store);
     assert_eq!(list_versions(&open_store(&directory)), [1, 2, 3]);
     disk::clear_limits();
@@ -133,15 +135,15 @@ fn disk_use_levels_off_while_concurrent_loads_succeed() {
     let directory = tempdir().unwrap();
     let store = open_store(&directory);
     let mut objects = [[0; 4]; 64];
-    (0..64).for_each(|id| store.write(create_key(id, 0), &create_object(&[0; 4])).unwrap());
+    (0..64).for_each(|id| store.write_version(create_key(id, 0), &create_object(&[0; 4])).unwrap());
     let mut random = StdRng::seed_from_u64(1);
     let change_objects = || {
         for version in 1..=3000 {
             let key = create_key(random.random_range(0..64), version);
             let pages = &mut objects[key.object.0 as usize];
             pages[random.random_range(0..4)] += 1;
-            store.write(key, &create_object(pages)).unwrap();
-            store.prune(&[key]).unwrap();
+            store.write_version(key, &create_object(pages)).unwrap();
+            store.prune_older_versions(&[key]).unwrap();
             if version % 8 == 0 {
                 store.sync().unwrap();
                 assert!(disk::sum_lengths(directory.path(), "pages") < 256 * PAGE * 17 / 10);
@@ -152,13 +154,14 @@ fn disk_use_levels_off_while_concurrent_loads_succeed() {
     std::thread::scope(|scope| {
         let writer = scope.spawn(change_objects);
         for id in (0..64).cycle().take_while(|_| !writer.is_finished()) {
-            let loaded = store.load(create_key(id, u64::MAX)).unwrap();
+            let loaded = store.load_version(create_key(id, u64::MAX)).unwrap();
             assert!(matches!(loaded, Loaded::Found { .. }), "object {id} is {loaded:?}");
         }
     });
     assert_eq!(store.get_statistics().live_bytes, 256 * PAGE);
 
-    (0..BUCKET_COUNT).for_each(|bucket| store.release(BucketId(bucket), Sequence(3000)).unwrap());
+    (0..BUCKET_COUNT)
+        .for_each(|bucket| store.release_bucket(BucketId(bucket), Sequence(3000)).unwrap());
     store.sync().unwrap();
     assert_eq!(disk::list_files(directory.path(), "pages").len(), 1);
 }
@@ -167,13 +170,14 @@ fn disk_use_levels_off_while_concurrent_loads_succeed() {
 fn bulk_loader_fills_only_an_empty_store() {
     let directory = tempdir().unwrap();
     let loader = BulkLoader::create(directory.path(), BUCKET_COUNT).unwrap();
-    (0..100).for_each(|id| loader.add(create_key(id, 0), &create_object(&[id as u8])).unwrap());
+    (0..100)
+        .for_each(|id| loader.add_version(create_key(id, 0), &create_object(&[id as u8])).unwrap());
     loader.finish().unwrap();
     disk::simulate_power_loss(directory.path(), 0);
     let result = BulkLoader::create(directory.path(), BUCKET_COUNT);
     assert!(matches!(result, Err(StoreError::NotEmpty { .. })));
     let store = open_store(&directory);
-    assert_eq!(store.scrub(u64::MAX).unwrap(), []);
+    assert_eq!(store.scrub_versions(u64::MAX).unwrap(), []);
     assert_eq!(store.get_statistics().object_count, 100);
 }
 
@@ -182,11 +186,13 @@ fn bulk_load_that_bypasses_the_page_cache_is_durable() {
     let directory = tempdir().unwrap();
     let loader = BulkLoader::create(directory.path(), BUCKET_COUNT).unwrap();
     loader.bypass_page_cache().unwrap();
-    (0..100).for_each(|id| loader.add(create_key(id, 0), &create_object(&[id as u8; 4])).unwrap());
+    (0..100).for_each(|id| {
+        loader.add_version(create_key(id, 0), &create_object(&[id as u8; 4])).unwrap()
+    });
     loader.finish().unwrap();
     disk::simulate_power_loss(directory.path(), 0);
     let store = open_store(&directory);
-    assert_eq!(store.scrub(u64::MAX).unwrap(), []);
+    assert_eq!(store.scrub_versions(u64::MAX).unwrap(), []);
     assert_eq!(store.get_statistics().object_count, 100);
 }
 

@@ -3,7 +3,7 @@
 #![no_main]
 
 use selex_fuzz::decode_canonical;
-use selex_types::{ClientTable, Manifest, Snapshot, iter_object_table, update_object_table};
+use selex_types::{ClientTable, Manifest, Snapshot, create_object_table, iter_object_table, merge_object_tables};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     decode_canonical::<ClientTable>(bytes);
@@ -12,6 +12,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let entries: Vec<_> = iter_object_table(bytes).collect();
     if entries.is_sorted_by(|left, right| left.object < right.object) {
-        assert!(iter_object_table(&update_object_table(bytes, &entries)).eq(entries));
+        let merged = merge_object_tables(bytes, &create_object_table(entries.clone()));
+        assert!(iter_object_table(&merged).eq(entries));
     }
 });

@@ -1,7 +1,8 @@
 //! The latest stable checkpoint, as a journal with one frame per save.
 //!
 //! A frame has the certificate, the manifest without its partition digests, and the changes since
-//! the previous save: the changed rows of object tables, and changed client tables in full.
+//! the previous save: the changed rows of object tables, and changed client tables in full. A row
+//! is not written again when it moves from a bucket's delta table to its base table.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::{
     Certificate, Manifest, ObjectEntry, ObjectId, PartitionInfo, Snapshot, StableCheckpoint,
-    decode, encode, iter_object_table, update_object_table,
+    create_object_table, decode, encode, iter_object_table, merge_object_tables,
 };
 
 use crate::directory::Directory;
@@ -34,6 +35,8 @@ enum PartitionUpdate {
     Unchanged,
     /// Rows to insert into an object table, or to replace there.
     Rows(Bytes),
+    /// For a base table: the rows of the bucket's delta table in the previous frame, then these.
+    DeltaAndRows(Bytes),
     Whole(Bytes),
 }
 
@@ -41,7 +44,9 @@ impl PartitionUpdate {
     fn get_byte_count(&self) -> u64 {
         match self {
             Self::Unchanged => 0,
-            Self::Rows(bytes) | Self::Whole(bytes) => bytes.len() as u64,
+            Self::Rows(bytes) | Self::DeltaAndRows(bytes) | Self::Whole(bytes) => {
+                bytes.len() as u64
+            }
         }
     }
 }
@@ -54,7 +59,7 @@ pub struct CheckpointStore {
 struct Writer {
     journal: Journal,
     /// The snapshot that replaying the journal yields, if it is known.
-    base: Option<Arc<Snapshot>>,
+    saved: Option<Arc<Snapshot>>,
     /// The next partition of the journal's rewrite.
     rewrite_cursor: usize,
 }
@@ -64,7 +69,7 @@ impl CheckpointStore {
     pub fn open(directory: &Path) -> Result<Self> {
         let directory = Directory::open(directory, FORMAT)?;
         let journal = Journal::open(directory.clone())?;
-        let writer = Writer { journal, base: None, rewrite_cursor: 0 };
+        let writer = Writer { journal, saved: None, rewrite_cursor: 0 };
         Ok(Self { directory, writer: Mutex::new(FailStop::new(writer)) })
     }
 
@@ -80,7 +85,7 @@ impl CheckpointStore {
                 writer.journal.replay_frames(|payload| replay.apply_frame(payload))?;
             let result = replay.build_checkpoint(skipped_count);
             let checkpoint = result.as_ref().ok().and_then(Option::as_ref);
-            writer.base = checkpoint.map(|checkpoint| checkpoint.snapshot.clone());
+            writer.saved = checkpoint.map(|checkpoint| checkpoint.snapshot.clone());
             Ok(result)
         })?;
         let path = self.directory.path().into();
@@ -102,10 +107,11 @@ impl Writer {
     fn save(&mut self, checkpoint: &StableCheckpoint) -> Result<()> {
         let snapshot = &checkpoint.snapshot;
         let partitions = snapshot.partitions();
-        let base = self.base.take().filter(|base| base.bucket_count() == snapshot.bucket_count());
-        let (mut updates, mut rewrite_budget) = match base {
-            Some(base) => {
-                let updates = compute_updates(&base, snapshot);
+        let saved =
+            self.saved.take().filter(|saved| saved.bucket_count() == snapshot.bucket_count());
+        let (mut updates, mut rewrite_budget) = match saved {
+            Some(saved) => {
+                let updates = compute_updates(&saved, snapshot);
                 let live_bytes = partitions.iter().map(|bytes| bytes.len() as u64).sum();
                 let change_bytes = updates.iter().map(PartitionUpdate::get_byte_count).sum();
                 (updates, self.journal.plan_rewrite(live_bytes, change_bytes).unwrap_or(0))
@@ -116,7 +122,10 @@ impl Writer {
                 (vec![PartitionUpdate::Unchanged; partitions.len()], u64::MAX)
             }
         };
-        while let Some(bytes) = partitions.get(self.rewrite_cursor).filter(|_| rewrite_budget > 0) {
+        // A bucket's two tables are rewritten in one frame, since `DeltaAndRows` needs both.
+        while let Some(bytes) = partitions.get(self.rewrite_cursor)
+            && (rewrite_budget > 0 || is_delta_table(snapshot, self.rewrite_cursor))
+        {
             updates[self.rewrite_cursor] = PartitionUpdate::Whole(bytes.clone());
             rewrite_budget = rewrite_budget.saturating_sub(bytes.len() as u64);
             self.rewrite_cursor += 1;
@@ -124,7 +133,7 @@ impl Writer {
         let manifest = Manifest { partitions: Vec::new(), ..snapshot.manifest().clone() };
         let certificate = Certificate::clone(&checkpoint.certificate);
         self.journal.append_frame(&encode(&Frame { certificate, manifest, updates }))?;
-        self.base = Some(snapshot.clone());
+        self.saved = Some(snapshot.clone());
         if self.rewrite_cursor == partitions.len() {
             self.rewrite_cursor = 0;
             self.journal.finish_rewrite()?;
@@ -133,30 +142,38 @@ impl Writer {
     }
 }
 
-fn compute_updates(base: &Snapshot, snapshot: &Snapshot) -> Vec<PartitionUpdate> {
+fn is_delta_table(snapshot: &Snapshot, index: usize) -> bool {
+    index < snapshot.manifest().count_object_tables() && index % 2 == 1
+}
+
+fn compute_updates(saved: &Snapshot, snapshot: &Snapshot) -> Vec<PartitionUpdate> {
     let compute_update = |(index, bytes): (usize, &Bytes)| {
-        if base.manifest().partitions[index] == snapshot.manifest().partitions[index] {
+        if saved.manifest().partitions[index] == snapshot.manifest().partitions[index] {
             return PartitionUpdate::Unchanged;
         }
-        let is_object_table = index < snapshot.bucket_count().into();
-        let rows = is_object_table.then(|| find_changed_rows(&base.partitions()[index], bytes));
-        rows.flatten().map_or_else(|| PartitionUpdate::Whole(bytes.clone()), PartitionUpdate::Rows)
+        let is_object_table = index < snapshot.manifest().count_object_tables();
+        let rows = is_object_table.then(|| find_changed_rows(&saved.partitions()[index], bytes));
+        let Some(rows) = rows.flatten() else { return PartitionUpdate::Whole(bytes.clone()) };
+        let is_base_table = is_delta_table(snapshot, index + 1);
+        let new_rows =
+            is_base_table.then(|| find_changed_rows(&saved.partitions()[index + 1], &rows));
+        new_rows.flatten().map_or(PartitionUpdate::Rows(rows), PartitionUpdate::DeltaAndRows)
     };
     snapshot.partitions().iter().enumerate().map(compute_update).collect()
 }
 
-/// Returns the rows of `table` that `base` lacks, or `None` if `table` lacks an object of `base`.
-fn find_changed_rows(base: &[u8], table: &[u8]) -> Option<Bytes> {
-    let mut base_rows = base.as_chunks::<{ ObjectEntry::BYTE_COUNT }>().0.iter().peekable();
+/// Returns the rows of `table` that `older` lacks, or `None` if `table` lacks an object of `older`.
+fn find_changed_rows(older: &[u8], table: &[u8]) -> Option<Bytes> {
+    let mut older_rows = older.as_chunks::<{ ObjectEntry::BYTE_COUNT }>().0.iter().peekable();
     let mut changed_rows = Vec::new();
     for row in table.as_chunks().0 {
-        if base_rows.next_if_eq(&row).is_none() {
+        if older_rows.next_if_eq(&row).is_none() {
             // A row starts with its object's identifier.
-            base_rows.next_if(|old| old.starts_with(&row[..size_of::<ObjectId>()]));
+            older_rows.next_if(|old| old.starts_with(&row[..size_of::<ObjectId>()]));
             changed_rows.extend_from_slice(row);
         }
     }
-    base_rows.next().is_none().then(|| changed_rows.into())
+    older_rows.next().is_none().then(|| changed_rows.into())
 }
 
 /// The state after the frames so far. It is verified only at the end: the first frames may update
@@ -176,10 +193,18 @@ impl Replay {
         let Ok(Frame { certificate, manifest, updates }) = frame else { return };
         self.header = Some((certificate, manifest));
         self.partitions.resize_with(updates.len(), Default::default);
-        for (partition, update) in self.partitions.iter_mut().zip(updates) {
+        for (index, update) in updates.into_iter().enumerate() {
+            let (earlier, later) = self.partitions.split_at_mut(index + 1);
+            let partition = &mut earlier[index];
             match update {
                 PartitionUpdate::Unchanged => {}
                 PartitionUpdate::Rows(rows) => partition.1.extend(iter_object_table(&rows)),
+                PartitionUpdate::DeltaAndRows(rows) => {
+                    if let Some((delta, delta_rows)) = later.first() {
+                        partition.1.extend(iter_object_table(delta).chain(delta_rows.clone()));
+                    }
+                    partition.1.extend(iter_object_table(&rows));
+                }
                 PartitionUpdate::Whole(bytes) => *partition = (bytes, Vec::new()),
             }
         }
@@ -207,13 +232,6 @@ impl Replay {
     }
 }
 
-fn merge_rows((table, mut rows): (Bytes, Vec<ObjectEntry>)) -> Bytes {
-    if rows.is_empty() {
-        return table;
-    }
-    // The sort is stable, so the newest row of each object comes first and is the one retained.
-    rows.reverse();
-    rows.sort_by_key(|entry| entry.object);
-    rows.dedup_by_key(|entry| entry.object);
-    update_object_table(&table, &rows)
+fn merge_rows((table, rows): (Bytes, Vec<ObjectEntry>)) -> Bytes {
+    if rows.is_empty() { table } else { merge_object_tables(&table, &create_object_table(rows)) }
 }

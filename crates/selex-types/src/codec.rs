@@ -13,8 +13,12 @@ pub struct DecodeError {
 
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Bytes {
     let mut bytes = Vec::with_capacity(get_encoded_length(value));
-    value.serialize(&mut bytes).expect("encoding to memory cannot fail");
+    append_encoded(&mut bytes, value);
     bytes.into()
+}
+
+pub fn append_encoded<T: BorshSerialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    value.serialize(bytes).expect("encoding to memory cannot fail");
 }
 
 pub fn get_encoded_length<T: BorshSerialize + ?Sized>(value: &T) -> usize {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Caller, Digest, ObjectId, Request, Sequence, Timestamp};
+use crate::{Caller, Digest, ObjectId, Request, Sequence, Timestamp, encode};
 
 /// Why an ordered request changed no object's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -30,18 +30,26 @@ pub struct Outcome {
 }
 
 /// One position of the order with its outcome: enough to execute the request again.
+/// With references as `R` and `O`, it has the same encoding and needs no copies.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HistoryRecord {
+pub struct HistoryRecord<R = Request, O = Outcome> {
     pub sequence: Sequence,
     pub time: Timestamp,
     pub caller: Caller,
-    pub request: Request,
-    pub outcome: Outcome,
+    pub request: R,
+    pub outcome: O,
 }
 
 impl HistoryRecord {
     /// Extends the running hash that [`crate::Manifest::history_digest`] certifies.
     pub fn extend_digest(&self, history_digest: Digest) -> Digest {
-        Digest::of_value("selex history", &(history_digest, self))
+        extend_history_digest(history_digest, &encode(self))
     }
+}
+
+/// Does what [`HistoryRecord::extend_digest`] does, for a record that is already encoded.
+pub fn extend_history_digest(history_digest: Digest, encoded_record: &[u8]) -> Digest {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&encode(&("selex history", history_digest))).update(encoded_record);
+    Digest(hasher.finalize().into())
 }

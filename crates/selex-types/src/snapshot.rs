@@ -1,8 +1,14 @@
 //! All replicated state at one checkpoint, except the objects' bytes.
 //!
-//! A snapshot is a [`Manifest`] and the partitions whose digests it lists: first one object table
+//! A snapshot is a [`Manifest`] and the partitions whose digests it lists: first two object tables
 //! per bucket, then [`CLIENT_PARTITION_COUNT`] client tables. The manifest's digest is the root.
+//!
+//! A bucket's *delta table* has its recent versions, which override those of its *base table*. A
+//! checkpoint rewrites the delta tables of the changed buckets, and merges only a few of them into
+//! their base tables. Which ones depends on the previous snapshot and the changes alone, so all
+//! replicas compute the same root, whichever checkpoint they started from.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -10,9 +16,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::limits::STATE_VERSION;
+use crate::object_table::{TableIndex, iter_merged_tables};
 use crate::{
-    BucketId, ClientId, ClientRecord, ControlState, DecodeError, Digest, Height, ObjectId,
-    ObjectVersion, Sequence, Timestamp, decode, encode, get_bucket,
+    BucketId, ClientId, ClientRecord, ControlState, DecodeError, Digest, Height, ObjectEntry,
+    ObjectId, Sequence, Timestamp, create_object_table, decode, encode, get_bucket,
+    merge_object_tables,
 };
 
 pub const CLIENT_PARTITION_COUNT: usize = 256;
@@ -25,73 +33,9 @@ pub fn get_client_partition(client: ClientId) -> usize {
     client.0 as usize % CLIENT_PARTITION_COUNT
 }
 
-/// One row of an object table. A table is its rows' encodings, sorted by object, with no header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ObjectEntry {
-    pub object: ObjectId,
-    pub version: Sequence,
-    pub digest: Digest,
-}
-
-type EncodedEntry = [u8; ObjectEntry::BYTE_COUNT];
-
-impl ObjectEntry {
-    pub const BYTE_COUNT: usize = 48;
-
-    pub fn key(&self) -> ObjectVersion {
-        ObjectVersion { object: self.object, version: self.version }
-    }
-
-    fn from_row(row: &EncodedEntry) -> Self {
-        let (words, _) = row.as_chunks();
-        Self {
-            object: ObjectId(u64::from_le_bytes(words[0])),
-            version: Sequence(u64::from_le_bytes(words[1])),
-            digest: Digest(*row.last_chunk().expect("a row ends with a digest")),
-        }
-    }
-}
-
-/// Iterates over the rows of an object table.
-pub fn iter_object_table(table: &[u8]) -> impl Iterator<Item = ObjectEntry> + '_ {
-    table.as_chunks().0.iter().map(ObjectEntry::from_row)
-}
-
-/// Returns `table` with `changes`, which are sorted by object and distinct, inserted or replaced.
-pub fn update_object_table(table: &[u8], changes: &[ObjectEntry]) -> Bytes {
-    let mut updated = Vec::with_capacity(table.len() + size_of_val(changes));
-    let mut rows: &[EncodedEntry] = table.as_chunks().0;
-    for change in changes {
-        let (copied_count, skipped_count) = match search_rows(rows, change.object) {
-            Ok(index) => (index, index + 1),
-            Err(index) => (index, index),
-        };
-        updated.extend_from_slice(rows[..copied_count].as_flattened());
-        change.serialize(&mut updated).expect("encoding to memory cannot fail");
-        rows = &rows[skipped_count..];
-    }
-    updated.extend_from_slice(rows.as_flattened());
-    updated.into()
-}
-
-/// Returns a part of `rows` that has `object` if `rows` has it. For evenly spread identifiers,
-/// interpolation finds a few rows with a third of the cache misses of a binary search.
-fn narrow_rows(rows: &[EncodedEntry], object: ObjectId) -> &[EncodedEntry] {
-    const STEP_COUNT: usize = 2;
-    const RADIUS: usize = 8;
-    let Some(last_index) = rows.len().checked_sub(1) else { return rows };
-    let get_id = |index: usize| ObjectEntry::from_row(&rows[index]).object.0;
-    let density = last_index as f64 / (get_id(last_index) as f64 - get_id(0) as f64).max(1.0);
-    let index = (0..STEP_COUNT).fold(0, |index, _| {
-        let distance = (object.0 as f64 - get_id(index) as f64) * density;
-        ((index as f64 + distance) as usize).min(last_index)
-    });
-    let (start, end) = (index.saturating_sub(RADIUS), (index + RADIUS).min(last_index));
-    if (get_id(start)..=get_id(end)).contains(&object.0) { &rows[start..=end] } else { rows }
-}
-
-fn search_rows(rows: &[EncodedEntry], object: ObjectId) -> Result<usize, usize> {
-    rows.binary_search_by_key(&object, |row| ObjectEntry::from_row(row).object)
+/// Returns the partition indexes of the base table and the delta table of `bucket`.
+pub fn get_bucket_partitions(bucket: BucketId) -> [usize; 2] {
+    [2 * bucket.index(), 2 * bucket.index() + 1]
 }
 
 /// A checkpoint's position in the order: the end of one block.
@@ -130,6 +74,11 @@ impl Manifest {
     pub fn compute_root(&self) -> Digest {
         Digest::of_value("selex checkpoint", self)
     }
+
+    /// Returns how many partitions are object tables. They precede the client tables.
+    pub fn count_object_tables(&self) -> usize {
+        2 * usize::from(self.control.parameters.bucket_count)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -148,6 +97,8 @@ pub struct Snapshot {
     manifest: Manifest,
     root: Digest,
     partitions: Vec<Bytes>,
+    /// One per object table.
+    table_indexes: Vec<TableIndex>,
 }
 
 impl Snapshot {
@@ -159,19 +110,12 @@ impl Snapshot {
         clients: impl IntoIterator<Item = (ClientId, ClientRecord)>,
         objects: impl IntoIterator<Item = ObjectEntry>,
     ) -> Self {
-        let bucket_count = control.parameters.bucket_count;
-        let mut object_tables = vec![Vec::new(); bucket_count.into()];
-        for entry in objects {
-            object_tables[get_bucket(entry.object, bucket_count).index()].push(entry);
-        }
+        let base_tables = group_by_bucket(objects, control.parameters.bucket_count);
         let mut client_tables = vec![ClientTable::new(); CLIENT_PARTITION_COUNT];
         for (client, record) in clients {
             client_tables[get_client_partition(client)].insert(client, Arc::new(record));
         }
-        let object_partitions = object_tables.into_iter().map(|mut entries| {
-            entries.sort_unstable_by_key(|entry| entry.object);
-            update_object_table(&[], &entries)
-        });
+        let object_partitions = base_tables.flat_map(|base| [base, Bytes::new()]);
         let partitions: Vec<Bytes> =
             object_partitions.chain(client_tables.iter().map(encode)).collect();
         let manifest = Manifest {
@@ -186,7 +130,7 @@ impl Snapshot {
             control,
             partitions: partitions.iter().map(|bytes| PartitionInfo::compute(bytes)).collect(),
         };
-        Self { root: manifest.compute_root(), manifest, partitions }
+        Self::from_verified_parts(manifest, partitions)
     }
 
     /// Checks `partitions` against `manifest`. The caller compares the root with a trusted one.
@@ -194,8 +138,7 @@ impl Snapshot {
         if manifest.state_version != STATE_VERSION {
             return Err(SnapshotError::UnsupportedVersion(manifest.state_version));
         }
-        let expected =
-            usize::from(manifest.control.parameters.bucket_count) + CLIENT_PARTITION_COUNT;
+        let expected = manifest.count_object_tables() + CLIENT_PARTITION_COUNT;
         for actual in [manifest.partitions.len(), partitions.len()] {
             if actual != expected {
                 return Err(SnapshotError::PartitionCount { expected, actual });
@@ -204,26 +147,72 @@ impl Snapshot {
         let mut pairs = partitions.iter().zip(&manifest.partitions);
         match pairs.position(|(bytes, info)| PartitionInfo::compute(bytes) != *info) {
             Some(index) => Err(SnapshotError::PartitionMismatch { index }),
-            None => Ok(Self { root: manifest.compute_root(), manifest, partitions }),
+            None => Ok(Self::from_verified_parts(manifest, partitions)),
         }
     }
 
-    /// Returns the snapshot of a later checkpoint, which shares every unchanged partition.
-    /// `changed_partitions` holds each changed partition's index and bytes.
+    fn from_verified_parts(manifest: Manifest, partitions: Vec<Bytes>) -> Self {
+        let tables = &partitions[..manifest.count_object_tables()];
+        let table_indexes = tables.iter().map(|table| TableIndex::new(table)).collect();
+        Self { root: manifest.compute_root(), manifest, partitions, table_indexes }
+    }
+
+    /// Returns the snapshot of the next checkpoint, which shares every unchanged partition.
+    /// `writes` are the versions since this one, oldest first. `client_tables` has the index among
+    /// the client tables and the encoding of each one that changed.
     pub fn create_successor(
         &self,
         position: Position,
         history_digest: Digest,
         control: ControlState,
-        changed_partitions: impl IntoIterator<Item = (usize, Bytes)>,
+        writes: impl IntoIterator<Item = ObjectEntry>,
+        client_tables: impl IntoIterator<Item = (usize, Bytes)>,
     ) -> Self {
-        let mut manifest = Manifest { position, history_digest, control, ..self.manifest.clone() };
-        let mut partitions = self.partitions.clone();
-        for (index, bytes) in changed_partitions {
-            manifest.partitions[index] = PartitionInfo::compute(&bytes);
-            partitions[index] = bytes;
+        let mut successor = self.clone();
+        successor.manifest = Manifest { position, history_digest, control, ..successor.manifest };
+        successor.apply_writes(writes);
+        for (index, table) in client_tables {
+            successor.set_partition(self.manifest.count_object_tables() + index, table);
         }
-        Self { root: manifest.compute_root(), manifest, partitions }
+        successor.root = successor.manifest.compute_root();
+        successor
+    }
+
+    /// Adds `writes` to the delta tables, and merges those that are largest relative to their base
+    /// tables, until the merged base tables have as many bytes as all changed delta tables.
+    ///
+    /// More merging shrinks the delta tables, so the sum of the two costs is least where they are
+    /// equal. The limit also spreads the merges evenly over the checkpoints.
+    fn apply_writes(&mut self, writes: impl IntoIterator<Item = ObjectEntry>) {
+        let changes = (0..).map(BucketId).zip(group_by_bucket(writes, self.bucket_count()));
+        let update_delta = |(bucket, changes): (BucketId, Bytes)| {
+            (bucket, merge_object_tables(self.get_tables(bucket)[1], &changes))
+        };
+        let mut deltas: Vec<_> =
+            changes.filter(|(_, changes)| !changes.is_empty()).map(update_delta).collect();
+        deltas.sort_by_cached_key(|(bucket, delta)| {
+            let base_bytes = self.get_tables(*bucket)[0].len() as u64;
+            (Reverse(((delta.len() as u64) << 16) / base_bytes.max(1)), *bucket)
+        });
+        let mut budget_bytes: usize = deltas.iter().map(|(_, delta)| delta.len()).sum();
+        for (bucket, mut delta) in deltas {
+            let [base_index, delta_index] = get_bucket_partitions(bucket);
+            if budget_bytes > 0 {
+                let base = &self.partitions[base_index];
+                budget_bytes = budget_bytes.saturating_sub(base.len());
+                let merged = merge_object_tables(base, &std::mem::take(&mut delta));
+                self.set_partition(base_index, merged);
+            }
+            self.set_partition(delta_index, delta);
+        }
+    }
+
+    fn set_partition(&mut self, index: usize, bytes: Bytes) {
+        if let Some(table_index) = self.table_indexes.get_mut(index) {
+            *table_index = TableIndex::new(&bytes);
+        }
+        self.manifest.partitions[index] = PartitionInfo::compute(&bytes);
+        self.partitions[index] = bytes;
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -250,13 +239,29 @@ impl Snapshot {
         self.control().parameters.bucket_count
     }
 
-    pub fn count_objects(&self) -> u64 {
-        let tables = &self.partitions[..self.bucket_count().into()];
-        tables.iter().map(|table| (table.len() / ObjectEntry::BYTE_COUNT) as u64).sum()
+    /// Returns the base table and the delta table of `bucket`.
+    fn get_tables(&self, bucket: BucketId) -> [&[u8]; 2] {
+        get_bucket_partitions(bucket).map(|index| &self.partitions[index][..])
     }
 
+    /// Iterates over the objects of `bucket`, in the order of their identifiers.
     pub fn iter_bucket(&self, bucket: BucketId) -> impl Iterator<Item = ObjectEntry> + '_ {
-        iter_object_table(&self.partitions[bucket.index()])
+        let [base, delta] = self.get_tables(bucket);
+        iter_merged_tables(base, delta)
+    }
+
+    /// Iterates over the objects of `bucket` whose version is greater than `after`. It reads only
+    /// the tables that have one.
+    pub fn iter_changes(
+        &self,
+        bucket: BucketId,
+        after: Sequence,
+    ) -> impl Iterator<Item = ObjectEntry> + '_ {
+        let [base, delta] = get_bucket_partitions(bucket).map(|index| {
+            let has_changes = self.table_indexes[index].max_version > after;
+            if has_changes { &self.partitions[index][..] } else { &[] }
+        });
+        iter_merged_tables(base, delta).filter(move |entry| entry.version > after)
     }
 
     /// Iterates over all objects, bucket by bucket.
@@ -265,13 +270,27 @@ impl Snapshot {
     }
 
     pub fn find_object(&self, object: ObjectId) -> Option<ObjectEntry> {
-        let rows = self.partitions[get_bucket(object, self.bucket_count()).index()].as_chunks().0;
-        let rows = narrow_rows(rows, object);
-        search_rows(rows, object).ok().map(|index| ObjectEntry::from_row(&rows[index]))
+        let find_entry =
+            |index: usize| self.table_indexes[index].find_entry(&self.partitions[index], object);
+        let [base, delta] = get_bucket_partitions(get_bucket(object, self.bucket_count()));
+        find_entry(delta).or_else(|| find_entry(base))
     }
 
     /// Decodes the client partitions, in order.
     pub fn decode_client_tables(&self) -> Result<Vec<ClientTable>, DecodeError> {
-        self.partitions[self.bucket_count().into()..].iter().map(|bytes| decode(bytes)).collect()
+        let tables = &self.partitions[self.manifest.count_object_tables()..];
+        tables.iter().map(|bytes| decode(bytes)).collect()
     }
+}
+
+/// Returns one object table per bucket.
+fn group_by_bucket(
+    entries: impl IntoIterator<Item = ObjectEntry>,
+    bucket_count: u16,
+) -> impl Iterator<Item = Bytes> {
+    let mut buckets = vec![Vec::new(); bucket_count.into()];
+    for entry in entries {
+        buckets[get_bucket(entry.object, bucket_count).index()].push(entry);
+    }
+    buckets.into_iter().map(create_object_table)
 }

@@ -127,7 +127,7 @@ impl Ledger {
         let digest =
             self.history.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest));
         let snapshot =
-            Arc::new(tables.create_successor(position, digest, self.control.clone(), []));
+            Arc::new(tables.create_successor(position, digest, self.control.clone(), [], []));
         let (height, root) = (position.height, snapshot.root());
         let mut holds_all = BucketSet::default();
         (0..BUCKET_COUNT).for_each(|bucket| assert!(holds_all.insert(BucketId(bucket))));

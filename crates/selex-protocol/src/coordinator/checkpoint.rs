@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    BucketSet, Certificate, CheckpointVote, Height, PeerMessage, ReplicaId, Sequence, Signed,
-    Snapshot, StableCheckpoint, get_encoded_length,
+    BucketSet, Certificate, CheckpointVote, Height, PeerMessage, ReplicaId, Signed, Snapshot,
+    StableCheckpoint, get_encoded_length,
 };
 
-use super::job::{Adoption, BelievedRequest, Changes, Output};
+use super::job::{Adoption, Changes, Interval, Output};
 use super::peers::SIGNATURE_COST_BYTES;
 use super::round::{Round, RoundId, Votes};
 use super::state::Cut;
@@ -38,8 +38,7 @@ pub(super) struct Checkpoints {
     pub latest: Arc<Snapshot>,
     pub cuts: VecDeque<Cut>,
     /// The consecutive believed requests after `latest`, or after the snapshot being built.
-    believed: Vec<BelievedRequest>,
-    believed_through: Sequence,
+    interval: Interval,
     is_building: bool,
     /// In order of height. The first stays after it is stable, to collect late votes.
     pub rounds: VecDeque<Round>,
@@ -53,8 +52,7 @@ impl Checkpoints {
         Self {
             latest: stable.snapshot.clone(),
             cuts: VecDeque::new(),
-            believed: Vec::new(),
-            believed_through: stable.snapshot.position().sequence,
+            interval: Interval::new(stable.snapshot.position().sequence.next()),
             is_building: false,
             rounds: VecDeque::new(),
             round_count: 0,
@@ -133,7 +131,7 @@ impl Coordinator {
             Output::Built { previous, snapshot, changes, segment } => {
                 // An adoption in the meantime makes the output obsolete.
                 if Arc::ptr_eq(&previous, &self.checkpoints.latest) {
-                    self.retention.history.push(segment);
+                    self.retention.history.push(snapshot.position().time, segment);
                     self.begin_round(snapshot, changes);
                     self.advance_checkpoints();
                 }
@@ -243,26 +241,19 @@ impl Coordinator {
         let checkpoints = &mut self.checkpoints;
         let last =
             checkpoints.cuts.front().map_or(self.state.position, |cut| cut.position).sequence;
-        while checkpoints.believed_through < last {
-            let stored = &self.log[checkpoints.believed_through.next()];
+        while checkpoints.interval.get_next_sequence() <= last {
+            let stored = &self.log[checkpoints.interval.get_next_sequence()];
             let Some(outcome) = stored.tally.get_believed() else { return };
-            checkpoints.believed_through = stored.sequence;
-            checkpoints.believed.push(BelievedRequest {
-                sequence: stored.sequence,
-                time: stored.block_time,
-                caller: stored.caller,
-                request: stored.request.clone(),
-                outcome: outcome.clone(),
-            });
+            checkpoints.interval.push(stored, outcome);
         }
         if !checkpoints.is_building
             && let Some(cut) = checkpoints.cuts.pop_front()
         {
             checkpoints.is_building = true;
-            let (previous, believed) =
-                (checkpoints.latest.clone(), std::mem::take(&mut checkpoints.believed));
+            let (previous, interval) =
+                (checkpoints.latest.clone(), checkpoints.interval.take_contents());
             let job =
-                Job::build_snapshot(previous, cut, believed, self.state.base.position().sequence);
+                Job::build_snapshot(previous, cut, interval, self.state.base.position().sequence);
             self.outbox.push(Action::RunJob(job));
         }
     }

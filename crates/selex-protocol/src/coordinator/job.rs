@@ -4,22 +4,47 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_types::{
-    BucketId, Caller, ClientTable, HistoryRecord, Manifest, ObjectEntry, Outcome, Sequence,
-    Snapshot, StableCheckpoint, Timestamp, encode, get_bucket, update_object_table,
+    BucketId, ClientTable, HistoryRecord, Manifest, ObjectEntry, Outcome, Sequence, Snapshot,
+    StableCheckpoint, encode,
 };
 
-use super::PlannedRequest;
 use super::history::Segment;
+use super::log::StoredRequest;
 use super::state::Cut;
 
-/// An ordered request with the outcome that this replica believes.
-#[derive(Debug)]
-pub(super) struct BelievedRequest {
-    pub sequence: Sequence,
-    pub time: Timestamp,
-    pub caller: Caller,
-    pub request: Arc<PlannedRequest>,
-    pub outcome: Arc<Outcome>,
+/// What a checkpoint needs of the requests since the previous one. Each is added once its outcome
+/// is believed, while it is probably still in the CPU's cache.
+pub(super) struct Interval {
+    segment: Segment,
+    writes: Vec<ObjectEntry>,
+}
+
+impl Interval {
+    pub fn new(first: Sequence) -> Self {
+        Self { segment: Segment::new(first), writes: Vec::new() }
+    }
+
+    pub fn get_next_sequence(&self) -> Sequence {
+        self.segment.get_next_sequence()
+    }
+
+    pub fn push(&mut self, stored: &StoredRequest, outcome: &Outcome) {
+        let &StoredRequest { sequence, block_time: time, caller, ref request, .. } = stored;
+        let writes = request.plan.iter_writes().zip(&outcome.write_digests);
+        self.writes.extend(writes.map(|(object, &digest)| ObjectEntry {
+            object,
+            version: sequence,
+            digest,
+        }));
+        let request = &request.request;
+        self.segment.push(HistoryRecord { sequence, time, caller, request, outcome });
+    }
+
+    /// Returns the contents, and continues with the next request.
+    pub fn take_contents(&mut self) -> Self {
+        let successor = Self { segment: self.segment.create_successor(), writes: Vec::new() };
+        std::mem::replace(self, successor)
+    }
 }
 
 /// For each bucket, a snapshot's entries that are newer than an earlier stable checkpoint.
@@ -31,9 +56,8 @@ pub(super) struct Changes {
 
 impl Changes {
     fn find(snapshot: &Snapshot, after: Sequence) -> Arc<Self> {
-        let buckets = (0..snapshot.bucket_count()).map(|bucket| {
-            snapshot.iter_bucket(BucketId(bucket)).filter(|entry| entry.version > after).collect()
-        });
+        let buckets = (0..snapshot.bucket_count())
+            .map(|bucket| snapshot.iter_changes(BucketId(bucket), after).collect());
         Arc::new(Self { after, buckets: buckets.collect() })
     }
 
@@ -80,33 +104,23 @@ impl Job {
         JobOutput(self.0())
     }
 
-    /// Builds the snapshot at `cut` from the one before it and the `requests` between them.
+    /// Builds the snapshot at `cut` from the one before it and the `interval` between them.
     pub(super) fn build_snapshot(
         previous: Arc<Snapshot>,
         cut: Cut,
-        requests: Vec<BelievedRequest>,
+        interval: Interval,
         stable_sequence: Sequence,
     ) -> Self {
         Self(Box::new(move || {
-            let mut partitions = update_object_tables(&previous, &requests);
-            let first_client_partition = usize::from(previous.bucket_count());
-            let client_tables = cut.client_tables.iter();
-            partitions.extend(
-                client_tables.map(|(index, table)| (first_client_partition + index, encode(table))),
-            );
-            let mut history_digest = previous.manifest().history_digest;
-            let mut segment = Segment::new(previous.position().sequence.next(), cut.position.time);
-            for BelievedRequest { sequence, time, caller, request, outcome } in requests {
-                let (request, outcome) = (request.request.clone(), Arc::unwrap_or_clone(outcome));
-                let record = HistoryRecord { sequence, time, caller, request, outcome };
-                history_digest = record.extend_digest(history_digest);
-                segment.push(&record);
-            }
+            let Interval { mut segment, writes } = interval;
             segment.shrink_to_fit();
-            let snapshot =
-                previous.create_successor(cut.position, history_digest, cut.control, partitions);
-            // A replica that starts from this snapshot must cut where the others do.
-            debug_assert_eq!(snapshot.count_objects(), cut.object_count);
+            let snapshot = previous.create_successor(
+                cut.position,
+                segment.extend_digest(previous.manifest().history_digest),
+                cut.control,
+                writes,
+                cut.client_tables.iter().map(|(index, table)| (*index, encode(table))),
+            );
             let changes = Changes::find(&snapshot, stable_sequence);
             Output::Built { previous, snapshot: Arc::new(snapshot), changes, segment }
         }))
@@ -142,24 +156,4 @@ impl Job {
             Output::Dropped
         }))
     }
-}
-
-/// Returns the index and the new bytes of each object table that `requests` change.
-fn update_object_tables(previous: &Snapshot, requests: &[BelievedRequest]) -> Vec<(usize, Bytes)> {
-    let mut buckets = vec![Vec::new(); previous.bucket_count().into()];
-    for believed in requests.iter().rev() {
-        let writes = believed.request.plan.iter_writes().zip(&believed.outcome.write_digests);
-        for (object, &digest) in writes {
-            let entry = ObjectEntry { object, version: believed.sequence, digest };
-            buckets[get_bucket(object, previous.bucket_count()).index()].push(entry);
-        }
-    }
-    let changed = buckets.into_iter().enumerate().filter(|(_, entries)| !entries.is_empty());
-    let update_table = |(index, mut entries): (usize, Vec<ObjectEntry>)| {
-        // The sort is stable, so each object's newest version comes first and is kept.
-        entries.sort_by_key(|entry| entry.object);
-        entries.dedup_by_key(|entry| entry.object);
-        (index, update_object_table(&previous.partitions()[index], &entries))
-    };
-    changed.map(update_table).collect()
 }

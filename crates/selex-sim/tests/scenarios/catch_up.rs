@@ -3,7 +3,7 @@
 use selex_sim::byzantine::{Behavior, FalseHeights, Rewritten, Sender, send_at_once};
 use selex_sim::{Conditions, Operation};
 use selex_types::limits::{MAX_REPLY_BYTES, SYNC_CHUNK_BYTES};
-use selex_types::{PeerMessage, SyncResponse};
+use selex_types::{BucketId, PeerMessage, Snapshot, SyncResponse, get_bucket_partitions};
 
 use crate::*;
 
@@ -122,6 +122,28 @@ fn table_of_several_chunks_is_synced_despite_loss_and_a_faulty_peer() {
     cluster.set_conditions(Conditions { loss_probability: 0.2, ..Conditions::default() });
     restart_replicas(&mut cluster, ReplicaSet::single(LAGGARD), DataLoss::Wipe);
     cluster.wait_until_ready(ReplicaSet::single(LAGGARD));
+}
+
+#[test]
+fn replica_that_adopted_delta_tables_merges_them_as_the_others_do() {
+    let mut cluster = Cluster::start(Options { object_count: 400, ..Options::new(1) });
+    let partitions = (0..cluster.get_stable_snapshot().bucket_count()).map(BucketId);
+    let (bases, deltas): (Vec<_>, Vec<_>) =
+        partitions.map(|bucket| get_bucket_partitions(bucket).into()).unzip();
+    let get_tables = |snapshot: &Snapshot, indexes: &[usize]| -> Vec<_> {
+        indexes.iter().map(|&index| snapshot.partitions()[index].clone()).collect()
+    };
+    wipe_laggard_after_workload(&mut cluster);
+    measure_rejoin_time(&mut cluster);
+    let adopted = cluster.get_stable_snapshot().clone();
+    assert!(get_tables(&adopted, &deltas).iter().any(|delta| !delta.is_empty()));
+    // Every later checkpoint needs the vote of the replica that has caught up.
+    cluster.pause_replica(ReplicaId(1));
+    cluster.run_workload(5 * SECOND, 50);
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+    assert_ne!(get_tables(cluster.get_stable_snapshot(), &bases), get_tables(&adopted, &bases));
+    assert_eq!(cluster.get_status(LAGGARD).counters.state_sync_count, 1);
 }
 
 #[test]

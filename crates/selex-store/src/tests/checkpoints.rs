@@ -5,7 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use selex_types::{
     Certificate, ControlState, Digest, ExecutionMode, Height, Membership, ObjectEntry, ObjectId,
-    Parameters, Position, Sequence, Snapshot, StableCheckpoint, get_bucket, update_object_table,
+    Parameters, Position, Sequence, Snapshot, StableCheckpoint,
 };
 use tempfile::{TempDir, tempdir};
 
@@ -32,17 +32,12 @@ pub fn create_genesis(object_count: u64) -> StableCheckpoint {
 fn create_successor(previous: &StableCheckpoint, objects: &[u64]) -> StableCheckpoint {
     let snapshot = &previous.snapshot;
     let height = snapshot.position().height.next();
-    let mut partitions = snapshot.partitions().to_vec();
-    for &object in objects {
-        let table = &mut partitions[get_bucket(ObjectId(object), snapshot.bucket_count()).index()];
-        *table = update_object_table(table, &[create_entry(object, height.0)]);
-    }
-    partitions[100] = height.to_string().into();
     let snapshot = snapshot.create_successor(
         Position { height, ..snapshot.position() },
         Digest::ZERO,
         snapshot.control().clone(),
-        partitions.into_iter().enumerate(),
+        objects.iter().map(|&object| create_entry(object, height.0)),
+        [(36, height.to_string().into())],
     );
     let certificate = Certificate { height, root: snapshot.root(), votes: Vec::new() };
     StableCheckpoint { snapshot: Arc::new(snapshot), certificate: Arc::new(certificate) }
@@ -123,6 +118,22 @@ fn checkpoint_with_fewer_objects_replaces_the_stored_one() {
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 16, ..selex_testing::create_config() })]
+
+    #[test]
+    fn every_save_loads_across_merges_rewrites_and_skipped_checkpoints(
+        saves in vec(vec(vec(0..700u64, 0..40), 1..3), 80),
+    ) {
+        let (directory, mut checkpoint) = (tempdir().unwrap(), create_genesis(600));
+        let (store, _) = open_and_load(&directory);
+        for intervals in saves {
+            for objects in intervals {
+                checkpoint = create_successor(&checkpoint, &objects);
+            }
+            store.save(&checkpoint).unwrap();
+            let loaded = store.load().unwrap().unwrap();
+            prop_assert_eq!(loaded.snapshot.root(), checkpoint.snapshot.root());
+        }
+    }
 
     #[test]
     fn power_loss_on_a_full_disk_yields_the_last_successful_save(

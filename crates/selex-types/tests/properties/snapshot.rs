@@ -5,8 +5,9 @@ use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use selex_types::{
-    ControlState, Digest, ExecutionMode, ObjectEntry, ObjectId, Parameters, Sequence, Snapshot,
-    iter_object_table, update_object_table,
+    BucketId, ControlState, Digest, ExecutionMode, ObjectEntry, ObjectId, Parameters, Sequence,
+    Snapshot, create_object_table, get_bucket, get_bucket_partitions, iter_object_table,
+    merge_object_tables,
 };
 
 use crate::{create_config, create_membership};
@@ -29,6 +30,51 @@ pub fn create_snapshot(entries: impl IntoIterator<Item = ObjectEntry>) -> Snapsh
     Snapshot::create_genesis(control, Sequence(0), [], entries)
 }
 
+/// Returns the next snapshot, in which consecutive requests have written `objects`, and the writes.
+fn write_objects(
+    snapshot: &Snapshot,
+    objects: impl IntoIterator<Item = u64>,
+) -> (Snapshot, Vec<ObjectEntry>) {
+    let mut position = snapshot.position();
+    let create_entry = |object| {
+        position.sequence = position.sequence.next();
+        let digest = Digest::of_value("test", &position.sequence);
+        ObjectEntry { object: ObjectId(object), version: position.sequence, digest }
+    };
+    let writes: Vec<_> = objects.into_iter().map(create_entry).collect();
+    let control = snapshot.control().clone();
+    (snapshot.create_successor(position, Digest::ZERO, control, writes.clone(), []), writes)
+}
+
+fn create_populated_snapshot(object_count: u64) -> Snapshot {
+    let create_entry = |object| ObjectEntry { object, version: Sequence(0), digest: Digest::ZERO };
+    create_snapshot((0..object_count).map(ObjectId).map(create_entry))
+}
+
+fn iter_buckets(snapshot: &Snapshot) -> impl Iterator<Item = BucketId> + use<> {
+    (0..snapshot.bucket_count()).map(BucketId)
+}
+
+#[test]
+fn every_checkpoint_rewrites_a_small_part_of_the_tables() {
+    const OBJECT_COUNT: u64 = 32_000;
+    let mut snapshot = create_populated_snapshot(OBJECT_COUNT);
+    let genesis = snapshot.clone();
+    for round in 0..200 {
+        let objects = (0..150).map(|index| (150 * round + index) * 7919 % OBJECT_COUNT);
+        let (successor, _) = write_objects(&snapshot, objects);
+        let pairs = successor.partitions().iter().zip(snapshot.partitions());
+        let rewritten_bytes: usize =
+            pairs.filter(|(new, old)| new != old).map(|(new, _)| new.len()).sum();
+        assert!(rewritten_bytes < OBJECT_COUNT as usize * ObjectEntry::BYTE_COUNT / 6);
+        snapshot = successor;
+    }
+    for bucket in iter_buckets(&snapshot).filter(|&bucket| bucket != BucketId::SHARED) {
+        let [base, _] = get_bucket_partitions(bucket);
+        assert_ne!(snapshot.partitions()[base], genesis.partitions()[base]);
+    }
+}
+
 proptest! {
     #![proptest_config(create_config())]
 
@@ -36,9 +82,48 @@ proptest! {
     fn object_table_matches_a_map(updates in vec(generate_entries(), 1..5)) {
         let (mut table, mut model) = (Bytes::new(), BTreeMap::new());
         for changes in updates {
-            table = update_object_table(&table, &changes);
+            table = merge_object_tables(&table, &create_object_table(changes.clone()));
             model.extend(changes.iter().map(|entry| (entry.object, *entry)));
             prop_assert!(iter_object_table(&table).eq(model.values().copied()));
+        }
+    }
+
+    #[test]
+    fn successors_match_a_map(
+        object_count in 0..600u64,
+        intervals in vec((vec(0..800u64, 0..150), any::<Index>()), 1..8),
+    ) {
+        let mut snapshot = create_populated_snapshot(object_count);
+        let mut model: BTreeMap<_, _> =
+            snapshot.iter_objects().map(|entry| (entry.object, entry)).collect();
+        for (objects, after) in intervals {
+            let writes;
+            (snapshot, writes) = write_objects(&snapshot, objects);
+            model.extend(writes.into_iter().map(|entry| (entry.object, entry)));
+            for object in (0..800).map(ObjectId) {
+                prop_assert_eq!(snapshot.find_object(object), model.get(&object).copied());
+            }
+            let mut expected: Vec<_> = model.values().copied().collect();
+            expected.sort_by_key(|entry| get_bucket(entry.object, snapshot.bucket_count()));
+            prop_assert!(snapshot.iter_objects().eq(expected.iter().copied()));
+            let after = Sequence(after.index(snapshot.position().sequence.0 as usize + 1) as u64);
+            let changes =
+                iter_buckets(&snapshot).flat_map(|bucket| snapshot.iter_changes(bucket, after));
+            prop_assert!(changes.eq(expected.into_iter().filter(|entry| entry.version > after)));
+        }
+    }
+
+    #[test]
+    fn adopted_snapshot_has_the_same_successor(intervals in vec(vec(0..800u64, 0..150), 1..8)) {
+        let mut snapshot = create_populated_snapshot(600);
+        for objects in intervals {
+            let (manifest, partitions) = (snapshot.manifest().clone(), snapshot.partitions());
+            let adopted = Snapshot::from_parts(manifest, partitions.to_vec()).unwrap();
+            let (successor, writes) = write_objects(&snapshot, objects);
+            let (position, control) = (successor.position(), successor.control().clone());
+            let rebuilt = adopted.create_successor(position, Digest::ZERO, control, writes, []);
+            prop_assert_eq!(rebuilt.root(), successor.root());
+            snapshot = successor;
         }
     }
 

@@ -27,9 +27,6 @@ use session::Disposition;
 
 /// A checkpoint is cut early after this many bytes of blocks.
 const CHECKPOINT_INTERVAL_BYTES: usize = 32 << 20;
-/// A checkpoint hashes nearly all object tables, so its interval grows by the configured one for
-/// each this many objects.
-const OBJECTS_PER_INTERVAL: u64 = 1_000_000;
 
 pub(super) struct ReplicatedState {
     /// The last applied block and request.
@@ -40,7 +37,6 @@ pub(super) struct ReplicatedState {
     /// The stable checkpoint. It has the version of every object that `versions` lacks.
     pub base: Arc<Snapshot>,
     versions: HashMap<ObjectId, Sequence>,
-    object_count: u64,
     last_cut_time: Timestamp,
     bytes_since_cut: usize,
     balancer: Balancer,
@@ -60,7 +56,6 @@ pub(super) struct OrderedRequest {
 pub(super) struct Cut {
     pub position: Position,
     pub control: ControlState,
-    pub object_count: u64,
     /// The client partitions that changed since the previous cut.
     pub client_tables: Vec<(usize, ClientTable)>,
 }
@@ -73,7 +68,6 @@ impl ReplicatedState {
             registry: Registry::new(client_tables),
             placement: base.control().create_placement(),
             versions: HashMap::default(),
-            object_count: base.count_objects(),
             last_cut_time: base.position().time,
             bytes_since_cut: 0,
             balancer: Balancer::default(),
@@ -150,9 +144,7 @@ impl ReplicatedState {
         if let Some(membership) = next_membership.take_if(|next| next.first_height <= next_height) {
             self.control.membership = membership;
         }
-        let interval_ms = u64::from(self.control.parameters.checkpoint_interval_ms);
-        let interval =
-            Duration::from_millis(interval_ms * (1 + self.object_count / OBJECTS_PER_INTERVAL));
+        let interval = Duration::from_millis(self.control.parameters.checkpoint_interval_ms.into());
         if self.position.time < self.last_cut_time + interval
             && self.bytes_since_cut < CHECKPOINT_INTERVAL_BYTES
         {
@@ -163,7 +155,6 @@ impl ReplicatedState {
         Some(Cut {
             position: self.position,
             control: self.control.clone(),
-            object_count: self.object_count,
             client_tables: self.registry.take_changed_tables(),
         })
     }
@@ -189,7 +180,6 @@ impl ReplicatedState {
         }
         if created_count > 0 {
             self.registry.charge_created_objects(caller.client, created_count)?;
-            self.object_count += created_count;
         }
         let sequence = self.position.sequence;
         self.versions.extend(plan.iter_writes().map(|object| (object, sequence)));

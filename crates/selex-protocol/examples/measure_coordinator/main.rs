@@ -1,0 +1,214 @@
+//! Measures the CPU time that the coordinator's state machine needs per request.
+//!
+//! Ten coordinators run on a thread each, in steps of simulated time. Agreement, workers and disks
+//! are replaced by fixed delays. Only the calls to the state machine are timed.
+
+mod workload;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Barrier, Mutex};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use selex_protocol::coordinator::*;
+use selex_types::*;
+use workload::{CLUSTER, PlanService};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const REPLICA_COUNT: usize = 10;
+const WORKER_COUNT: u16 = 16;
+const LEADER: ReplicaId = ReplicaId(0);
+const START: Timestamp = Timestamp(1_000_000_000);
+const STEP: Duration = Duration::from_millis(2);
+const REQUESTS_PER_STEP: usize = 80;
+const STEP_COUNT: usize = 5000;
+const WARM_UP_STEP_COUNT: usize = 2000;
+const STEPS_PER_BLOCK: usize = 4;
+const STEPS_PER_TICK: usize = 5;
+const STEPS_PER_EXECUTION: usize = 3;
+const STEPS_PER_JOB: usize = 100;
+const VERIFICATION_BATCH_LENGTH: usize = 16_384;
+
+struct Network {
+    barrier: Barrier,
+    inboxes: [Mutex<Vec<Input>>; REPLICA_COUNT],
+    latest_block: Mutex<Option<Block>>,
+}
+
+struct Replica<'a> {
+    id: ReplicaId,
+    coordinator: Coordinator,
+    network: &'a Network,
+    /// Each with the step in which it is due.
+    worker_events: VecDeque<(usize, Input)>,
+    jobs: VecDeque<(usize, JoinHandle<JobOutput>)>,
+    cpu_time: Duration,
+}
+
+fn main() {
+    let genesis = workload::create_genesis(REPLICA_COUNT);
+    let requests = workload::create_requests(STEP_COUNT * REQUESTS_PER_STEP);
+    let (inboxes, latest_block) = Default::default();
+    let network = Network { barrier: Barrier::new(REPLICA_COUNT), inboxes, latest_block };
+    std::thread::scope(|scope| {
+        for id in ReplicaSet::all(REPLICA_COUNT).iter() {
+            let (genesis, network, requests) = (genesis.clone(), &network, &requests);
+            let thread = std::thread::Builder::new().name(format!("replica{id}"));
+            let run_replica = move || Replica::new(id, genesis, network).run_steps(requests);
+            thread.spawn_scoped(scope, run_replica).expect("a thread can be started");
+        }
+    });
+}
+
+impl<'a> Replica<'a> {
+    fn new(id: ReplicaId, genesis: StableCheckpoint, network: &'a Network) -> Self {
+        let control = genesis.snapshot.control().clone();
+        let key = workload::create_key("replica", id.0.into());
+        let config = CoordinatorConfig {
+            cluster: CLUSTER,
+            replica: id,
+            key: key.clone(),
+            parameters: control.parameters,
+            membership: control.membership,
+            expected_worker_count: WORKER_COUNT.into(),
+            receipt_timeout: CoordinatorConfig::DEFAULT_RECEIPT_TIMEOUT,
+        };
+        let mut coordinator = Coordinator::new(config, Arc::new(PlanService), Some(genesis), START)
+            .expect("the initial state is decodable");
+        coordinator.handle_input(START, Input::Voting(true));
+        for id in (0..WORKER_COUNT).map(WorkerId) {
+            let (key, address) = (key.public_key(), String::new());
+            let info = WorkerInfo { id, key, address, thread_count: 8 };
+            coordinator.handle_input(START, Input::WorkerJoined(info));
+        }
+        let (worker_events, jobs, cpu_time) = Default::default();
+        Self { id, coordinator, network, worker_events, jobs, cpu_time }
+    }
+
+    fn run_steps(mut self, requests: &[Request]) {
+        let mut requests = verify_on_other_thread(requests).into_iter();
+        for step in 0..STEP_COUNT {
+            let batch = requests.by_ref().take(REQUESTS_PER_STEP).collect();
+            if step == WARM_UP_STEP_COUNT {
+                self.cpu_time = Duration::ZERO;
+            }
+            let inputs = self.collect_inputs(step);
+            self.network.barrier.wait();
+            let started_at = get_thread_time();
+            let actions = self.run_step(step, inputs, batch);
+            self.cpu_time += get_thread_time() - started_at;
+            actions.into_iter().for_each(|action| self.perform_action(step, action));
+            self.network.barrier.wait();
+        }
+        let request_count = (STEP_COUNT - WARM_UP_STEP_COUNT) * REQUESTS_PER_STEP;
+        let counters = self.coordinator.get_status().counters;
+        println!(
+            "replica {}{}: {:.2} µs per request; {} certified, {} escalated, {} checkpoints",
+            self.id,
+            if self.id == LEADER { " (leader)" } else { "" },
+            self.cpu_time.as_secs_f64() * 1e6 / request_count as f64,
+            counters.certified_request_count,
+            counters.escalated_request_count,
+            counters.stable_checkpoint_count,
+        );
+    }
+
+    fn collect_inputs(&mut self, step: usize) -> Vec<Input> {
+        let mut inputs =
+            std::mem::take(&mut *self.network.inboxes[self.id.index()].lock().unwrap());
+        while let Some((_, input)) = self.worker_events.pop_front_if(|(due, _)| *due <= step) {
+            inputs.push(input);
+        }
+        while let Some((_, job)) = self.jobs.pop_front_if(|(due, _)| *due <= step) {
+            inputs.push(Input::JobFinished(job.join().expect("a job does not panic")));
+        }
+        inputs.extend(step.is_multiple_of(STEPS_PER_TICK).then_some(Input::Tick));
+        inputs
+    }
+
+    #[inline(never)]
+    fn run_step(
+        &mut self,
+        step: usize,
+        inputs: Vec<Input>,
+        requests: Vec<VerifiedRequest>,
+    ) -> Vec<Action> {
+        let (coordinator, now) = (&mut self.coordinator, START + STEP * step as u32);
+        inputs.into_iter().for_each(|input| coordinator.handle_input(now, input));
+        for request in requests {
+            coordinator.handle_input(now, Input::Submit { connection: ConnectionId(1), request });
+        }
+        let get_block = || self.network.latest_block.lock().unwrap().clone().expect("a proposal");
+        match step % STEPS_PER_BLOCK {
+            0 if self.id == LEADER => {
+                let height = coordinator.get_applied_height().next();
+                let payload = coordinator.propose(now, &[]);
+                let block = Block { height, time: now, digest: Digest::ZERO, payload };
+                *self.network.latest_block.lock().unwrap() = Some(block);
+            }
+            1 => drop(coordinator.check_block(now, &get_block(), &[])),
+            3 => coordinator.handle_input(now, Input::Block(get_block())),
+            _ => {}
+        }
+        coordinator.drain_actions()
+    }
+
+    fn perform_action(&mut self, step: usize, action: Action) {
+        let send_input = |recipient: ReplicaId, input| {
+            self.network.inboxes[recipient.index()].lock().unwrap().push(input);
+        };
+        match action {
+            Action::SendToPeers { recipients, message, .. } => {
+                let frame = encode(&message);
+                for recipient in recipients.iter() {
+                    let message = decode(&frame).expect("a message is decodable");
+                    send_input(recipient, Input::Peer { sender: self.id, message });
+                }
+            }
+            Action::SendToWorker { worker, command } => {
+                let event = match command {
+                    WorkerCommand::Execute(task) => WorkerEvent::Executed {
+                        sequence: task.sequence,
+                        outcome: workload::create_outcome(&task),
+                        cpu_us: task.plan.cost_us,
+                    },
+                    WorkerCommand::Hold(job) => WorkerEvent::Held(vec![job.id]),
+                    _ => return,
+                };
+                let input = Input::Worker { worker, event };
+                self.worker_events.push_back((step + STEPS_PER_EXECUTION, input));
+            }
+            Action::RunJob(job) => {
+                let thread = std::thread::Builder::new().name("job".into()).spawn(|| job.run());
+                self.jobs
+                    .push_back((step + STEPS_PER_JOB, thread.expect("a thread can be started")));
+            }
+            Action::SaveCheckpoint(checkpoint) => {
+                send_input(self.id, Input::CheckpointSaved(checkpoint.certificate.height));
+            }
+            Action::Halt(reason) => panic!("replica {} halted: {reason}", self.id),
+            _ => {}
+        }
+    }
+}
+
+/// Returns copies of `requests` that another thread has allocated, as in a replica's process.
+fn verify_on_other_thread(requests: &[Request]) -> Vec<VerifiedRequest> {
+    let verify_batch = |batch: &[Request]| {
+        let copies = decode(&encode(batch)).expect("requests are decodable");
+        let results = verify_requests(CLUSTER, &PlanService, copies).into_iter();
+        results.map(|result| result.expect("the request is valid"))
+    };
+    let verify_all = || requests.chunks(VERIFICATION_BATCH_LENGTH).flat_map(verify_batch).collect();
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().name("verify".into());
+        thread.spawn_scoped(scope, verify_all).expect("a thread can be started").join().unwrap()
+    })
+}
+
+fn get_thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}

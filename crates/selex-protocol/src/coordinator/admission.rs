@@ -328,7 +328,7 @@ impl Coordinator {
         let mut stack: Vec<_> =
             accesses.filter_map(|access| self.state.find_recent_version(access.object)).collect();
         let mut producers = BTreeSet::new();
-        let oldest_open = self.log.open.first().copied().unwrap_or(Sequence(u64::MAX));
+        let oldest_open = self.log.open.first().unwrap_or(Sequence(u64::MAX));
         while let Some(version) = stack.pop() {
             if version >= oldest_open
                 && let Some(stored) = self.log.get(version)

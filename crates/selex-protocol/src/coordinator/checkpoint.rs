@@ -227,8 +227,7 @@ impl Coordinator {
         let running: Vec<_> =
             covered.filter(|stored| stored.is_running()).map(|stored| stored.sequence).collect();
         running.into_iter().for_each(|sequence| self.cancel_execution(sequence));
-        let discarded: Vec<_> =
-            std::iter::from_fn(|| self.log.pop_through(position.sequence)).collect();
+        let discarded = self.log.discard_through(position.sequence);
         self.outbox.push(Action::RunJob(Job::drop_value(discarded)));
         self.state.advance_base(self.checkpoints.stable.snapshot.clone());
         self.blocks.retain(|block| block.height > position.height);

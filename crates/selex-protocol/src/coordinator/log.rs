@@ -1,6 +1,9 @@
 //! The ordered requests that no stable checkpoint covers yet.
+//!
+//! Requests are stored by value in chunks, and each has its short lists inline. Storing one thus
+//! needs no allocation, and neighbors in the order are neighbors in memory.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +14,12 @@ use selex_types::{
 
 use super::PlannedRequest;
 use super::pool::Subscribers;
+use super::sequence_set::SequenceSet;
 use super::state::Assignment;
 use super::tally::Tally;
+use super::verification::Charge;
+
+const CHUNK_LENGTH: usize = 256;
 
 /// Why this replica executes a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +42,8 @@ pub(super) struct StoredRequest {
     pub block_time: Timestamp,
     pub caller: Caller,
     pub request: Arc<PlannedRequest>,
+    /// A copy, so that scans of the log need not read `request`.
+    pub charge: Charge,
     /// It has no executors if the order alone decided the outcome.
     pub assignment: Assignment,
     pub result_slot: ResultSlot,
@@ -86,7 +95,7 @@ impl StoredRequest {
 
     /// Returns this replica's receipt, if it believes the outcome.
     pub fn create_receipt(&self) -> Option<Receipt> {
-        let outcome = self.tally.get_believed()?.as_ref().clone();
+        let outcome = self.tally.get_believed()?.clone();
         let worker = match self.execution {
             Execution::Finished(worker) => Some(worker),
             _ => None,
@@ -102,9 +111,13 @@ impl StoredRequest {
 
 pub(super) struct RequestLog {
     first: Sequence,
-    requests: VecDeque<Box<StoredRequest>>,
+    len: usize,
+    /// Each but the last has `CHUNK_LENGTH` requests.
+    chunks: VecDeque<Vec<StoredRequest>>,
+    /// How many requests of the first chunk precede `first`.
+    discarded_count: usize,
     /// Requests that are uncertified, or whose executors' receipts are still expected.
-    pub open: BTreeSet<Sequence>,
+    pub open: SequenceSet,
     pub uncertified_count: u64,
     pub uncertified_cost_us: u64,
     pub stored_cost_us: u64,
@@ -117,8 +130,10 @@ impl RequestLog {
     pub fn new(stable_sequence: Sequence, replica_count: usize) -> Self {
         Self {
             first: stable_sequence.next(),
-            requests: VecDeque::new(),
-            open: BTreeSet::new(),
+            len: 0,
+            chunks: VecDeque::new(),
+            discarded_count: 0,
+            open: SequenceSet::default(),
             uncertified_count: 0,
             uncertified_cost_us: 0,
             stored_cost_us: 0,
@@ -128,15 +143,21 @@ impl RequestLog {
     }
 
     pub fn len(&self) -> usize {
-        self.requests.len()
+        self.len
     }
 
     pub fn get(&self, sequence: Sequence) -> Option<&StoredRequest> {
-        self.requests.get(sequence.0.checked_sub(self.first.0)? as usize).map(Box::as_ref)
+        let index = self.get_index(sequence)?;
+        self.chunks.get(index / CHUNK_LENGTH)?.get(index % CHUNK_LENGTH)
     }
 
     pub fn get_mut(&mut self, sequence: Sequence) -> Option<&mut StoredRequest> {
-        self.requests.get_mut(sequence.0.checked_sub(self.first.0)? as usize).map(Box::as_mut)
+        let index = self.get_index(sequence)?;
+        self.chunks.get_mut(index / CHUNK_LENGTH)?.get_mut(index % CHUNK_LENGTH)
+    }
+
+    fn get_index(&self, sequence: Sequence) -> Option<usize> {
+        (sequence.0.checked_sub(self.first.0)? as usize).checked_add(self.discarded_count)
     }
 
     /// Reads what counting a receipt reads. In this short loop the CPU overlaps the cache misses of
@@ -153,26 +174,30 @@ impl RequestLog {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &StoredRequest> {
-        self.requests.iter().map(Box::as_ref)
+        self.chunks.iter().flatten().skip(self.discarded_count)
     }
 
     pub fn iter_open(&self) -> impl Iterator<Item = &StoredRequest> {
-        self.open.iter().map(|&sequence| &self[sequence])
+        self.open.iter().map(|sequence| &self[sequence])
     }
 
     pub fn push(&mut self, stored: StoredRequest) {
         assert_eq!(stored.sequence.0, self.first.0 + self.len() as u64, "the log has no gaps");
-        self.stored_cost_us += stored.request.get_charged_cost_us();
-        self.stored_bytes += stored.request.get_charged_bytes();
+        self.stored_cost_us += u64::from(stored.charge.cost_us);
+        self.stored_bytes += stored.charge.byte_count as usize;
         if !stored.tally.is_certified() {
-            self.open.insert(stored.sequence);
+            self.open.push(stored.sequence);
             self.uncertified_count += 1;
             self.uncertified_cost_us += stored.request.get_charged_cost_us();
         }
         for executor in stored.timing.expected.iter() {
             self.expected_costs_us[executor.index()] += u64::from(stored.request.plan.cost_us);
         }
-        self.requests.push_back(Box::new(stored));
+        if self.chunks.back().is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
+            self.chunks.push_back(Vec::with_capacity(CHUNK_LENGTH));
+        }
+        self.chunks.back_mut().expect("a chunk has capacity").push(stored);
+        self.len += 1;
     }
 
     pub fn get_expected_cost_us(&self, executor: ReplicaId) -> u64 {
@@ -194,20 +219,26 @@ impl RequestLog {
         self.uncertified_cost_us -= self[sequence].request.get_charged_cost_us();
     }
 
-    /// Removes and returns the oldest request if it is at or before `last`.
-    pub fn pop_through(&mut self, last: Sequence) -> Option<Box<StoredRequest>> {
-        let oldest = self.get(self.first).filter(|oldest| oldest.sequence <= last)?;
-        let expected = oldest.timing.expected;
-        if !oldest.tally.is_certified() {
-            self.record_certification(self.first);
+    /// Removes the requests through `last`, and returns the chunks that are no longer needed.
+    pub fn discard_through(&mut self, last: Sequence) -> Vec<Vec<StoredRequest>> {
+        while let Some(sequence) = self.open.first().filter(|&sequence| sequence <= last) {
+            if !self[sequence].tally.is_certified() {
+                self.record_certification(sequence);
+            }
+            self.remove_expected(sequence, self[sequence].timing.expected);
+            self.open.remove(&sequence);
         }
-        self.remove_expected(self.first, expected);
-        let stored = self.requests.pop_front()?;
-        self.first = self.first.next();
-        self.open.remove(&stored.sequence);
-        self.stored_cost_us -= stored.request.get_charged_cost_us();
-        self.stored_bytes -= stored.request.get_charged_bytes();
-        Some(stored)
+        while let Some(oldest) = self.get(self.first).filter(|_| self.first <= last) {
+            let Charge { cost_us, byte_count } = oldest.charge;
+            self.stored_cost_us -= u64::from(cost_us);
+            self.stored_bytes -= byte_count as usize;
+            self.first = self.first.next();
+            self.len -= 1;
+            self.discarded_count += 1;
+        }
+        let chunk_count = self.discarded_count / CHUNK_LENGTH;
+        self.discarded_count %= CHUNK_LENGTH;
+        self.chunks.drain(..chunk_count).collect()
     }
 
     pub fn are_inputs_certified(&self, stored: &StoredRequest) -> bool {

@@ -34,6 +34,7 @@ mod reporting;
 mod requests;
 mod retention;
 mod round;
+mod sequence_set;
 mod state;
 mod sync;
 mod tally;

@@ -10,7 +10,7 @@ use selex_types::{
 
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::pool::Subscribers;
-use super::state::{Assignment, OrderedRequest};
+use super::state::{Assignment, Inputs, OrderedRequest};
 use super::tally::Tally;
 use super::{Action, AgreementCommand, Coordinator, PlannedRequest};
 
@@ -84,6 +84,8 @@ impl Coordinator {
     pub(super) fn apply_block(&mut self, block: Block, is_late: bool) {
         // A quorum has checked a final block. If it is malformed anyway, it is so on every replica.
         let planned = self.plan_block(&block).unwrap_or_default();
+        // Its requests are in the CPU's cache now. At an eviction, each would cost a miss.
+        self.planned_blocks.retain(|(_, cached)| !Arc::ptr_eq(cached, &planned));
         let demoted = self.state.control.get_demoted();
         let had_next_membership = self.state.control.next_membership.is_some();
         self.is_caught_up = !is_late;
@@ -157,7 +159,7 @@ impl Coordinator {
             Ok(assignment) => (assignment, Tally::default()),
             Err(result) => {
                 let assignment = Assignment {
-                    inputs: Vec::new(),
+                    inputs: Inputs::new(),
                     primary_bucket: BucketId::SHARED,
                     executors: ReplicaSet::EMPTY,
                     is_shared_write: false,
@@ -182,6 +184,7 @@ impl Coordinator {
             sequence,
             block_time: self.state.position.time,
             caller,
+            charge: request.get_charge(),
             request,
             assignment,
             result_slot,

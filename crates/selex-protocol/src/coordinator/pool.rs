@@ -12,6 +12,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use selex_types::{ClientId, Digest, ObjectId, Timestamp};
+use smallvec::SmallVec;
 
 use super::{ConnectionId, PlannedRequest};
 use crate::HashMap;
@@ -29,7 +30,7 @@ const POOL_BURST_COST_US: u64 = 1_500_000;
 
 /// The connections that wait for one request's reply, each with whether it has polled.
 #[derive(Default)]
-pub(super) struct Subscribers(pub Vec<(ConnectionId, bool)>);
+pub(super) struct Subscribers(pub SmallVec<[(ConnectionId, bool); 1]>);
 
 impl Subscribers {
     pub fn add(&mut self, connection: ConnectionId, has_polled: bool) {

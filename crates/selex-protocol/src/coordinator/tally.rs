@@ -1,20 +1,19 @@
 //! Counts the receipts for one request, and holds the outcome that this replica believes.
 
-use std::sync::Arc;
-
 use selex_types::{Outcome, ReplicaId, ReplicaSet, WorkerAddress, WorkerId};
+use smallvec::{SmallVec, smallvec};
 
 /// The replicas that stated one outcome.
 struct Claim {
-    outcome: Arc<Outcome>,
+    outcome: Outcome,
     senders: ReplicaSet,
-    producers: Vec<WorkerAddress>,
+    producers: SmallVec<[WorkerAddress; 4]>,
 }
 
 #[derive(Default)]
 pub(super) struct Tally {
     /// The believed claim, if any, is first.
-    claims: Vec<Claim>,
+    claims: SmallVec<[Claim; 1]>,
     senders: ReplicaSet,
     is_believed: bool,
     is_certified: bool,
@@ -28,7 +27,7 @@ impl Tally {
     /// Returns the tally of an outcome that the order alone decides.
     pub fn from_order(outcome: Outcome) -> Self {
         let senders = ReplicaSet::EMPTY;
-        let claims = vec![Claim { outcome: Arc::new(outcome), senders, producers: Vec::new() }];
+        let claims = smallvec![Claim { outcome, senders, producers: SmallVec::new() }];
         Self { claims, senders, is_believed: true, is_certified: true }
     }
 
@@ -42,15 +41,14 @@ impl Tally {
         is_own: bool,
         quorum: usize,
     ) -> Result<(), Contradiction> {
-        let index = self.claims.iter().position(|claim| *claim.outcome == outcome);
+        let index = self.claims.iter().position(|claim| claim.outcome == outcome);
         let is_repeated = index.is_some_and(|index| self.claims[index].senders.contains(sender));
         if !self.senders.insert(sender) && !is_repeated && !is_own {
             return Ok(());
         }
         let index = index.unwrap_or_else(|| {
-            let (senders, producers) = (ReplicaSet::EMPTY, Vec::with_capacity(quorum));
-            self.claims.reserve_exact(1);
-            self.claims.push(Claim { outcome: Arc::new(outcome), senders, producers });
+            let (senders, producers) = (ReplicaSet::EMPTY, SmallVec::new());
+            self.claims.push(Claim { outcome, senders, producers });
             self.claims.len() - 1
         });
         let claim = &mut self.claims[index];
@@ -71,12 +69,12 @@ impl Tally {
         Ok(())
     }
 
-    pub fn get_believed(&self) -> Option<&Arc<Outcome>> {
+    pub fn get_believed(&self) -> Option<&Outcome> {
         self.is_believed.then(|| &self.claims[0].outcome)
     }
 
     pub fn get_first_outcome(&self) -> Option<&Outcome> {
-        self.claims.first().map(|claim| claim.outcome.as_ref())
+        self.claims.first().map(|claim| &claim.outcome)
     }
 
     pub fn is_certified(&self) -> bool {

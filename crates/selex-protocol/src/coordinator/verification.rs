@@ -23,6 +23,13 @@ pub(crate) struct PlannedRequest {
     pub byte_count: usize,
 }
 
+/// What a request counts for in the limits on work and memory.
+#[derive(Clone, Copy)]
+pub(crate) struct Charge {
+    pub cost_us: u32,
+    pub byte_count: u32,
+}
+
 impl PlannedRequest {
     pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
         let digest = request.compute_digest();
@@ -43,6 +50,13 @@ impl PlannedRequest {
         match plan {
             Ok(plan) => Ok(Self { request, digest, plan, byte_count }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
+        }
+    }
+
+    pub fn get_charge(&self) -> Charge {
+        Charge {
+            cost_us: self.get_charged_cost_us() as u32,
+            byte_count: self.get_charged_bytes() as u32,
         }
     }
 

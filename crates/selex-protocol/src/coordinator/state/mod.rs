@@ -21,8 +21,8 @@ use selex_types::{
 use super::PlannedRequest;
 use crate::HashMap;
 pub(super) use registry::Registry;
-pub(super) use selector::Assignment;
 use selector::Balancer;
+pub(super) use selector::{Assignment, Inputs};
 use session::Disposition;
 
 /// A checkpoint is cut early after this many bytes of blocks.
@@ -169,7 +169,7 @@ impl ReplicatedState {
     }
 
     fn assign_request(&mut self, caller: Caller, plan: &Plan) -> Result<Assignment, Failure> {
-        let inputs: Vec<_> =
+        let inputs: Inputs =
             plan.accesses.iter().map(|access| self.find_version(access.object)).collect();
         let mut created_count = 0;
         for (access, _) in plan.accesses.iter().zip(&inputs).filter(|(_, input)| input.is_none()) {

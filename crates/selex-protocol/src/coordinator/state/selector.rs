@@ -8,6 +8,7 @@
 use selex_types::{
     BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Sequence,
 };
+use smallvec::SmallVec;
 
 /// The difference in load at which a read of a recently written object moves to another replica,
 /// which probably has most of the object's pages from an earlier fetch.
@@ -25,10 +26,12 @@ const MAX_CORRECTION_PERCENT: u64 = 40;
 /// The share of a block above which the tolerances grow.
 const REFERENCE_SHARE_US: u64 = 45_000;
 
+pub(crate) type Inputs = SmallVec<[Option<Sequence>; 3]>;
+
 #[derive(Debug)]
 pub(crate) struct Assignment {
     /// The version of each accessed object, or `None` if the request creates it.
-    pub inputs: Vec<Option<Sequence>>,
+    pub inputs: Inputs,
     /// Its ranking gives the substitutes.
     pub primary_bucket: BucketId,
     pub executors: ReplicaSet,
@@ -43,7 +46,7 @@ pub(super) fn select_executors(
     balancer: Balancer,
     sequence: Sequence,
     plan: &Plan,
-    inputs: Vec<Option<Sequence>>,
+    inputs: Inputs,
 ) -> Assignment {
     let (quorums, demoted) = (placement.quorums(), control.get_demoted());
     let accesses = plan.accesses.iter().zip(inputs.iter().copied());

@@ -8,3 +8,5 @@ pub mod worker;
 
 /// Hash tables with a fixed seed, so that a simulation's seed reproduces its run.
 pub(crate) type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// Hash tables whose keys a client chooses. Their seed is random, so they are never iterated over.
+pub(crate) type RandomHashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;

@@ -7,15 +7,15 @@
 //! until the whole backlog has drained, which takes many times as long as the stall that caused it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
-use std::ops::Bound;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use selex_types::{ClientId, Digest, ObjectId, Timestamp};
+use slab::Slab;
 use smallvec::SmallVec;
 
 use super::{ConnectionId, PlannedRequest};
-use crate::HashMap;
+use crate::RandomHashMap;
 
 /// Beyond this, only clients that hold less than an equal share are admitted.
 const POOL_BYTES: usize = 128 << 20;
@@ -56,6 +56,10 @@ pub(super) struct PooledRequest {
     tag: Tag,
     /// The request's cost divided by its client's weight.
     virtual_duration: u64,
+    lane: Lane,
+    /// The indexes of its neighbors in its lane.
+    previous: Option<usize>,
+    next: Option<usize>,
 }
 
 #[derive(Default)]
@@ -75,10 +79,12 @@ pub(super) enum Visit {
 
 #[derive(Default)]
 pub(super) struct Pool {
-    requests: HashMap<Digest, PooledRequest>,
-    lanes: BTreeMap<(Lane, Tag), Digest>,
-    heads: BTreeSet<(Tag, Lane, Digest)>,
-    clients: HashMap<ClientId, ClientUsage>,
+    requests: Slab<PooledRequest>,
+    indexes: RandomHashMap<Digest, usize>,
+    /// The indexes of the first and the last request of each lane.
+    heads: BTreeMap<Tag, usize>,
+    tails: RandomHashMap<Lane, usize>,
+    clients: RandomHashMap<ClientId, ClientUsage>,
     byte_count: usize,
     cost_us: u64,
     virtual_time: u64,
@@ -91,24 +97,24 @@ impl Pool {
     }
 
     pub fn get(&self, digest: Digest) -> Option<&PooledRequest> {
-        self.requests.get(&digest)
+        Some(&self.requests[*self.indexes.get(&digest)?])
     }
 
     pub fn get_mut(&mut self, digest: Digest) -> Option<&mut PooledRequest> {
-        self.requests.get_mut(&digest)
+        Some(&mut self.requests[*self.indexes.get(&digest)?])
     }
 
     pub fn contains(&self, digest: Digest) -> bool {
-        self.requests.contains_key(&digest)
+        self.indexes.contains_key(&digest)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PooledRequest> {
-        self.requests.values()
+        self.requests.iter().map(|(_, pooled)| pooled)
     }
 
     /// Returns when the request that is next in fair order arrived.
     pub fn get_next_arrival(&self) -> Option<Timestamp> {
-        self.heads.first().map(|(_, _, digest)| self.requests[digest].arrived_at)
+        self.heads.first_key_value().map(|(_, &index)| self.requests[index].arrived_at)
     }
 
     /// Adds a request that is not in the pool, unless its client's quota or the pool is full.
@@ -140,29 +146,36 @@ impl Pool {
         self.arrival_count += 1;
         let tag = (start, self.arrival_count);
         // A client's tags increase, so the request is last in its lane.
-        if self.find_next(lane, (0, 0)).is_none() {
-            self.heads.insert((tag, lane, digest));
+        let index = self.requests.vacant_key();
+        let previous = self.tails.insert(lane, index);
+        match previous {
+            Some(previous) => self.requests[previous].next = Some(index),
+            None => drop(self.heads.insert(tag, index)),
         }
-        self.lanes.insert((lane, tag), digest);
-        let (request, subscribers) = (Arc::new(request), Subscribers::default());
-        let pooled = PooledRequest { request, subscribers, arrived_at: now, tag, virtual_duration };
-        Some(self.requests.entry(digest).or_insert(pooled))
+        self.indexes.insert(digest, index);
+        self.requests.insert(PooledRequest {
+            request: Arc::new(request),
+            subscribers: Subscribers::default(),
+            arrived_at: now,
+            tag,
+            virtual_duration,
+            lane,
+            previous,
+            next: None,
+        });
+        Some(&mut self.requests[index])
     }
 
     pub fn remove(&mut self, digest: Digest) -> Option<PooledRequest> {
-        let pooled = self.requests.remove(&digest)?;
-        let lane = get_lane(&pooled.request);
-        self.lanes.remove(&(lane, pooled.tag));
-        if self.heads.remove(&(pooled.tag, lane, digest)) {
-            self.heads.extend(self.find_next(lane, pooled.tag));
-        }
+        let pooled = self.requests.remove(self.indexes.remove(&digest)?);
+        self.unlink_request(&pooled);
         // A request that passes its client's blocked lane has a late tag. A jump to that tag would
         // put other clients' next requests behind the whole lane.
         self.virtual_time =
             pooled.tag.0.clamp(self.virtual_time, self.virtual_time + pooled.virtual_duration);
         self.byte_count -= pooled.request.get_charged_bytes();
         self.cost_us -= pooled.request.get_charged_cost_us();
-        let usage = self.clients.entry(lane.0).or_default();
+        let usage = self.clients.entry(pooled.lane.0).or_default();
         usage.byte_count -= pooled.request.get_charged_bytes();
         usage.cost_us -= pooled.request.get_charged_cost_us();
         Some(pooled)
@@ -170,25 +183,40 @@ impl Pool {
 
     /// Offers requests to `visit` in fair order.
     pub fn visit_requests(&self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
-        let mut heads = self.heads.iter().copied().peekable();
+        let mut heads = self.heads.iter().map(|(&tag, &index)| (tag, index)).peekable();
         let mut successors = BinaryHeap::new();
         loop {
             let is_before_successors =
                 |head: &_| successors.peek().is_none_or(|Reverse(successor)| head < successor);
             let next = heads.next_if(is_before_successors).or_else(|| Some(successors.pop()?.0));
-            let Some((tag, lane, digest)) = next else { return };
-            match visit(&self.requests[&digest]) {
-                Visit::Included => successors.extend(self.find_next(lane, tag).map(Reverse)),
+            let Some((_, index)) = next else { return };
+            let pooled = &self.requests[index];
+            match visit(pooled) {
+                Visit::Included => successors.extend(self.find_next(pooled).map(Reverse)),
                 Visit::SkipLane => {}
                 Visit::Stop => return,
             }
         }
     }
 
-    fn find_next(&self, lane: Lane, after: Tag) -> Option<(Tag, Lane, Digest)> {
-        let mut later = self.lanes.range((Bound::Excluded((lane, after)), Bound::Unbounded));
-        let (&(next_lane, tag), &digest) = later.next()?;
-        (next_lane == lane).then_some((tag, lane, digest))
+    fn find_next(&self, pooled: &PooledRequest) -> Option<(Tag, usize)> {
+        pooled.next.map(|next| (self.requests[next].tag, next))
+    }
+
+    /// Closes the gap that `removed` has left in its lane.
+    fn unlink_request(&mut self, removed: &PooledRequest) {
+        match removed.previous {
+            Some(previous) => self.requests[previous].next = removed.next,
+            None => {
+                self.heads.remove(&removed.tag);
+                self.heads.extend(self.find_next(removed));
+            }
+        }
+        match (removed.previous, removed.next) {
+            (previous, Some(next)) => self.requests[next].previous = previous,
+            (Some(previous), None) => drop(self.tails.insert(removed.lane, previous)),
+            (None, None) => drop(self.tails.remove(&removed.lane)),
+        }
     }
 }
 

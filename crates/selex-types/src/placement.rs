@@ -22,7 +22,10 @@ pub fn get_bucket(object: ObjectId, bucket_count: u16) -> BucketId {
 pub struct Placement {
     quorums: Quorums,
     execution: ExecutionMode,
-    rankings: Vec<Vec<ReplicaId>>,
+    /// The rankings of all buckets, concatenated.
+    rankings: Vec<ReplicaId>,
+    /// The first f + 1 replicas of each ranking.
+    preferred: Vec<ReplicaSet>,
 }
 
 impl Placement {
@@ -37,8 +40,12 @@ impl Placement {
             ranking.rotate_left(bucket % quorums.replica_count);
             ranking
         };
-        let rankings = (0..parameters.bucket_count.into()).map(rank_replicas).collect();
-        Self { quorums, execution: parameters.execution, rankings }
+        let rankings: Vec<_> =
+            (0..parameters.bucket_count.into()).flat_map(rank_replicas).collect();
+        let select_preferred =
+            |ranking: &[ReplicaId]| ranking[..quorums.weak()].iter().copied().collect();
+        let preferred = rankings.chunks(quorums.replica_count).map(select_preferred).collect();
+        Self { quorums, execution: parameters.execution, rankings, preferred }
     }
 
     pub fn quorums(&self) -> Quorums {
@@ -46,7 +53,7 @@ impl Placement {
     }
 
     pub fn bucket_count(&self) -> u16 {
-        self.rankings.len() as u16
+        self.preferred.len() as u16
     }
 
     pub fn iter_buckets(&self) -> impl Iterator<Item = BucketId> + use<> {
@@ -63,7 +70,9 @@ impl Placement {
         bucket: BucketId,
         last: ReplicaSet,
     ) -> impl Iterator<Item = ReplicaId> + Clone + '_ {
-        let ranking = self.rankings[bucket.index()].iter().copied();
+        let replica_count = self.quorums.replica_count;
+        let ranking =
+            self.rankings[bucket.index() * replica_count..][..replica_count].iter().copied();
         let preferred = ranking.clone().filter(move |&replica| !last.contains(replica));
         preferred.chain(ranking.filter(move |&replica| last.contains(replica)))
     }
@@ -73,7 +82,17 @@ impl Placement {
         if bucket == BucketId::SHARED || self.execution == ExecutionMode::Full {
             return self.quorums.all();
         }
-        self.rank_replicas(bucket, demoted).take(self.quorums.weak()).collect()
+        self.select_highest_ranked(bucket, demoted)
+    }
+
+    /// Returns the first f + 1 of [`Self::rank_replicas`].
+    #[inline]
+    pub fn select_highest_ranked(&self, bucket: BucketId, last: ReplicaSet) -> ReplicaSet {
+        let preferred = self.preferred[bucket.index()];
+        if preferred.intersection(last).is_empty() {
+            return preferred;
+        }
+        self.rank_replicas(bucket, last).take(self.quorums.weak()).collect()
     }
 }
 

@@ -48,22 +48,18 @@ pub(super) fn select_executors(
     plan: &Plan,
     inputs: Inputs,
 ) -> Assignment {
-    let (quorums, demoted) = (placement.quorums(), control.get_demoted());
+    let (quorums, demoted) = (placement.quorums(), balancer.demoted);
     let accesses = plan.accesses.iter().zip(inputs.iter().copied());
     let accesses = accesses.filter(|(access, _)| !access.object.is_shared());
     // The most recently written object stands in for the busiest.
     let primary = accesses.clone().max_by_key(|(access, version)| (access.is_write(), *version));
     let primary_bucket =
         primary.map_or(BucketId::SHARED, |(access, _)| placement.get_bucket(access.object));
-    let maintainers: ReplicaSet =
-        placement.rank_replicas(primary_bucket, demoted).take(quorums.weak()).collect();
+    let maintainers = placement.select_highest_ranked(primary_bucket, demoted);
     let all_maintainers = accesses
-        .flat_map(|(access, _)| {
-            let bucket = placement.get_bucket(access.object);
-            placement.rank_replicas(bucket, demoted).take(quorums.weak())
-        })
-        .collect::<ReplicaSet>()
-        .union(maintainers);
+        .map(|(access, _)| placement.get_bucket(access.object))
+        .map(|bucket| placement.select_highest_ranked(bucket, demoted))
+        .fold(maintainers, ReplicaSet::union);
 
     let is_shared_write = plan.iter_writes().any(|object| object.is_shared());
     let executors = match control.parameters.execution {
@@ -104,6 +100,7 @@ fn spill_executors(
     let get_load =
         |replica: ReplicaId| (control.standings[replica.index()].excess_load_us, replica);
     while let Some((highest_us, busiest)) = executors.iter().map(get_load).max()
+        && highest_us > threshold_us
         && let Some((lowest_us, idlest)) = active.difference(executors).iter().map(get_load).min()
         && highest_us.saturating_sub(lowest_us) > threshold_us
     {
@@ -119,14 +116,15 @@ fn spill_executors(
 pub(super) struct Balancer {
     /// An average replica's part of the block's cost.
     share_us: u64,
+    demoted: ReplicaSet,
 }
 
 impl Balancer {
     /// Applies the proposer's corrections, for a block whose requests cost `block_cost_us`.
     pub fn new(control: &mut ControlState, corrections_us: &[i32], block_cost_us: u64) -> Self {
         let quorums = control.membership.quorums();
-        let balancer =
-            Self { share_us: block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64 };
+        let share_us = block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64;
+        let balancer = Self { share_us, demoted: control.get_demoted() };
         if block_cost_us > 0 {
             let limit_us = (balancer.share_us * MAX_CORRECTION_PERCENT / 100) as i64;
             // Only differences matter, so the offset keeps every addend positive.
@@ -144,7 +142,7 @@ impl Balancer {
 
     /// Adds to each active replica's load, and subtracts the new lowest load from all.
     fn add_loads(self, control: &mut ControlState, get_cost_us: impl Fn(ReplicaId) -> u64) {
-        let active = control.membership.quorums().all().difference(control.get_demoted());
+        let active = control.membership.quorums().all().difference(self.demoted);
         let mut lowest_us = u64::MAX;
         for replica in active.iter() {
             let load_us = &mut control.standings[replica.index()].excess_load_us;

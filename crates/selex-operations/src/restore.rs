@@ -67,7 +67,7 @@ fn list_clients(backup: &Backup) -> Result<Vec<(ClientId, ClientRecord)>> {
     let tables = tables.map_err(|error| OperationError::invalid_file(backup.path(), error))?;
     let evict_sessions = |(client, record): (ClientId, Arc<ClientRecord>)| {
         let mut record = Arc::unwrap_or_clone(record);
-        if let Some((last, _)) = std::mem::take(&mut record.sessions).pop_last() {
+        if let Some((last, _)) = std::mem::take(&mut record.sessions).iter().next_back() {
             record.session_floor = record.session_floor.max(SessionId(last.0.saturating_add(1)));
         }
         (client, record)

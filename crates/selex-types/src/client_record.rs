@@ -1,13 +1,14 @@
 //! The replicated state of one client: its registration and its sessions.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, PublicKey, RequestNumber, RequestResult, Sequence, SessionId, Timestamp};
+use crate::{
+    Digest, PublicKey, RequestNumber, RequestResult, Sequence, SessionId, SortedMap, Timestamp,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,7 +32,7 @@ pub struct ClientRecord {
     pub created_object_count: u64,
     /// No session with a lower identifier may be opened, so an evicted one never executes again.
     pub session_floor: SessionId,
-    pub sessions: BTreeMap<SessionId, Session>,
+    pub sessions: SortedMap<SessionId, Session>,
 }
 
 impl ClientRecord {
@@ -41,7 +42,7 @@ impl ClientRecord {
             is_revoked: false,
             created_object_count: 0,
             session_floor: SessionId(0),
-            sessions: BTreeMap::new(),
+            sessions: SortedMap::default(),
         }
     }
 }
@@ -52,7 +53,7 @@ pub struct Session {
     pub acknowledged: RequestNumber,
     /// The sum of [`RetainedReply::reserved_bytes`].
     pub reserved_bytes: u64,
-    pub replies: BTreeMap<RequestNumber, RetainedReply>,
+    pub replies: SortedMap<RequestNumber, RetainedReply>,
 }
 
 /// What a duplicate of an ordered request is answered with.

@@ -118,7 +118,7 @@ impl Ledger {
             weight: 1,
             object_quota: 100,
         });
-        client.sessions.insert(SessionId(5), Session::default());
+        client.sessions.get_or_insert_with(SessionId(5), Session::default);
         let sequence = Sequence(self.history.len() as u64);
         let (clients, entries) = ([(ClientId(1), client)], self.latest.values().copied());
         let tables = Snapshot::create_genesis(self.control.clone(), sequence, clients, entries);

@@ -1,6 +1,5 @@
 //! The registered clients, and the administrative commands that change them or the membership.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use selex_types::limits::{
@@ -11,28 +10,37 @@ use selex_types::{
     Height, Member, PublicKey, ReplicaId, get_client_partition,
 };
 
+use crate::RandomHashMap;
+
 pub(crate) struct Registry {
     /// Records are copied on write, so a cut shares those that do not change after it.
-    tables: Vec<ClientTable>,
-    changed_partitions: BTreeSet<usize>,
-    client_count: usize,
+    records: RandomHashMap<ClientId, Arc<ClientRecord>>,
+    partitions: Vec<Partition>,
     administrator_keys: Vec<PublicKey>,
+}
+
+struct Partition {
+    clients: Vec<ClientId>,
+    has_changed: bool,
 }
 
 impl Registry {
     pub fn new(tables: Vec<ClientTable>) -> Self {
+        let create_partition = |table: &ClientTable| Partition {
+            clients: table.keys().copied().collect(),
+            has_changed: false,
+        };
         let mut registry = Self {
-            tables,
-            changed_partitions: BTreeSet::new(),
-            client_count: 0,
+            partitions: tables.iter().map(create_partition).collect(),
+            records: tables.into_iter().flatten().collect(),
             administrator_keys: Vec::new(),
         };
-        registry.index_clients();
+        registry.index_administrators();
         registry
     }
 
     pub fn get_client_count(&self) -> usize {
-        self.client_count
+        self.records.len()
     }
 
     pub fn get_administrator_keys(&self) -> &[PublicKey] {
@@ -40,19 +48,21 @@ impl Registry {
     }
 
     pub fn get(&self, client: ClientId) -> Option<&ClientRecord> {
-        self.tables[get_client_partition(client)].get(&client).map(Arc::as_ref)
+        self.records.get(&client).map(Arc::as_ref)
     }
 
     pub(super) fn get_mut(&mut self, client: ClientId) -> Option<&mut ClientRecord> {
-        let partition = get_client_partition(client);
-        let record = self.tables[partition].get_mut(&client)?;
-        self.changed_partitions.insert(partition);
+        let record = self.records.get_mut(&client)?;
+        self.partitions[get_client_partition(client)].has_changed = true;
         Some(Arc::make_mut(record))
     }
 
     pub(super) fn take_changed_tables(&mut self) -> Vec<(usize, ClientTable)> {
-        let partitions = std::mem::take(&mut self.changed_partitions).into_iter();
-        partitions.map(|partition| (partition, self.tables[partition].clone())).collect()
+        let take_table = |(index, partition): (usize, &mut Partition)| {
+            let entries = partition.clients.iter().map(|&id| (id, self.records[&id].clone()));
+            std::mem::take(&mut partition.has_changed).then(|| (index, entries.collect()))
+        };
+        self.partitions.iter_mut().enumerate().filter_map(take_table).collect()
     }
 
     pub(super) fn charge_created_objects(
@@ -96,7 +106,7 @@ impl Registry {
                 schedule_replacement(control, height, *replica, member)?;
             }
         }
-        self.index_clients();
+        self.index_administrators();
         Ok(())
     }
 
@@ -108,22 +118,23 @@ impl Registry {
         if self.get(client).is_some() {
             return Err(format!("client {client} is already registered"));
         }
-        if self.client_count >= MAX_CLIENT_COUNT {
+        if self.records.len() >= MAX_CLIENT_COUNT {
             return Err(format!("the registry has its limit of {MAX_CLIENT_COUNT} clients"));
         }
         if !(1..=MAX_CLIENT_WEIGHT).contains(&profile.weight) {
             return Err(format!("weight {} is not from 1 to {MAX_CLIENT_WEIGHT}", profile.weight));
         }
         check_text_length("name", &profile.name)?;
-        let partition = get_client_partition(client);
-        self.tables[partition].insert(client, Arc::new(ClientRecord::new(profile.clone())));
-        self.changed_partitions.insert(partition);
+        self.records.insert(client, Arc::new(ClientRecord::new(profile.clone())));
+        let partition = &mut self.partitions[get_client_partition(client)];
+        partition.clients.push(client);
+        partition.has_changed = true;
         Ok(())
     }
 
-    fn index_clients(&mut self) {
-        let records = self.tables.iter().flat_map(ClientTable::values);
-        self.client_count = records.clone().count();
+    fn index_administrators(&mut self) {
+        let clients = self.partitions.iter().flat_map(|partition| &partition.clients);
+        let records = clients.map(|client| &self.records[client]);
         self.administrator_keys = records
             .filter(|record| record.profile.is_administrator && !record.is_revoked)
             .map(|record| record.profile.key)

@@ -33,7 +33,7 @@ pub(crate) enum Disposition {
 
 /// Classifies a request by its session alone.
 pub(crate) fn find_request(record: &ClientRecord, id: RequestId, digest: Digest) -> Disposition {
-    let Some(session) = record.sessions.get(&id.session) else {
+    let Some(session) = record.sessions.get(id.session) else {
         let is_expired = id.session < record.session_floor;
         return if is_expired {
             Disposition::Answered(Answer::SessionExpired)
@@ -41,7 +41,7 @@ pub(crate) fn find_request(record: &ClientRecord, id: RequestId, digest: Digest)
             Disposition::New
         };
     };
-    match session.replies.get(&id.number) {
+    match session.replies.get(id.number) {
         Some(reply) if reply.request_digest == digest => {
             Disposition::Duplicate(reply.sequence, reply.result.clone())
         }
@@ -80,7 +80,7 @@ pub(super) fn record_request(
     time: Timestamp,
 ) -> Result<ResultSlot, Disposition> {
     let body = &request.request.body;
-    let session = record.sessions.entry(body.id.session).or_default();
+    let session = record.sessions.get_or_insert_with(body.id.session, Session::default);
     session.last_used = time;
     release_replies(session, body.acknowledged);
     // The oldest request is exempt from the quota, because its reply lets the client free the rest.
@@ -106,15 +106,15 @@ pub(super) fn record_request(
     let result = ResultSlot::default();
     let request_digest = request.digest;
     let reply = RetainedReply { request_digest, sequence, reserved_bytes, result: result.clone() };
-    let session = record.sessions.entry(body.id.session).or_default();
+    let session = record.sessions.get_or_insert_with(body.id.session, Session::default);
     session.reserved_bytes += u64::from(reserved_bytes);
-    session.replies.insert(body.id.number, reply);
+    session.replies.get_or_insert_with(body.id.number, || reply);
     Ok(result)
 }
 
 /// Applies a [`Command::Acknowledge`](selex_types::Command::Acknowledge), and returns its answer.
 pub(super) fn record_acknowledgement(record: &mut ClientRecord, body: &RequestBody) -> Disposition {
-    if let Some(session) = record.sessions.get_mut(&body.id.session) {
+    if let Some(session) = record.sessions.get_mut(body.id.session) {
         release_replies(session, body.acknowledged);
     }
     Disposition::Answered(Answer::Acknowledged)
@@ -122,23 +122,21 @@ pub(super) fn record_acknowledgement(record: &mut ClientRecord, body: &RequestBo
 
 fn release_replies(session: &mut Session, acknowledged: RequestNumber) {
     session.acknowledged = session.acknowledged.max(acknowledged);
-    while let Some(reply) = session.replies.first_entry()
-        && *reply.key() < session.acknowledged
-    {
-        session.reserved_bytes -= u64::from(reply.remove().reserved_bytes);
+    while let Some(reply) = session.replies.pop_below(session.acknowledged) {
+        session.reserved_bytes -= u64::from(reply.reserved_bytes);
     }
 }
 
 fn sum_reserved_bytes(record: &ClientRecord) -> u64 {
-    record.sessions.values().map(|session| session.reserved_bytes).sum()
+    record.sessions.iter().map(|(_, session)| session.reserved_bytes).sum()
 }
 
 /// Evicts the least recently used session other than `current`, if it was last used by `used_by`.
 fn evict_session(record: &mut ClientRecord, current: SessionId, used_by: Timestamp) -> bool {
-    let sessions = record.sessions.iter().map(|(&id, session)| (session.last_used, id));
+    let sessions = record.sessions.iter().map(|(id, session)| (session.last_used, id));
     let oldest = sessions.filter(|&(last_used, id)| id != current && last_used <= used_by).min();
     let Some((_, id)) = oldest else { return false };
-    record.sessions.remove(&id);
+    record.sessions.remove(id);
     record.session_floor = record.session_floor.max(SessionId(id.0 + 1));
     true
 }

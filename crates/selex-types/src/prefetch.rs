@@ -1,0 +1,25 @@
+//! Hints that let the CPU overlap cache misses.
+
+const CACHE_LINE_BYTES: usize = 64;
+/// The CPU detects a longer sequential read by itself.
+const MAX_PREFETCHED_BYTES: usize = 512;
+
+/// Starts loading `value` into the CPU's cache, without waiting for it.
+#[inline]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let byte_count = size_of_val(value).min(MAX_PREFETCHED_BYTES);
+    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES).chain(byte_count.checked_sub(1)) {
+        prefetch_line(start.wrapping_add(offset));
+    }
+}
+
+#[inline]
+#[cfg_attr(target_arch = "x86_64", allow(unsafe_code))]
+fn prefetch_line(_address: *const i8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch has no visible effect at any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address);
+    }
+}

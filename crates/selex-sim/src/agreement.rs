@@ -149,7 +149,7 @@ impl Cluster {
         });
         match verdict.expect("a voter is running") {
             BlockVerdict::Valid { unverified } => {
-                unverified.iter().all(|request| self.clients.is_signed(request))
+                unverified.iter().all(|unverified| self.clients.is_signed(unverified.request()))
             }
             BlockVerdict::Abstain => false,
             BlockVerdict::Invalid(reason) => {

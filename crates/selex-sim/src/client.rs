@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_protocol::coordinator::{
-    ConnectionId, Input, InvalidRequest, VerifiedRequest, verify_requests,
+    ConnectionId, Input, InvalidRequest, UnverifiedRequest, VerifiedRequest, verify_requests,
 };
 use selex_types::{
     AdminCommand, Answer, ClientId, Command, Digest, Refusal, ReplicaId, ReplicaSet, Request,
@@ -148,8 +148,8 @@ impl Cluster {
         let (digest, now) = (request.compute_digest(), self.now());
         let clients = &mut self.clients;
         let handle = *clients.handles.entry(digest).or_insert_with(|| {
-            let verified =
-                verify_requests(CLUSTER, &DigestService, vec![request.clone()]).remove(0);
+            let verified = UnverifiedRequest::new(&DigestService, request.clone())
+                .and_then(|unverified| verify_requests(CLUSTER, vec![unverified]).remove(0));
             clients.submissions.push(Submission {
                 request,
                 sent_at: now,
@@ -224,7 +224,7 @@ impl Cluster {
             for delay in self.draw_arrivals() {
                 let input = match verified.clone() {
                     Ok(request) if attempt.is_multiple_of(2) => {
-                        Input::Submit { connection, request }
+                        Input::Submit(vec![(connection, request)])
                     }
                     Ok(_) => Input::Poll { connection, id, request_digest },
                     Err(invalid) => {

@@ -138,9 +138,8 @@ impl<'a> Replica<'a> {
     ) -> Vec<Action> {
         let (coordinator, now) = (&mut self.coordinator, START + STEP * step as u32);
         inputs.into_iter().for_each(|input| coordinator.handle_input(now, input));
-        for request in requests {
-            coordinator.handle_input(now, Input::Submit { connection: ConnectionId(1), request });
-        }
+        let submissions = requests.into_iter().map(|request| (ConnectionId(1), request));
+        coordinator.handle_input(now, Input::Submit(submissions.collect()));
         let get_block = || self.network.latest_block.lock().unwrap().clone().expect("a proposal");
         match step % STEPS_PER_BLOCK {
             0 if self.id == LEADER => {
@@ -198,8 +197,10 @@ impl<'a> Replica<'a> {
 /// Returns copies of `requests` that another thread has allocated, as in a replica's process.
 fn verify_on_other_thread(requests: &[Request]) -> Vec<VerifiedRequest> {
     let verify_batch = |batch: &[Request]| {
-        let copies = decode(&encode(batch)).expect("requests are decodable");
-        let results = verify_requests(CLUSTER, &PlanService, copies).into_iter();
+        let copies: Vec<Request> = decode(&encode(batch)).expect("requests are decodable");
+        let planned =
+            copies.into_iter().flat_map(|copy| UnverifiedRequest::new(&PlanService, copy));
+        let results = verify_requests(CLUSTER, planned.collect()).into_iter();
         results.map(|result| result.expect("the request is valid"))
     };
     let verify_all = || requests.chunks(VERIFICATION_BATCH_LENGTH).flat_map(verify_batch).collect();

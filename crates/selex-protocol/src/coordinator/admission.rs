@@ -15,7 +15,7 @@ use selex_types::{
 use super::ordering::PlannedBlock;
 use super::pool::Visit;
 use super::state::demotion::is_report_effective;
-use super::{AgreementCommand, BlockVerdict, Coordinator, PlannedRequest};
+use super::{AgreementCommand, BlockVerdict, Coordinator, PlannedRequest, UnverifiedRequest};
 use crate::HashMap;
 
 /// The uncertified work that keeps every executor busy, apart from the time that ordering takes.
@@ -229,9 +229,7 @@ impl Coordinator {
         }
         let unverified =
             planned.requests.iter().filter(|request| !self.pool.contains(request.digest));
-        BlockVerdict::Valid {
-            unverified: unverified.map(|request| request.request.clone()).collect(),
-        }
+        BlockVerdict::Valid { unverified: unverified.cloned().map(UnverifiedRequest).collect() }
     }
 
     /// Returns the cost of the uncertified work at which a proposer stops.

@@ -13,7 +13,19 @@ use super::{Action, Coordinator};
 const QUERY_OVERHEAD_BYTES: usize = 128;
 
 impl Coordinator {
-    pub(super) fn handle_receipt(&mut self, sender: ReplicaId, receipt: Receipt) {
+    pub(super) fn handle_receipts(&mut self, sender: ReplicaId, receipts: Vec<Receipt>) {
+        self.handle_in_groups(
+            receipts,
+            |this, group| {
+                this.prefetch_tallies(
+                    group.iter().map(|receipt| (receipt.sequence, &receipt.outcome)),
+                )
+            },
+            |this, receipt| this.handle_receipt(sender, receipt),
+        );
+    }
+
+    fn handle_receipt(&mut self, sender: ReplicaId, receipt: Receipt) {
         if receipt.sequence > self.state.position.sequence {
             return self.peers.buffer_receipt(sender, receipt);
         }
@@ -32,9 +44,9 @@ impl Coordinator {
     /// Counts the receipts that arrived before their requests' blocks.
     pub(super) fn apply_early_receipts(&mut self) {
         for peer in self.outbox.peers.iter() {
-            while let Some(receipt) = self.peers.pop_receipt(peer, self.state.position.sequence) {
-                self.handle_receipt(peer, receipt);
-            }
+            let pop_receipt = || self.peers.pop_receipt(peer, self.state.position.sequence);
+            let receipts = std::iter::from_fn(pop_receipt).collect();
+            self.handle_receipts(peer, receipts);
         }
     }
 

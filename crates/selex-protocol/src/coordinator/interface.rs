@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use selex_types::{
     Block, ClusterId, Digest, Height, Membership, Parameters, PeerMessage, Position, ReplicaId,
-    ReplicaSet, Request, RequestId, SecretKey, ServerMessage, StableCheckpoint, WorkerCommand,
-    WorkerEvent, WorkerId, WorkerInfo,
+    ReplicaSet, RequestId, SecretKey, ServerMessage, StableCheckpoint, WorkerCommand, WorkerEvent,
+    WorkerId, WorkerInfo,
 };
 
-use super::{Job, JobOutput, VerifiedRequest};
+use super::{Job, JobOutput, UnverifiedRequest, VerifiedRequest};
 
 /// How often the driver gives [`Input::Tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,10 +39,8 @@ pub struct ConnectionId(pub u64);
 #[derive(Debug)]
 pub enum Input {
     Tick,
-    Submit {
-        connection: ConnectionId,
-        request: VerifiedRequest,
-    },
+    /// A longer batch takes less time per request.
+    Submit(Vec<(ConnectionId, VerifiedRequest)>),
     Poll {
         connection: ConnectionId,
         id: RequestId,
@@ -120,7 +118,7 @@ pub enum AgreementCommand {
 #[derive(Debug)]
 pub enum BlockVerdict {
     /// Valid if [`super::are_requests_signed`] holds for `unverified`, which were not in the pool.
-    Valid { unverified: Vec<Request> },
+    Valid { unverified: Vec<UnverifiedRequest> },
     /// Every correct replica finds the block invalid.
     Invalid(String),
     /// This replica has too much unfinished work to vote for the block now.

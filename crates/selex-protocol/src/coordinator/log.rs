@@ -160,19 +160,6 @@ impl RequestLog {
         (sequence.0.checked_sub(self.first.0)? as usize).checked_add(self.discarded_count)
     }
 
-    /// Reads what counting a receipt reads. In this short loop the CPU overlaps the cache misses of
-    /// several requests, which it would otherwise take one by one.
-    pub fn prefetch_requests(&self, sequences: impl Iterator<Item = Sequence>) {
-        for stored in sequences.filter_map(|sequence| self.get(sequence)) {
-            let (request, outcome) = (&stored.request, stored.tally.get_first_outcome());
-            std::hint::black_box((
-                (request.digest, request.plan.accesses.first().map(|access| access.object)),
-                (stored.assignment.executors, stored.timing.expected),
-                outcome.and_then(|outcome| outcome.result.as_ref().ok()?.first().copied()),
-            ));
-        }
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = &StoredRequest> {
         self.chunks.iter().flatten().skip(self.discarded_count)
     }

@@ -29,6 +29,7 @@ mod ordering;
 mod outbox;
 mod peers;
 mod pool;
+mod prefetching;
 mod query;
 mod reporting;
 mod requests;
@@ -168,7 +169,7 @@ impl Coordinator {
         self.advance_clock(now);
         match input {
             Input::Tick => self.handle_tick(),
-            Input::Submit { connection, request } => self.handle_submit(connection, request.0),
+            Input::Submit(submissions) => self.handle_submissions(submissions),
             Input::Poll { connection, id, request_digest } => {
                 self.handle_poll(connection, id, request_digest);
             }
@@ -226,10 +227,7 @@ impl Coordinator {
         }
         match message {
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, heartbeat),
-            PeerMessage::Receipts(receipts) => {
-                self.log.prefetch_requests(receipts.iter().map(|receipt| receipt.sequence));
-                receipts.into_iter().for_each(|receipt| self.handle_receipt(sender, receipt));
-            }
+            PeerMessage::Receipts(receipts) => self.handle_receipts(sender, receipts),
             PeerMessage::ReceiptQuery(sequences) => self.handle_receipt_query(sender, sequences),
             PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote),
             PeerMessage::Report(report) => self.handle_report(sender, report),

@@ -20,7 +20,7 @@ pub(super) const MAX_HEIGHT_LAG: u64 = 32;
 const MAX_PLANNED_BLOCK_COUNT: usize = 16;
 
 /// A well-formed block payload.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct PlannedBlock {
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<Arc<PlannedRequest>>,
@@ -86,6 +86,7 @@ impl Coordinator {
         let planned = self.plan_block(&block).unwrap_or_default();
         // Its requests are in the CPU's cache now. At an eviction, each would cost a miss.
         self.planned_blocks.retain(|(_, cached)| !Arc::ptr_eq(cached, &planned));
+        let planned = Arc::unwrap_or_clone(planned);
         let demoted = self.state.control.get_demoted();
         let had_next_membership = self.state.control.next_membership.is_some();
         self.is_caught_up = !is_late;
@@ -96,16 +97,11 @@ impl Coordinator {
         self.handle_standing_changes(demoted);
         let cost_us = planned.requests.iter().map(|request| u64::from(request.plan.cost_us)).sum();
         self.state.correct_loads(&planned.load_corrections_us, cost_us);
-        for request in &planned.requests {
-            let subscribers = self.pool.remove(request.digest).map(|pooled| pooled.subscribers);
-            let subscribers = subscribers.unwrap_or_default();
-            match self.state.apply_request(request) {
-                Ok(ordered) => self.store_request(request.clone(), ordered, subscribers, is_late),
-                Err(disposition) => {
-                    self.answer_subscribers(request.digest, subscribers, disposition)
-                }
-            }
-        }
+        self.handle_in_groups(
+            planned.requests,
+            |this, group| this.prefetch_inputs(group.iter().map(Arc::as_ref)),
+            |this, request| this.apply_request(request, is_late),
+        );
         if !had_next_membership && let Some(next) = self.state.control.next_membership.clone() {
             self.outbox.send_to_agreement(AgreementCommand::ScheduleMembership(next));
         }
@@ -144,6 +140,15 @@ impl Coordinator {
             self.outbox.push(Action::Halt(format!(
                 "replica {replica} was replaced in epoch {epoch}; this key is no longer a member"
             )));
+        }
+    }
+
+    fn apply_request(&mut self, request: Arc<PlannedRequest>, is_late: bool) {
+        let subscribers = self.pool.remove(request.digest).map(|pooled| pooled.subscribers);
+        let subscribers = subscribers.unwrap_or_default();
+        match self.state.apply_request(&request) {
+            Ok(ordered) => self.store_request(request, ordered, subscribers, is_late),
+            Err(disposition) => self.answer_subscribers(request.digest, subscribers, disposition),
         }
     }
 

@@ -120,7 +120,7 @@ impl Pool {
     /// Adds a request that is not in the pool, unless its client's quota or the pool is full.
     pub fn insert(
         &mut self,
-        request: PlannedRequest,
+        request: Arc<PlannedRequest>,
         weight: u16,
         client_count: usize,
         now: Timestamp,
@@ -154,7 +154,7 @@ impl Pool {
         }
         self.indexes.insert(digest, index);
         self.requests.insert(PooledRequest {
-            request: Arc::new(request),
+            request,
             subscribers: Subscribers::default(),
             arrived_at: now,
             tag,

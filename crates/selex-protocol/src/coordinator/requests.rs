@@ -1,20 +1,49 @@
 //! Clients' submissions and polls, and the replies to them.
 
-use selex_types::{Answer, Digest, Refusal, Request, RequestId, ServerMessage};
+use std::sync::Arc;
+
+use selex_types::{Answer, Digest, Refusal, RequestId, ServerMessage, Timestamp};
 
 use super::pool::Subscribers;
 use super::state::session::{Disposition, classify_request, find_request};
-use super::{ConnectionId, Coordinator, PlannedRequest};
+use super::{ConnectionId, Coordinator, PlannedRequest, UnverifiedRequest, VerifiedRequest};
 
 impl Coordinator {
-    /// Returns whether `request` is pooled or was ordered, so that its signature is known to be valid.
-    pub fn has_request(&self, request: &Request) -> bool {
-        let (id, digest) = (request.body.id, request.compute_digest());
-        self.pool.contains(digest)
-            || matches!(self.find_request(id, digest), Disposition::Duplicate(..))
+    /// Returns the submitted requests whose signatures must be checked. One that is pooled or was
+    /// ordered needs no second check, and counts as a poll.
+    pub fn filter_new_requests(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        requests: Vec<UnverifiedRequest>,
+    ) -> Vec<UnverifiedRequest> {
+        self.advance_clock(now);
+        let mut new_requests = Vec::with_capacity(requests.len());
+        self.handle_in_groups(
+            requests,
+            |this, group| this.prefetch_sessions(group.iter().map(|request| &*request.0)),
+            |this, request| {
+                let (id, digest) = (request.0.request.body.id, request.0.digest);
+                if this.pool.contains(digest)
+                    || matches!(this.find_request(id, digest), Disposition::Duplicate(..))
+                {
+                    return this.handle_poll(connection, id, digest);
+                }
+                new_requests.push(request);
+            },
+        );
+        new_requests
     }
 
-    pub(super) fn handle_submit(&mut self, connection: ConnectionId, request: PlannedRequest) {
+    pub(super) fn handle_submissions(&mut self, submissions: Vec<(ConnectionId, VerifiedRequest)>) {
+        self.handle_in_groups(
+            submissions,
+            |this, group| this.prefetch_sessions(group.iter().map(|(_, request)| &*request.0)),
+            |this, (connection, request)| this.handle_submission(connection, request.0),
+        );
+    }
+
+    fn handle_submission(&mut self, connection: ConnectionId, request: Arc<PlannedRequest>) {
         let digest = request.digest;
         if let Some(pooled) = self.pool.get_mut(digest) {
             return pooled.subscribers.add(connection, false);

@@ -1,5 +1,7 @@
 //! The checks on a request that need no replicated state, so that any thread can run them.
 
+use std::sync::Arc;
+
 use selex_service::{Service, plan_request};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
@@ -69,9 +71,23 @@ impl PlannedRequest {
     }
 }
 
+/// A well-formed request whose signature is unchecked.
+#[derive(Clone, Debug)]
+pub struct UnverifiedRequest(pub(crate) Arc<PlannedRequest>);
+
+impl UnverifiedRequest {
+    pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
+        PlannedRequest::new(service, request).map(|planned| Self(Arc::new(planned)))
+    }
+
+    pub fn request(&self) -> &Request {
+        &self.0.request
+    }
+}
+
 /// A well-formed request that is signed by the key that it names.
 #[derive(Clone, Debug)]
-pub struct VerifiedRequest(pub(crate) PlannedRequest);
+pub struct VerifiedRequest(pub(crate) Arc<PlannedRequest>);
 
 /// A request that no correct replica ever orders.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -90,28 +106,25 @@ impl InvalidRequest {
 /// Returns one result per request, in order. A larger batch costs less per request.
 pub fn verify_requests(
     cluster: ClusterId,
-    service: &dyn Service,
-    requests: Vec<Request>,
+    requests: Vec<UnverifiedRequest>,
 ) -> Vec<Result<VerifiedRequest, InvalidRequest>> {
     let are_all_signed = are_requests_signed(cluster, &requests);
     if !are_all_signed && requests.len() > RECHECK_BATCH_LENGTH {
         let batches = requests.chunks(RECHECK_BATCH_LENGTH);
-        return batches
-            .flat_map(|batch| verify_requests(cluster, service, batch.to_vec()))
-            .collect();
+        return batches.flat_map(|batch| verify_requests(cluster, batch.to_vec())).collect();
     }
-    let verify_request = |request: Request| {
-        if !are_all_signed && !request.is_signed_by(cluster, request.body.key) {
+    let verify_request = |UnverifiedRequest(planned)| {
+        if !are_all_signed && !planned.request.is_signed_by(cluster, planned.request.body.key) {
             let reason = format!("the signature is not valid for its key in cluster {cluster}");
-            return Err(InvalidRequest { digest: request.compute_digest(), reason });
+            return Err(InvalidRequest { digest: planned.digest, reason });
         }
-        PlannedRequest::new(service, request).map(VerifiedRequest)
+        Ok(VerifiedRequest(planned))
     };
     requests.into_iter().map(verify_request).collect()
 }
 
 /// Returns whether every request is signed by the key that it names.
-pub fn are_requests_signed(cluster: ClusterId, requests: &[Request]) -> bool {
-    requests.is_empty()
-        || verify_batch(cluster, requests.iter().map(|request| (request, request.body.key)))
+pub fn are_requests_signed(cluster: ClusterId, requests: &[UnverifiedRequest]) -> bool {
+    let signed = requests.iter().map(UnverifiedRequest::request);
+    requests.is_empty() || verify_batch(cluster, signed.map(|request| (request, request.body.key)))
 }

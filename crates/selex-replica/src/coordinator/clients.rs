@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use selex_protocol::coordinator::ConnectionId;
+use selex_protocol::coordinator::{ConnectionId, UnverifiedRequest};
+use selex_service::Service;
 use selex_transport::{
     FrameReceiver, FrameSender, Limits, Listener, Priority, Purpose, TransportError,
 };
@@ -22,7 +23,7 @@ use selex_types::{
 };
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use super::events::{ClientEvent, ControlEvent, EventSender};
+use super::events::{ClientBatch, ClientEvent, ControlEvent, EventSender};
 
 const LIMITS: Limits = Limits::new(MAX_CLIENT_MESSAGE_BYTES, 16 << 20);
 /// The bounds on messages that are read but not yet handled.
@@ -97,6 +98,7 @@ impl ClientTable {
 
 pub(super) async fn accept_connections(
     mut listener: Listener,
+    service: Arc<dyn Service>,
     events: EventSender,
 ) -> anyhow::Result<ControlEvent> {
     let shared_budget = Arc::new(Semaphore::new(SHARED_BUDGET_BYTES));
@@ -113,7 +115,8 @@ pub(super) async fn accept_connections(
         let (invalid_request_count, close_signal) = Default::default();
         let client = ClientConnection { id, key, sender, invalid_request_count, close_signal };
         let budgets = [Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES)), shared_budget.clone()];
-        let reader = Reader { client: Arc::new(client), receiver, budgets, events: events.clone() };
+        let (service, events) = (service.clone(), events.clone());
+        let reader = Reader { client: Arc::new(client), receiver, budgets, service, events };
         tokio::spawn(reader.run());
     }
 }
@@ -122,6 +125,7 @@ struct Reader {
     client: Arc<ClientConnection>,
     receiver: FrameReceiver,
     budgets: [Arc<Semaphore>; 2],
+    service: Arc<dyn Service>,
     events: EventSender,
 }
 
@@ -139,13 +143,13 @@ impl Reader {
 
     async fn read_messages(&mut self) -> anyhow::Result<()> {
         loop {
-            let (messages, byte_count) = self.read_batch().await?;
+            let (batch, byte_count) = self.read_batch().await?;
             let permits = [
                 self.budgets[0].clone().acquire_many_owned(byte_count).await?,
                 self.budgets[1].clone().acquire_many_owned(byte_count).await?,
             ];
             let permit = ClientPermit { connection: self.client.clone(), _permits: permits };
-            self.events.send_client_event(ClientEvent::Messages { messages, permit });
+            self.events.send_client_event(ClientEvent::Messages { batch, permit });
             let invalid_count = self.client.invalid_request_count.swap(0, Ordering::Relaxed);
             if invalid_count > 0 {
                 let delay = INVALID_REQUEST_DELAY.saturating_mul(invalid_count);
@@ -155,19 +159,33 @@ impl Reader {
     }
 
     /// Waits for one message, and adds those that have already arrived.
-    async fn read_batch(&mut self) -> anyhow::Result<(Vec<ClientMessage>, u32)> {
-        let (mut messages, mut byte_count) = (Vec::new(), 0);
+    async fn read_batch(&mut self) -> anyhow::Result<(ClientBatch, u32)> {
+        let (mut batch, mut byte_count) = (ClientBatch::default(), 0);
         let mut next = Some(self.receiver.receive().await);
         while let Some(result) = next {
             let frame = self.check_frame(result)?;
             let message =
                 decode(&frame).inspect_err(|error| self.client.reject_frame(&frame, error));
-            messages.push(message?);
+            self.add_message(&mut batch, message?);
             byte_count += frame.len() + MESSAGE_OVERHEAD_BYTES;
             let has_capacity = byte_count < BATCH_BYTES;
             next = has_capacity.then(|| self.receiver.receive().now_or_never()).flatten();
         }
-        Ok((messages, byte_count as u32))
+        Ok((batch, byte_count as u32))
+    }
+
+    /// Hashes and plans a request here, so that the driver's thread only passes a pointer to it.
+    fn add_message(&self, batch: &mut ClientBatch, message: ClientMessage) {
+        match message {
+            ClientMessage::Submit(request) => {
+                match UnverifiedRequest::new(self.service.as_ref(), request) {
+                    Ok(request) => batch.requests.push(request),
+                    Err(invalid) => batch.invalid_requests.push(invalid),
+                }
+            }
+            ClientMessage::Poll { id, request_digest } => batch.polls.push((id, request_digest)),
+            ClientMessage::Query { query_id, query } => batch.queries.push((query_id, query)),
+        }
     }
 
     fn check_frame(&self, result: Result<Bytes, TransportError>) -> Result<Bytes, TransportError> {

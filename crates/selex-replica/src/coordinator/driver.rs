@@ -10,12 +10,13 @@ use std::task::{Context, Poll};
 
 use futures::StreamExt;
 use selex_protocol::coordinator::{Coordinator, Input, TICK_INTERVAL};
-use selex_types::{ClientMessage, QueryResponse, Request, ServerMessage, Timestamp};
+use selex_types::{QueryResponse, ServerMessage, Timestamp};
 use tokio::time::Interval;
 
 use super::clients::ClientPermit;
 use super::events::{
-    AgreementCall, ClientEvent, ControlEvent, Inbox, PeerEvent, WorkerLinkEvent, WorkerLinkId,
+    AgreementCall, ClientBatch, ClientEvent, ControlEvent, Inbox, PeerEvent, WorkerLinkEvent,
+    WorkerLinkId,
 };
 use super::outputs::Outputs;
 use super::verifier::{VerifiedBatch, Verifier};
@@ -245,10 +246,9 @@ impl Driver {
                     drop(self.outputs.clients.0.insert(client.id, client))
                 }
                 ClientEvent::Closed(connection) => drop(self.outputs.clients.0.remove(&connection)),
-                ClientEvent::Messages { messages, permit } => {
-                    message_count += messages.len();
-                    let permit = Arc::new(permit);
-                    messages.into_iter().for_each(|item| self.handle_client_message(item, &permit));
+                ClientEvent::Messages { batch, permit } => {
+                    message_count += batch.count_messages();
+                    self.handle_client_batch(batch, Arc::new(permit));
                 }
             }
         }
@@ -258,43 +258,37 @@ impl Driver {
         message_count
     }
 
-    fn handle_client_message(&mut self, message: ClientMessage, permit: &Arc<ClientPermit>) {
-        let connection = permit.connection.id;
-        match message {
-            ClientMessage::Submit(request) => self.handle_submission(request, permit),
-            ClientMessage::Poll { id, request_digest } => {
-                self.handle_input(Input::Poll { connection, id, request_digest });
-            }
-            ClientMessage::Query { query_id, query } => {
-                let key = permit.connection.key;
-                let mut response = self.coordinator.answer_query(self.now, key, query);
-                if let QueryResponse::Status(status) = &mut response {
-                    self.outputs.add_io_counters(&mut status.counters);
-                }
-                let message = ServerMessage::QueryResponse { query_id, response };
-                self.outputs.send_to_client(connection, message);
-            }
+    fn handle_client_batch(&mut self, batch: ClientBatch, permit: Arc<ClientPermit>) {
+        let (connection, key) = (permit.connection.id, permit.connection.key);
+        for request in self.coordinator.filter_new_requests(self.now, connection, batch.requests) {
+            count_request();
+            self.verifier.add_request(request, permit.clone());
         }
-    }
-
-    /// A request that the coordinator already has needs no second signature check.
-    fn handle_submission(&mut self, request: Request, permit: &Arc<ClientPermit>) {
-        if self.coordinator.has_request(&request) {
-            let (id, request_digest) = (request.body.id, request.compute_digest());
-            let connection = permit.connection.id;
-            return self.handle_input(Input::Poll { connection, id, request_digest });
+        for invalid in batch.invalid_requests {
+            self.outputs.send_to_client(connection, invalid.into_reply());
         }
-        count_request();
-        self.verifier.add_request(request, permit.clone());
+        for (id, request_digest) in batch.polls {
+            self.handle_input(Input::Poll { connection, id, request_digest });
+        }
+        for (query_id, query) in batch.queries {
+            let mut response = self.coordinator.answer_query(self.now, key, query);
+            if let QueryResponse::Status(status) = &mut response {
+                self.outputs.add_io_counters(&mut status.counters);
+            }
+            let message = ServerMessage::QueryResponse { query_id, response };
+            self.outputs.send_to_client(connection, message);
+        }
     }
 
     fn handle_verified_batch(&mut self, batch: VerifiedBatch) {
+        let mut submissions = Vec::with_capacity(batch.len());
         for (permit, result) in batch {
             let connection = permit.connection.id;
             match result {
-                Ok(request) => self.handle_input(Input::Submit { connection, request }),
+                Ok(request) => submissions.push((connection, request)),
                 Err(invalid) => self.outputs.send_to_client(connection, invalid.into_reply()),
             }
         }
+        self.handle_input(Input::Submit(submissions));
     }
 }

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selex_protocol::coordinator::{BlockVerdict, Input};
+use selex_protocol::coordinator::{BlockVerdict, Input, InvalidRequest, UnverifiedRequest};
 use selex_types::{
-    Block, ClientMessage, PeerMessage, ReplicaId, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
+    Block, Digest, PeerMessage, Query, ReplicaId, RequestId, WorkerCommand, WorkerEvent, WorkerId,
+    WorkerInfo,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -40,8 +41,24 @@ pub(super) struct PeerEvent {
 
 pub(super) enum ClientEvent {
     Opened(Arc<ClientConnection>),
-    Messages { messages: Vec<ClientMessage>, permit: ClientPermit },
+    Messages { batch: ClientBatch, permit: ClientPermit },
     Closed(ConnectionId),
+}
+
+/// Messages of one connection, by kind. No answer depends on the order between kinds.
+#[derive(Default)]
+pub(super) struct ClientBatch {
+    pub requests: Vec<UnverifiedRequest>,
+    pub invalid_requests: Vec<InvalidRequest>,
+    pub polls: Vec<(RequestId, Digest)>,
+    /// Each with its `query_id`.
+    pub queries: Vec<(u64, Query)>,
+}
+
+impl ClientBatch {
+    pub fn count_messages(&self) -> usize {
+        self.requests.len() + self.invalid_requests.len() + self.polls.len() + self.queries.len()
+    }
 }
 
 /// Distinguishes successive connections of one worker.

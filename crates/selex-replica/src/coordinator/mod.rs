@@ -100,8 +100,8 @@ async fn start_driver(
     let worker_timeout = Duration::from_millis(settings.worker_timeout_ms.into());
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
     tasks.spawn(peers::accept_connections(listeners.peer, mesh, acceptor));
-    tasks.spawn(clients::accept_connections(listeners.client, events.clone()));
-    let verifier = Verifier::new(cluster.id, service, thread_count)?;
+    tasks.spawn(clients::accept_connections(listeners.client, service, events.clone()));
+    let verifier = Verifier::new(cluster.id, thread_count)?;
     if let Some(server) = listeners.monitoring {
         server.start(process.faults.clone(), move || events.clone().request_report());
     }

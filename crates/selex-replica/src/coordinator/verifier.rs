@@ -12,10 +12,9 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use selex_protocol::coordinator::{
-    InvalidRequest, VerifiedRequest, are_requests_signed, verify_requests,
+    InvalidRequest, UnverifiedRequest, VerifiedRequest, are_requests_signed, verify_requests,
 };
-use selex_service::Service;
-use selex_types::{ClusterId, Request};
+use selex_types::ClusterId;
 use tokio::sync::oneshot;
 
 use super::clients::ClientPermit;
@@ -28,8 +27,7 @@ const MAX_PENDING_BATCHES_PER_THREAD: usize = 3;
 
 pub(super) struct Verifier {
     checker: SignatureChecker,
-    service: Arc<dyn Service>,
-    requests: Vec<Request>,
+    requests: Vec<UnverifiedRequest>,
     /// One per request.
     permits: Vec<Arc<ClientPermit>>,
     /// The batches that the driver has not yet taken, in the order of their arrival.
@@ -39,18 +37,14 @@ pub(super) struct Verifier {
 pub(super) type VerifiedBatch = Vec<(Arc<ClientPermit>, Result<VerifiedRequest, InvalidRequest>)>;
 
 impl Verifier {
-    pub fn new(
-        cluster: ClusterId,
-        service: Arc<dyn Service>,
-        protocol_thread_count: u16,
-    ) -> anyhow::Result<Self> {
+    pub fn new(cluster: ClusterId, protocol_thread_count: u16) -> anyhow::Result<Self> {
         let pool = ThreadPoolBuilder::new()
             .thread_name(|index| format!("verify-{index}"))
             .num_threads(protocol_thread_count.div_ceil(2).into())
             .build()?;
         let checker = SignatureChecker { cluster, pool: Arc::new(pool) };
         let (requests, permits, pending) = Default::default();
-        Ok(Self { checker, service, requests, permits, pending })
+        Ok(Self { checker, requests, permits, pending })
     }
 
     pub fn get_checker(&self) -> SignatureChecker {
@@ -67,7 +61,7 @@ impl Verifier {
             >= MAX_PENDING_BATCHES_PER_THREAD * self.checker.pool.current_num_threads()
     }
 
-    pub fn add_request(&mut self, request: Request, permit: Arc<ClientPermit>) {
+    pub fn add_request(&mut self, request: UnverifiedRequest, permit: Arc<ClientPermit>) {
         self.requests.push(request);
         self.permits.push(permit);
         if self.requests.len() >= BATCH_LENGTH {
@@ -80,10 +74,10 @@ impl Verifier {
         if self.is_empty() {
             return;
         }
-        let (cluster, service) = (self.checker.cluster, self.service.clone());
+        let cluster = self.checker.cluster;
         let (requests, permits) = (take(&mut self.requests), take(&mut self.permits));
         self.pending.push_back(self.checker.run_check(requests.len(), move || {
-            permits.into_iter().zip(verify_requests(cluster, service.as_ref(), requests)).collect()
+            permits.into_iter().zip(verify_requests(cluster, requests)).collect()
         }));
     }
 }
@@ -96,9 +90,9 @@ pub(super) struct SignatureChecker {
 
 impl SignatureChecker {
     /// Checks the requests of a proposed block that this replica had not received.
-    pub async fn are_requests_signed(self, requests: Vec<Request>) -> bool {
+    pub async fn are_requests_signed(self, requests: Vec<UnverifiedRequest>) -> bool {
         let cluster = self.cluster;
-        let check_batch = |batch: Vec<Request>| {
+        let check_batch = |batch: Vec<UnverifiedRequest>| {
             self.run_check(batch.len(), move || are_requests_signed(cluster, &batch))
         };
         let batches = futures::stream::iter(requests).chunks(BATCH_LENGTH);

@@ -225,7 +225,7 @@ impl NodeEvent {
         use selex_protocol::worker::Input::Message;
         matches!(
             self,
-            Self::Input(Input::Peer { .. } | Input::Submit { .. } | Input::Poll { .. })
+            Self::Input(Input::Peer { .. } | Input::Submit(_) | Input::Poll { .. })
                 | Self::Worker { step: WorkerStep::Input(Message { .. }), .. }
         )
     }

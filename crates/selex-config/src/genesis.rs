@@ -1,6 +1,6 @@
 //! The public file from which each machine loads its own share of the initial state.
 
-use selex_types::{ClientId, ClientProfile, WorkerId};
+use selex_types::{ClientId, ClientProfile, ClientRecord, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::file::ConfigFile;
@@ -26,7 +26,25 @@ pub struct InitialWorker {
 #[serde(deny_unknown_fields)]
 pub struct InitialClient {
     pub id: ClientId,
+    #[serde(default)]
+    pub is_revoked: bool,
+    /// The objects that already count against the client's quota.
+    #[serde(default)]
+    pub created_object_count: u64,
     pub profile: ClientProfile,
+}
+
+impl InitialClient {
+    /// Leaves out the sessions of `record`.
+    pub fn from_record(id: ClientId, record: &ClientRecord) -> Self {
+        let ClientRecord { is_revoked, created_object_count, .. } = *record;
+        Self { id, is_revoked, created_object_count, profile: record.profile.clone() }
+    }
+
+    pub fn into_record(self) -> ClientRecord {
+        let Self { id: _, is_revoked, created_object_count, profile } = self;
+        ClientRecord { is_revoked, created_object_count, ..ClientRecord::new(profile) }
+    }
 }
 
 impl ConfigFile for GenesisConfig {}

@@ -8,7 +8,7 @@ use selex_bench::{generate_state, load_state_generator};
 use selex_config::ProcessId;
 use selex_operations::load_backup;
 use selex_replica::StateLoader;
-use selex_types::{ClientRecord, ReplicaId, Sequence, WorkerId};
+use selex_types::{ReplicaId, Sequence, WorkerId};
 
 use super::restore::SourceArgument;
 use crate::connection::ClusterArgument;
@@ -56,8 +56,7 @@ pub fn run_command(
             Some(path) => import_objects(open_import(&path)?, &loader, directory.path())?,
             None => generate_state(&loader, &load_state_generator(&directory)?)?,
         }
-        let clients = genesis.clients.iter();
-        let clients = clients.map(|client| (client.id, ClientRecord::new(client.profile.clone())));
+        let clients = genesis.clients.into_iter().map(|client| (client.id, client.into_record()));
         loader.finish(Sequence(0), clients)?
     };
     println!("Loaded {process} in {:.1?}.", started_at.elapsed());

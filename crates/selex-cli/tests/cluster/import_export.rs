@@ -80,6 +80,9 @@ fn failed_import_or_export_leaves_nothing() {
 #[test]
 fn machines_of_a_host_list_load_their_shares_from_the_files() {
     let workspace = create_workspace(SAMPLE_DIRECTORY);
+    let clients = "client,name,roles,weight,object_quota,created_object_count,is_revoked\n\
+                   100,firm-100,1,1,5,5,false\n101,former,1,1,5,2,true\n";
+    fs::write(workspace.get_path("input/clients.csv"), clients).unwrap();
     let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\n".repeat(4);
     let host_list = format!("[defaults]\nfirst_port = {}\n{replicas}", allocate_ports(16).unwrap());
     fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
@@ -90,4 +93,8 @@ fn machines_of_a_host_list_load_their_shares_from_the_files() {
     let _cluster = workspace.start_cluster();
     let reply = workspace.call_operation("--as firm-100 get_margin 2");
     assert_eq!(reply["margin"]["requirement"], 5_000 * 402 * 16 / 100);
+    workspace.assert_error("call --as firm-100 open_portfolio 40", "quota");
+    workspace.run_command("export --output output");
+    let clients = &read_csv_files(&workspace.get_path("output"))["clients.csv"];
+    assert!(clients.contains("\n101,former,1,1,5,2,false,true\n"), "{clients}");
 }

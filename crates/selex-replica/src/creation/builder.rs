@@ -88,8 +88,7 @@ impl ClusterBuilder {
         directory.write_client_keys(self.client_keys.iter().map(|(name, key)| (&name[..], key)))?;
         if !self.is_local {
             let clients = self.clients.iter();
-            let clients =
-                clients.map(|(&id, record)| InitialClient { id, profile: record.profile.clone() });
+            let clients = clients.map(|(&id, record)| InitialClient::from_record(id, record));
             directory.save_genesis(&GenesisConfig {
                 workers: self.workers,
                 clients: clients.collect(),

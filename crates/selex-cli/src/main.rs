@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 mod connection;
 mod import;
+mod output;
 mod progress;
 mod runtime;
 mod topology;

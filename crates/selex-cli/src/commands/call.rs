@@ -1,9 +1,12 @@
 //! `selex call`: sends one request of the margin service, and prints the accepted reply.
 
+use std::fmt::Display;
+
 use selex_margin::{Operation, PriceUpdate, Reply};
 use serde_json::Value;
 
 use crate::connection::{CallerArguments, ClusterArgument};
+use crate::output::print_line;
 use crate::runtime::block_on;
 
 /// Without --as or --key-file, it calls as `clearing-house-0`, or as `prices` for update_prices.
@@ -141,26 +144,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let accepted = connection.client.call(&identity, operation.encode()).await?;
         let reply = Reply::decode(&accepted.reply)?;
         if arguments.json {
-            println!("{}", serde_json::to_string(&reply)?);
+            print_line(serde_json::to_string(&reply)?)
         } else {
-            print_value("", &serde_json::to_value(reply)?);
+            print_value("", &serde_json::to_value(reply)?)
         }
-        Ok(())
     })
 }
 
 /// Prints one line per field, and one per element of a list.
-fn print_value(name: &str, value: &Value) {
+fn print_value(name: &str, value: &Value) -> anyhow::Result<()> {
+    let print_row = |value: &dyn Display| print_line(format_args!("{name:32}{value}"));
     match value {
-        Value::Object(fields) => {
-            for (key, field) in fields {
-                print_value(format!("{name}.{key}").trim_start_matches('.'), field);
-            }
-        }
-        Value::Array(elements) => {
-            elements.iter().for_each(|element| println!("{name:32}{element}"))
-        }
-        Value::String(text) => println!("{name:32}{text}"),
-        _ => println!("{name:32}{value}"),
+        Value::Object(fields) => fields.iter().try_for_each(|(key, field)| {
+            print_value(format!("{name}.{key}").trim_start_matches('.'), field)
+        }),
+        Value::Array(elements) => elements.iter().try_for_each(|element| print_row(element)),
+        Value::String(text) => print_row(text),
+        _ => print_row(value),
     }
 }

@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use indicatif::ProgressBar;
 use selex_bench::Share;
 use selex_checker::{CheckOptions, Shard, check_histories};
+
+use crate::output::print_line;
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,16 +47,18 @@ pub fn run_command(Arguments { histories, json, check }: Arguments) -> anyhow::R
     let options = check.to_options();
     let report = with_progress_bar(|progress| check_histories(&histories, &options, progress))?;
     if json {
-        println!("{}", serde_json::to_string_pretty(&report)?);
+        print_line(serde_json::to_string_pretty(&report)?)?;
     } else {
-        report.violations.iter().for_each(|violation| println!("violation: {violation}"));
-        println!(
+        for violation in &report.violations {
+            print_line(format_args!("violation: {violation}"))?;
+        }
+        print_line(format_args!(
             "{} replies, {} duplicates and {} final objects checked: {} violations",
             report.checked_count,
             report.duplicate_count,
             report.checked_object_count,
             report.violation_count
-        );
+        ))?;
     }
     ensure!(report.violation_count == 0, "the history has {} violations", report.violation_count);
     ensure!(
@@ -68,11 +72,6 @@ pub fn run_command(Arguments { histories, json, check }: Arguments) -> anyhow::R
 
 /// Calls `check` with a function that shows how many of how many requests are done.
 pub fn with_progress_bar<T>(check: impl FnOnce(&dyn Fn(u64, u64)) -> T) -> T {
-    let bar = ProgressBar::no_length();
-    let result = check(&|done_count, total_count| {
-        bar.set_length(total_count);
-        bar.set_position(done_count);
-    });
-    bar.finish_and_clear();
-    result
+    let progress = Progress::new("requests");
+    check(&|done_count, total_count| progress.set_counts(done_count, total_count))
 }

@@ -8,6 +8,7 @@ use selex_client::{ClusterStatus, ReplicaReport};
 use selex_types::{Height, Timestamp};
 
 use crate::connection::{ClusterArgument, Connection};
+use crate::output::print_line;
 use crate::runtime::block_on;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,9 +40,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let connection = Connection::open(arguments.cluster.get_directory(), QUERY_TIMEOUT)?;
         let status = connection.client.get_cluster_status(QUERY_TIMEOUT).await;
         if arguments.json {
-            println!("{}", serde_json::to_string_pretty(&status)?);
+            print_line(serde_json::to_string_pretty(&status)?)?;
         } else {
-            print_status(&status);
+            print_status(&status)?;
         }
         let required_count = connection.cluster.membership.quorums().strong();
         ensure!(
@@ -52,24 +53,26 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-fn print_status(status: &ClusterStatus) {
+fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     let mut table = Table::new();
     table.load_preset(presets::NOTHING).set_header(COLUMN_NAMES);
     table.add_rows(status.replicas.iter().map(format_row));
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-    println!("{}\n", table.trim_fmt());
+    print_line(table.trim_fmt() + "\n")?;
     for error in status.replicas.iter().filter_map(|report| report.error.as_ref()) {
-        println!("{error}");
+        print_line(error)?;
     }
     if status.stable_height > Height(0) {
         let (age, sequence) =
             (Timestamp::now().duration_since(status.stable_time), status.stable_sequence);
-        println!("The stable checkpoint covers {sequence} requests, and is {age:.1?} old.");
+        print_line(format_args!(
+            "The stable checkpoint covers {sequence} requests, and is {age:.1?} old."
+        ))?;
     }
-    println!(
+    print_line(format_args!(
         "Epoch {}. Faulty replicas: {}. Further faults tolerated: {} of {}.",
         status.epoch, status.faulty_count, status.tolerated_fault_count, status.max_fault_count
-    );
+    ))
 }
 
 fn format_row(report: &ReplicaReport) -> Vec<String> {

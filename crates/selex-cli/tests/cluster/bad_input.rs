@@ -110,3 +110,18 @@ async fn bad_requests_are_rejected_without_being_ordered() {
     workspace.assert_error("call get_margin 999999", "does not exist");
     processes.check_processes().unwrap();
 }
+
+#[test]
+fn closed_standard_output_changes_no_exit_status() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let get_exit_code = |arguments| {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        workspace.create_command(arguments).stdout(writer).status().unwrap().code()
+    };
+    assert_eq!(get_exit_code("status"), Some(1));
+    let _cluster = workspace.start_cluster();
+    for arguments in ["status", "status --json", "call --timeout 60 get_positions 0"] {
+        assert_eq!(get_exit_code(arguments), Some(0), "selex {arguments}");
+    }
+}

@@ -55,7 +55,7 @@ fn add_objects(
     let total_count = backup.checkpoint().snapshot.iter_objects().count() as u64;
     let done_count = AtomicU64::new(0);
     backup.read_objects(|entry, object| {
-        report_progress(done_count.fetch_add(1, Ordering::Relaxed), total_count);
+        report_progress(done_count.fetch_add(1, Ordering::Relaxed) + 1, total_count);
         Ok(loader.add_object(entry.object, entry.version, &object)?)
     })
 }

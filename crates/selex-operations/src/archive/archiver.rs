@@ -1,10 +1,11 @@
 //! Follows a cluster's history, and appends a file whenever a checkpoint certifies more of it.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use selex_config::ClusterDirectory;
+use selex_filesystem::{DEFAULT_MODE, lock_directory};
 use selex_types::limits::{MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES};
 use selex_types::{Query, QueryResponse, ReplicaId, Sequence, get_encoded_length};
 use tempfile::TempPath;
@@ -55,9 +56,10 @@ pub struct Archiver {
 impl Archiver {
     /// Resumes the archive in `directory`, or starts one at the cluster's current checkpoint.
     pub async fn open(cluster: &RemoteCluster, directory: &Path) -> Result<Self> {
-        fs::create_dir_all(directory).map_err(OperationError::from_io("create", directory))?;
-        let handle = File::open(directory).map_err(OperationError::from_io("open", directory))?;
-        handle.try_lock().map_err(|_| OperationError::ArchiveLocked { path: directory.into() })?;
+        let handle = lock_directory(directory, DEFAULT_MODE).map_err(|error| match error {
+            TryLockError::WouldBlock => OperationError::ArchiveLocked { path: directory.into() },
+            TryLockError::Error(cause) => OperationError::from_io("open", directory)(cause),
+        })?;
         for path in list_files(directory, TEMPORARY_EXTENSION)? {
             fs::remove_file(&path).map_err(OperationError::from_io("remove", &path))?;
         }

@@ -50,3 +50,29 @@ disk. `O_DIRECT` was not tried: it needs aligned buffers, and a second write pat
 
 Export and backup did not change. At 4 GB both are near the rate of `dd` through the page cache, and slower than the
 earlier runs above, which had four replicas or kept the replicas' data in memory. Evicting their output might help too.
+
+## Peak memory
+
+The peak grew from 753 MiB at 400 MB to 1,027 MiB at 4 GB. Samples of the resident size showed three steps at 4 GB: 575 MiB
+at once for the sort, a climb to 869 MiB while objects were written, and 1,049 MiB in the last second. Most of it was
+freed memory that the allocator kept, and the climb depended on the number of threads:
+
+| Change, by itself; one run each on a busy machine | 400 MB | 1.2 GB |
+|---|---|---|
+| None | 661 MiB | 743 MiB |
+| `MIMALLOC_PURGE_DELAY=0`; rejected, as system time doubled at 1.2 GB | 386 MiB | 415 MiB |
+| No huge pages | 549 MiB | 684 MiB |
+| Objects written by 8 threads instead of 32 | 546 MiB | 588 MiB |
+
+The import now uses 8 threads for objects, and chunks of 4 MiB instead of 8, which saves about 140 MiB more. Each run's
+buffer is halved too, so the merge still takes 0.2% of the file's size. The versions alternated on a quiet machine, with
+newly generated files:
+
+| Version | 400 MB, three runs | 4 GB, one run |
+|---|---|---|
+| Before | 1.44, 1.54, 1.50 s; 721, 763, 681 MiB | 17.2 s; 1,049 MiB |
+| **After** | 1.73, 1.66, 1.52 s; 444, 404, 430 MiB | 19.4 s; 558 MiB |
+
+So it is about 10% slower, which a one-time command can afford. On a busy machine the difference was below the noise. At
+4 GB the size now stays between 442 and 460 MiB until the last second. That last step is probably the ten stores encoding
+their journal frames at once; I did not confirm it.

@@ -35,7 +35,7 @@ impl ImportedClient {
 pub(super) struct Registry(BTreeMap<ClientId, ImportedClient>);
 
 impl Registry {
-    pub fn read(directory: &Path, warnings: &mut Vec<String>) -> Result<Self, CsvError> {
+    pub fn read_clients(directory: &Path, warnings: &mut Vec<String>) -> Result<Self, CsvError> {
         let mut registry = Self(BTreeMap::new());
         if let Some(mut table) = Table::open_optional(directory, &CLIENTS, warnings)? {
             table.read_rows(|cells| registry.add_client(cells[0], parse_client(cells)?))?;

@@ -36,7 +36,7 @@ impl Import {
         }
         let mut warnings = Vec::new();
         let market = market::read_market(directory, &mut warnings)?;
-        let mut registry = clients::Registry::read(directory, &mut warnings)?;
+        let mut registry = clients::Registry::read_clients(directory, &mut warnings)?;
         let mut summaries = HashMap::new();
         let mut portfolios = Table::open(directory, &PORTFOLIOS, &mut warnings)?;
         portfolios.read_rows(|[portfolio, owner, collateral]| {

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use selex_margin::limits::MAX_LOT_COUNT;
 use selex_margin::{Lot, MarketData, Portfolio, PortfolioSummary};
@@ -25,7 +26,9 @@ use crate::table::{Cell, Chunk, Layout, RowError, Table};
 
 /// It bounds the memory of the sort.
 const PARALLEL_CHUNK_COUNT: usize = 16;
-const RUN_BUFFER_BYTES: usize = 16 << 10;
+const RUN_BUFFER_BYTES: usize = 8 << 10;
+/// More threads than these outrun the disk, and each keeps memory of its own.
+const ENCODING_THREAD_COUNT: usize = 8;
 
 /// One portfolio's lots within one run. They stay encoded until a parallel step needs them.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -162,7 +165,7 @@ pub struct SortedPortfolios {
 }
 
 impl SortedPortfolios {
-    /// Calls `handle_portfolio` for each portfolio, on all threads.
+    /// Calls `handle_portfolio` for each portfolio, on several threads.
     pub fn read_portfolios<E: From<CsvError> + Send>(
         mut self,
         handle_portfolio: impl Fn(u64, Portfolio) -> Result<(), E> + Sync,
@@ -172,13 +175,16 @@ impl SortedPortfolios {
             let (portfolio, summary) = self.summaries.pop()?;
             Some(self.merge_groups(portfolio).map(|group| (portfolio, summary, group)))
         });
-        merged.par_bridge().try_for_each(|result| {
+        let handle_group = |result: Result<(_, _, Group), CsvError>| {
             let (portfolio, summary, group) = result?;
             let mut bytes = &group.encoded_lots[..];
             let lots = (0..group.lot_count).map(|_| Lot::deserialize(&mut bytes));
             let lots = lots.collect::<io::Result<_>>().map_err(CsvError::for_io(&path))?;
             handle_portfolio(portfolio, Portfolio { summary, lots })
-        })
+        };
+        let threads = ThreadPoolBuilder::new().num_threads(ENCODING_THREAD_COUNT).build();
+        let threads = threads.map_err(CsvError::from)?;
+        threads.install(|| merged.par_bridge().try_for_each(handle_group))
     }
 
     fn merge_groups(&mut self, portfolio: u64) -> Result<Group, CsvError> {

@@ -11,7 +11,7 @@ use crate::CsvError;
 use crate::schema::Schema;
 
 /// Also the longest row.
-const CHUNK_BYTES: usize = 8 << 20;
+const CHUNK_BYTES: usize = 4 << 20;
 
 pub(crate) struct ChunkReader {
     file: DecodeReaderBytes<File, Vec<u8>>,

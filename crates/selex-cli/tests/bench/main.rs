@@ -17,14 +17,18 @@ use serde_json::Value;
 const SMALL_WORKLOAD: &str = include_str!("small.toml");
 /// Time for generators to connect before their common start.
 const GENERATOR_START_DELAY_S: u64 = 6;
+/// With this many cores, the clusters of all tests run at the same time.
+const CONCURRENT_CORE_COUNT: usize = 24;
 
-/// Returns a workspace with `workload.toml`, and a lock that keeps other tests' clusters off the cores.
-fn create_workspace(faults: &str) -> (Workspace, MutexGuard<'static, ()>) {
+/// Returns a workspace with `workload.toml`. On a small machine it also returns a lock that keeps
+/// other tests' clusters off the cores.
+fn create_workspace(faults: &str) -> (Workspace, Option<MutexGuard<'static, ()>>) {
     static CORES: Mutex<()> = Mutex::new(());
     let workspace = Workspace::new();
     fs::write(workspace.get_path("workload.toml"), format!("{SMALL_WORKLOAD}{faults}")).unwrap();
     fs::create_dir(workspace.get_path("work")).unwrap();
-    (workspace, CORES.lock().unwrap_or_else(PoisonError::into_inner))
+    let is_small = std::thread::available_parallelism().unwrap().get() < CONCURRENT_CORE_COUNT;
+    (workspace, is_small.then(|| CORES.lock().unwrap_or_else(PoisonError::into_inner)))
 }
 
 fn format_fault(kind: InjectedFault, replicas: &str, at_s: f64, duration_s: f64) -> String {

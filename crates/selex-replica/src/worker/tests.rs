@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_faults::Faults;
-use selex_service::ObjectView;
+use selex_testing::IncrementService;
 use selex_transport::{Limits, Priority, Purpose, TransportError};
 use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
 use selex_types::*;
@@ -15,26 +15,6 @@ use super::*;
 
 const OBJECT_BYTES: usize = 200_000;
 const CLUSTER: ClusterId = ClusterId([1; 16]);
-
-/// Sets the first byte of an object of [`OBJECT_BYTES`].
-struct MarkService;
-
-impl Service for MarkService {
-    fn plan(&self, _: &[u8]) -> Result<Plan, String> {
-        Err("tasks come with their plans".into())
-    }
-
-    fn execute(
-        &self,
-        _: &selex_service::Context,
-        _: &[u8],
-        objects: &mut [ObjectView],
-    ) -> Result<Vec<u8>, String> {
-        objects[0].resize(OBJECT_BYTES);
-        objects[0].write_at(0, &[1]);
-        Ok(Vec::new())
-    }
-}
 
 struct TestWorker {
     info: WorkerInfo,
@@ -58,7 +38,7 @@ impl TestWorker {
                 ..WorkerSettings::default()
             },
             store_directory,
-            service_factory: |_| Ok(Arc::new(MarkService)),
+            service_factory: |_| Ok(Arc::new(IncrementService { object_bytes: OBJECT_BYTES })),
             faults: faults.clone(),
         };
         let mut driver = WorkerDriver::open(options).await.unwrap();

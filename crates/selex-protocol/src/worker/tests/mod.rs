@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_service::{ObjectView, Service};
+use selex_testing::IncrementService;
 use selex_types::limits::PAGE_BYTES;
 use selex_types::*;
 
@@ -17,28 +17,6 @@ use super::*;
 
 const CACHE_BYTES: u64 = 1 << 20;
 const REPAIR_BYTES_PER_SECOND: u64 = 10 << 20;
-
-/// Adds one to the first byte of each written object.
-struct IncrementService;
-
-impl Service for IncrementService {
-    fn plan(&self, _: &[u8]) -> Result<Plan, String> {
-        Err("tasks come with their plans".into())
-    }
-
-    fn execute(
-        &self,
-        _: &selex_service::Context,
-        _: &[u8],
-        objects: &mut [ObjectView],
-    ) -> Result<Vec<u8>, String> {
-        let mut value = [0];
-        objects[0].resize(3 * PAGE_BYTES);
-        objects[0].read_at(0, &mut value);
-        objects[0].write_at(0, &[value[0] + 1]);
-        Ok(Vec::new())
-    }
-}
 
 /// Returns the object after `value` increments.
 fn create_object(value: u8) -> Object {
@@ -224,7 +202,7 @@ impl Harness {
     fn run_executions(&mut self) -> Vec<(u64, Digest)> {
         let mut results = Vec::new();
         while let Some(execution) = self.executions.pop_front() {
-            let output = execution.run(&IncrementService);
+            let output = execution.run(&IncrementService { object_bytes: 3 * PAGE_BYTES });
             results.push((output.sequence.0, output.outcome.write_digests[0]));
             self.give_inputs(vec![Input::Executed { output, cpu_us: 0 }]);
         }

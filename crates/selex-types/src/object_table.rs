@@ -8,7 +8,7 @@ use bytes::Bytes;
 use foldhash::quality::RandomState;
 use itertools::Itertools;
 
-use crate::{Digest, ObjectId, ObjectVersion, Sequence, append_encoded};
+use crate::{Digest, ObjectId, ObjectVersion, Sequence, append_encoded, prefetch};
 
 /// One row of an object table. A table is its rows' encodings, sorted by object, with no header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -110,13 +110,29 @@ impl TableIndex {
     /// Looks up `object` in `table`, from which this index was built.
     #[inline]
     pub fn find_entry(&self, table: &[u8], object: ObjectId) -> Option<ObjectEntry> {
+        let rows = self.iter_candidates(table, object);
+        rows.map(ObjectEntry::from_row).find(|entry| entry.object == object)
+    }
+
+    /// Prefetches the first slot that a lookup of `object` reads.
+    #[inline]
+    pub fn prefetch_slot(&self, object: ObjectId) {
+        prefetch(&self.slots[hash_object(object) as usize & (self.slots.len() - 1)]);
+    }
+
+    /// Iterates over the rows whose slots match the hash of `object`, without reading them.
+    #[inline]
+    pub fn iter_candidates<'a>(
+        &self,
+        table: &'a [u8],
+        object: ObjectId,
+    ) -> impl Iterator<Item = &'a Row> {
         let (hash, mask) = (hash_object(object), (self.slots.len() - 1) as u32);
         iter_probes(hash, mask)
             .map(|index| self.slots[index])
             .take_while(|&slot| slot != 0)
-            .filter(|slot| slot & !mask == hash & !mask)
-            .map(|slot| ObjectEntry::from_row(&table.as_chunks().0[(slot & mask) as usize - 1]))
-            .find(|entry| entry.object == object)
+            .filter(move |slot| slot & !mask == hash & !mask)
+            .map(move |slot| &table.as_chunks().0[(slot & mask) as usize - 1])
     }
 }
 

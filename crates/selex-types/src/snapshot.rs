@@ -20,7 +20,7 @@ use crate::object_table::{TableIndex, iter_merged_tables};
 use crate::{
     BucketId, ClientId, ClientRecord, ControlState, DecodeError, Digest, Height, ObjectEntry,
     ObjectId, Sequence, Timestamp, create_object_table, decode, encode, get_bucket,
-    merge_object_tables,
+    merge_object_tables, prefetch,
 };
 
 pub const CLIENT_PARTITION_COUNT: usize = 256;
@@ -274,6 +274,22 @@ impl Snapshot {
             |index: usize| self.table_indexes[index].find_entry(&self.partitions[index], object);
         let [base, delta] = get_bucket_partitions(get_bucket(object, self.bucket_count()));
         find_entry(delta).or_else(|| find_entry(base))
+    }
+
+    /// Prefetches what [`Self::find_object`] reads for each of `objects`, one level at a time.
+    pub fn prefetch_objects(&self, objects: &[ObjectId]) {
+        let lookups = objects.iter().flat_map(|&object| {
+            let indexes = get_bucket_partitions(get_bucket(object, self.bucket_count()));
+            indexes.map(|index| (object, &self.table_indexes[index], &self.partitions[index]))
+        });
+        lookups.clone().for_each(|(_, table_index, table)| {
+            prefetch(table_index);
+            prefetch(table);
+        });
+        lookups.clone().for_each(|(object, table_index, _)| table_index.prefetch_slot(object));
+        lookups.for_each(|(object, table_index, table)| {
+            table_index.iter_candidates(table, object).next().inspect(|&row| prefetch(row));
+        });
     }
 
     /// Decodes the client partitions, in order.

@@ -13,6 +13,7 @@ use selex_types::{
 
 use super::job::{Adoption, Changes, Interval, Output};
 use super::peers::SIGNATURE_COST_BYTES;
+use super::prefetching::{GROUP_LENGTH, prefetch_history};
 use super::round::{Round, RoundId, Votes};
 use super::state::Cut;
 use super::{Action, Coordinator, Job, JobOutput};
@@ -243,6 +244,9 @@ impl Coordinator {
         while checkpoints.interval.get_next_sequence() <= last {
             let stored = &self.log[checkpoints.interval.get_next_sequence()];
             let Some(outcome) = stored.tally.get_believed() else { return };
+            if stored.sequence.0.is_multiple_of(GROUP_LENGTH as u64) {
+                prefetch_history(&self.log, stored.sequence.next());
+            }
             checkpoints.interval.push(stored, outcome);
         }
         if !checkpoints.is_building

@@ -4,12 +4,14 @@
 //! in the CPU's cache. Each loop here loads one level of those chains for a group of inputs, so the
 //! CPU waits once per level and not once per pointer. Nothing here changes any state.
 
-use selex_types::{Outcome, Sequence, prefetch};
+use selex_types::{Command, Outcome, Sequence, Session, prefetch};
+use smallvec::SmallVec;
 
+use super::log::RequestLog;
 use super::{Coordinator, PlannedRequest};
 
 /// What a group of this length reads fits into the first two levels of the cache.
-const GROUP_LENGTH: usize = 32;
+pub(super) const GROUP_LENGTH: usize = 32;
 
 impl Coordinator {
     /// Calls `handle_item` for each item in order, after `prefetch_group` for the item's group.
@@ -26,13 +28,13 @@ impl Coordinator {
         }
     }
 
-    /// Prefetches `requests`, and what classifying them reads.
+    /// Prefetches `requests`, and what classifying them reads. Returns their sessions.
     pub(super) fn prefetch_sessions<'a>(
         &self,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
-    ) {
+    ) -> [Option<&Session>; GROUP_LENGTH] {
         requests.clone().for_each(prefetch);
-        let mut records = [None; GROUP_LENGTH];
+        let (mut records, mut sessions) = ([None; GROUP_LENGTH], [None; GROUP_LENGTH]);
         for (record, request) in records.iter_mut().zip(requests.clone()) {
             prefetch(&request.plan.accesses[..]);
             *record = self
@@ -42,11 +44,12 @@ impl Coordinator {
                 .inspect(|&record| prefetch(record));
         }
         records.iter().flatten().for_each(|record| record.sessions.prefetch_ends());
-        for (record, request) in records.iter().zip(requests) {
-            let session =
+        for ((session, record), request) in sessions.iter_mut().zip(records).zip(requests) {
+            *session =
                 record.and_then(|record| record.sessions.get(request.request.body.id.session));
             session.inspect(|session| session.replies.prefetch_ends());
         }
+        sessions
     }
 
     /// Prefetches what applying `requests` reads.
@@ -54,7 +57,17 @@ impl Coordinator {
         &self,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
     ) {
-        self.prefetch_sessions(requests);
+        let sessions = self.prefetch_sessions(requests.clone());
+        // Acknowledging a reply updates its reference count.
+        let oldest_replies =
+            sessions.iter().flatten().filter_map(|session| session.replies.iter().next());
+        oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
+        let accesses = requests.flat_map(|request| &request.plan.accesses);
+        let objects = accesses.map(|access| access.object).filter(|object| !object.is_shared());
+        let objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();
+        self.state.base.prefetch_objects(&objects);
+        let versions = objects.iter().filter_map(|&object| self.state.find_recent_version(object));
+        versions.filter_map(|version| self.log.get(version)).for_each(prefetch);
     }
 
     /// Prefetches outcomes, and what counting each for its request reads.
@@ -72,6 +85,22 @@ impl Coordinator {
             stored.tally.get_first_outcome().inspect(|outcome| prefetch_outcome(outcome));
         }
         requests.for_each(|stored| prefetch(&stored.request.plan.accesses[..]));
+    }
+}
+
+/// Prefetches what the history records of a group of requests from `first` on consist of.
+pub(super) fn prefetch_history(log: &RequestLog, first: Sequence) {
+    let requests = (first.0..).take(GROUP_LENGTH).map_while(|sequence| log.get(Sequence(sequence)));
+    requests.clone().for_each(prefetch);
+    for stored in requests.clone() {
+        prefetch(stored.request.as_ref());
+        stored.tally.get_first_outcome().inspect(|outcome| prefetch_outcome(outcome));
+    }
+    for stored in requests {
+        prefetch(&stored.request.plan.accesses[..]);
+        if let Command::Service(payload) = &stored.request.request.body.command {
+            prefetch(&payload[..]);
+        }
     }
 }
 

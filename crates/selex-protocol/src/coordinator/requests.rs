@@ -21,7 +21,7 @@ impl Coordinator {
         let mut new_requests = Vec::with_capacity(requests.len());
         self.handle_in_groups(
             requests,
-            |this, group| this.prefetch_sessions(group.iter().map(|request| &*request.0)),
+            |this, group| _ = this.prefetch_sessions(group.iter().map(|request| &*request.0)),
             |this, request| {
                 let (id, digest) = (request.0.request.body.id, request.0.digest);
                 if this.pool.contains(digest)
@@ -38,7 +38,7 @@ impl Coordinator {
     pub(super) fn handle_submissions(&mut self, submissions: Vec<(ConnectionId, VerifiedRequest)>) {
         self.handle_in_groups(
             submissions,
-            |this, group| this.prefetch_sessions(group.iter().map(|(_, request)| &*request.0)),
+            |this, group| _ = this.prefetch_sessions(group.iter().map(|(_, request)| &*request.0)),
             |this, (connection, request)| this.handle_submission(connection, request.0),
         );
     }

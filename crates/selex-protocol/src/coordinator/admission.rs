@@ -252,7 +252,7 @@ impl Coordinator {
         let capacity_us = self.compute_capacity_us(elapsed.as_micros() as u64).max(1);
         let utilization_percent = 100 * self.pacing.period_cost_us / capacity_us;
         let is_saturated = self.pacing.period_min_backlog_us > self.get_window_cost_us() / 4
-            && self.pool.get_next_arrival().is_some();
+            && self.pool.len() > 0;
         let step = BLOCK_INTERVALS.iter().rfind(|(percent, _)| utilization_percent >= *percent);
         let block_interval = match step {
             Some(&(_, interval)) if !is_saturated => interval,

@@ -1,16 +1,20 @@
 //! Verified requests that wait to be ordered, in weighted fair order across clients.
 //!
 //! Each request gets a start-time fair queueing tag. A client's requests for one object form a
-//! lane, and only lane heads are ranked, so a blocked object costs a proposer one step.
+//! lane, and only lane heads are ranked, so a blocked object costs a proposer one step. Requests
+//! are ranked only when a proposer visits them, so other replicas spend nothing on the order.
 //!
 //! A short backlog is served in arrival order. Strict fair order would make the busiest client wait
 //! until the whole backlog has drained, which takes many times as long as the stall that caused it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use selex_types::{ClientId, Digest, ObjectId, Timestamp};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use selex_types::{ClientId, Digest, ObjectId, Timestamp, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -21,6 +25,8 @@ use crate::RandomHashMap;
 const POOL_BYTES: usize = 128 << 20;
 const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
 const MAX_SUBSCRIBER_COUNT: usize = 4;
+/// Requests are ranked after this many arrivals even without a proposal.
+const MAX_UNRANKED_COUNT: usize = 16_384;
 /// Keeps the integer division of a cost by a weight precise.
 const TAG_SCALE: u64 = 1024;
 /// A request does not advance its client's tags while the client's pooled cost and the whole pool's
@@ -56,7 +62,10 @@ pub(super) struct PooledRequest {
     tag: Tag,
     /// The request's cost divided by its client's weight.
     virtual_duration: u64,
-    lane: Lane,
+    /// A copy, so that a lookup need not read `request`.
+    digest: Digest,
+    /// `None` until the request is ranked.
+    lane: Option<Lane>,
     /// The indexes of its neighbors in its lane.
     previous: Option<usize>,
     next: Option<usize>,
@@ -80,7 +89,11 @@ pub(super) enum Visit {
 #[derive(Default)]
 pub(super) struct Pool {
     requests: Slab<PooledRequest>,
-    indexes: RandomHashMap<Digest, usize>,
+    /// Indexes of `requests`, by the hash of their digests.
+    indexes: HashTable<u32>,
+    hasher: RandomState,
+    /// Has the index of every request that is not ranked, and those of some that were removed.
+    unranked: Vec<usize>,
     /// The indexes of the first and the last request of each lane.
     heads: BTreeMap<Tag, usize>,
     tails: RandomHashMap<Lane, usize>,
@@ -97,24 +110,26 @@ impl Pool {
     }
 
     pub fn get(&self, digest: Digest) -> Option<&PooledRequest> {
-        Some(&self.requests[*self.indexes.get(&digest)?])
+        Some(&self.requests[self.find_index(digest)?])
     }
 
     pub fn get_mut(&mut self, digest: Digest) -> Option<&mut PooledRequest> {
-        Some(&mut self.requests[*self.indexes.get(&digest)?])
+        let index = self.find_index(digest)?;
+        Some(&mut self.requests[index])
     }
 
     pub fn contains(&self, digest: Digest) -> bool {
-        self.indexes.contains_key(&digest)
+        self.find_index(digest).is_some()
+    }
+
+    /// Prefetches the entry that probably has `digest`, without reading it.
+    pub fn prefetch_entry(&self, digest: Digest) {
+        let candidate = self.indexes.iter_hash(self.hasher.hash_one(digest)).next();
+        candidate.inspect(|&&index| prefetch(&self.requests[index as usize]));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PooledRequest> {
         self.requests.iter().map(|(_, pooled)| pooled)
-    }
-
-    /// Returns when the request that is next in fair order arrived.
-    pub fn get_next_arrival(&self) -> Option<Timestamp> {
-        self.heads.first_key_value().map(|(_, &index)| self.requests[index].arrived_at)
     }
 
     /// Adds a request that is not in the pool, unless its client's quota or the pool is full.
@@ -125,8 +140,8 @@ impl Pool {
         client_count: usize,
         now: Timestamp,
     ) -> Option<&mut PooledRequest> {
-        let (lane, digest) = (get_lane(&request), request.digest);
-        let usage = self.clients.entry(lane.0).or_default();
+        let (client, digest) = (request.request.body.id.client, request.digest);
+        let usage = self.clients.entry(client).or_default();
         let client_limit = if self.byte_count < POOL_BYTES {
             CLIENT_BYTES_PER_WEIGHT * usize::from(weight)
         } else {
@@ -145,29 +160,31 @@ impl Pool {
         usage.next_start = if is_burst { start } else { start + virtual_duration };
         self.arrival_count += 1;
         let tag = (start, self.arrival_count);
-        // A client's tags increase, so the request is last in its lane.
-        let index = self.requests.vacant_key();
-        let previous = self.tails.insert(lane, index);
-        match previous {
-            Some(previous) => self.requests[previous].next = Some(index),
-            None => drop(self.heads.insert(tag, index)),
+        if self.unranked.len() == MAX_UNRANKED_COUNT {
+            self.rank_requests();
         }
-        self.indexes.insert(digest, index);
-        self.requests.insert(PooledRequest {
+        let index = self.requests.insert(PooledRequest {
             request,
             subscribers: Subscribers::default(),
             arrived_at: now,
             tag,
             virtual_duration,
-            lane,
-            previous,
+            digest,
+            lane: None,
+            previous: None,
             next: None,
         });
+        let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
+        self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
+        self.unranked.push(index);
         Some(&mut self.requests[index])
     }
 
     pub fn remove(&mut self, digest: Digest) -> Option<PooledRequest> {
-        let pooled = self.requests.remove(self.indexes.remove(&digest)?);
+        let is_match = |&index: &u32| self.requests[index as usize].digest == digest;
+        let (index, _) =
+            self.indexes.find_entry(self.hasher.hash_one(digest), is_match).ok()?.remove();
+        let pooled = self.requests.remove(index as usize);
         self.unlink_request(&pooled);
         // A request that passes its client's blocked lane has a late tag. A jump to that tag would
         // put other clients' next requests behind the whole lane.
@@ -175,14 +192,15 @@ impl Pool {
             pooled.tag.0.clamp(self.virtual_time, self.virtual_time + pooled.virtual_duration);
         self.byte_count -= pooled.request.get_charged_bytes();
         self.cost_us -= pooled.request.get_charged_cost_us();
-        let usage = self.clients.entry(pooled.lane.0).or_default();
+        let usage = self.clients.entry(pooled.request.request.body.id.client).or_default();
         usage.byte_count -= pooled.request.get_charged_bytes();
         usage.cost_us -= pooled.request.get_charged_cost_us();
         Some(pooled)
     }
 
     /// Offers requests to `visit` in fair order.
-    pub fn visit_requests(&self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
+    pub fn visit_requests(&mut self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
+        self.rank_requests();
         let mut heads = self.heads.iter().map(|(&tag, &index)| (tag, index)).peekable();
         let mut successors = BinaryHeap::new();
         loop {
@@ -203,8 +221,34 @@ impl Pool {
         pooled.next.map(|next| (self.requests[next].tag, next))
     }
 
+    fn find_index(&self, digest: Digest) -> Option<usize> {
+        let is_match = |&index: &u32| self.requests[index as usize].digest == digest;
+        self.indexes.find(self.hasher.hash_one(digest), is_match).map(|&index| index as usize)
+    }
+
+    /// Appends each request that is not ranked to its lane.
+    fn rank_requests(&mut self) {
+        let pooled =
+            self.unranked.drain(..).filter_map(|index| Some((self.requests.get(index)?, index)));
+        let unranked = pooled.filter(|(pooled, _)| pooled.lane.is_none());
+        let mut unranked: Vec<_> = unranked.map(|(pooled, index)| (pooled.tag, index)).collect();
+        unranked.sort_unstable();
+        unranked.dedup();
+        // A client's tags increase, so each request is last in its lane.
+        for (tag, index) in unranked {
+            let pooled = &mut self.requests[index];
+            let lane = *pooled.lane.insert(get_lane(&pooled.request));
+            pooled.previous = self.tails.insert(lane, index);
+            match pooled.previous {
+                Some(previous) => self.requests[previous].next = Some(index),
+                None => drop(self.heads.insert(tag, index)),
+            }
+        }
+    }
+
     /// Closes the gap that `removed` has left in its lane.
     fn unlink_request(&mut self, removed: &PooledRequest) {
+        let Some(lane) = removed.lane else { return };
         match removed.previous {
             Some(previous) => self.requests[previous].next = removed.next,
             None => {
@@ -214,8 +258,8 @@ impl Pool {
         }
         match (removed.previous, removed.next) {
             (previous, Some(next)) => self.requests[next].previous = previous,
-            (Some(previous), None) => drop(self.tails.insert(removed.lane, previous)),
-            (None, None) => drop(self.tails.remove(&removed.lane)),
+            (Some(previous), None) => drop(self.tails.insert(lane, previous)),
+            (None, None) => drop(self.tails.remove(&lane)),
         }
     }
 }
@@ -223,4 +267,55 @@ impl Pool {
 fn get_lane(request: &PlannedRequest) -> Lane {
     let mut objects = request.plan.accesses.iter().map(|access| access.object);
     (request.request.body.id.client, objects.find(|object| !object.is_shared()))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use selex_types::{
+        Access, AccessMode, Command, Plan, PublicKey, Request, RequestBody, RequestId,
+        RequestNumber, SessionId, Signature,
+    };
+
+    use super::*;
+
+    fn create_request(client: ClientId, number: u64, object: ObjectId) -> Arc<PlannedRequest> {
+        let body = RequestBody {
+            id: RequestId { client, session: SessionId(0), number: RequestNumber(number) },
+            key: PublicKey([0; 32]),
+            acknowledged: RequestNumber(0),
+            command: Command::Acknowledge,
+        };
+        let request = Request { body, signature: Signature([0; 64]) };
+        let accesses = vec![Access { object, mode: AccessMode::Write }];
+        let plan = Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 };
+        Arc::new(PlannedRequest { digest: request.compute_digest(), request, plan, byte_count: 0 })
+    }
+
+    #[test]
+    fn requests_are_visited_by_tag_and_a_skipped_lane_only_once() {
+        let (mut random, mut pool) = (StdRng::seed_from_u64(1), Pool::default());
+        let mut expected: BTreeMap<Tag, (Digest, Lane)> = BTreeMap::new();
+        for number in 0..3000 {
+            let (client, object) = (random.random_range(0..3), random.random_range(0..3));
+            let request = create_request(ClientId(client), number, ObjectId(object));
+            let pooled = pool.insert(request, 1, 3, Timestamp(0)).unwrap();
+            expected.insert(pooled.tag, (pooled.digest, get_lane(&pooled.request)));
+            while let Some(&tag) = expected.keys().nth(random.random_range(0..200)) {
+                pool.remove(expected.remove(&tag).unwrap().0).unwrap();
+            }
+            if random.random_ratio(1, 10) {
+                let (skipped, mut visited) = ((ClientId(client), Some(ObjectId(object))), vec![]);
+                pool.visit_requests(|pooled| {
+                    visited.push(pooled.digest);
+                    if pooled.lane == Some(skipped) { Visit::SkipLane } else { Visit::Included }
+                });
+                let mut is_first = true;
+                let reachable = (expected.values())
+                    .filter(|(_, lane)| *lane != skipped || std::mem::take(&mut is_first));
+                assert_eq!(visited, reachable.map(|(digest, _)| *digest).collect::<Vec<_>>());
+            }
+        }
+    }
 }

@@ -62,6 +62,7 @@ impl Coordinator {
         let oldest_replies =
             sessions.iter().flatten().filter_map(|session| session.replies.iter().next());
         oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
+        requests.clone().for_each(|request| self.pool.prefetch_entry(request.digest));
         let accesses = requests.flat_map(|request| &request.plan.accesses);
         let objects = accesses.map(|access| access.object).filter(|object| !object.is_shared());
         let objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();

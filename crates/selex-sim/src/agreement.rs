@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, Input};
+use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, Input};
 use selex_types::{
     Block, BlockPayload, Digest, Height, Membership, Position, ReplicaId, ReplicaSet,
     StableCheckpoint, Timestamp,
@@ -145,7 +145,7 @@ impl Cluster {
         }
         let ancestors = self.get_ancestors(voter).to_vec();
         let verdict = self.call_coordinator(voter, |coordinator, now| {
-            coordinator.check_block(now, block, &ancestors)
+            coordinator.check_block(now, &DecodedBlock::new(block), &ancestors)
         });
         match verdict.expect("a voter is running") {
             BlockVerdict::Valid { unverified } => {

@@ -16,21 +16,33 @@ pub struct Block {
     pub payload: Bytes,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BlockPayload {
+/// A proposer encodes it with references as `R`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockPayload<R = Request> {
     pub reports: Vec<Signed<Report>>,
-    pub requests: Vec<Request>,
+    pub requests: Vec<R>,
     /// For each replica, how much more work the proposer sees waiting there than the selector
     /// assumes, in microseconds. It only steers load balancing, and its effect is bounded.
     pub load_corrections_us: Vec<i32>,
 }
 
-impl BlockPayload {
+impl Default for BlockPayload {
+    fn default() -> Self {
+        Self { reports: Vec::new(), requests: Vec::new(), load_corrections_us: Vec::new() }
+    }
+}
+
+impl<R: BorshSerialize> BlockPayload<R> {
     /// Encodes a payload without entries as no bytes.
     pub fn encode(&self) -> Bytes {
-        if *self == Self::default() { Bytes::new() } else { crate::encode(self) }
+        let is_empty = self.reports.is_empty()
+            && self.requests.is_empty()
+            && self.load_corrections_us.is_empty();
+        if is_empty { Bytes::new() } else { crate::encode(self) }
     }
+}
 
+impl BlockPayload {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         if bytes.is_empty() { Ok(Self::default()) } else { crate::decode(bytes) }
     }

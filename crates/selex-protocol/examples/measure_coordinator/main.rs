@@ -96,9 +96,11 @@ impl<'a> Replica<'a> {
                 self.cpu_time = Duration::ZERO;
             }
             let inputs = self.collect_inputs(step);
+            let proposal =
+                (step % STEPS_PER_BLOCK == 1).then(|| DecodedBlock::new(&self.get_block()));
             self.network.barrier.wait();
             let started_at = get_thread_time();
-            let actions = self.run_step(step, inputs, batch);
+            let actions = self.run_step(step, inputs, batch, proposal.as_ref());
             self.cpu_time += get_thread_time() - started_at;
             actions.into_iter().for_each(|action| self.perform_action(step, action));
             self.network.barrier.wait();
@@ -135,12 +137,13 @@ impl<'a> Replica<'a> {
         step: usize,
         inputs: Vec<Input>,
         requests: Vec<VerifiedRequest>,
+        proposal: Option<&DecodedBlock>,
     ) -> Vec<Action> {
         let (coordinator, now) = (&mut self.coordinator, START + STEP * step as u32);
         inputs.into_iter().for_each(|input| coordinator.handle_input(now, input));
         let submissions = requests.into_iter().map(|request| (ConnectionId(1), request));
         coordinator.handle_input(now, Input::Submit(submissions.collect()));
-        let get_block = || self.network.latest_block.lock().unwrap().clone().expect("a proposal");
+        proposal.inspect(|block| drop(coordinator.check_block(now, block, &[])));
         match step % STEPS_PER_BLOCK {
             0 if self.id == LEADER => {
                 let height = coordinator.get_applied_height().next();
@@ -148,11 +151,14 @@ impl<'a> Replica<'a> {
                 let block = Block { height, time: now, digest: Digest::ZERO, payload };
                 *self.network.latest_block.lock().unwrap() = Some(block);
             }
-            1 => drop(coordinator.check_block(now, &get_block(), &[])),
-            3 => coordinator.handle_input(now, Input::Block(get_block())),
+            3 => self.coordinator.handle_input(now, Input::Block(self.get_block())),
             _ => {}
         }
-        coordinator.drain_actions()
+        self.coordinator.drain_actions()
+    }
+
+    fn get_block(&self) -> Block {
+        self.network.latest_block.lock().unwrap().clone().expect("the leader has proposed")
     }
 
     fn perform_action(&mut self, step: usize, action: Action) {

@@ -8,11 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_COST_US};
-use selex_types::{
-    Block, BlockPayload, Digest, ExecutionMode, ObjectId, Plan, ReplicaId, Sequence, Timestamp,
-};
+use selex_types::{Block, Digest, ExecutionMode, ObjectId, Plan, ReplicaId, Sequence, Timestamp};
 
-use super::ordering::PlannedBlock;
+use super::planning::{DecodedBlock, PlannedBlock};
 use super::pool::Visit;
 use super::state::demotion::is_report_effective;
 use super::{AgreementCommand, BlockVerdict, Coordinator, PlannedRequest, UnverifiedRequest};
@@ -101,6 +99,7 @@ impl Backlog {
     }
 
     fn add_block(&mut self, block: &PlannedBlock) {
+        self.finish_us.reserve(block.requests.len());
         block.requests.iter().for_each(|request| self.add_request(request));
     }
 }
@@ -113,7 +112,12 @@ impl Coordinator {
             return Bytes::new();
         }
         let ancestors = self.plan_ancestors(ancestors);
-        let mut payload = BlockPayload::default();
+        let block = self.fill_block(&ancestors);
+        self.planned_blocks.encode_block(block)
+    }
+
+    fn fill_block(&mut self, ancestors: &[std::sync::Arc<PlannedBlock>]) -> PlannedBlock {
+        let mut payload = PlannedBlock::default();
         let time = self.state.position.time;
         let reports = self.reports.values().filter(|report| {
             is_report_effective(&self.state.control, &report.body, time)
@@ -129,12 +133,12 @@ impl Coordinator {
         payload.reports.extend(reports.cloned());
 
         let (window_cost_us, window_us) = (self.get_window_cost_us(), self.get_window_us());
-        let max_request_count = self.count_admissible_requests(&ancestors);
+        let max_request_count = self.count_admissible_requests(ancestors);
         if self.pool.len() == 0 || max_request_count == 0 || self.is_log_full(1) {
-            return payload.encode();
+            return payload;
         }
-        let Some(mut backlog) = self.compute_backlog(&ancestors, window_cost_us) else {
-            return payload.encode();
+        let Some(mut backlog) = self.compute_backlog(ancestors, window_cost_us) else {
+            return payload;
         };
         let proposed: HashMap<Digest, ()> = (ancestors.iter())
             .flat_map(|ancestor| ancestor.requests.iter().map(|request| (request.digest, ())))
@@ -160,13 +164,13 @@ impl Coordinator {
             }
             backlog.add_request(request);
             byte_count += request.byte_count;
-            payload.requests.push(request.request.clone());
+            payload.requests.push(request.clone());
             Visit::Included
         });
         if !payload.requests.is_empty() {
             payload.load_corrections_us = self.compute_load_corrections();
         }
-        payload.encode()
+        payload
     }
 
     /// Returns how many requests fit into the window, in a block that follows `ancestors`.
@@ -204,11 +208,11 @@ impl Coordinator {
     pub fn check_block(
         &mut self,
         now: Timestamp,
-        block: &Block,
+        block: &DecodedBlock,
         ancestors: &[Block],
     ) -> BlockVerdict {
         self.advance_clock(now);
-        let planned = match self.plan_block(block) {
+        let planned = match self.plan_decoded_block(block) {
             Ok(planned) => planned,
             Err(reason) => return BlockVerdict::Invalid(reason),
         };

@@ -5,7 +5,7 @@
 //! | Step | Handlers | State |
 //! |---|---|---|
 //! | Accept and propose requests | `requests`, `admission` | `pool` |
-//! | Apply final blocks | `ordering` | `state`, `log` |
+//! | Apply final blocks | `planning`, `ordering` | `state`, `log` |
 //! | Execute | `execution`, `directory` | `workers` |
 //! | Certify outcomes | `certification`, `escalation` | `tally` |
 //! | Judge peers | `reporting` | `health`, `peers` |
@@ -28,6 +28,7 @@ mod log;
 mod ordering;
 mod outbox;
 mod peers;
+mod planning;
 mod pool;
 mod prefetching;
 mod query;
@@ -47,7 +48,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use selex_service::Service;
 use selex_types::{
     Block, ControlState, CoordinatorCounters, DecodeError, Directory, Height, PeerMessage, Quorums,
@@ -56,6 +56,7 @@ use selex_types::{
 
 pub use interface::*;
 pub use job::{Job, JobOutput};
+pub use planning::DecodedBlock;
 pub use verification::*;
 
 /// The local clock advances by at most this much between two inputs, so that a pause of this
@@ -87,7 +88,7 @@ pub struct Coordinator {
     pool: pool::Pool,
     reports: BTreeMap<(ReplicaId, ReplicaId), Signed<Report>>,
     pacing: admission::Pacing,
-    planned_blocks: VecDeque<(Bytes, Arc<ordering::PlannedBlock>)>,
+    planned_blocks: planning::BlockCache,
     /// The applied blocks after the stable checkpoint, to apply again after an adoption.
     blocks: VecDeque<Block>,
     state: state::ReplicatedState,
@@ -140,7 +141,7 @@ impl Coordinator {
             pool: pool::Pool::default(),
             reports: BTreeMap::new(),
             pacing: admission::Pacing::default(),
-            planned_blocks: VecDeque::new(),
+            planned_blocks: planning::BlockCache::default(),
             blocks: VecDeque::new(),
             state: state::ReplicatedState::decode(stable.snapshot.clone())?,
             log: log::RequestLog::new(stable.snapshot.position().sequence, quorums.replica_count),

@@ -3,10 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::limits::MAX_BLOCK_BYTES;
-use selex_types::{
-    Block, BlockPayload, BucketId, Membership, Outcome, ReplicaSet, Report, Signed, Timestamp,
-};
+use selex_types::{Block, BucketId, Membership, Outcome, ReplicaSet, Timestamp};
 
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::pool::Subscribers;
@@ -17,56 +14,8 @@ use super::{Action, AgreementCommand, Coordinator, PlannedRequest};
 /// A block is late if it arrives this long after its time, or this far behind f + 1 peers.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(2);
 pub(super) const MAX_HEIGHT_LAG: u64 = 32;
-const MAX_PLANNED_BLOCK_COUNT: usize = 16;
-
-/// A well-formed block payload.
-#[derive(Clone, Default)]
-pub(super) struct PlannedBlock {
-    pub reports: Vec<Signed<Report>>,
-    pub requests: Vec<Arc<PlannedRequest>>,
-    pub load_corrections_us: Vec<i32>,
-}
 
 impl Coordinator {
-    /// Decodes and plans a block, once for voting, for its descendants and for applying it.
-    pub(super) fn plan_block(&mut self, block: &Block) -> Result<Arc<PlannedBlock>, String> {
-        let mut cached = self.planned_blocks.iter().rev();
-        if let Some((_, planned)) = cached.find(|(payload, _)| *payload == block.payload) {
-            return Ok(planned.clone());
-        }
-        if block.payload.len() > MAX_BLOCK_BYTES {
-            let byte_count = block.payload.len();
-            return Err(format!(
-                "the block has {byte_count} bytes; the limit is {MAX_BLOCK_BYTES}"
-            ));
-        }
-        let BlockPayload { reports, requests, load_corrections_us } =
-            BlockPayload::decode(&block.payload).map_err(|error| error.to_string())?;
-        if reports.len() > self.get_max_report_count() {
-            let (count, limit) = (reports.len(), self.get_max_report_count());
-            return Err(format!("the block has {count} reports; the limit is {limit}"));
-        }
-        let requests = (requests.into_iter())
-            .map(|request| match self.pool.get(request.compute_digest()) {
-                Some(pooled) => Ok(pooled.request.clone()),
-                None => PlannedRequest::new(self.service.as_ref(), request).map(Arc::new),
-            })
-            .collect::<Result<_, _>>()
-            .map_err(|error| error.to_string())?;
-        let planned = Arc::new(PlannedBlock { reports, requests, load_corrections_us });
-        if self.planned_blocks.len() == MAX_PLANNED_BLOCK_COUNT {
-            self.planned_blocks.pop_front();
-        }
-        self.planned_blocks.push_back((block.payload.clone(), planned.clone()));
-        Ok(planned)
-    }
-
-    pub(super) fn plan_ancestors(&mut self, ancestors: &[Block]) -> Vec<Arc<PlannedBlock>> {
-        let applied_height = self.state.position.height;
-        let unapplied = ancestors.iter().filter(|ancestor| ancestor.height > applied_height);
-        unapplied.filter_map(|ancestor| self.plan_block(ancestor).ok()).collect()
-    }
-
     pub(super) fn handle_block(&mut self, now: Timestamp, block: Block) {
         if !self.has_state || block.height != self.state.position.height.next() {
             return;
@@ -82,11 +31,7 @@ impl Coordinator {
     }
 
     pub(super) fn apply_block(&mut self, block: Block, is_late: bool) {
-        // A quorum has checked a final block. If it is malformed anyway, it is so on every replica.
-        let planned = self.plan_block(&block).unwrap_or_default();
-        // Its requests are in the CPU's cache now. At an eviction, each would cost a miss.
-        self.planned_blocks.retain(|(_, cached)| !Arc::ptr_eq(cached, &planned));
-        let planned = Arc::unwrap_or_clone(planned);
+        let planned = self.take_planned_block(&block);
         let demoted = self.state.control.get_demoted();
         let had_next_membership = self.state.control.next_membership.is_some();
         self.is_caught_up = !is_late;

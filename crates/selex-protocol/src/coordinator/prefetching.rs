@@ -4,7 +4,7 @@
 //! in the CPU's cache. Each loop here loads one level of those chains for a group of inputs, so the
 //! CPU waits once per level and not once per pointer. Nothing here changes any state.
 
-use selex_types::{Command, Outcome, Sequence, Session, prefetch};
+use selex_types::{Command, Digest, Outcome, Sequence, Session, prefetch};
 use smallvec::SmallVec;
 
 use super::log::RequestLog;
@@ -50,6 +50,16 @@ impl Coordinator {
             session.inspect(|session| session.replies.prefetch_ends());
         }
         sessions
+    }
+
+    /// Prefetches the pooled requests that have `digests`, and their plans.
+    pub(super) fn prefetch_pooled_requests(&self, digests: &[Digest]) {
+        digests.iter().for_each(|&digest| self.pool.prefetch_entry(digest));
+        let pooled = digests.iter().filter_map(|&digest| self.pool.get(digest));
+        let requests: SmallVec<[_; GROUP_LENGTH]> =
+            pooled.map(|pooled| pooled.request.as_ref()).collect();
+        requests.iter().for_each(|&request| prefetch(request));
+        requests.iter().for_each(|request| prefetch(&request.plan.accesses[..]));
     }
 
     /// Prefetches what applying `requests` reads.

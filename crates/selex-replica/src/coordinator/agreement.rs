@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use selex_agreement::{Agreement, Application, BlockId, Config, Handle, Status, Timeouts, Verdict};
-use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, Input};
+use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, Input};
 use selex_types::{Block, Height, Membership, Position, Timestamp};
 use tokio::sync::oneshot;
 
@@ -165,12 +165,15 @@ impl Application for DriverApplication {
 
     fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
         let (height, (verdict, receiver)) = (block.height, oneshot::channel());
+        let block = Arc::new(DecodedBlock::new(&block));
         self.0.send_control_event(ControlEvent::Call(AgreementCall::CheckBlock {
-            block,
+            block: block.clone(),
             ancestors,
             verdict,
         }));
         let future = async move {
+            // This task frees the decoded requests, so that the driver's thread need not.
+            let _block = block;
             let reason = match receiver.await {
                 Ok((BlockVerdict::Valid { unverified }, checker)) => {
                     if checker.are_requests_signed(unverified).await {

@@ -171,6 +171,7 @@ impl Driver {
             }
             AgreementCall::CheckBlock { block, ancestors, verdict } if !verdict.is_closed() => {
                 let result = self.coordinator.check_block(self.now, &block, &ancestors);
+                drop(block);
                 drop(verdict.send((result, self.verifier.get_checker())));
             }
             AgreementCall::Propose { .. } | AgreementCall::CheckBlock { .. } => {}

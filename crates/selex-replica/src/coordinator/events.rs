@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selex_protocol::coordinator::{BlockVerdict, Input, InvalidRequest, UnverifiedRequest};
+use selex_protocol::coordinator::{
+    BlockVerdict, DecodedBlock, Input, InvalidRequest, UnverifiedRequest,
+};
 use selex_types::{
     Block, Digest, PeerMessage, Query, ReplicaId, RequestId, WorkerCommand, WorkerEvent, WorkerId,
     WorkerInfo,
@@ -26,8 +28,15 @@ pub(super) enum ControlEvent {
 }
 
 pub(super) enum AgreementCall {
-    Propose { ancestors: Vec<Block>, payload: oneshot::Sender<Bytes> },
-    CheckBlock { block: Block, ancestors: Vec<Block>, verdict: oneshot::Sender<CheckedBlock> },
+    Propose {
+        ancestors: Vec<Block>,
+        payload: oneshot::Sender<Bytes>,
+    },
+    CheckBlock {
+        block: Arc<DecodedBlock>,
+        ancestors: Vec<Block>,
+        verdict: oneshot::Sender<CheckedBlock>,
+    },
 }
 
 /// The state machine's verdict, and the means to check the signatures that it leaves open.

@@ -6,6 +6,7 @@
 
 mod capacity;
 mod clock;
+mod clock_sampling;
 mod cluster;
 mod connection;
 mod cores;

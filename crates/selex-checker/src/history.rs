@@ -1,17 +1,18 @@
 //! Several history files, merged in memory. Initial objects stay on disk until they are needed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use selex_margin::{Settings, StateGenerator};
 use selex_types::{Object, ObjectId, Sequence};
 
+use crate::clocks::Clock;
 use crate::file::HistoryReader;
 use crate::{FinalState, Header, HistoryError, Record, RequestRecord};
 
 pub(crate) struct HistoryFile {
     path: PathBuf,
-    /// Equal for files that have the same clock, and less than the number of files.
+    /// An index into [`History::clocks`].
     pub clock_index: usize,
     pub requests: Vec<RequestRecord>,
 }
@@ -25,6 +26,8 @@ pub(crate) struct History {
     pub settings: Settings,
     pub start_sequence: Sequence,
     pub files: Vec<HistoryFile>,
+    /// One for each machine.
+    pub clocks: Vec<Clock>,
     /// In sequence order.
     pub final_states: Vec<FinalState>,
     generator: StateGenerator,
@@ -45,12 +48,19 @@ impl History {
             let [first, second] = [0, index].map(|index| paths[index].as_ref().into());
             return Err(HistoryError::DifferentClusters { first, second });
         }
-        let (files, final_states, initial_objects) = Default::default();
-        let mut history =
-            Self { settings, start_sequence, files, final_states, generator, initial_objects };
+        let machines = BTreeSet::from_iter(headers.iter().map(|header| &header.machine));
+        let mut history = Self {
+            settings,
+            start_sequence,
+            files: Vec::new(),
+            clocks: vec![Clock::default(); machines.len()],
+            final_states: Vec::new(),
+            generator,
+            initial_objects: HashMap::new(),
+        };
         for ((reader, header), path) in readers.into_iter().zip(&headers).zip(paths) {
-            let clock_index = headers.iter().take_while(|h| h.machine != header.machine).count();
-            let requests = history.read_records(reader, header.start_sequence)?;
+            let clock_index = machines.range::<&String, _>(..&header.machine).count();
+            let requests = history.read_records(reader, header.start_sequence, clock_index)?;
             history.files.push(HistoryFile { path: path.as_ref().into(), clock_index, requests });
         }
         history.final_states.sort_by_key(|state| state.sequence);
@@ -62,6 +72,7 @@ impl History {
         &mut self,
         mut reader: HistoryReader,
         start_sequence: Sequence,
+        clock_index: usize,
     ) -> Result<Vec<RequestRecord>, HistoryError> {
         let mut requests = Vec::new();
         loop {
@@ -69,6 +80,7 @@ impl History {
             match reader.read_record()? {
                 Some(Record::Request(request)) => requests.push(request),
                 Some(Record::FinalState(state)) => self.final_states.push(state),
+                Some(Record::ClockSample(sample)) => self.clocks[clock_index].add_sample(&sample),
                 Some(Record::InitialObject { object, .. }) => {
                     // Those of a later run follow from the earlier run's requests.
                     if start_sequence == self.start_sequence {

@@ -11,6 +11,7 @@
 //! The histories must cover all of the cluster's traffic, since any other request is
 //! indistinguishable from a second execution.
 
+mod clocks;
 mod file;
 mod history;
 mod object_table;
@@ -18,19 +19,22 @@ mod order;
 mod record;
 mod replay;
 mod report;
+mod selection;
 
 use std::path::Path;
 use std::time::Duration;
 
+use selex_types::{ObjectId, Plan};
+
 pub use file::{HistoryError, HistoryWriter};
-pub use record::{Acceptance, Action, FinalState, Header, Record, RequestRecord};
+pub use record::{Acceptance, Action, ClockSample, FinalState, Header, Record, RequestRecord};
 pub use report::{Report, Violation};
 
 use crate::history::History;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CheckOptions {
-    /// How far the clocks of two different machines may differ. One machine gets no allowance.
+    /// How far the clocks of two machines may differ, unless [`ClockSample`]s bound that.
     pub clock_skew: Duration,
     /// Whether histories without a [`FinalState`] are a violation.
     pub require_final_state: bool,
@@ -44,7 +48,7 @@ impl Default for CheckOptions {
     }
 }
 
-/// One of `count` equal parts of the replies and objects, so that several machines can share a
+/// One of `count` parts of the replies and objects, so that several machines can share a
 /// check. Each needs all the files, and the check passes if every shard's does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shard {
@@ -60,8 +64,12 @@ impl Shard {
         (index < count).then_some(Self { index, count })
     }
 
-    fn contains(self, key: u64) -> bool {
-        key % self.count == self.index
+    fn contains_object(self, object: ObjectId) -> bool {
+        object.0 % self.count == self.index
+    }
+
+    fn contains_request(self, plan: &Plan) -> bool {
+        self.contains_object(plan.accesses[0].object)
     }
 }
 

@@ -35,15 +35,20 @@ impl<'a> ObjectTable<'a> {
     pub fn load_objects(
         &mut self,
         objects: &HashSet<ObjectId>,
-        is_used_later: impl Fn(ObjectId) -> bool,
+        is_used_later: impl Fn(ObjectId) -> bool + Sync,
     ) -> Result<(), HistoryError> {
-        for (id, object) in self.loaded.extract_if(|id, _| !objects.contains(id)) {
-            let Some(current) = &object.current else { continue };
-            self.digests.insert(id, current.digest());
-            if object.current != object.initial && is_used_later(id) {
-                let base = object.initial.unwrap_or_default().get_page_digests();
-                self.deltas.insert(id, current.compute_delta(&base));
-            }
+        let unloaded = Vec::from_iter(self.loaded.extract_if(|id, _| !objects.contains(id)));
+        let unloaded =
+            unloaded.into_par_iter().filter_map(|(id, LoadedObject { initial, current })| {
+                let is_kept = current != initial && is_used_later(id);
+                let current = current?;
+                let compute_delta =
+                    || current.compute_delta(&initial.unwrap_or_default().get_page_digests());
+                Some((id, current.digest(), is_kept.then(compute_delta)))
+            });
+        for (id, digest, delta) in unloaded.collect::<Vec<_>>() {
+            self.digests.insert(id, digest);
+            self.deltas.extend(delta.map(|delta| (id, delta)));
         }
         let missing = objects.iter().filter(|id| !self.loaded.contains_key(id));
         let missing: Vec<_> = missing.map(|&id| (id, self.deltas.remove(&id))).collect();

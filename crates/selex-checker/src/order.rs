@@ -3,8 +3,10 @@
 
 use std::time::Duration;
 
+use rayon::prelude::*;
 use selex_types::{RequestResult, Sequence, Timestamp};
 
+use crate::clocks::{ClockLeads, subtract_timestamps};
 use crate::history::History;
 use crate::{Report, RequestRecord, Violation};
 
@@ -36,7 +38,7 @@ pub(crate) fn build_order(
     let mut order = Order::default();
     for file in &mut history.files {
         let mut requests = std::mem::take(&mut file.requests);
-        requests.sort_by_key(|request| request.request_id);
+        requests.par_sort_by_key(|request| request.request_id);
         for records in requests.chunk_by(|left, right| left.request_id == right.request_id) {
             match merge_duplicates(records, file.clock_index, report) {
                 Some(request) => order.accepted.push(request),
@@ -45,10 +47,12 @@ pub(crate) fn build_order(
         }
     }
     report.unanswered_count = order.unanswered.len() as u64;
-    order.accepted.sort_by_key(|request| request.sequence);
+    order.accepted.par_sort_by_key(|request| request.sequence);
     remove_invalid_sequences(&mut order.accepted, history, report);
     order.first_gap = check_gaps(&order, history, report);
-    check_real_time_order(&order.accepted, history.files.len(), clock_skew, report);
+    let leads = ClockLeads::compute(&history.clocks, clock_skew);
+    report.clock_uncertainty_us = leads.get_uncertainty_us();
+    check_real_time_order(&order.accepted, &leads, report);
     order
 }
 
@@ -131,22 +135,16 @@ fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<S
 
 /// Walks the order backwards with each clock's earliest acceptance so far. No request may have been
 /// sent after one of those.
-fn check_real_time_order(
-    accepted: &[OrderedRequest],
-    clock_count: usize,
-    clock_skew: Duration,
-    report: &mut Report,
-) {
-    let mut earliest_by_clock: Vec<Option<&OrderedRequest>> = vec![None; clock_count];
+fn check_real_time_order(accepted: &[OrderedRequest], leads: &ClockLeads, report: &mut Report) {
+    let mut earliest_by_clock: Vec<Option<&OrderedRequest>> = vec![None; leads.count_clocks()];
     for lower in accepted.iter().rev() {
         let violation = earliest_by_clock.iter().flatten().find_map(|higher| {
-            let is_same_clock = higher.clock_index == lower.clock_index;
-            let allowance = if is_same_clock { Duration::ZERO } else { clock_skew };
-            let delay = lower.request.sent_at.duration_since(higher.accepted_at);
-            (delay > allowance).then_some(Violation::RealTimeOrder {
+            let delay_us = subtract_timestamps(lower.request.sent_at, higher.accepted_at)
+                .saturating_sub(leads.get_max_lead_us(lower.clock_index, higher.clock_index));
+            (delay_us > 0).then_some(Violation::RealTimeOrder {
                 lower: lower.sequence,
                 higher: higher.sequence,
-                delay_us: delay.as_micros() as u64,
+                delay_us: delay_us as u64,
             })
         });
         if let Some(violation) = violation {

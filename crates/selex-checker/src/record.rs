@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_margin::{Settings, StateDescription};
-use selex_types::{Caller, Digest, ObjectId, RequestResult, Sequence, Timestamp};
+use selex_types::{Caller, Digest, ObjectId, ReplicaId, RequestResult, Sequence, Timestamp};
 
 /// Histories can be merged if they have the same `settings` and `state`.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +36,7 @@ pub enum Record {
         bytes: Bytes,
     },
     FinalState(FinalState),
+    ClockSample(ClockSample),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +50,15 @@ pub struct RequestRecord {
     pub sent_at: Timestamp,
     /// `None` if the request was never answered, so it may or may not have taken effect.
     pub acceptance: Option<Acceptance>,
+}
+
+impl RequestRecord {
+    pub(crate) fn get_payload(&self) -> Option<&Bytes> {
+        match &self.action {
+            Action::Service(payload) => Some(payload),
+            Action::Admin => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -74,4 +84,13 @@ pub struct FinalState {
     /// The last request that the checkpoint covers. Later requests may be recorded too.
     pub sequence: Sequence,
     pub digests: Vec<(ObjectId, Digest)>,
+}
+
+/// The clock of `replica` read `replica_time` at some moment from `sent_at` to `received_at`.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ClockSample {
+    pub replica: ReplicaId,
+    pub sent_at: Timestamp,
+    pub replica_time: Timestamp,
+    pub received_at: Timestamp,
 }

@@ -1,8 +1,9 @@
 //! The serial execution, and its comparison with the accepted replies and the final states.
 //!
 //! Filler work is nearly all of a request's cost and affects only its reply. So each batch of
-//! requests takes two passes. The first runs the writes in order without filler, which yields every
-//! request's inputs. The second runs all requests in full and in parallel, whatever their conflicts.
+//! requests takes two passes. The first runs the writes without filler, which yields every request's
+//! inputs; consecutive writes run in parallel until one depends on another. The second runs the
+//! shard's requests in full and in parallel, whatever their conflicts.
 
 use std::collections::{HashMap, HashSet};
 
@@ -17,7 +18,8 @@ use selex_types::{
 use crate::history::History;
 use crate::object_table::ObjectTable;
 use crate::order::{Order, OrderedRequest};
-use crate::{Action, FinalState, HistoryError, Report, RequestRecord, Shard, Violation};
+use crate::selection::Selection;
+use crate::{FinalState, HistoryError, Report, RequestRecord, Shard, Violation};
 
 const MAX_BATCH_BYTES: u64 = 512 << 20;
 const MAX_BATCH_REQUEST_COUNT: usize = 32_768;
@@ -31,51 +33,33 @@ pub(crate) fn replay_order(
     report_progress: impl Fn(u64, u64),
 ) -> Result<(), HistoryError> {
     let settings = history.settings;
+    let service = MarginService::new(settings)?;
+    let Selection { requests, last_uses } = Selection::compute(&order.accepted, &service, shard);
     let mut replay = Replay {
         history,
         order,
         shard,
         report,
-        service: MarginService::new(settings)?,
+        service,
         service_without_filler: MarginService::new(Settings { iterations_per_ms: 0, ..settings })?,
         objects: ObjectTable::new(history),
-        last_uses: find_last_uses(order),
+        last_uses,
         pending_gap: order.first_gap,
         unknown_objects: HashSet::new(),
     };
     let mut next_index = 0;
     for state in history.final_states.iter().map(Some).chain([None]) {
         let last = state.map_or(Sequence(u64::MAX), |state| state.sequence);
-        let end_index = order.accepted.partition_point(|request| request.sequence <= last);
+        let end_index = requests.partition_point(|request| request.sequence <= last);
         while next_index < end_index {
-            next_index += replay.check_batch(&order.accepted[next_index..end_index])?;
-            report_progress(next_index as u64, order.accepted.len() as u64);
+            next_index += replay.check_batch(&requests[next_index..end_index])?;
+            report_progress(next_index as u64, requests.len() as u64);
         }
         if let Some(state) = state {
             replay.check_final_state(state)?;
         }
     }
     Ok(())
-}
-
-/// Returns the last request that names each portfolio.
-fn find_last_uses(order: &Order) -> HashMap<ObjectId, Sequence> {
-    let mut last_uses = HashMap::new();
-    for ordered in &order.accepted {
-        let payload = get_payload(&ordered.request);
-        if let Some(operation) = payload.and_then(|payload| Operation::decode(payload).ok()) {
-            let portfolios = operation.list_portfolios().into_iter();
-            last_uses.extend(portfolios.map(|portfolio| (ObjectId(portfolio), ordered.sequence)));
-        }
-    }
-    last_uses
-}
-
-fn get_payload(request: &RequestRecord) -> Option<&Bytes> {
-    match &request.action {
-        Action::Service(payload) => Some(payload),
-        Action::Admin => None,
-    }
 }
 
 /// A valid request to the service.
@@ -115,6 +99,13 @@ impl Step<'_> {
     }
 }
 
+/// Writes with their inputs. None of them depends on another's outputs.
+#[derive(Default)]
+struct PendingWrites<'a> {
+    steps: Vec<(&'a Step<'a>, Vec<Object>)>,
+    object_ids: HashSet<ObjectId>,
+}
+
 fn describe_result(result: &RequestResult) -> String {
     match result {
         Ok(bytes) => describe_value(Reply::decode(bytes)),
@@ -144,21 +135,22 @@ struct Replay<'a> {
 
 impl<'a> Replay<'a> {
     /// Checks a prefix of `requests`, which is not empty, and returns the prefix's length.
-    fn check_batch(&mut self, requests: &'a [OrderedRequest]) -> Result<usize, HistoryError> {
+    fn check_batch(&mut self, requests: &[&'a OrderedRequest]) -> Result<usize, HistoryError> {
         let (steps, request_count) = self.plan_batch(requests);
         let object_ids = steps.iter().flat_map(Step::iter_object_ids).collect();
-        let is_used_later =
-            |id| self.last_uses.get(&id).is_none_or(|&last| last >= requests[0].sequence);
+        let is_used_later = |id| self.last_uses[&id] >= requests[0].sequence;
         self.objects.load_objects(&object_ids, is_used_later)?;
 
         let mut executions = Vec::with_capacity(steps.len());
+        let mut pending = PendingWrites::default();
         for step in &steps {
-            let inputs = self.apply_writes(step);
-            if self.shard.contains(step.ordered.sequence.0) {
+            let inputs = self.start_step(step, &mut pending);
+            if self.shard.contains_request(&step.plan) {
                 self.report.unverified_count += u64::from(inputs.is_none());
                 executions.extend(inputs.map(|inputs| (step, inputs)));
             }
         }
+        self.apply_writes(&mut pending);
         self.report.checked_count += executions.len() as u64;
         let executions = executions.into_par_iter().with_max_len(4);
         let violations: Vec<Violation> = executions
@@ -168,8 +160,8 @@ impl<'a> Replay<'a> {
         Ok(request_count)
     }
 
-    /// Returns the steps that this shard needs from a prefix of `requests`, and its length.
-    fn plan_batch(&mut self, requests: &'a [OrderedRequest]) -> (Vec<Step<'a>>, usize) {
+    /// Returns the steps of a prefix of `requests`, and its length.
+    fn plan_batch(&mut self, requests: &[&'a OrderedRequest]) -> (Vec<Step<'a>>, usize) {
         let (mut steps, mut byte_count, mut request_count) = (Vec::new(), 0, 0);
         for ordered in requests {
             if byte_count >= MAX_BATCH_BYTES || request_count == MAX_BATCH_REQUEST_COUNT {
@@ -177,20 +169,18 @@ impl<'a> Replay<'a> {
             }
             request_count += 1;
             let Some(step) = self.plan_step(ordered) else { continue };
-            if step.is_write() || self.shard.contains(ordered.sequence.0) {
-                let accesses = step.plan.accesses.iter();
-                byte_count += accesses
-                    .filter(|access| access.is_write() || !access.object.is_shared())
-                    .map(|access| self.history.estimate_object_bytes(access.object))
-                    .sum::<u64>();
-                steps.push(step);
-            }
+            let accesses = step.plan.accesses.iter();
+            byte_count += accesses
+                .filter(|access| access.is_write() || !access.object.is_shared())
+                .map(|access| self.history.estimate_object_bytes(access.object))
+                .sum::<u64>();
+            steps.push(step);
         }
         (steps, request_count)
     }
 
     fn plan_step(&mut self, ordered: &'a OrderedRequest) -> Option<Step<'a>> {
-        let payload = get_payload(&ordered.request)?;
+        let payload = ordered.request.get_payload()?;
         match plan_request(&self.service, payload) {
             Ok(plan) => Some(Step { ordered, payload, plan }),
             Err(cause) => {
@@ -201,23 +191,39 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Advances the state past `step`. Returns its inputs, unless one of them is unknown.
-    fn apply_writes(&mut self, step: &Step) -> Option<Inputs> {
+    /// Adds `step` to `pending` if it writes. Returns its inputs, unless one of them is unknown.
+    fn start_step<'s>(
+        &mut self,
+        step: &'s Step,
+        pending: &mut PendingWrites<'s>,
+    ) -> Option<Inputs> {
         self.pass_gap(step.ordered.sequence);
         if step.iter_object_ids().any(|id| self.unknown_objects.contains(&id)) {
             self.unknown_objects.extend(step.plan.iter_writes());
             return None;
         }
+        if step.iter_object_ids().any(|id| pending.object_ids.contains(&id)) {
+            self.apply_writes(pending);
+        }
         let inputs = self.collect_inputs(step);
         if let Ok(inputs) = &inputs
             && step.is_write()
         {
-            let (_, outputs) = step.execute(&self.service_without_filler, inputs);
-            for (id, output) in step.plan.iter_writes().zip(outputs) {
-                self.objects.set_object(id, output);
-            }
+            pending.object_ids.extend(step.plan.iter_writes());
+            pending.steps.push((step, inputs.clone()));
         }
         Some(inputs)
+    }
+
+    fn apply_writes(&mut self, pending: &mut PendingWrites) {
+        pending.object_ids.clear();
+        let service = &self.service_without_filler;
+        let outputs = pending.steps.par_drain(..).flat_map_iter(|(step, inputs)| {
+            step.plan.iter_writes().zip(step.execute(service, &inputs).1)
+        });
+        for (id, output) in outputs.collect::<Vec<_>>() {
+            self.objects.set_object(id, output);
+        }
     }
 
     fn collect_inputs(&self, step: &Step) -> Inputs {
@@ -238,7 +244,7 @@ impl<'a> Replay<'a> {
     /// From the first gap on, any unanswered request may have taken effect.
     fn pass_gap(&mut self, sequence: Sequence) {
         if self.pending_gap.take_if(|gap| *gap <= sequence).is_some() {
-            let payloads = self.order.unanswered.iter().filter_map(get_payload);
+            let payloads = self.order.unanswered.iter().filter_map(RequestRecord::get_payload);
             for plan in payloads.filter_map(|payload| plan_request(&self.service, payload).ok()) {
                 self.unknown_objects.extend(plan.iter_writes());
             }
@@ -250,7 +256,7 @@ impl<'a> Replay<'a> {
         self.pass_gap(sequence);
         let digests: HashMap<_, _> = state.digests.iter().copied().collect();
         let all_ids = self.objects.iter_object_ids().chain(digests.keys().copied());
-        let mut ids: Vec<ObjectId> = all_ids.filter(|id| self.shard.contains(id.0)).collect();
+        let mut ids: Vec<ObjectId> = all_ids.filter(|&id| self.shard.contains_object(id)).collect();
         ids.par_sort_unstable();
         ids.dedup();
         let unknown = ids.extract_if(.., |id| self.unknown_objects.contains(id));

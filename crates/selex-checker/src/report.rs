@@ -18,6 +18,8 @@ pub struct Report {
     pub unverified_count: u64,
     /// Objects whose digest in a final state was compared with the serial execution's.
     pub checked_object_count: u64,
+    /// An inversion of the real-time order between two machines may go unseen if it is this short.
+    pub clock_uncertainty_us: u64,
     /// The first 100 violations.
     #[serde(serialize_with = "serialize_messages")]
     pub violations: Vec<Violation>,
@@ -57,8 +59,8 @@ pub enum Violation {
     )]
     UnexplainedSequences { gap_count: u64, first_gap: Sequence, unanswered_count: u64 },
     #[error(
-        "the request at sequence {lower} was sent {delay_us} us after the one at sequence {higher} \
-         was accepted"
+        "the request at sequence {lower} was sent at least {delay_us} us after the one at sequence \
+         {higher} was accepted"
     )]
     RealTimeOrder { lower: Sequence, higher: Sequence, delay_us: u64 },
     #[error(

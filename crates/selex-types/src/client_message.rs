@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Digest, Height, HistoryRecord, Membership, ReplicaStatus, Request, RequestId, RequestResult,
-    Sequence, SyncRequest, SyncResponse, WorkerInfo,
+    Sequence, SyncRequest, SyncResponse, Timestamp, WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,6 +82,8 @@ pub enum Query {
     History {
         first: Sequence,
     },
+    /// Asks for the replica's time of day.
+    Clock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -99,4 +101,5 @@ pub enum QueryResponse {
         records: Vec<HistoryRecord>,
     },
     Unauthorized,
+    Clock(Timestamp),
 }

@@ -52,6 +52,7 @@ pub struct MeasurementSetup<'a> {
     pub seed: Digest,
     /// The requests are abandoned once none is accepted for this long while no fault is active.
     pub stall_timeout: Duration,
+    pub max_waiting_count: Option<u64>,
     pub report_progress: ProgressHandler<'a>,
 }
 
@@ -169,8 +170,25 @@ impl<'a> Measurement<'a> {
                 {
                     return Ok(stop_us);
                 }
-                Err(_) => self.run_step()?,
+                Err(_) => {
+                    self.limit_backlog(stop);
+                    self.run_step()?;
+                }
             }
+        }
+    }
+
+    /// Cancels `stop` if more than `max_waiting_count` requests are waiting.
+    fn limit_backlog(&mut self, stop: &CancellationToken) {
+        let waiting_count = self.setup.sender.get_outstanding_count();
+        if self.setup.max_waiting_count.is_some_and(|max| waiting_count > max)
+            && !stop.is_cancelled()
+        {
+            stop.cancel();
+            let time_s = convert_to_s(self.setup.clock.get_time_us());
+            self.record_error(format!(
+                "stopped sending at {time_s:.1} s with {waiting_count} requests waiting"
+            ));
         }
     }
 

@@ -45,6 +45,8 @@ pub struct CheckReport {
     pub read_back_count: u64,
     /// Objects whose digest in a stable checkpoint was compared with the serial execution.
     pub final_object_count: u64,
+    /// An inversion of the real-time order between two machines may go unseen if it is this short.
+    pub clock_uncertainty_ms: f64,
     /// The first violations.
     pub violations: Vec<String>,
 }

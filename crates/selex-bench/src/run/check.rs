@@ -32,6 +32,7 @@ impl UncheckedReport {
             violation_count: result.violation_count,
             read_back_count,
             final_object_count: result.checked_object_count,
+            clock_uncertainty_ms: result.clock_uncertainty_us as f64 / 1e3,
             violations: result.violations.iter().map(ToString::to_string).collect(),
         };
         self.report.save(&options.report_path)?;

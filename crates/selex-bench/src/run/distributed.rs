@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use selex_checker::HistoryWriter;
 use selex_types::{Digest, Sequence, Timestamp};
 
 use super::{Bench, Load, UncheckedReport};
 use crate::clock::RunClock;
+use crate::clock_sampling::record_clock_samples;
 use crate::part::{Part, RunIdentity};
 use crate::report::{Report, get_sibling_path};
 use crate::share::Share;
@@ -20,9 +22,11 @@ impl Bench<'_> {
         let mut history = self.create_history()?;
         let clock = RunClock::new(start_time);
         let sender = self.create_sender(clock)?;
+        self.record_clocks(clock, &mut history)?;
         let late_by = Timestamp::now().duration_since(start_time);
         ensure!(late_by.is_zero(), "the generator was ready {late_by:?} after its start time");
         let recording = self.measure_load(Load::Phases, share, clock, &sender, &mut history)?;
+        self.record_clocks(clock, &mut history)?;
         history.finish()?;
         let run = RunIdentity {
             workload_digest: self.compute_workload_digest()?,
@@ -55,8 +59,14 @@ impl Bench<'_> {
             run.start_sequence
         );
         self.roofline_per_s = run.roofline_per_s;
-        let sender = self.create_sender(RunClock::new(run.start_time))?;
-        self.complete_history(recording, &sender, self.create_history()?, histories.to_vec())
+        let (clock, mut history) = (RunClock::new(run.start_time), self.create_history()?);
+        self.record_clocks(clock, &mut history)?;
+        let sender = self.create_sender(clock)?;
+        self.complete_history(recording, &sender, history, histories.to_vec())
+    }
+
+    fn record_clocks(&self, clock: RunClock, history: &mut HistoryWriter) -> anyhow::Result<()> {
+        record_clock_samples(&self.connection, self.cluster.quorums().all(), clock, history)
     }
 
     fn compute_workload_digest(&self) -> anyhow::Result<Digest> {

@@ -41,6 +41,8 @@ pub struct BenchOptions {
     pub pins_cores: bool,
     /// The requests are abandoned once none is accepted for this long while no fault is active.
     pub stall_timeout: Duration,
+    /// No further request is sent once more than this many are waiting. Those are still checked.
+    pub max_waiting_count: Option<u64>,
     /// The histories of all of the cluster's earlier traffic. Without them, the objects that this
     /// traffic changed are copied into the new history.
     pub earlier_histories: Vec<PathBuf>,
@@ -196,6 +198,7 @@ impl<'a> Bench<'a> {
             // Trade identifiers must not repeat in a second run on the same cluster.
             seed: Digest::of_value("traffic", &(self.options.workload.seed, self.start_sequence)),
             stall_timeout: self.options.stall_timeout,
+            max_waiting_count: self.options.max_waiting_count,
             report_progress: self.report_progress,
         };
         let (cluster, roofline_per_s) = (&mut self.cluster, self.roofline_per_s);

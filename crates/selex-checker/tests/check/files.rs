@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use selex_checker::*;
+use selex_types::{ReplicaId, Timestamp};
 
 use crate::server::*;
 
@@ -22,6 +23,43 @@ fn clock_skew_is_allowed_only_between_machines() {
     assert_eq!(count_violations("another machine", 1_000), 0);
     assert_eq!(count_violations("another machine", 900), 1);
     assert_eq!(count_violations(&server.header.machine, 1_000), 1);
+}
+
+/// Returns samples with a round trip of 4 us, for a clock that is `offset_us` ahead of those of
+/// replicas 0 to 2. Replica 3 makes it appear `false_offset_us` ahead.
+fn create_clock_samples(offset_us: u64, false_offset_us: u64) -> Vec<Record> {
+    let offsets_us = [offset_us, offset_us, offset_us, false_offset_us];
+    Vec::from_iter((0..).zip(offsets_us).map(|(replica, offset_us)| {
+        Record::ClockSample(ClockSample {
+            replica: ReplicaId(replica),
+            sent_at: Timestamp(offset_us),
+            replica_time: Timestamp(2),
+            received_at: Timestamp(offset_us + 4),
+        })
+    }))
+}
+
+#[test]
+fn measured_clock_offset_replaces_the_assumed_skew() {
+    for (read_offset_us, write_offset_us) in [(40_000, 0), (0, 40_000)] {
+        let check_inversion = |inversion_us: u64, false_offset_us| {
+            let mut server = Server::new();
+            server.read_margin(3).sent_at.0 += 15 + inversion_us + read_offset_us;
+            get_acceptance(server.deposit(3)).accepted_at.0 += write_offset_us;
+            let mut records = server.list_records();
+            let mut other_records = vec![records.remove(1)];
+            records.extend(create_clock_samples(write_offset_us, 50_000));
+            other_records.extend(create_clock_samples(read_offset_us, false_offset_us));
+            let header = Header { machine: "another machine".into(), ..server.header.clone() };
+            let files = [(&server.header, records), (&header, other_records)];
+            let report = check_files(&files, &CheckOptions::default());
+            (report.violation_count, report.clock_uncertainty_us)
+        };
+        for false_offset_us in [0, 1_000_000] {
+            assert_eq!(check_inversion(4, false_offset_us), (0, 8));
+            assert_eq!(check_inversion(5, false_offset_us), (1, 8));
+        }
+    }
 }
 
 #[test]

@@ -203,14 +203,32 @@ fn unanswered_write_without_a_gap_must_have_no_effect() {
 
 #[test]
 fn shards_together_check_everything_once() {
-    let mut server = create_used_server();
+    let mut server = Server::new();
+    server.serve_traffic(1_000);
     get_acceptance(server.read_margin(3)).result = Ok(Default::default());
-    let reports = [0, 1, 2].map(|index| {
-        let options = CheckOptions { shard: Shard::new(index, 3).unwrap(), ..Default::default() };
+    let reports = Vec::from_iter((0..7).map(|index| {
+        let options = CheckOptions { shard: Shard::new(index, 7).unwrap(), ..Default::default() };
         check_files(&[(&server.header, server.list_records())], &options)
-    });
+    }));
     let sum = |get_count: fn(&Report) -> u64| reports.iter().map(get_count).sum::<u64>();
-    assert_eq!(sum(|report| report.checked_count), 101);
+    assert_eq!(sum(|report| report.checked_count), 1_001);
     assert_eq!(sum(|report| report.checked_object_count), PORTFOLIO_COUNT + 1);
     assert_eq!(sum(|report| report.violation_count), 1);
+}
+
+#[test]
+fn shard_executes_only_the_writes_that_its_requests_depend_on() {
+    let mut server = Server::new();
+    server.deposit(1);
+    server.deposit(5);
+    let (source, destination) = (1, 3);
+    server.call(&Operation::TransferPosition { source, destination, instrument: 0, quantity: 1 });
+    server.deposit(1);
+    server.call(&Operation::GetGroupMargin { portfolios: vec![0, 3] });
+    let directory = tempfile::tempdir().unwrap();
+    let path = write_history(&directory.path().join("a"), &server.header, &server.list_records());
+    let options = CheckOptions { shard: Shard::new(0, 2).unwrap(), ..Default::default() };
+    let report = check_histories(&[path], &options, |_, total_count| assert_eq!(total_count, 3));
+    let report = report.unwrap();
+    assert_eq!((report.checked_count, report.violations), (1, vec![]));
 }

@@ -43,6 +43,9 @@ pub struct Arguments {
     /// as long after the last phase
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     stall_timeout_s: u64,
+    /// Stop sending once more than this many requests are waiting, and finish those
+    #[arg(long, value_name = "COUNT", conflicts_with = "find_capacity")]
+    max_waiting_count: Option<u64>,
     #[command(flatten, next_help_heading = "Temporary cluster")]
     temporary: TemporaryArguments,
     #[command(flatten, next_help_heading = "Existing cluster")]
@@ -137,6 +140,7 @@ impl Arguments {
             report_path: self.report.clone(),
             pins_cores: !self.no_pin,
             stall_timeout: Duration::from_secs(self.stall_timeout_s),
+            max_waiting_count: self.max_waiting_count,
             earlier_histories: self.existing.earlier_history.clone(),
             check: self.check.to_options(),
         })

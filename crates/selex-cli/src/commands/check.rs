@@ -27,7 +27,7 @@ pub struct CheckArguments {
     /// Check only share I of N of the replies and objects, so that N machines can divide a check
     #[arg(long, value_name = "I/N")]
     shard: Option<Share>,
-    /// How far the clocks of load generators on different machines may differ
+    /// How far the clocks of two machines may differ, if their histories have no measurement of it
     #[arg(long, value_name = "MS", default_value_t = 10)]
     clock_skew_ms: u64,
 }

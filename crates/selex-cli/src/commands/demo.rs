@@ -72,6 +72,7 @@ fn create_options(report_directory: &Path) -> anyhow::Result<BenchOptions> {
         // Pinned replicas execute at idle priority, where any other busy program starves them.
         pins_cores: false,
         stall_timeout: STALL_TIMEOUT,
+        max_waiting_count: None,
         earlier_histories: Vec::new(),
         check: CheckOptions::default(),
     })

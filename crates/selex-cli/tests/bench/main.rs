@@ -143,6 +143,14 @@ fn shares_of_several_generators_merge_into_one_report() {
 }
 
 #[test]
+fn backlog_limit_ends_the_traffic_and_leaves_a_complete_history() {
+    let (workspace, _lock) = create_workspace("");
+    let arguments = "--replicas 4 --set phase.duration_s=600 --max-waiting-count 0";
+    workspace.assert_error(&format_bench("limited", arguments), "stopped sending");
+    assert!(workspace.run_command("check limited.history").contains(" 0 violations"));
+}
+
+#[test]
 fn interrupt_leaves_no_process_and_no_directory() {
     let (workspace, _lock) = create_workspace(&format_fault(InjectedFault::Pause, "0", 0.0, 600.0));
     let work_directory = workspace.get_path("work");

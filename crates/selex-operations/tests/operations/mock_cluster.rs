@@ -200,7 +200,7 @@ impl MockState {
                     if is_outdated { Sequence(u64::MAX) } else { self.oldest_retained };
                 QueryResponse::History { oldest_retained, records }
             }
-            Query::Status | Query::Membership => return None,
+            Query::Status | Query::Membership | Query::Clock => return None,
         })
     }
 

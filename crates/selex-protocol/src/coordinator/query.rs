@@ -23,6 +23,7 @@ impl Coordinator {
             Query::LeaseObjects(height) => QueryResponse::LeaseObjects {
                 is_granted: self.retention.lease_objects(height, self.clock),
             },
+            Query::Clock => QueryResponse::Clock(now),
             Query::Workers => QueryResponse::Workers(self.workers.list_infos()),
             Query::History { first } => {
                 let (history, last) =

@@ -272,6 +272,8 @@ impl Driver {
             self.handle_input(Input::Poll { connection, id, request_digest });
         }
         for (query_id, query) in batch.queries {
+            // The answer to `Query::Clock` must not predate the query.
+            self.now = Timestamp::now();
             let mut response = self.coordinator.answer_query(self.now, key, query);
             if let QueryResponse::Status(status) = &mut response {
                 self.outputs.add_io_counters(&mut status.counters);

@@ -1,0 +1,51 @@
+//! The requests that one shard must execute.
+//!
+//! A shard checks the replies of the requests whose first object it has, and its objects' final
+//! digests. It also executes the writes that those depend on, which one backward pass finds.
+
+use std::collections::HashMap;
+
+use rayon::prelude::*;
+use selex_margin::MarginService;
+use selex_service::plan_request;
+use selex_types::{ObjectId, Plan, Sequence};
+
+use crate::Shard;
+use crate::order::OrderedRequest;
+
+/// Bounds the memory for plans, which are computed in parallel.
+const PLANNING_CHUNK_LENGTH: usize = 65_536;
+
+pub(crate) struct Selection<'a> {
+    /// In sequence order. It includes every invalid request.
+    pub requests: Vec<&'a OrderedRequest>,
+    /// The last of `requests` that names each object.
+    pub last_uses: HashMap<ObjectId, Sequence>,
+}
+
+impl<'a> Selection<'a> {
+    pub fn compute(accepted: &'a [OrderedRequest], service: &MarginService, shard: Shard) -> Self {
+        let mut selection = Self { requests: Vec::new(), last_uses: HashMap::new() };
+        for chunk in accepted.rchunks(PLANNING_CHUNK_LENGTH) {
+            let plans = chunk.par_iter().filter_map(|ordered| {
+                Some((ordered, plan_request(service, ordered.request.get_payload()?).ok()))
+            });
+            for (ordered, plan) in plans.collect::<Vec<_>>().into_iter().rev() {
+                if plan.as_ref().is_none_or(|plan| selection.is_needed(plan, shard)) {
+                    selection.requests.push(ordered);
+                    for access in plan.iter().flat_map(|plan| &plan.accesses) {
+                        selection.last_uses.entry(access.object).or_insert(ordered.sequence);
+                    }
+                }
+            }
+        }
+        selection.requests.reverse();
+        selection
+    }
+
+    /// `plan` is that of a request before all that are selected so far.
+    fn is_needed(&self, plan: &Plan, shard: Shard) -> bool {
+        let is_needed_later = |id| shard.contains_object(id) || self.last_uses.contains_key(&id);
+        shard.contains_request(plan) || plan.iter_writes().any(is_needed_later)
+    }
+}

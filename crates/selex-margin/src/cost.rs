@@ -39,7 +39,7 @@ impl Filler {
 
     /// Does the work that remains after valuing `lot_count` lots, seeded by the payload and the
     /// input version of each of `objects`.
-    pub fn run(&self, objects: &[ObjectView], lot_count: usize) -> u64 {
+    pub fn run_remaining_work(&self, objects: &[ObjectView], lot_count: usize) -> u64 {
         let inputs: Vec<Digest> = objects.iter().map(ObjectView::input_digest).collect();
         let seed = Digest::of_value("selex margin filler", &(self.payload_digest, inputs));
         let remaining_ns =

@@ -20,7 +20,7 @@ pub(crate) struct Execution<'a> {
 
 impl Execution<'_> {
     /// Executes a validated `operation`. `objects` are the portfolios that it names, in order.
-    pub fn run(
+    pub fn execute_operation(
         &mut self,
         operation: &Operation,
         objects: &mut [ObjectView],
@@ -174,6 +174,7 @@ impl Execution<'_> {
 
     fn add_lots(&mut self, exposure: &mut Exposure, portfolio: &PortfolioView) {
         self.valued_lot_count += portfolio.lot_count();
+        self.market.prefetch_instruments(portfolio.lot_count());
         portfolio.iter_lots().for_each(|lot| {
             exposure.add_position(self.market.get_instrument(lot.instrument), lot.quantity);
         });

@@ -17,6 +17,7 @@ pub const MARKET_OBJECT: ObjectId = ObjectId::shared(0);
 const FORMAT: &str = "market-data object";
 const FORMAT_VERSION: u32 = 1;
 const WORD_BYTES: usize = 8;
+const CACHE_LINE_BYTES: usize = 64;
 const PRICE_VERSION_OFFSET: usize = WORD_BYTES;
 const SHOCKS_OFFSET: usize = 2 * WORD_BYTES;
 const INSTRUMENTS_OFFSET: usize = SHOCKS_OFFSET + size_of::<Shocks>();
@@ -112,6 +113,17 @@ impl<'a> MarketView<'a> {
         }
         let price_version = u64::from_le_bytes(header[PRICE_VERSION_OFFSET / WORD_BYTES]);
         Ok(Self { price_version, shocks, pages })
+    }
+
+    /// Prepares for `lookup_count` lookups. If they would reach most of the object's cache lines, it
+    /// reads those in order, which is several times faster than missing them one by one.
+    pub fn prefetch_instruments(&self, lookup_count: usize) {
+        if lookup_count >= self.pages.len() * PAGE_BYTES / CACHE_LINE_BYTES / 2 {
+            for page in &self.pages {
+                let words = page.iter().step_by(CACHE_LINE_BYTES / WORD_BYTES);
+                std::hint::black_box(words.fold(0, |sum, word| sum ^ word[0]));
+            }
+        }
     }
 
     #[inline]

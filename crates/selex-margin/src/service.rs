@@ -54,9 +54,10 @@ impl MarginService {
         let market = MarketView::from_view(market)?;
         let price_version = market.price_version;
         let mut execution = Execution { caller, market, valued_lot_count: 0 };
-        let body = execution.run(&operation, portfolios)?;
+        let body = execution.execute_operation(&operation, portfolios)?;
         let lot_count = execution.valued_lot_count;
-        let work_result = Filler::new(&self.settings, payload).run(objects, lot_count);
+        let work_result =
+            Filler::new(&self.settings, payload).run_remaining_work(objects, lot_count);
         Ok(Reply { sequence, price_version, work_result, body })
     }
 }

@@ -1,25 +1,26 @@
 //! Chooses the executors of a request.
 //!
-//! They are the maintainers of one primary object, except that the least loaded replica replaces a
-//! maintainer that has been assigned too much more work. A fetch costs a small fraction of an
-//! execution, so this balances any skew request by request. Proposers correct the assigned work
-//! by what they see waiting, so slower replicas get less (journal/load-balancing.md).
+//! They are the f + 1 replicas with the lowest sum of assigned work and of a penalty for each named
+//! object that they would have to fetch. So a request usually runs on its objects' maintainers, and
+//! moves when those are busy. Proposers correct the assigned work by what they see waiting, so
+//! slower replicas get less (journal/load-balancing.md).
 
 use selex_types::{
-    BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Sequence,
+    Access, BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Sequence,
 };
 use smallvec::SmallVec;
 
-/// The difference in load at which a read of a recently written object moves to another replica,
-/// which probably has most of the object's pages from an earlier fetch.
-const POPULAR_SPILL_THRESHOLD_US: u64 = 10_000;
+/// For a read of an object that was written within `POPULAR_DISTANCE` requests. Any replica probably
+/// has most of its pages from an earlier fetch.
+const POPULAR_PENALTY_US: u64 = 10_000;
 const POPULAR_DISTANCE: u64 = 4096;
-/// The difference in load at which any other request moves, for the price of a whole fetch.
-const SPILL_THRESHOLD_US: u64 = 32_000;
-/// A write to an object that was written within this many requests stays on its maintainers, which
-/// continue a chain of writes without waiting for certification.
+/// For a write to an object that was written within `CHAIN_DISTANCE` requests. It outweighs any load,
+/// because the maintainers continue a chain of writes without waiting for certification.
+const CHAIN_PENALTY_US: u64 = 4 * MAX_EXCESS_LOAD_US;
 const CHAIN_DISTANCE: u64 = 128;
-/// Imbalance that spilling could not correct is forgotten beyond this.
+/// For any other access.
+const FETCH_PENALTY_US: u64 = 32_000;
+/// Imbalance that selection could not correct is forgotten beyond this.
 const MAX_EXCESS_LOAD_US: u64 = 100_000;
 /// How much of a replica's share of a block its proposer can shift, which bounds a faulty one.
 const MAX_CORRECTION_PERCENT: u64 = 40;
@@ -55,10 +56,10 @@ pub(super) fn select_executors(
     let primary = accesses.clone().max_by_key(|(access, version)| (access.is_write(), *version));
     let primary_bucket =
         primary.map_or(BucketId::SHARED, |(access, _)| placement.get_bucket(access.object));
-    let maintainers = placement.select_highest_ranked(primary_bucket, demoted);
-    let all_maintainers = accesses
-        .map(|(access, _)| placement.get_bucket(access.object))
-        .map(|bucket| placement.select_highest_ranked(bucket, demoted))
+    let get_maintainers = |bucket| placement.select_highest_ranked(bucket, demoted);
+    let maintainers = get_maintainers(primary_bucket);
+    let all_maintainers = (accesses.clone())
+        .map(|(access, _)| get_maintainers(placement.get_bucket(access.object)))
         .fold(maintainers, ReplicaSet::union);
 
     let is_shared_write = plan.iter_writes().any(|object| object.is_shared());
@@ -67,20 +68,15 @@ pub(super) fn select_executors(
         ExecutionMode::Full => quorums.all(),
         ExecutionMode::Replay => all_maintainers,
         ExecutionMode::Selective => {
-            let is_write = primary.is_some_and(|(access, _)| access.is_write());
-            let version = primary.and_then(|(_, version)| version).filter(|version| version.0 > 0);
-            let threshold_us = match version.map_or(u64::MAX, |version| sequence.0 - version.0) {
-                ..CHAIN_DISTANCE if is_write => u64::MAX,
-                ..POPULAR_DISTANCE if !is_write => POPULAR_SPILL_THRESHOLD_US,
-                _ => SPILL_THRESHOLD_US,
-            };
-            let active = quorums.all().difference(demoted);
-            let executors = spill_executors(
-                control,
-                active,
-                maintainers,
-                balancer.scale_tolerance(threshold_us),
-            );
+            let penalties = accesses.map(|(access, version)| {
+                let penalty_us = get_fetch_penalty_us(access, version, sequence);
+                (
+                    get_maintainers(placement.get_bucket(access.object)),
+                    balancer.scale_tolerance(penalty_us),
+                )
+            });
+            let executors =
+                choose_cheapest_replicas(control, quorums.all().difference(demoted), penalties);
             balancer.add_loads(control, |replica| {
                 u64::from(executors.contains(replica)) * u64::from(plan.cost_us)
             });
@@ -91,23 +87,33 @@ pub(super) fn select_executors(
     Assignment { inputs, primary_bucket, executors, is_shared_write, is_cross_object }
 }
 
-fn spill_executors(
+/// Returns the difference in load that is worth executing on a replica that has to fetch the object.
+fn get_fetch_penalty_us(access: &Access, version: Option<Sequence>, sequence: Sequence) -> u64 {
+    let version = version.filter(|version| version.0 > 0);
+    match version.map_or(u64::MAX, |version| sequence.0 - version.0) {
+        ..CHAIN_DISTANCE if access.is_write() => CHAIN_PENALTY_US,
+        ..POPULAR_DISTANCE if !access.is_write() => POPULAR_PENALTY_US,
+        _ => FETCH_PENALTY_US,
+    }
+}
+
+/// Returns the f + 1 active replicas with the lowest sum of load and penalties. Each of `penalties`
+/// applies to the replicas outside its set.
+fn choose_cheapest_replicas(
     control: &ControlState,
     active: ReplicaSet,
-    mut executors: ReplicaSet,
-    threshold_us: u64,
+    penalties: impl Iterator<Item = (ReplicaSet, u64)>,
 ) -> ReplicaSet {
     let get_load =
         |replica: ReplicaId| (control.standings[replica.index()].excess_load_us, replica);
-    while let Some((highest_us, busiest)) = executors.iter().map(get_load).max()
-        && highest_us > threshold_us
-        && let Some((lowest_us, idlest)) = active.difference(executors).iter().map(get_load).min()
-        && highest_us.saturating_sub(lowest_us) > threshold_us
-    {
-        executors.remove(busiest);
-        executors.insert(idlest);
+    let mut costs: SmallVec<[_; 16]> = active.iter().map(get_load).collect();
+    for (maintainers, penalty_us) in penalties {
+        for (cost_us, replica) in &mut costs {
+            *cost_us += u64::from(!maintainers.contains(*replica)) * penalty_us;
+        }
     }
-    executors
+    costs.sort_unstable();
+    costs[..control.membership.quorums().weak()].iter().map(|&(_, replica)| replica).collect()
 }
 
 /// The load balancing of one block. Its tolerances grow with the block, because a large block means

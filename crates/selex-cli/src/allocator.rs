@@ -1,4 +1,13 @@
-//! The memory allocator.
+//! The memory allocator, set up so that threads rarely touch a page for the first time.
+//!
+//! In a virtual machine, the first touch of a huge page stalls a thread for 6 to 35 ms
+//! (journal/page-faults.md).
+#![allow(unsafe_code)]
+
+use std::time::{Duration, Instant};
+
+use procfs::process::Process;
+use rustix::mm::{Advice, madvise};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -7,10 +16,53 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 const PURGE_DELAY_MS: std::ffi::c_long = 300_000;
 
+/// A smaller process gets no headroom, so that small local clusters stay small.
+const MIN_RESIDENT_BYTES: u64 = 256 << 20;
+/// Two of the chunks in which mimalloc extends the heap.
+const HEADROOM_BYTES: usize = 64 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const HEADROOM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Populating a page that is already resident takes less than this.
+const MIN_FAULT_DURATION: Duration = Duration::from_micros(100);
+
 /// Keeps freed memory for five minutes instead of one second, unless `MIMALLOC_PURGE_DELAY` is set.
-/// Otherwise buffers and the prefaulted cache fault their pages in again, on the protocol thread.
-#[allow(unsafe_code)]
+/// Otherwise buffers and the prefaulted cache fault their pages in again.
 pub fn delay_purging() {
     // SAFETY: the call is unsafe only concurrently with other threads, and `main` makes it first.
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
+}
+
+/// Starts a thread that keeps resident the memory into which the heap grows next.
+pub fn maintain_headroom() -> anyhow::Result<()> {
+    let process = Process::myself()?;
+    let check_headroom = move || {
+        while let Ok(memory) = process.statm() {
+            if memory.resident * procfs::page_size() >= MIN_RESIDENT_BYTES {
+                populate_headroom();
+            }
+            std::thread::sleep(HEADROOM_CHECK_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("prefault".into()).spawn(check_headroom)?;
+    Ok(())
+}
+
+fn populate_headroom() {
+    // The allocator takes the lowest free range, so this one is where the heap grows next. It is
+    // freed at once, or the other threads would have to allocate beyond it.
+    let probe = std::hint::black_box(Vec::<u8>::with_capacity(HEADROOM_BYTES));
+    let address = probe.as_ptr().addr();
+    drop(probe);
+    let start = address.next_multiple_of(HUGE_PAGE_BYTES);
+    for page in (start..address + HEADROOM_BYTES).step_by(HUGE_PAGE_BYTES) {
+        let (page, started_at) = (std::ptr::without_provenance_mut(page), Instant::now());
+        // SAFETY: populating changes no byte of a mapped range, and fails on an unmapped one.
+        if unsafe { madvise(page, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) }.is_err() {
+            return;
+        }
+        // The pause lets an execution thread that is pinned to this core continue.
+        if started_at.elapsed() >= MIN_FAULT_DURATION {
+            std::thread::sleep(started_at.elapsed());
+        }
+    }
 }

@@ -22,6 +22,7 @@ mod up;
 
 use selex_margin::create_service;
 
+use crate::allocator::maintain_headroom;
 use crate::connection::CheckpointArguments;
 
 #[derive(clap::Subcommand)]
@@ -82,8 +83,14 @@ impl Command {
             Self::Dashboard(arguments) => dashboard::run_command(arguments),
             Self::Bench(arguments) => bench::run_command(*arguments),
             Self::Check(arguments) => check::run_command(arguments),
-            Self::Replica(arguments) => selex_replica::run_replica(arguments, create_service),
-            Self::Worker(arguments) => selex_replica::run_worker(arguments, create_service),
+            Self::Replica(arguments) => {
+                maintain_headroom()?;
+                selex_replica::run_replica(arguments, create_service)
+            }
+            Self::Worker(arguments) => {
+                maintain_headroom()?;
+                selex_replica::run_worker(arguments, create_service)
+            }
             Self::Load(arguments) => load::run_command(arguments),
             Self::Replace(arguments) => replace::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),

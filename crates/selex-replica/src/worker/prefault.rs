@@ -3,16 +3,17 @@
 //! In a virtual machine, the first touch of memory costs several times as much as reading and
 //! hashing an object into it, and a huge page stalls the touching thread for milliseconds. This
 //! moves that work off the request path. It relies on an allocator that keeps freed memory for a
-//! while, as the `selex` binary's does. `journal/worker.md` has the measurements.
+//! while, as the `selex` binary's does. journal/page-faults.md has the measurements.
 
 use std::time::{Duration, Instant};
 
 /// Memory for fetch buffers and outputs, beyond the cache.
-const WORKING_BYTES: u64 = 128 << 20;
-const CHUNK_BYTES: usize = 8 << 20;
+const WORKING_BYTES: u64 = 256 << 20;
+/// Larger ones would leave untouched huge pages in the gaps between them.
+const CHUNK_BYTES: usize = 1 << 20;
 const OS_PAGE_BYTES: usize = 4 << 10;
 /// Bounds the delay of a start.
-const TIMEOUT: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Touches and frees the memory that a worker with `stored_bytes` will use.
 pub fn prefault_memory(cache_bytes: u64, stored_bytes: u64, thread_count: usize) {

@@ -45,7 +45,8 @@ fn wrong_object_bytes_are_rejected() {
         cluster.add_behavior(faulty_replica, Faults { wrong_object: true, ..Faults::default() });
     }
     cluster.call_operation(CLIENT, Operation::write(distant)).unwrap();
-    cluster.call_operation(CLIENT, Operation::new(AccessMode::Read, [OBJECT, distant])).unwrap();
+    // The chain of writes stays on the maintainers of `distant`, which must fetch the other object.
+    cluster.call_operation(CLIENT, Operation::new(AccessMode::Write, [OBJECT, distant])).unwrap();
     cluster.run_for(100 * MILLISECOND);
     assert!(cluster.get_replicas().iter().any(|replica| {
         !cluster.get_status(replica).suspected.intersection(faulty_replicas).is_empty()

@@ -12,20 +12,20 @@ use smallvec::SmallVec;
 
 /// For a read of an object that was written within `POPULAR_DISTANCE` requests. Any replica probably
 /// has most of its pages from an earlier fetch.
-const POPULAR_PENALTY_US: u64 = 10_000;
+const POPULAR_PENALTY_US: u64 = 4_000;
 const POPULAR_DISTANCE: u64 = 4096;
 /// For a write to an object that was written within `CHAIN_DISTANCE` requests. It outweighs any load,
 /// because the maintainers continue a chain of writes without waiting for certification.
 const CHAIN_PENALTY_US: u64 = 4 * MAX_EXCESS_LOAD_US;
 const CHAIN_DISTANCE: u64 = 128;
 /// For any other access.
-const FETCH_PENALTY_US: u64 = 32_000;
+const FETCH_PENALTY_US: u64 = 12_000;
 /// Imbalance that selection could not correct is forgotten beyond this.
 const MAX_EXCESS_LOAD_US: u64 = 100_000;
 /// How much of a replica's share of a block its proposer can shift, which bounds a faulty one.
 const MAX_CORRECTION_PERCENT: u64 = 40;
 /// The share of a block above which the tolerances grow.
-const REFERENCE_SHARE_US: u64 = 45_000;
+const REFERENCE_SHARE_US: u64 = 20_000;
 
 pub(crate) type Inputs = SmallVec<[Option<Sequence>; 3]>;
 

@@ -9,9 +9,12 @@ const MAX_PREFETCHED_BYTES: usize = 512;
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let byte_count = size_of_val(value).min(MAX_PREFETCHED_BYTES);
-    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES).chain(byte_count.checked_sub(1)) {
-        prefetch_line(start.wrapping_add(offset));
+    let Some(last_offset) = byte_count.checked_sub(1) else { return };
+    for line in 0..byte_count.div_ceil(CACHE_LINE_BYTES) {
+        prefetch_line(start.wrapping_add(line * CACHE_LINE_BYTES));
     }
+    // A value that is not aligned to a line can reach into one more.
+    prefetch_line(start.wrapping_add(last_offset));
 }
 
 #[inline]

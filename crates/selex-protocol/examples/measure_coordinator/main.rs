@@ -43,7 +43,7 @@ struct Replica<'a> {
     coordinator: Coordinator,
     network: &'a Network,
     /// Each with the step in which it is due.
-    worker_events: VecDeque<(usize, Input)>,
+    worker_events: VecDeque<(usize, (WorkerId, WorkerEvent))>,
     jobs: VecDeque<(usize, JoinHandle<JobOutput>)>,
     cpu_time: Duration,
 }
@@ -121,9 +121,9 @@ impl<'a> Replica<'a> {
     fn collect_inputs(&mut self, step: usize) -> Vec<Input> {
         let mut inputs =
             std::mem::take(&mut *self.network.inboxes[self.id.index()].lock().unwrap());
-        while let Some((_, input)) = self.worker_events.pop_front_if(|(due, _)| *due <= step) {
-            inputs.push(input);
-        }
+        let due_events =
+            std::iter::from_fn(|| self.worker_events.pop_front_if(|(due, _)| *due <= step));
+        inputs.push(Input::WorkerEvents(due_events.map(|(_, event)| event).collect()));
         while let Some((_, job)) = self.jobs.pop_front_if(|(due, _)| *due <= step) {
             inputs.push(Input::JobFinished(job.join().expect("a job does not panic")));
         }
@@ -183,8 +183,7 @@ impl<'a> Replica<'a> {
                     WorkerCommand::Hold(job) => WorkerEvent::Held(vec![job.id]),
                     _ => return,
                 };
-                let input = Input::Worker { worker, event };
-                self.worker_events.push_back((step + STEPS_PER_EXECUTION, input));
+                self.worker_events.push_back((step + STEPS_PER_EXECUTION, (worker, event)));
             }
             Action::RunJob(job) => {
                 let thread = std::thread::Builder::new().name("job".into()).spawn(|| job.run());

@@ -4,12 +4,26 @@ use selex_types::{
     Command, ExecutionMode, FaultKind, Location, ObjectVersion, Outcome, Sequence, Task, TaskInput,
     WorkerCommand, WorkerEvent, WorkerId,
 };
+use smallvec::{SmallVec, smallvec};
 
 use super::Coordinator;
 use super::log::{Execution, Purpose};
 
 impl Coordinator {
-    pub(super) fn handle_worker_event(&mut self, worker: WorkerId, event: WorkerEvent) {
+    pub(super) fn handle_worker_events(&mut self, events: Vec<(WorkerId, WorkerEvent)>) {
+        self.handle_in_groups(
+            events,
+            |this, group| {
+                this.prefetch_tallies(group.iter().filter_map(|(_, event)| match event {
+                    WorkerEvent::Executed { sequence, outcome, .. } => Some((*sequence, outcome)),
+                    _ => None,
+                }))
+            },
+            |this, (worker, event)| this.handle_worker_event(worker, event),
+        );
+    }
+
+    fn handle_worker_event(&mut self, worker: WorkerId, event: WorkerEvent) {
         if !self.workers.contains(worker) {
             return;
         }
@@ -154,11 +168,15 @@ impl Coordinator {
     }
 
     /// Every worker reads the shared objects, so each executes their writes.
-    fn list_task_recipients(&self, sequence: Sequence, worker: WorkerId) -> Vec<WorkerId> {
+    fn list_task_recipients(
+        &self,
+        sequence: Sequence,
+        worker: WorkerId,
+    ) -> SmallVec<[WorkerId; 1]> {
         if self.log[sequence].assignment.is_shared_write {
             return self.workers.iter_ids().collect();
         }
-        vec![worker]
+        smallvec![worker]
     }
 
     /// Returns where `worker` can get a version, or registers it to be told later.

@@ -58,10 +58,7 @@ pub enum Input {
     /// A worker without tasks, cache or hold jobs has connected.
     WorkerJoined(WorkerInfo),
     WorkerLeft(WorkerId),
-    Worker {
-        worker: WorkerId,
-        event: WorkerEvent,
-    },
+    WorkerEvents(Vec<(WorkerId, WorkerEvent)>),
     JobFinished(JobOutput),
     /// [`Action::SaveCheckpoint`] for this height is durable.
     CheckpointSaved(Height),

@@ -90,7 +90,9 @@ impl StoredRequest {
     pub fn find_output(&self, object: ObjectId) -> Option<Location> {
         let index = self.request.plan.iter_writes().position(|written| written == object)?;
         let digest = *self.tally.get_believed()?.write_digests.get(index)?;
-        Some(Location { digest, producers: self.tally.get_producers().to_vec() })
+        // Every worker produces a shared object, and most tasks read one.
+        let producers = if object.is_shared() { &[] } else { self.tally.get_producers() };
+        Some(Location { digest, producers: producers.to_vec() })
     }
 
     /// Returns this replica's receipt, if it believes the outcome.

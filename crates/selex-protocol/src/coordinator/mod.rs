@@ -179,7 +179,7 @@ impl Coordinator {
             Input::Voting(is_voting) => self.is_voting = is_voting,
             Input::WorkerJoined(info) => self.handle_worker_joined(info),
             Input::WorkerLeft(worker) => self.handle_worker_left(worker),
-            Input::Worker { worker, event } => self.handle_worker_event(worker, event),
+            Input::WorkerEvents(events) => self.handle_worker_events(events),
             Input::JobFinished(output) => self.handle_job_output(output),
             Input::CheckpointSaved(_) => self.handle_checkpoint_saved(),
         }

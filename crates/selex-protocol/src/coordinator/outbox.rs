@@ -91,6 +91,7 @@ impl Outbox {
         if std::mem::take(&mut self.has_work) {
             self.send_to_agreement(AgreementCommand::NotifyWork);
         }
-        std::mem::take(&mut self.actions)
+        let successor = Vec::with_capacity(self.actions.len());
+        std::mem::replace(&mut self.actions, successor)
     }
 }

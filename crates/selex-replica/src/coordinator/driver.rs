@@ -200,33 +200,29 @@ impl Driver {
         let mut events = Vec::new();
         let _ = self.inbox.workers.poll_recv_many(context, &mut events, MAX_WORKER_EVENT_COUNT);
         let event_count = events.len();
-        events.into_iter().try_for_each(|(link, event)| self.handle_worker_event(link, event))?;
-        Ok(event_count)
-    }
-
-    fn handle_worker_event(
-        &mut self,
-        link: WorkerLinkId,
-        event: WorkerLinkEvent,
-    ) -> anyhow::Result<()> {
-        let worker = link.worker;
-        match event {
-            WorkerLinkEvent::Joined { info, commands } => {
-                self.remove_worker(link);
-                // Commands for the worker's previous connection must not reach this one.
-                self.perform_actions()?;
-                self.outputs.workers.add_worker(link, commands);
-                self.handle_input(Input::WorkerJoined(info));
+        // One batch for all workers, since each sends few events at a time.
+        let mut batch = Vec::new();
+        for (link, event) in events {
+            if !matches!(event, WorkerLinkEvent::Events(_)) {
+                self.handle_input(Input::WorkerEvents(std::mem::take(&mut batch)));
             }
-            _ if !self.outputs.workers.is_current(link) => {}
-            WorkerLinkEvent::Events(events) => {
-                events
-                    .into_iter()
-                    .for_each(|event| self.handle_input(Input::Worker { worker, event }));
+            match event {
+                WorkerLinkEvent::Joined { info, commands } => {
+                    self.remove_worker(link);
+                    // Commands for the worker's previous connection must not reach this one.
+                    self.perform_actions()?;
+                    self.outputs.workers.add_worker(link, commands);
+                    self.handle_input(Input::WorkerJoined(info));
+                }
+                _ if !self.outputs.workers.is_current(link) => {}
+                WorkerLinkEvent::Events(events) => {
+                    batch.extend(events.into_iter().map(|event| (link.worker, event)));
+                }
+                WorkerLinkEvent::Left => self.remove_worker(link),
             }
-            WorkerLinkEvent::Left => self.remove_worker(link),
         }
-        Ok(())
+        self.handle_input(Input::WorkerEvents(batch));
+        Ok(event_count)
     }
 
     fn remove_worker(&mut self, link: WorkerLinkId) {

@@ -210,7 +210,10 @@ impl Cluster {
                 } else if matches!(event, WorkerEvent::Damaged(_)) {
                     self.nodes[node].destroyed_at = Some(now);
                 }
-                self.send_to_coordinator(node, coordinator::Input::Worker { worker, event });
+                self.send_to_coordinator(
+                    node,
+                    coordinator::Input::WorkerEvents(vec![(worker, event)]),
+                );
             }
             Action::Send { recipient, message } => {
                 let Peer::Worker(recipient) = recipient else {

@@ -3,7 +3,6 @@
 //! Work waits in the pool, where it is served fairly, and not in the executors' queues. A voter
 //! allows several times a correct proposer's limits, which bounds the harm of a faulty one.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -134,12 +133,14 @@ impl Coordinator {
 
         let (window_cost_us, window_us) = (self.get_window_cost_us(), self.get_window_us());
         let max_request_count = self.count_admissible_requests(ancestors);
-        if self.pool.len() == 0 || max_request_count == 0 || self.is_log_full(1) {
+        if self.pool.len() == 0
+            || max_request_count == 0
+            || self.is_log_full(1)
+            || self.log.uncertified_cost_us > window_cost_us
+        {
             return payload;
         }
-        let Some(mut backlog) = self.compute_backlog(ancestors, window_cost_us) else {
-            return payload;
-        };
+        let mut backlog = self.compute_backlog(ancestors);
         let proposed: HashMap<Digest, ()> = (ancestors.iter())
             .flat_map(|ancestor| ancestor.requests.iter().map(|request| (request.digest, ())))
             .collect();
@@ -307,8 +308,15 @@ impl Coordinator {
             return false;
         }
         let mut backlog = Backlog::default();
+        // Few uncertified requests precede the blocks' own, so a vote takes time in proportion to its
+        // block, and not to the backlog.
         let blocks = ancestors.iter().map(AsRef::as_ref).chain([block]);
-        for producer in self.find_uncertified_producers(blocks) {
+        let accesses = blocks.flat_map(|block| &block.requests).flat_map(|r| &r.plan.accesses);
+        let inputs = accesses.filter_map(|access| self.state.find_recent_version(access.object));
+        let oldest_open = self.log.open.first().unwrap_or(Sequence(u64::MAX));
+        let is_uncertified =
+            |version| version >= oldest_open && !self.log[version].tally.is_certified();
+        for producer in self.log.find_producers(inputs, is_uncertified) {
             backlog.add_request(&self.log[producer].request);
         }
         backlog.cost_us = self.log.uncertified_cost_us;
@@ -320,38 +328,8 @@ impl Coordinator {
             && !self.is_log_full(2)
     }
 
-    /// Returns the uncertified requests that `blocks` depend on. They are few, so a vote takes time
-    /// in proportion to its block, and not to the backlog.
-    fn find_uncertified_producers<'a>(
-        &self,
-        blocks: impl Iterator<Item = &'a PlannedBlock>,
-    ) -> BTreeSet<Sequence> {
-        let accesses = blocks.flat_map(|block| &block.requests).flat_map(|r| &r.plan.accesses);
-        let mut stack: Vec<_> =
-            accesses.filter_map(|access| self.state.find_recent_version(access.object)).collect();
-        let mut producers = BTreeSet::new();
-        let oldest_open = self.log.open.first().unwrap_or(Sequence(u64::MAX));
-        while let Some(version) = stack.pop() {
-            if version >= oldest_open
-                && let Some(stored) = self.log.get(version)
-                && !stored.tally.is_certified()
-                && producers.insert(version)
-            {
-                stack.extend(stored.iter_inputs().map(|input| input.version));
-            }
-        }
-        producers
-    }
-
-    /// Returns the unfinished work, or `None` if the uncertified cost alone exceeds `max_cost_us`.
-    fn compute_backlog(
-        &self,
-        ancestors: &[std::sync::Arc<PlannedBlock>],
-        max_cost_us: u64,
-    ) -> Option<Backlog> {
-        if self.log.uncertified_cost_us > max_cost_us {
-            return None;
-        }
+    /// Returns the unfinished work of the log and of `ancestors`.
+    fn compute_backlog(&self, ancestors: &[std::sync::Arc<PlannedBlock>]) -> Backlog {
         // In full mode f + 1 replicas certify a request, but this one must still execute it.
         let is_full = self.config.parameters.execution == ExecutionMode::Full;
         let mut backlog = Backlog::default();
@@ -361,6 +339,6 @@ impl Coordinator {
             }
         }
         ancestors.iter().for_each(|ancestor| backlog.add_block(ancestor));
-        Some(backlog)
+        backlog
     }
 }

@@ -81,7 +81,13 @@ impl Coordinator {
             return;
         };
         if self.config.parameters.execution == ExecutionMode::Replay {
-            for producer in self.find_unexecuted_producers(sequence) {
+            let inputs = stored.iter_inputs().map(|input| input.version);
+            let is_unexecuted = |version| {
+                self.log
+                    .get(version)
+                    .is_some_and(|producer| producer.execution == Execution::NotStarted)
+            };
+            for producer in self.log.find_producers(inputs, is_unexecuted) {
                 self.dispatch_task(producer, Purpose::Replay, worker);
             }
         }
@@ -193,25 +199,5 @@ impl Coordinator {
             producer.waiting_workers.push((worker, key.object));
         }
         location
-    }
-
-    /// Returns, oldest first, the stored requests that the inputs of `sequence` depend on and that
-    /// this replica has not executed.
-    fn find_unexecuted_producers(
-        &self,
-        sequence: Sequence,
-    ) -> std::collections::BTreeSet<Sequence> {
-        let (mut producers, mut stack) = (std::collections::BTreeSet::new(), vec![sequence]);
-        while let Some(consumer) = stack.pop() {
-            for input in self.log[consumer].iter_inputs() {
-                let producer = self.log.get(input.version);
-                if producer.is_some_and(|producer| producer.execution == Execution::NotStarted)
-                    && producers.insert(input.version)
-                {
-                    stack.push(input.version);
-                }
-            }
-        }
-        producers
     }
 }

@@ -3,7 +3,7 @@
 //! Requests are stored by value in chunks, and each has its short lists inline. Storing one thus
 //! needs no allocation, and neighbors in the order are neighbors in memory.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -228,6 +228,22 @@ impl RequestLog {
         let chunk_count = self.discarded_count / CHUNK_LENGTH;
         self.discarded_count %= CHUNK_LENGTH;
         self.chunks.drain(..chunk_count).collect()
+    }
+
+    /// Returns, oldest first, `versions` and the requests that they depend on, following only those
+    /// that `is_selected` accepts. It must reject each version that precedes the log.
+    pub fn find_producers(
+        &self,
+        versions: impl Iterator<Item = Sequence>,
+        is_selected: impl Fn(Sequence) -> bool,
+    ) -> BTreeSet<Sequence> {
+        let (mut producers, mut stack) = (BTreeSet::new(), Vec::from_iter(versions));
+        while let Some(version) = stack.pop() {
+            if is_selected(version) && producers.insert(version) {
+                stack.extend(self[version].iter_inputs().map(|input| input.version));
+            }
+        }
+        producers
     }
 
     pub fn are_inputs_certified(&self, stored: &StoredRequest) -> bool {

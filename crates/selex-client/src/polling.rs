@@ -58,8 +58,7 @@ impl PollPolicy {
 
     /// Adapts the delay to an accepted request that polled `poll_age` ago, if at all.
     pub fn adapt_delay(&mut self, poll_age: Option<Duration>) {
-        let was_in_vain = poll_age.is_some_and(|age| age > HELPFUL_POLL_LATENCY);
-        self.remaining_growth_window = if was_in_vain {
+        self.remaining_growth_window = if was_unhelpful(poll_age) {
             GROWTH_WINDOW
         } else {
             self.remaining_growth_window.saturating_sub(1)
@@ -71,9 +70,11 @@ impl PollPolicy {
 
     /// Adapts `suspect_delay` to an accepted request that polled early `poll_age` ago, if at all.
     pub fn adapt_suspect_delay(&mut self, poll_age: Option<Duration>) {
-        let was_in_vain = poll_age.is_some_and(|age| age > HELPFUL_POLL_LATENCY);
-        let change =
-            if was_in_vain { DELAY_GROWTH } else { -DELAY_GROWTH * TARGET_SUSPECT_POLL_SHARE };
+        let change = if was_unhelpful(poll_age) {
+            DELAY_GROWTH
+        } else {
+            -DELAY_GROWTH * TARGET_SUSPECT_POLL_SHARE
+        };
         self.suspect_delay =
             self.suspect_delay.mul_f64(1.0 + change).clamp(MIN_SUSPECT_DELAY, self.delay);
     }
@@ -106,6 +107,10 @@ impl PollPolicy {
         self.suspected_until.retain(|_, until| *until > now);
         self.suspected_until.keys().copied().collect()
     }
+}
+
+fn was_unhelpful(poll_age: Option<Duration>) -> bool {
+    poll_age.is_some_and(|age| age > HELPFUL_POLL_LATENCY)
 }
 
 #[cfg(test)]

@@ -8,10 +8,11 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use selex_protocol::coordinator::LOADED_BLOCK_INTERVAL;
+
 const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(1000);
 const PERIOD: Duration = Duration::from_millis(100);
 const MIN_REQUESTS_PER_SECOND: f64 = 5000.0;
-const MIN_LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
 const WAKES_PER_BLOCK: u32 = 12;
 
 thread_local! {
@@ -24,7 +25,7 @@ thread_local! {
 
 /// Sets the calling thread's interval from the present interval between blocks.
 pub(crate) fn follow_block_interval(block_interval: Duration) {
-    let is_loaded = block_interval >= MIN_LOADED_BLOCK_INTERVAL;
+    let is_loaded = block_interval >= LOADED_BLOCK_INTERVAL;
     LOAD_INTERVAL.set(if is_loaded { block_interval / WAKES_PER_BLOCK } else { Duration::ZERO });
 }
 

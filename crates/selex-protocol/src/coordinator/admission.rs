@@ -42,11 +42,10 @@ const REPORT_BYTES_RESERVE: usize = 64 << 10;
 
 /// Each block costs every replica CPU time, so blocks are spaced more widely as executors get
 /// busier: pairs of utilization in percent and block interval (journal/block-pacing.md).
-const BLOCK_INTERVALS: [(u64, Duration); 3] = [
-    (0, Duration::from_millis(5)),
-    (40, Duration::from_millis(8)),
-    (65, Duration::from_millis(11)),
-];
+const BLOCK_INTERVALS: [(u64, Duration); 3] =
+    [(0, Duration::from_millis(5)), (40, Duration::from_millis(8)), (65, LOADED_BLOCK_INTERVAL)];
+/// The least interval between blocks while the executors are near their capacity.
+pub const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(11);
 /// The interval while the executors' queues outlast it anyway.
 const SATURATED_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
 const PACING_PERIOD: Duration = Duration::from_millis(250);

@@ -54,6 +54,7 @@ use selex_types::{
     ReplicaId, ReplicaSet, Report, Sequence, Signed, Snapshot, StableCheckpoint, Timestamp,
 };
 
+pub use admission::LOADED_BLOCK_INTERVAL;
 pub use interface::*;
 pub use job::{Job, JobOutput};
 pub use planning::DecodedBlock;

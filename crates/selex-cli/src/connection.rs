@@ -100,7 +100,16 @@ impl CheckpointArguments {
         }
         let directory = self.administrator.cluster.get_directory();
         let connection = Connection::open(directory, STATUS_TIMEOUT)?;
-        Ok(connection.client.get_cluster_status(STATUS_TIMEOUT).await.applied_sequence)
+        let status = connection.client.get_cluster_status(STATUS_TIMEOUT).await;
+        let report_count = status.replicas.iter().filter(|report| report.status.is_some()).count();
+        // With fewer reports, faulty replicas could understate the sequence.
+        let required_count = connection.cluster.membership.quorums().strong();
+        anyhow::ensure!(
+            report_count >= required_count,
+            "{report_count} replicas reported their latest request, and {required_count} are needed; \
+             start them, or pass --min-sequence 0 to accept a checkpoint of any age"
+        );
+        Ok(status.applied_sequence)
     }
 }
 

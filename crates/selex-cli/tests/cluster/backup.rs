@@ -79,6 +79,15 @@ fn backup_and_archive_taken_among_three_faulty_replicas_restore_and_reexecute() 
 }
 
 #[test]
+fn backup_without_a_quorum_needs_an_explicit_sequence() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    [0, 1].map(ReplicaId).into_iter().for_each(|replica| cluster.kill(replica).unwrap());
+    workspace.assert_error("backup --output backup", "--min-sequence 0");
+    assert!(!workspace.get_path("backup").exists());
+}
+
+#[test]
 fn backup_of_separate_workers_is_restored_onto_a_host_list() {
     let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
     let cluster = workspace.start_cluster();

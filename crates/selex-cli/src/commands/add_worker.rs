@@ -51,7 +51,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     directory.save_worker(replica, id, &settings)?;
     let key = provide_process_key(&directory, process, public_key)?;
     replica_settings.workers.push(AuthorizedWorker { id, key });
-    directory.save_replica(replica, &replica_settings)?;
+    if let Err(error) = directory.save_replica(replica, &replica_settings) {
+        std::fs::remove_dir_all(directory.get_process_path(process))?;
+        return Err(error.into());
+    }
     let path = directory.path().display();
     println!(
         "Created {}. Move it, with a copy of cluster.toml, to its machine.",

@@ -23,6 +23,8 @@ const FAULT_MEMORY: Duration = Duration::from_secs(2);
 const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(300);
 const FAULTY_SILENCE: Duration = Duration::from_secs(1);
 const FAULTY_MISSED_VOTE_COUNT: u32 = 3;
+/// A peer whose count of incomplete buckets is constant for this long is no longer refilling.
+const REFILL_PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Reasons for suspicion, weakest first. Only f replicas are suspected, so while f are demoted,
@@ -51,6 +53,8 @@ struct PeerHealth {
     /// When the peer last said that it was ready.
     last_ready_at: Timestamp,
     missed_vote_count: u32,
+    incomplete_bucket_count: usize,
+    refill_progress_at: Timestamp,
 }
 
 impl PeerHealth {
@@ -146,7 +150,10 @@ impl Health {
     pub fn record_fault(&mut self, peer: ReplicaId, kind: FaultKind, now: Timestamp) {
         if let Some(health) = self.peers.get_mut(peer.index()) {
             health.fault = Some((kind, now));
-            self.begin_probation(peer, now);
+            // Probation would add a substitute to each of its requests, and so deepen the overload.
+            if !self.is_sign_of_overload(kind, now) {
+                self.begin_probation(peer, now);
+            }
         }
     }
 
@@ -154,6 +161,21 @@ impl Health {
     pub fn record_checkpoint_vote(&mut self, peer: ReplicaId, is_complete: bool) {
         let count = &mut self.peers[peer.index()].missed_vote_count;
         *count = if is_complete { 0 } else { count.saturating_add(1) };
+    }
+
+    /// Records how many of its buckets a peer's checkpoint vote lacks: 0 if it did not vote.
+    pub fn record_incomplete_buckets(&mut self, peer: ReplicaId, count: usize, now: Timestamp) {
+        let health = &mut self.peers[peer.index()];
+        if std::mem::replace(&mut health.incomplete_bucket_count, count) != count {
+            health.refill_progress_at = now;
+        }
+    }
+
+    /// Returns whether `peer` lacks buckets and is making progress in repairing them.
+    pub fn is_refilling(&self, peer: ReplicaId, now: Timestamp) -> bool {
+        let health = &self.peers[peer.index()];
+        health.incomplete_bucket_count > 0
+            && now < health.refill_progress_at + REFILL_PROGRESS_TIMEOUT
     }
 
     pub fn begin_probation(&mut self, peer: ReplicaId, now: Timestamp) {
@@ -175,11 +197,19 @@ impl Health {
         recent.map(|(kind, _)| kind).or(lacks_votes.then_some(FaultKind::MissingCheckpointVotes))
     }
 
-    /// Returns whether more than f peers look faulty. Lateness is then a sign of overload.
-    pub fn has_excess_faults(&self, now: Timestamp) -> bool {
+    /// Returns whether `kind` is lateness while more than f peers look faulty.
+    pub fn is_sign_of_overload(&self, kind: FaultKind, now: Timestamp) -> bool {
         let peers = self.quorums.all().without(self.replica).iter();
-        peers.filter(|&peer| self.find_fault(peer, now).is_some()).count()
-            > self.quorums.max_faults()
+        let faulty = peers.filter(|&peer| self.find_fault(peer, now).is_some());
+        kind == FaultKind::LateReceipts && faulty.count() > self.quorums.max_faults()
+    }
+
+    /// Returns whether a demoted `peer` can take its share of the requests again. One that is
+    /// refilling has no capacity for it, and would be demoted again at once (journal/scaling.md).
+    pub fn has_recovered(&self, peer: ReplicaId, now: Timestamp) -> bool {
+        self.is_responsive(peer, now)
+            && self.peers[peer.index()].missed_vote_count == 0
+            && !self.is_refilling(peer, now)
     }
 
     pub fn is_responsive(&self, peer: ReplicaId, now: Timestamp) -> bool {
@@ -270,6 +300,18 @@ mod tests {
         assert_eq!(health.get_suspected(), late);
         assert_eq!(health.find_fault(ReplicaId(1), now), Some(FaultKind::LateReceipts));
         assert_eq!(health.find_fault(ReplicaId(4), now), None);
+    }
+
+    #[test]
+    fn lateness_does_not_displace_f_faulty_peers_as_suspects() {
+        let (mut health, faulty): (_, ReplicaSet) =
+            (create_health(), (1..=3).map(ReplicaId).collect());
+        for peer in faulty.iter() {
+            (0..FAULTY_MISSED_VOTE_COUNT).for_each(|_| health.record_checkpoint_vote(peer, false));
+        }
+        let now = run_slots(&mut health, ReplicaSet::single(ReplicaId(4)), 20);
+        health.update_suspicion(faulty, now);
+        assert_eq!(health.get_suspected(), faulty);
     }
 
     #[test]

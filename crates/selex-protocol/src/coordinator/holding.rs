@@ -12,7 +12,8 @@ use super::holdings::{OpenJob, Span};
 use super::round::Round;
 
 const MAX_REPAIRS_PER_WORKER: usize = 4;
-/// A substitute copies whole buckets only after their maintainer has been demoted this long.
+/// A substitute copies whole buckets only after their maintainer has been demoted this long, and
+/// not while that maintainer is refilling them.
 const REPLICATION_GRACE: Duration = Duration::from_secs(60);
 /// From this round of substitution on, every replica gets the changes that lack holders.
 const LAST_SUBSTITUTION_ROUND: u32 = 3;
@@ -80,6 +81,7 @@ impl Coordinator {
         let long_demoted: ReplicaSet = (control.get_demoted().iter())
             .filter(|replica| {
                 time > control.standings[replica.index()].changed_at + REPLICATION_GRACE
+                    && !self.health.is_refilling(*replica, self.clock)
             })
             .collect();
         let buckets = self.state.placement.iter_buckets().filter(|&bucket| {
@@ -126,8 +128,9 @@ impl Coordinator {
         let demoted = round.snapshot.control().get_demoted();
         let change_holders = votes.list_holders(round, |vote| &vote.holds_changes);
         let complete_holders = votes.list_holders(round, |vote| &vote.holds_all);
-        let mut reliable: ReplicaSet =
-            votes.iter_matching(round).map(|vote| vote.body.voter).collect();
+        let voters: ReplicaSet = votes.iter_matching(round).map(|vote| vote.body.voter).collect();
+        let mut reliable = voters;
+        let mut incomplete_counts = vec![0; self.quorums.replica_count];
         self.repairing = ReplicaSet::EMPTY;
         if self.is_ready() {
             self.holdings.bound_unknown_claims(self.state.position.height);
@@ -137,7 +140,10 @@ impl Coordinator {
             let natural = self.state.placement.get_maintainers(bucket, ReplicaSet::EMPTY);
             let complete = complete_holders[bucket.index()];
             reliable = reliable.difference(maintainers.difference(change_holders[bucket.index()]));
-            self.repairing = self.repairing.union(natural.difference(complete));
+            for replica in natural.difference(complete).iter() {
+                self.repairing.insert(replica);
+                incomplete_counts[replica.index()] += usize::from(voters.contains(replica));
+            }
             if !self.retention.has_object_leases() {
                 let is_needed = maintainers.union(natural).contains(self.config.replica)
                     || !maintainers.difference(complete).is_empty();
@@ -146,6 +152,11 @@ impl Coordinator {
         }
         for peer in self.outbox.peers.iter() {
             self.health.record_checkpoint_vote(peer, reliable.contains(peer));
+            self.health.record_incomplete_buckets(
+                peer,
+                incomplete_counts[peer.index()],
+                self.clock,
+            );
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{FaultKind, PeerMessage, ReplicaId, ReplicaSet, Report, Signed};
+use selex_types::{PeerMessage, ReplicaId, ReplicaSet, Report, Signed};
 
 use super::peers::SIGNATURE_COST_BYTES;
 use super::state::demotion::{is_expired, is_report_effective};
@@ -37,7 +37,7 @@ impl Coordinator {
         let reporter = self.config.replica;
         for subject in self.outbox.peers.iter() {
             let fault = self.health.find_fault(subject, self.clock);
-            if fault == Some(FaultKind::LateReceipts) && self.health.has_excess_faults(self.clock) {
+            if fault.is_some_and(|kind| self.health.is_sign_of_overload(kind, self.clock)) {
                 continue;
             }
             let report = Report { reporter, subject, fault, time };
@@ -47,7 +47,7 @@ impl Coordinator {
             });
             if !is_repeated
                 && is_report_effective(&self.state.control, &report, time)
-                && (fault.is_some() || self.health.is_responsive(subject, self.clock))
+                && (fault.is_some() || self.health.has_recovered(subject, self.clock))
             {
                 let report = self.config.key.sign(self.config.cluster, report);
                 self.outbox.broadcast(PeerMessage::Report(report.clone()), true);

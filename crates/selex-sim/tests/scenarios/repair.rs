@@ -50,6 +50,23 @@ fn every_replica_is_wiped_in_turn_under_load() {
 }
 
 #[test]
+fn wiped_replica_stays_demoted_while_it_refills() {
+    let mut cluster = start_cluster(1);
+    let replica = cluster.rank_replicas(OBJECT)[0];
+    let wiped = ReplicaSet::single(replica);
+    crash_replicas(&mut cluster, wiped, DataLoss::Wipe);
+    cluster.wait_until_demoted(wiped);
+    cluster.add_behavior(replica, NoFetches);
+    cluster.resume_replica(replica);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_status(replica).is_ready);
+    assert_eq!(cluster.get_demoted(), wiped);
+    cluster.make_correct(replica);
+    cluster.wait_until_demoted(ReplicaSet::EMPTY);
+    assert_eq!(cluster.get_status(replica).incomplete_bucket_count, 0);
+}
+
+#[test]
 fn former_maintainers_keep_their_copies_until_the_present_ones_are_complete() {
     let mut cluster = start_cluster(2);
     let (absent, holders) = (get_ranked(&cluster, 0..2), get_ranked(&cluster, 2..5));

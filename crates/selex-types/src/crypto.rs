@@ -1,4 +1,4 @@
-//! BLAKE3 digests and Ed25519 signatures.
+//! Digests, by default BLAKE3, and Ed25519 signatures.
 //!
 //! Signatures follow ZIP 215, under which single and batch verification accept the same set.
 
@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use rand_core::{OsRng, RngCore};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
 
 use crate::encode;
 
@@ -60,6 +61,12 @@ impl Digest {
 
     pub fn of_bytes(bytes: &[u8]) -> Self {
         Self(*blake3::hash(bytes).as_bytes())
+    }
+
+    /// Hashes the concatenation of `parts` with SHA-256. With the CPU's instructions for it, that
+    /// is more than twice as fast as BLAKE3 up to a few kilobytes.
+    pub(crate) fn compute_sha256(parts: &[&[u8]]) -> Self {
+        Self(parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into())
     }
 
     /// Hashes the encoding of `value`. `domain` separates the digests of different types.

@@ -49,7 +49,5 @@ impl HistoryRecord {
 
 /// Does what [`HistoryRecord::extend_digest`] does, for a record that is already encoded.
 pub fn extend_history_digest(history_digest: Digest, encoded_record: &[u8]) -> Digest {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&encode(&("selex history", history_digest))).update(encoded_record);
-    Digest(hasher.finalize().into())
+    Digest::compute_sha256(&[b"selex history", &history_digest.0, encoded_record])
 }

@@ -56,7 +56,7 @@ pub struct PartitionInfo {
 
 impl PartitionInfo {
     pub fn compute(partition: &[u8]) -> Self {
-        Self { digest: Digest::of_bytes(partition), byte_count: partition.len() as u64 }
+        Self { digest: Digest::compute_sha256(&[partition]), byte_count: partition.len() as u64 }
     }
 }
 

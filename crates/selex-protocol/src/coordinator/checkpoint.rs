@@ -85,6 +85,7 @@ impl Checkpoints {
 impl Coordinator {
     pub(super) fn advance_checkpoints(&mut self) {
         self.build_next_snapshot();
+        self.free_discarded_chunks();
         for index in 0..self.checkpoints.rounds.len() {
             self.send_vote_if_due(index);
         }
@@ -228,8 +229,7 @@ impl Coordinator {
         let running: Vec<_> =
             covered.filter(|stored| stored.is_running()).map(|stored| stored.sequence).collect();
         running.into_iter().for_each(|sequence| self.cancel_execution(sequence));
-        let discarded = self.log.discard_through(position.sequence);
-        self.outbox.push(Action::RunJob(Job::drop_value(discarded)));
+        self.retention.discarded_chunks.extend(self.log.discard_through(position.sequence));
         self.state.advance_base(self.checkpoints.stable.snapshot.clone());
         self.blocks.retain(|block| block.height > position.height);
         self.counters.stable_checkpoint_count += 1;

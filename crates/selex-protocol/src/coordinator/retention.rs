@@ -12,7 +12,8 @@ use selex_types::{
 
 use super::history::History;
 use super::job::Changes;
-use super::{AgreementCommand, Coordinator};
+use super::log::StoredRequest;
+use super::{Action, AgreementCommand, Coordinator, Job};
 
 /// Blocks are kept for this many stable checkpoints, so that a peer that has just synced one of
 /// them can go on from it.
@@ -26,6 +27,8 @@ const MAX_OBJECT_LEASE_COUNT: usize = 1024;
 /// Object leases end early when this many superseded versions wait for deletion.
 const MAX_UNPRUNED_ENTRY_COUNT: usize = 16 << 20;
 const MAX_VERSIONS_PER_COMMAND: usize = 65_536;
+/// A tick frees one of this many discarded chunks of the log, rounded up.
+const FREEING_DIVISOR: usize = 32;
 
 struct SnapshotLease {
     /// `None` is an administrator.
@@ -36,6 +39,8 @@ struct SnapshotLease {
 
 pub(super) struct Retention {
     pub history: History,
+    /// Parts of the log that a stable checkpoint covers, and that are not yet freed.
+    pub discarded_chunks: Vec<Vec<StoredRequest>>,
     /// The stable checkpoint before the present one, or the present one after a start or a sync.
     previous: Arc<Snapshot>,
     stable_heights: VecDeque<Height>,
@@ -51,6 +56,7 @@ impl Retention {
     pub fn new(stable: Arc<Snapshot>) -> Self {
         Self {
             history: History::default(),
+            discarded_chunks: Vec::new(),
             stable_heights: VecDeque::new(),
             snapshot_leases: Vec::new(),
             object_leases: BTreeMap::new(),
@@ -167,6 +173,15 @@ impl Coordinator {
         self.prune_versions(previous.certificate.height);
         self.sync.handle_progress(position.height);
         self.queue_repairs();
+    }
+
+    /// Frees a few chunks. All at once would take a core from execution for tens of milliseconds.
+    pub(super) fn free_discarded_chunks(&mut self) {
+        let chunks = &mut self.retention.discarded_chunks;
+        let freed = chunks.split_off(chunks.len() - chunks.len().div_ceil(FREEING_DIVISOR));
+        if !freed.is_empty() {
+            self.outbox.push(Action::RunJob(Job::drop_value(freed)));
+        }
     }
 
     /// Deletes the versions that checkpoints up to `height` superseded, unless they are leased.

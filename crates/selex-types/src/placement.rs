@@ -4,7 +4,7 @@
 
 use crate::{
     BucketId, Digest, ExecutionMode, ObjectId, Parameters, Quorums, ReplicaId, ReplicaSet,
-    WorkerId, WorkerInfo,
+    WorkerId, WorkerInfo, prefetch,
 };
 
 /// Returns the bucket of `object` among `bucket_count` buckets.
@@ -83,6 +83,10 @@ impl Placement {
             return self.quorums.all();
         }
         self.select_highest_ranked(bucket, demoted)
+    }
+
+    pub fn prefetch_maintainers(&self, object: ObjectId) {
+        prefetch(&self.preferred[self.get_bucket(object).index()]);
     }
 
     /// Returns the first f + 1 of [`Self::rank_replicas`].

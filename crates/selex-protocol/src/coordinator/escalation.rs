@@ -35,7 +35,7 @@ impl Coordinator {
         let head = self.log.iter_open().take_while(|stored| {
             let is_in_head = head_cost_us > 0;
             if !stored.tally.is_certified() {
-                head_cost_us = head_cost_us.saturating_sub(stored.request.get_charged_cost_us());
+                head_cost_us = head_cost_us.saturating_sub(stored.get_charged_cost_us());
             }
             is_in_head
         });
@@ -64,7 +64,7 @@ impl Coordinator {
             if timeouts > 0
                 && matches!(stored.execution, Execution::Running(_, Purpose::Substitute))
             {
-                budget_us = budget_us.saturating_sub(stored.request.get_charged_cost_us());
+                budget_us = budget_us.saturating_sub(stored.get_charged_cost_us());
             }
         }
         if !queries.is_empty() {
@@ -114,7 +114,7 @@ impl Coordinator {
             }
             return 0;
         };
-        let cost = Duration::from_micros(stored.request.get_charged_cost_us());
+        let cost = Duration::from_micros(stored.get_charged_cost_us());
         let timeout = self.health.get_receipt_timeout() + 2 * cost + stored.timing.queue_time;
         self.clock.duration_since(ready_at).div_duration_f32(timeout) as u32
     }

@@ -105,7 +105,7 @@ impl Coordinator {
     pub(super) fn end_execution(&mut self, sequence: Sequence, next: Execution) {
         let stored = &mut self.log[sequence];
         if let Execution::Running(worker, _) = std::mem::replace(&mut stored.execution, next) {
-            self.workers.remove_load(worker, stored.request.get_charged_cost_us());
+            self.workers.remove_load(worker, stored.get_charged_cost_us());
         }
         self.resolve_waiting_workers(sequence);
     }

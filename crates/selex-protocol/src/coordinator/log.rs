@@ -78,6 +78,10 @@ impl StoredRequest {
         matches!(self.execution, Execution::Running(..))
     }
 
+    pub fn get_charged_cost_us(&self) -> u64 {
+        self.charge.cost_us.into()
+    }
+
     /// Iterates over the versions that the request reads or overwrites.
     pub fn iter_inputs(&self) -> impl Iterator<Item = ObjectVersion> + '_ {
         let pairs = self.request.plan.accesses.iter().zip(&self.assignment.inputs);
@@ -177,7 +181,7 @@ impl RequestLog {
         if !stored.tally.is_certified() {
             self.open.push(stored.sequence);
             self.uncertified_count += 1;
-            self.uncertified_cost_us += stored.request.get_charged_cost_us();
+            self.uncertified_cost_us += stored.get_charged_cost_us();
         }
         for executor in stored.timing.expected.iter() {
             self.expected_costs_us[executor.index()] += u64::from(stored.request.plan.cost_us);
@@ -205,7 +209,7 @@ impl RequestLog {
 
     pub fn record_certification(&mut self, sequence: Sequence) {
         self.uncertified_count -= 1;
-        self.uncertified_cost_us -= self[sequence].request.get_charged_cost_us();
+        self.uncertified_cost_us -= self[sequence].get_charged_cost_us();
     }
 
     /// Removes the requests through `last`, and returns the chunks that are no longer needed.
@@ -247,7 +251,7 @@ impl RequestLog {
     }
 
     pub fn are_inputs_certified(&self, stored: &StoredRequest) -> bool {
-        let mut producers = stored.iter_inputs().filter_map(|input| self.get(input.version));
+        let mut producers = stored.assignment.inputs.iter().filter_map(|&input| self.get(input?));
         producers.all(|producer| producer.tally.is_certified())
     }
 }

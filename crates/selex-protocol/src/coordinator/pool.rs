@@ -18,6 +18,7 @@ use selex_types::{ClientId, Digest, ObjectId, Timestamp, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::prefetching::Group;
 use super::{ConnectionId, PlannedRequest};
 use crate::RandomHashMap;
 
@@ -122,10 +123,15 @@ impl Pool {
         self.find_index(digest).is_some()
     }
 
-    /// Prefetches the entry that probably has `digest`, without reading it.
-    pub fn prefetch_entry(&self, digest: Digest) {
-        let candidate = self.indexes.iter_hash(self.hasher.hash_one(digest)).next();
-        candidate.inspect(|&&index| prefetch(&self.requests[index as usize]));
+    /// Prefetches the entries that probably have `digests`.
+    pub fn prefetch_entries(&self, digests: impl Iterator<Item = Digest>) {
+        let find_bucket = |digest| self.indexes.iter_hash(self.hasher.hash_one(digest)).next();
+        let buckets: Group<_> = digests.filter_map(find_bucket).collect();
+        buckets.into_iter().for_each(|&index| prefetch(&self.requests[index as usize]));
+    }
+
+    pub fn prefetch_usage(&self, client: ClientId) {
+        self.clients.get(&client).inspect(|&usage| prefetch(usage));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PooledRequest> {

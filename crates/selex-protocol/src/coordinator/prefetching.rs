@@ -13,6 +13,8 @@ use super::{Coordinator, PlannedRequest};
 /// What a group of this length reads fits into the first two levels of the cache.
 pub(super) const GROUP_LENGTH: usize = 32;
 
+pub(super) type Group<T> = SmallVec<[T; GROUP_LENGTH]>;
+
 impl Coordinator {
     /// Calls `handle_item` for each item in order, after `prefetch_group` for the item's group.
     pub(super) fn handle_in_groups<T>(
@@ -32,32 +34,35 @@ impl Coordinator {
     pub(super) fn prefetch_sessions<'a>(
         &self,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
-    ) -> [Option<&Session>; GROUP_LENGTH] {
+    ) -> Group<&Session> {
         requests.clone().for_each(prefetch);
-        let (mut records, mut sessions) = ([None; GROUP_LENGTH], [None; GROUP_LENGTH]);
-        for (record, request) in records.iter_mut().zip(requests.clone()) {
-            prefetch(&request.plan.accesses[..]);
-            *record = self
-                .state
-                .registry
-                .get(request.request.body.id.client)
-                .inspect(|&record| prefetch(record));
-        }
-        records.iter().flatten().for_each(|record| record.sessions.prefetch_ends());
-        for ((session, record), request) in sessions.iter_mut().zip(records).zip(requests) {
-            *session =
-                record.and_then(|record| record.sessions.get(request.request.body.id.session));
-            session.inspect(|session| session.replies.prefetch_ends());
-        }
+        let find_record = |request: &PlannedRequest| {
+            let id = request.request.body.id;
+            Some((self.state.registry.get(id.client)?, id.session))
+        };
+        let records: Group<_> = requests.filter_map(find_record).collect();
+        records.iter().for_each(|&(record, _)| prefetch(record));
+        records.iter().for_each(|(record, _)| record.sessions.prefetch_ends());
+        let sessions = records.iter().filter_map(|&(record, session)| record.sessions.get(session));
+        sessions.inspect(|session| session.replies.prefetch_ends()).collect()
+    }
+
+    /// Prefetches what adding `requests` to the pool or removing them reads, and returns their
+    /// sessions.
+    pub(super) fn prefetch_clients<'a>(
+        &self,
+        requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
+    ) -> Group<&Session> {
+        let sessions = self.prefetch_sessions(requests.clone());
+        requests.for_each(|request| self.pool.prefetch_usage(request.request.body.id.client));
         sessions
     }
 
     /// Prefetches the pooled requests that have `digests`, and their plans.
     pub(super) fn prefetch_pooled_requests(&self, digests: &[Digest]) {
-        digests.iter().for_each(|&digest| self.pool.prefetch_entry(digest));
+        self.pool.prefetch_entries(digests.iter().copied());
         let pooled = digests.iter().filter_map(|&digest| self.pool.get(digest));
-        let requests: SmallVec<[_; GROUP_LENGTH]> =
-            pooled.map(|pooled| pooled.request.as_ref()).collect();
+        let requests: Group<_> = pooled.map(|pooled| pooled.request.as_ref()).collect();
         requests.iter().for_each(|&request| prefetch(request));
         requests.iter().for_each(|request| prefetch(&request.plan.accesses[..]));
     }
@@ -67,15 +72,16 @@ impl Coordinator {
         &self,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
     ) {
-        let sessions = self.prefetch_sessions(requests.clone());
+        let sessions = self.prefetch_clients(requests.clone());
+        requests.clone().for_each(|request| prefetch(&request.plan.accesses[..]));
         // Acknowledging a reply updates its reference count.
-        let oldest_replies =
-            sessions.iter().flatten().filter_map(|session| session.replies.iter().next());
+        let oldest_replies = sessions.iter().filter_map(|session| session.replies.iter().next());
         oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
-        requests.clone().for_each(|request| self.pool.prefetch_entry(request.digest));
+        self.pool.prefetch_entries(requests.clone().map(|request| request.digest));
         let accesses = requests.flat_map(|request| &request.plan.accesses);
         let objects = accesses.map(|access| access.object).filter(|object| !object.is_shared());
         let objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();
+        objects.iter().for_each(|&object| self.state.placement.prefetch_maintainers(object));
         self.state.base.prefetch_objects(&objects);
         let versions = objects.iter().filter_map(|&object| self.state.find_recent_version(object));
         versions.filter_map(|version| self.log.get(version)).for_each(prefetch);

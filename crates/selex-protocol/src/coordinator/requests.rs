@@ -38,7 +38,7 @@ impl Coordinator {
     pub(super) fn handle_submissions(&mut self, submissions: Vec<(ConnectionId, VerifiedRequest)>) {
         self.handle_in_groups(
             submissions,
-            |this, group| _ = this.prefetch_sessions(group.iter().map(|(_, request)| &*request.0)),
+            |this, group| _ = this.prefetch_clients(group.iter().map(|(_, request)| &*request.0)),
             |this, (connection, request)| this.handle_submission(connection, request.0),
         );
     }

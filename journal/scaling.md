@@ -100,3 +100,45 @@ threads, 900,000 portfolios and 30,000 requests/s, alternately:
 That is about 11% of one thread and nothing overall, for 160 more lines, so it was reverted. The profile stayed flat: object lookups
 9%, allocation 8%, context switches 6%, copies 4%, and nothing else above 3%. What remains needs the replicated state, so 100,000/s
 needs the pool, the sessions and the tallies sharded across threads. That is still not tried.
+
+# The second full-size run
+
+## Clock offsets
+
+Generators now read each replica's clock 16 times before and after their traffic, and keep the shortest round trip. The checker bounds
+each pair's offset through each replica and takes the median, so a lying minority cannot move it. The bound is signed: a clock that is
+40 ms ahead no longer costs an allowance of 40 ms in both directions. An exchange between the generators themselves would halve the
+width, but needs a new port and their addresses. In the first rehearsal the width was 10 ms, at a round trip of 2 to 4 ms.
+
+## A cheaper shard
+
+Shards were every Kth request, so each needed every write. Now a shard is every Kth portfolio, one backward pass selects the writes that
+its requests depend on, and independent writes run in parallel. On a synthetic history of 10 million full-size requests without filler work,
+shard 1 of 32 on 8 threads took 1,960 CPU seconds before (176% of a core) and 835 after (387%). Wall times were 1,111 and 215 s, but both ran
+on a busy machine and were suspended at times. The two changes were not measured apart.
+
+Transfers tie the portfolios together, so a shard still needs a large part of the writes. Rebuilding each input from the accepted
+replies' statuses would make every check independent. It needs a second model of the service's effects, and a cache for hot portfolios,
+so it was not built.
+
+## What the rehearsals found
+
+Both had two workers per replica and the default timeout. They cost 27 core-hours, and found two faults that one machine had not shown.
+
+- **A refilling replica flapped.** It was restored as soon as it was responsive. Its workers spent over half their cores on the refill, so it was late,
+  and was demoted again within a second: five demotions in one refill, a backoff of 32 s, and 68 s to repair instead of about 40. It is now
+  endorsed only once its checkpoint votes show all buckets, or no progress for 20 s. A first version without the limit would have left a stuck replica
+  demoted forever. While it refills, substitutes do not copy its buckets either.
+- **Probation fed an overload.** With three replicas demoted, a fourth with a cold cache was late. It was not reported, since more than f looked faulty, but
+  its probation displaced a demoted replica from the suspects. 57% of all requests then had a substitute, which kept it late for 18 s. The cluster accepted
+  4,100/s during that time and 5,080/s after it. Such lateness now starts no probation.
+
+One dead worker of two in five replicas simply overloaded that small cluster, so the rehearsal said nothing about that fault.
+
+The generator's fall to 4,000/s did not recur. With 25,000 requests waiting in each of six generators, they drained at 65,000/s together.
+
+## Coordinators alone
+
+At 8548f44 the main thread took 10 µs per request, and was only 56% busy at 55,000/s. Yet 70,000/s offered gave 45,000/s. A view took about
+12 ms plus 14 µs per request in its block (14 ms with 350 requests, 21 ms with 830, 35 ms with 1,650). So the per-request work lies on each view's
+critical path, instead of overlapping its network delays. By that fit, blocks of 8,192 instead of 2,048 would give only 64,000/s, so they were not tried.

@@ -110,7 +110,7 @@ impl Default for WorkerSettings {
             metrics_listen_address: None,
             data_directory: "data".into(),
             execution_thread_count: None,
-            cache_bytes: 512 << 20,
+            cache_bytes: 384 << 20,
             repair_bytes_per_second: 200_000_000,
             use_idle_priority: true,
         }

@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant};
 
 /// Memory for fetch buffers and outputs, beyond the cache.
-const WORKING_BYTES: u64 = 256 << 20;
+const WORKING_BYTES: u64 = 384 << 20;
 /// Larger ones would leave untouched huge pages in the gaps between them.
 const CHUNK_BYTES: usize = 1 << 20;
 const OS_PAGE_BYTES: usize = 4 << 10;

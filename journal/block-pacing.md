@@ -56,3 +56,19 @@ a p99 of 50 ms needs less overhead, not better balance.
 The first second after a start had a p99 of 500 ms. The threads that prefault the cache ran beside the first requests, at the
 executors' priority. Without prefaulting, the first seconds were slow too (p99 254 ms and 4.3 s at load 0.7). A worker now prefaults
 before it takes tasks, for at most 1.5 s, and the first 3 s at load 0.72 have a p99 of 95 ms.
+
+## An interval that follows the queues
+
+The switch to 40 ms blocks came once the uncertified work stayed above about 21 ms for a period. Near capacity that happened about a tenth of
+the time, starved the executors between blocks, and so set the p99. The interval now grows only by the queue that exceeds 32 ms, which
+costs no latency. One run each of `peak`, at 1,421 requests/s:
+
+| Rule | Measured cost | p99 |
+|---|---|---|
+| Switch | 3.98 ms | 66 ms |
+| Switch, with a 512 MiB cache | 4.20 ms | 129 ms |
+| Following the queues | 4.15 ms | 72 ms |
+
+The step to 11 ms blocks moved from 65% to 58% utilization. Three faulty replicas at load 0.45 put the others at 64%, where the interval had
+alternated between 8 and 11 ms; the coordinator's thread fell from 0.27 to 0.22 core. At load 0.75, 8 ms blocks cost 0.03 to 0.06 core more and
+gained nothing.

@@ -39,3 +39,22 @@ With the closed loop, the profiled replica's cores were idle for 0.3% of the tim
   This did not measurably change the fetch count, which is about one per request and mostly due to cross-object requests.
 - The tolerances grow with the block's cost. Its gain was measured only together with wider blocks (block-pacing.md).
 - Within a replica, tasks spill between workers by the same idea, locally.
+
+## One rule for all named objects
+
+A request that named several objects ran on the maintainers of its most recently written one, and fetched the others. That fetched
+cold objects whole, although the hot one costs only a delta, and it wasted a free choice: the maintainers of any named object can
+execute for about the same price. Now each replica's cost is its load plus a penalty for each object that it does not maintain, and the
+f + 1 cheapest execute. For one object this is the earlier rule. At load 0.75 it lowered network bytes per request from 93 to 79 KB, and
+fetches from 0.90 to 0.84.
+
+The earlier trial of lower thresholds had been drowned by the stalls of page-faults.md. One run each, 9 s at load 0.72 and 14 s at 0.76:
+
+| Penalties (popular read, other) | Measured cost | p99 at 0.72 | p99 at 0.76 | Fetches per request |
+|---|---|---|---|---|
+| 10 and 32 ms | 4.04 ms | 54 ms | 67 ms | 0.85 |
+| 4 and 12 ms (chosen) | 3.95 ms | 44 ms | 57 ms | 0.99 |
+| 2 and 6 ms | 4.08 ms | 53 ms | 78 ms | 1.24 |
+
+The cost differed enough to explain these differences, so the choice rests on arithmetic too: 20 ms less imbalance on 3 cores is 7 ms of
+latency, and 0.14 more fetches are 0.2% of the CPU time. The tolerances at saturation are about what they were.

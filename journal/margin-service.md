@@ -43,3 +43,10 @@ virtual machine's speed appears to drift between the calibration and the run.
 
 The generator makes and hashes 200 KB portfolios at 0.71 to 1.14 GB/s per core, depending on other load, and 1 KB ones at
 0.23 to 0.30 GB/s, where the fixed 3 to 4 µs per portfolio dominates.
+
+## The market data is cold
+
+In a cluster, valuing lots took about 130 µs per request, four times its estimate, and 80% of that was the lookup of the instrument.
+In a microbenchmark with cold market data, a lot took 17 to 25 ns; gathering a page's instruments first took 13 to 15 ns; and reading the
+market data in order beforehand took 9 to 10 ns, as with warm data. With that prefetch, valuation fell from 2.8% to 1.1% of a replica's CPU
+time. The filler and its estimate are unchanged, so the measured cost is now closer to its target, and full replication gains equally.

@@ -50,3 +50,5 @@ its inputs' receipts early, so that changed too. None has been isolated.
 
 Two more runs of the newer build, under the profiler, gave 95 and 259 ms. The second was slow before its fault too. Its profile, from
 seconds 2 to 6 of the fault, shows a correct replica's cores 95% busy, with 4.5% in first touches of memory by the worker and the disk writer.
+
+Those first touches turned out to be the main cause: see page-faults.md. The rules here were not changed for it.

@@ -43,11 +43,13 @@ const REPORT_BYTES_RESERVE: usize = 64 << 10;
 /// Each block costs every replica CPU time, so blocks are spaced more widely as executors get
 /// busier: pairs of utilization in percent and block interval (journal/block-pacing.md).
 const BLOCK_INTERVALS: [(u64, Duration); 3] =
-    [(0, Duration::from_millis(5)), (40, Duration::from_millis(8)), (65, LOADED_BLOCK_INTERVAL)];
+    [(0, Duration::from_millis(5)), (40, Duration::from_millis(8)), (58, LOADED_BLOCK_INTERVAL)];
 /// The least interval between blocks while the executors are near their capacity.
 pub const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(11);
-/// The interval while the executors' queues outlast it anyway.
-const SATURATED_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
+/// A longer interval costs no latency while the executors' queues outlast it, so it grows to the
+/// uncertified work just after a block, less this much.
+const QUEUE_RESERVE: Duration = Duration::from_millis(32);
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
 const PACING_PERIOD: Duration = Duration::from_millis(250);
 
 /// Local measurements that size the window and pace blocks.
@@ -255,12 +257,17 @@ impl Coordinator {
         }
         let capacity_us = self.compute_capacity_us(elapsed.as_micros() as u64).max(1);
         let utilization_percent = 100 * self.pacing.period_cost_us / capacity_us;
-        let is_saturated = self.pacing.period_min_backlog_us > self.get_window_cost_us() / 4
-            && self.pool.len() > 0;
         let step = BLOCK_INTERVALS.iter().rfind(|(percent, _)| utilization_percent >= *percent);
-        let block_interval = match step {
-            Some(&(_, interval)) if !is_saturated => interval,
-            _ => SATURATED_BLOCK_INTERVAL,
+        let (_, min_interval) = *step.expect("the first step is for no utilization");
+        // The queues are shortest just before a block, by one interval of work.
+        let min_queue_time =
+            elapsed.mul_f64(self.pacing.period_min_backlog_us as f64 / capacity_us as f64);
+        let block_interval = if self.pool.len() == 0 {
+            min_interval
+        } else {
+            (min_queue_time + self.pacing.block_interval)
+                .saturating_sub(QUEUE_RESERVE)
+                .clamp(min_interval, MAX_BLOCK_INTERVAL)
         };
         if block_interval != self.pacing.block_interval {
             self.outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));

@@ -48,3 +48,9 @@ suspicion.md resolves the first item.
 - Clients poll for 35% to 55% of requests in runs with three suspected replicas, because a suspect shortens the delay to 4 ms
   even after its demotion.
 - `--execution replay` ran once (8,000 portfolios, load 0.25, 6 s of silence): no violation, `max_ms` 122, `steady_p99_ms` 23.
+
+## A smaller window for substitutes' fetches
+
+I suspected that 32 MB of concurrent checkpoint fetches delay the worker's tasks in the first seconds of a fault. With a window of 3 MB, two
+alternating pairs of 14 s runs with three replicas paused gave a `steady_p99_ms` of 46 and 36, against 43 and 44. That is no clear gain, and a
+small window would limit distant sites, so it was not kept.

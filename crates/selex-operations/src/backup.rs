@@ -17,7 +17,7 @@ use crate::trust::{CheckpointHeader, select_trusted_cluster};
 use crate::{CheckpointReader, RemoteCluster};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint.bin";
-const CHECKPOINT_FORMAT: &str = "selex backup checkpoint 1";
+const CHECKPOINT_FORMAT: &str = "selex backup checkpoint 2";
 const OBJECT_FILE_NAME: &str = "objects.bin";
 const OBJECT_FORMAT: &str = "selex backup objects 1";
 

@@ -19,7 +19,7 @@ use crate::directory::Directory;
 use crate::error::{FailStop, Result, StoreError};
 use crate::journal::Journal;
 
-const FORMAT: &str = "selex checkpoints 1";
+const FORMAT: &str = "selex checkpoints 2";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Frame {

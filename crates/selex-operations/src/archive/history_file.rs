@@ -13,7 +13,7 @@ use crate::error::{OperationError, Result};
 use crate::file::ValueReader;
 use crate::trust::CheckpointHeader;
 
-pub(super) const FORMAT: &str = "selex history 1";
+pub(super) const FORMAT: &str = "selex history 2";
 const EXTENSION: &str = "history";
 
 /// A point in the history: the last request before it, and the running hash.

@@ -4,10 +4,11 @@ use bytes::Bytes;
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::sample::Index;
+use selex_types::limits::STATE_VERSION;
 use selex_types::{
     BucketId, ControlState, Digest, ExecutionMode, ObjectEntry, ObjectId, Parameters, Sequence,
-    Snapshot, create_object_table, get_bucket, get_bucket_partitions, iter_object_table,
-    merge_object_tables,
+    Snapshot, create_object_table, extend_history_digest, get_bucket, get_bucket_partitions,
+    iter_object_table, merge_object_tables,
 };
 
 use crate::{create_config, create_membership};
@@ -73,6 +74,16 @@ fn every_checkpoint_rewrites_a_small_part_of_the_tables() {
         let [base, _] = get_bucket_partitions(bucket);
         assert_ne!(snapshot.partitions()[base], genesis.partitions()[base]);
     }
+}
+
+/// A release with other roots must refuse the stores, backups, archives and peers of this one. If
+/// this test fails, increase `STATE_VERSION`, `WIRE_VERSION` and the versions of those files.
+#[test]
+fn root_and_history_digest_change_only_with_the_state_version() {
+    let (snapshot, _) = write_objects(&create_populated_snapshot(2000), (0..200).map(|id| 7 * id));
+    let digest = extend_history_digest(snapshot.root(), b"record");
+    let expected = "ca02b620a1f2262c7df31cdab2715966d7dfa454151fc5c7b86d769c4be2a024";
+    assert_eq!((STATE_VERSION, digest.to_string().as_str()), (2, expected));
 }
 
 proptest! {

@@ -114,7 +114,9 @@ fn receipts_just_inside_the_timeout_demote_no_one_under_load() {
     assert_eq!(counters.demotion_count, 0);
     cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
     let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
-    assert!(cluster.wait_for_answer(request).get_latency() < Some(200 * MILLISECOND));
+    // The lower bound shows that the crashed replica was an executor.
+    let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+    assert!((80 * MILLISECOND..200 * MILLISECOND).contains(&latency), "{latency:?}");
 }
 
 #[test]

@@ -65,7 +65,11 @@ class Cluster:
 
     async def run_command(self, name: str, *arguments: object) -> str:
         """Returns the standard output. Raises `ChildProcessError` if the command fails."""
-        command = [self.program, name, "--cluster", str(self.directory), *map(str, arguments)]
+        return await self.run_program(name, "--cluster", self.directory, *arguments)
+
+    async def run_program(self, *arguments: object) -> str:
+        """Like `run_command`, for a command without `--cluster`."""
+        command = [self.program, *map(str, arguments)]
         result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
         if result.returncode:
             raise ChildProcessError(f"{command} failed: {result.stderr}")
@@ -75,7 +79,7 @@ class Cluster:
         for replica in replicas:
             arguments = ["--cluster", self.replica_directories[replica], "--replica", replica]
             arguments += ["--execution-thread-count", 2, "--use-idle-priority", "false"]
-            self._start_process(
+            self.start_process(
                 f"replica-{replica}", "replica", *arguments, "--enable-fault-injection"
             )
 
@@ -91,7 +95,7 @@ class Cluster:
         arguments = ["--cluster", self.directory, "--listen", f"127.0.0.1:{self.gateway_port}"]
         arguments += ["--key-file", self.get_key_path("firm-100"), "--timeout", 1]
         arguments += ["--state-directory", self.work_directory / "gateway"]
-        self._start_process("gateway", "gateway", *arguments)
+        self.start_process("gateway", "gateway", *arguments)
 
     def kill_processes(self, names: Iterable[str]) -> None:
         processes = [self.processes.pop(name) for name in names]
@@ -155,7 +159,7 @@ class Cluster:
             if process.poll() is not None and not name.startswith("retired")
         ]
 
-    def _start_process(self, name: str, *arguments: object) -> None:
+    def start_process(self, name: str, *arguments: object) -> None:
         with open(self.work_directory / f"{name}.log", "ab") as log:
             command = [self.program, *map(str, arguments)]
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)

@@ -11,12 +11,12 @@ from pathlib import Path
 from checker import Call
 from cluster import Cluster, parse_outcomes
 from model import Model
-from run import History, add_common_arguments, check_history, record_history
+from run import History, Options, add_common_arguments, check_history, record_history
 
 GATEWAY_RESTART_PERIOD_S = 25
 
 
-async def record_until_sigterm(cluster: Cluster, seed: int) -> History:
+async def record_until_sigterm(cluster: Cluster, options: Options) -> History:
     is_stopped = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
     administration_log = cluster.work_directory / "administration.log"
@@ -32,7 +32,7 @@ async def record_until_sigterm(cluster: Cluster, seed: int) -> History:
                     return
                 cluster.restart_gateway()
 
-    calls, failures = await record_history(cluster, seed, restart_gateway_until_stopped)
+    calls, failures = await record_history(cluster, options, restart_gateway_until_stopped)
     # The operator's commands use sequence numbers too, but at unknown times.
     for outcome in parse_outcomes(administration_log.read_text()):
         calls.append(Call("administrator", {}, sent_at=-math.inf, outcomes=[outcome]))
@@ -50,7 +50,7 @@ def main() -> None:
         Model(arguments.seed).write_import(arguments.output)
     else:
         cluster = Cluster(arguments.program, arguments.output, arguments.cluster)
-        check_history(cluster, arguments.seed, record_until_sigterm(cluster, arguments.seed))
+        check_history(cluster, arguments.seed, record_until_sigterm(cluster, arguments))
 
 
 if __name__ == "__main__":

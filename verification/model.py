@@ -8,12 +8,17 @@ from typing import Any
 
 Json = dict[str, Any]
 
-PORTFOLIO_COUNT = 200
-MAX_INITIAL_LOT_COUNT = 900
+# So many that a checkpoint merges only some of its delta tables into their base tables.
+PORTFOLIO_COUNT = 3000
+LARGE_PORTFOLIO_COUNT = 200
 INSTRUMENT_COUNT = 8
 RISK_CLASS_COUNT = 3
 SCENARIO_COUNT = 16
 OWNER = 100
+
+
+def get_max_initial_lot_count(portfolio: int) -> int:
+    return 900 if portfolio < LARGE_PORTFOLIO_COUNT else 20
 
 
 class Portfolio:
@@ -30,7 +35,7 @@ class Portfolio:
 
 
 class Model:
-    """Starts from a random state in which portfolios span several pages and are barely covered."""
+    """Starts from a random state with barely covered portfolios, some of several pages."""
 
     def __init__(self, seed: int) -> None:
         generator = random.Random(seed)
@@ -41,8 +46,8 @@ class Model:
             for _ in range(RISK_CLASS_COUNT)
         ]
         self.portfolios = {index: Portfolio() for index in range(PORTFOLIO_COUNT)}
-        for portfolio in self.portfolios.values():
-            for _ in range(generator.randint(1, MAX_INITIAL_LOT_COUNT)):
+        for index, portfolio in self.portfolios.items():
+            for _ in range(generator.randint(1, get_max_initial_lot_count(index))):
                 instrument = generator.randrange(INSTRUMENT_COUNT)
                 portfolio.append_lot(instrument, generator.choice([-9, -2, 3, 10]), 1000, None)
             portfolio.collateral = self._compute_margin([portfolio])["requirement"] + 10_000

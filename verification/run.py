@@ -9,13 +9,13 @@ import random
 import sys
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from pathlib import Path
 
 from checker import Call, find_violations
 from cluster import FAULT_LIMIT, REPLICAS, Cluster
 from model import Model
-from scenarios import SCENARIOS
+from scenarios import SCENARIOS, Scenario
 from traffic import Traffic
 
 SCENARIO_TIMEOUT_S = 40
@@ -23,6 +23,7 @@ DRAIN_TIMEOUT_S = 15
 
 # The calls, and the failures that they do not show.
 History = tuple[list[Call], list[str]]
+Options = argparse.Namespace
 
 
 def measure_sync_time(path: Path) -> float:
@@ -43,7 +44,8 @@ async def report_disk_stalls(path: Path) -> None:
         await asyncio.sleep(0.1)
 
 
-async def run_scenario(cluster: Cluster, scenario: str, seed: int) -> History:
+async def run_scenario(cluster: Cluster, scenario: Scenario, options: Options) -> History:
+    seed = options.seed
     Model(seed).write_import(cluster.work_directory / "import")
     await cluster.run_command("init", "--import", cluster.work_directory / "import")
     cluster.start_replicas(REPLICAS)
@@ -51,23 +53,27 @@ async def run_scenario(cluster: Cluster, scenario: str, seed: int) -> History:
     async def inject_faults() -> None:
         await asyncio.sleep(2)
         victims = random.Random(seed).sample(REPLICAS, FAULT_LIMIT)
-        print(f"{scenario}, seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
+        print(f"seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
         monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))
         try:
-            await asyncio.wait_for(SCENARIOS[scenario](cluster, victims), SCENARIO_TIMEOUT_S)
+            await asyncio.wait_for(scenario(cluster, victims), SCENARIO_TIMEOUT_S)
         finally:
             monitor.cancel()
 
-    return await record_history(cluster, seed, inject_faults)
+    return await record_history(cluster, options, inject_faults)
 
 
 async def record_history(
-    cluster: Cluster, seed: int, inject_faults: Callable[[], Awaitable[None]]
+    cluster: Cluster,
+    options: Options,
+    inject_faults: Callable[[], Awaitable[None]],
+    restored_calls: Sequence[Call] = (),
 ) -> History:
     """Sends requests until `inject_faults` returns, and then reads all portfolios."""
     cluster.restart_gateway()
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
-    traffic, failures = Traffic(cluster, seed), []
+    traffic, failures = Traffic(cluster, options.seed, options.rate), []
+    traffic.calls += restored_calls
     sender = asyncio.create_task(traffic.send_forever())
     try:
         await inject_faults()
@@ -75,7 +81,7 @@ async def record_history(
         failures.append(f"scenario failed: {error!r}")
     sender.cancel()
     await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
-    traffic.read_all_portfolios()
+    await traffic.read_all_portfolios()
     finished, unfinished = await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
     failures += [f"client failed: {task.exception()!r}" for task in finished if task.exception()]
     failures += [f"unanswered: {len(unfinished)} requests or repetitions"] if unfinished else []
@@ -97,8 +103,10 @@ def print_summary(calls: list[Call]) -> None:
     print("longest wait by second, in s:", *(f"{wait:.2f}" for wait in waits_by_second.values()))
 
 
-def check_history(cluster: Cluster, seed: int, recording: Coroutine[None, None, History]) -> None:
-    """Runs `recording`, saves and checks its history, and exits with 1 after a violation."""
+def check_history(
+    cluster: Cluster, seed: int, recording: Coroutine[None, None, History]
+) -> list[Call]:
+    """Runs `recording`, and saves, checks and returns its calls. A violation exits with 1."""
     cluster.work_directory.mkdir(parents=True)
     try:
         calls, failures = asyncio.run(recording)
@@ -109,13 +117,16 @@ def check_history(cluster: Cluster, seed: int, recording: Coroutine[None, None, 
     print_summary(calls)
     failures += find_violations(calls, Model(seed))
     print(f"violations: {len(failures)}", *(line[:700] for line in failures[:5]), sep="\n")
-    sys.exit(bool(failures))
+    if failures:
+        sys.exit(1)
+    return calls
 
 
 def add_common_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     parser.add_argument("--program", default="selex", help="the selex binary")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rate", type=float, default=200, help="requests per second")
 
 
 def main() -> None:
@@ -124,7 +135,7 @@ def main() -> None:
     add_common_arguments(parser)
     arguments = parser.parse_args()
     cluster = Cluster(arguments.program, arguments.output)
-    recording = run_scenario(cluster, arguments.scenario, arguments.seed)
+    recording = run_scenario(cluster, SCENARIOS[arguments.scenario], arguments)
     check_history(cluster, arguments.seed, recording)
 
 

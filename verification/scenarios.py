@@ -12,6 +12,8 @@ from cluster import FAULT_LIMIT, REPLICAS, Cluster
 LIES = ("wrong_result", "wrong_object", "withhold", "equivocate")
 RANDOM_FAULT_DURATION_S = 20
 
+Scenario = Callable[[Cluster, list[int]], Awaitable[None]]
+
 
 async def crash_and_pause(cluster: Cluster, victims: list[int]) -> None:
     cluster.kill_replicas(victims)
@@ -131,7 +133,7 @@ async def inject_random_faults(cluster: Cluster, victims: list[int]) -> None:
     await gather(interrupt_correct_replicas(), corrupt_victims())
 
 
-SCENARIOS: dict[str, Callable[[Cluster, list[int]], Awaitable[None]]] = {
+SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
         crash_and_pause,

@@ -13,13 +13,19 @@ import selex
 
 from checker import Call
 from cluster import Cluster, send_http_request
-from model import INSTRUMENT_COUNT, MAX_INITIAL_LOT_COUNT, PORTFOLIO_COUNT, Json
+from model import (
+    INSTRUMENT_COUNT,
+    LARGE_PORTFOLIO_COUNT,
+    PORTFOLIO_COUNT,
+    Json,
+    get_max_initial_lot_count,
+)
 
-RATE_PER_S = 200
 HOT_PORTFOLIO_COUNT = 4
 REPEATED_SHARE = 0.2
 MAX_COMMAND_COUNT = 4
 PAGE_LOT_COUNT = 2000
+FINAL_READ_INTERVAL_S = 0.0005
 # Short, so that every fault causes retries.
 ATTEMPT_TIMEOUT_S = 0.2
 POSITIONAL_PARAMETERS = ("operation", "portfolio", "source", "destination")
@@ -29,8 +35,8 @@ Attempt = Callable[[], Awaitable[Json | None]]
 
 
 def generate_operation(generator: random.Random) -> Json:
-    is_hot = generator.random() < 0.5
-    group = generator.sample(range(HOT_PORTFOLIO_COUNT if is_hot else PORTFOLIO_COUNT), 3)
+    counts = (HOT_PORTFOLIO_COUNT, LARGE_PORTFOLIO_COUNT, PORTFOLIO_COUNT)
+    group = generator.sample(range(generator.choice(counts)), 3)
     portfolio = {"portfolio": group[0]}
     quantity = generator.choice([-1, 1]) * generator.randint(1, 60)
     position = {"instrument": generator.randrange(INSTRUMENT_COUNT), "quantity": quantity}
@@ -48,9 +54,10 @@ def generate_operation(generator: random.Random) -> Json:
 
 
 class Traffic:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int, rate_per_s: float) -> None:
         self.cluster = cluster
         self.generator = random.Random(seed)
+        self.rate_per_s = rate_per_s
         self.calls: list[Call] = []
         self.tasks: list[asyncio.Task[None]] = []
         self.command_count = 0
@@ -63,7 +70,7 @@ class Traffic:
         """Sends at Poisson times, whether or not replies arrive."""
         scheduled_at = time.monotonic()
         while True:
-            scheduled_at += self.generator.expovariate(RATE_PER_S)
+            scheduled_at += self.generator.expovariate(self.rate_per_s)
             await asyncio.sleep(scheduled_at - time.monotonic())
             operation, draw = generate_operation(self.generator), self.generator.random()
             if draw < 0.01:
@@ -79,14 +86,17 @@ class Traffic:
             else:
                 self._start_call("http" if draw < 0.5 else "python", operation)
 
-    def read_all_portfolios(self) -> None:
+    async def read_all_portfolios(self) -> None:
         """Reads enough pages even if each call appended a lot to each portfolio that it names."""
         names = ("portfolio", "source", "destination")
         call_counts = Counter(call.operation.get(name) for call in self.calls for name in names)
         for portfolio in range(PORTFOLIO_COUNT):
-            for offset in range(0, MAX_INITIAL_LOT_COUNT + call_counts[portfolio], PAGE_LOT_COUNT):
-                page = {"portfolio": portfolio, "offset": offset, "limit": PAGE_LOT_COUNT}
+            max_lot_count = get_max_initial_lot_count(portfolio) + call_counts[portfolio]
+            limit = min(max_lot_count, PAGE_LOT_COUNT)
+            for offset in range(0, max_lot_count, limit):
+                page = {"portfolio": portfolio, "offset": offset, "limit": limit}
                 self._start_call("python", {"operation": "get_positions", **page})
+                await asyncio.sleep(FINAL_READ_INTERVAL_S)
 
     def _start_call(self, route: str, operation: Json) -> None:
         call = Call(route, operation, time.monotonic())

@@ -1,0 +1,61 @@
+"""Backs up a cluster with three faulty replicas under load, and checks the restored cluster."""
+
+import argparse
+import asyncio
+import re
+import sys
+import time
+
+from checker import Call
+from cluster import REPLICAS, Cluster
+from run import History, add_common_arguments, check_history, record_history, run_scenario
+from scenarios import LIES
+
+
+def parse_sequence(output: str) -> int:
+    """Returns the last request number that a command printed."""
+    return int(re.findall(r"request (\d+)", output)[-1])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_common_arguments(parser)
+    options = parser.parse_args()
+    source = Cluster(options.program, options.output)
+    backup, archive = options.output / "backup", options.output / "archive"
+    backup_started_at, backup_sequence = 0.0, 0
+
+    async def back_up_during_faults(cluster: Cluster, victims: list[int]) -> None:
+        nonlocal backup_started_at, backup_sequence
+        arguments = ["--cluster", cluster.directory, "--output", archive]
+        cluster.start_process("archive", "archive", *arguments)
+        await asyncio.sleep(3)
+        cluster.restart_with_disks({victims[0]: None})
+        await cluster.set_faults(victims[1:], dict.fromkeys(LIES, True))
+        await asyncio.sleep(3)
+        backup_started_at = time.monotonic()
+        backup_sequence = parse_sequence(await cluster.run_command("backup", "--output", backup))
+        await asyncio.sleep(5)
+
+    calls = check_history(
+        source, options.seed, run_scenario(source, back_up_during_faults, options)
+    )
+    lost_calls = [call for call in calls if call.sequence > backup_sequence]
+    if any(call.accepted_at < backup_started_at for call in lost_calls):
+        sys.exit(f"the backup at {backup_sequence} lacks a request that was accepted before it")
+    sources = ["--backup", backup, "--source-cluster", source.directory]
+    print(asyncio.run(source.run_program("audit", "--archive", archive, *sources)), end="")
+
+    async def restore_backup(cluster: Cluster, restored_calls: list[Call]) -> History:
+        await cluster.run_command("restore", *sources)
+        cluster.start_replicas(REPLICAS)
+        return await record_history(cluster, options, lambda: asyncio.sleep(3), restored_calls)
+
+    restored = Cluster(options.program, options.output / "restored")
+    restored_calls = [call for call in calls if call.sequence <= backup_sequence]
+    print(f"restoring {len(restored_calls)} requests")
+    check_history(restored, options.seed, restore_backup(restored, restored_calls))
+
+
+if __name__ == "__main__":
+    main()

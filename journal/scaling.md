@@ -1,7 +1,7 @@
 # Scaling across machines
 
 Problem: everything had run on one machine. The target is 40,000 requests/s on 400 GB, with replicas that span machines.
-[docs/scaling.md](../docs/scaling.md) has the machines and the final figures. Every figure here is from one run, with phases of
+[docs/scaling.md](../docs/scaling.md) has the machines and the figures of the second run, which is described last. Every figure of the first is from one run, with phases of
 6 or 7 s, because the session had about an hour. Changes were built in groups, so most have no gain of their own on record.
 
 ## Coordinators alone
@@ -142,3 +142,46 @@ The generator's fall to 4,000/s did not recur. With 25,000 requests waiting in e
 At 8548f44 the main thread took 10 µs per request, and was only 56% busy at 55,000/s. Yet 70,000/s offered gave 45,000/s. A view took about
 12 ms plus 14 µs per request in its block (14 ms with 350 requests, 21 ms with 830, 35 ms with 1,650). So the per-request work lies on each view's
 critical path, instead of overlapping its network delays. By that fit, blocks of 8,192 instead of 2,048 would give only 64,000/s, so they were not tried.
+
+At d7cf434 the result was the same: 50,000/s held, and 60,000/s offered gave 52,700/s.
+
+## The full size
+
+Eight runs on one cluster at d7cf434, with the default timeout; docs/scaling.md has the figures. 40,000/s now holds, where the first
+run saturated at 36,400/s and needed a timeout of 400 ms. The silence passed too. Three faulty replicas did not.
+
+I expected three faulty replicas to be short of cores, at about 33,000/s, from the rehearsal's 2,540/s per worker. That was wrong: the
+cluster fell to 17,000/s with a third of the workers' cores idle, and failed at 22,000/s too. One correct replica, by second of the run, with the onset at 10:
+
+| Second | Ordered | Age of the stable checkpoint | Disk writes | Replays |
+|---|---|---|---|---|
+| 10 | 40,387 | 1 s | 55 MB | 0 |
+| 13 | 37,497 | 4 s | 366 MB | 0 |
+| 15 | 30,186 | 6 s | 765 MB | 96 |
+| 16 | 19,338 | 7 s | 1,176 MB | 106 |
+| 17 | 4,020 | 8 s | 1,878 MB | 4,942 |
+
+The checkpoint is late first, the writes follow, and the rate falls last. A new maintainer has no base for a changed object, so it
+fetches and writes all 200 KB. My guess is that this makes a checkpoint outlast `MAX_WRITE_TIME` (4 s). Rounds of `substitute_holders` then start every 400 ms,
+and from the third on every replica fetches every change that lacks holders. The rehearsals had 6% of the objects, so bases probably accumulated sooner. Nothing
+was changed to test this. Worth trying: postpone substitution while the holders' claims still advance, and bound substitutes' bytes as their executions are bounded.
+
+Twenty seconds into the fault, correct replicas were demoted for `MissingCheckpointVotes`. Only `LateReceipts` is exempt while more than f look faulty, so each
+demotion displaced a faulty replica, which was demoted again within a second. That is a consequence of the overload, not its start.
+
+The first run passed three faulty replicas at 20,000/s with a steady p99 of 120 ms, with the older checkpoints and a timeout of 400 ms. Whether the timeout,
+the new code or the state of the cluster explains the difference is unknown. The timeout of 400 ms was not tried this time, since it needs a restart of all
+coordinators, and few escalations preceded the collapse.
+
+Mistakes:
+
+- The runs were only 20 to 45 s apart, to save machine time, and a backoff lasts up to 64 s. The replica that was paused and then killed was demoted for most of the
+  later runs. So neither the wipe nor the highest rate was measured on a healthy cluster. The ramp to the highest rate should come before any fault, and
+  the fault that is most likely to fail should come last.
+- The rehearsals scaled the state down with the rate, which hid the cost of first copies.
+- The check took 7.5 minutes instead of the expected 5, of which copying the histories to each of 40 machines took 80 s.
+
+The clocks' uncertainty was 6 ms after one run, and grew to 24 ms over all eight, since one range covers a machine's drift over all its histories.
+Interpolating between samples would keep it near the round trip.
+
+Machine time: 27 core-hours for rehearsals, 19 for coordinators alone, 360 for the full size and 43 for its check.

@@ -108,7 +108,7 @@ needs the pool, the sessions and the tallies sharded across threads. That is sti
 Generators now read each replica's clock 16 times before and after their traffic, and keep the shortest round trip. The checker bounds
 each pair's offset through each replica and takes the median, so a lying minority cannot move it. The bound is signed: a clock that is
 40 ms ahead no longer costs an allowance of 40 ms in both directions. An exchange between the generators themselves would halve the
-width, but needs a new port and their addresses. In the first rehearsal the width was 10 ms, at a round trip of 2 to 4 ms.
+width, but needs a new port and their addresses. In the first rehearsal the width was 10 ms, at a round trip of at least 2 ms.
 
 ## A cheaper shard
 
@@ -132,6 +132,9 @@ Both had two workers per replica and the default timeout. They cost 27 core-hour
 - **Probation fed an overload.** With three replicas demoted, a fourth with a cold cache was late. It was not reported, since more than f looked faulty, but
   its probation displaced a demoted replica from the suspects. 57% of all requests then had a substitute, which kept it late for 18 s. The cluster accepted
   4,100/s during that time and 5,080/s after it. Such lateness now starts no probation.
+
+The first rehearsal was checked in full, but the second and the run at 8548f44 were not. Neither fix was measured by itself afterwards; at the
+full size, the wiped replica was demoted only once.
 
 One dead worker of two in five replicas simply overloaded that small cluster, so the rehearsal said nothing about that fault.
 
@@ -175,7 +178,7 @@ coordinators, and few escalations preceded the collapse.
 
 Mistakes:
 
-- The runs were only 20 to 45 s apart, to save machine time, and a backoff lasts up to 64 s. The replica that was paused and then killed was demoted for most of the
+- The runs were only 16 to 48 s apart, to save machine time, and a backoff lasts up to 64 s. The replica that was paused and then killed was demoted for most of the
   later runs. So neither the wipe nor the highest rate was measured on a healthy cluster. The ramp to the highest rate should come before any fault, and
   the fault that is most likely to fail should come last.
 - The rehearsals scaled the state down with the rate, which hid the cost of first copies.

@@ -40,7 +40,9 @@ impl Fixture {
         self.tracker.outbox.clear();
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);
-            self.tracker.handle_timeouts(self.now);
+            while self.tracker.get_next_deadline().is_some_and(|deadline| deadline <= self.now) {
+                self.tracker.handle_timeouts(self.now);
+            }
         }
         self.tracker.outbox.iter().map(|(_, frame)| decode(frame).unwrap()).collect()
     }
@@ -56,6 +58,21 @@ fn missing_answer_is_polled_after_the_delay_and_a_mismatch_at_once() {
     fixture.deliver_answer(0, digest, 1);
     fixture.deliver_answer(1, digest, 2);
     assert!(matches!(fixture.advance_clock(1)[..], [ClientMessage::Poll { .. }]));
+}
+
+#[test]
+fn expired_timers_of_a_backlog_are_handled_in_bounded_batches() {
+    let mut fixture = Fixture::new();
+    for _ in 0..3 * timeouts::MAX_TIMEOUT_BATCH_LENGTH {
+        fixture.submit_request();
+    }
+    let now = fixture.now + Duration::from_secs(60);
+    for _ in 0..3 {
+        fixture.tracker.outbox.clear();
+        fixture.tracker.handle_timeouts(now);
+        assert_eq!(fixture.tracker.outbox.len(), timeouts::MAX_TIMEOUT_BATCH_LENGTH);
+    }
+    assert!(fixture.tracker.get_next_deadline() > Some(now));
 }
 
 #[test]

@@ -13,16 +13,25 @@ const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
 /// With many outstanding requests, repeated retries and polls are each postponed to stay near this
 /// rate. The decision is repeated at each backoff, so they resume as soon as the backlog is gone.
 const RETRIES_PER_SECOND: u32 = 4000;
+/// A backlog repeats those decisions at most at this rate, which takes about a fifth of a core.
+const TIMEOUTS_PER_SECOND: u32 = 50_000;
 /// Polls that may leave despite that pacing: this many per `MAX_SILENCE_DELAY`, and two more for
 /// each one that helped. A backlog whose submissions were lost thus drains at the cluster's rate.
 const MIN_EARLY_POLL_COUNT: u32 = 1024;
 const MIN_EARLY_POLL_DELAY: Duration = Duration::from_secs(3);
 
+/// Visiting every request of a large backlog takes longer than the requests' timers. Without this
+/// limit, the driver would have no time left for the replies.
+pub(super) const MAX_TIMEOUT_BATCH_LENGTH: usize = 64;
+
 impl Tracker {
+    /// Handles the oldest of the expired timers. Call it again while the next deadline has passed.
     pub fn handle_timeouts(&mut self, now: Instant) {
-        while let Some(&(deadline, digest)) = self.timers.first()
-            && deadline <= now
-        {
+        for _ in 0..MAX_TIMEOUT_BATCH_LENGTH {
+            let Some(&(_, digest)) = self.timers.first().filter(|(deadline, _)| *deadline <= now)
+            else {
+                return;
+            };
             let mut pending = self.remove_request(digest).expect("a timer has a request");
             self.expire_waiters(&mut pending, now);
             if !pending.waiters.is_empty() {
@@ -58,14 +67,16 @@ impl Tracker {
 
     fn send_due_messages(&mut self, pending: &mut Pending, now: Instant) {
         let digest = pending.request.digest();
-        let pace =
-            add_jitter(Duration::from_secs(self.pending.len() as u64) / RETRIES_PER_SECOND, digest);
+        let backlog = Duration::from_secs(self.pending.len() as u64);
+        let pace = add_jitter(backlog / RETRIES_PER_SECOND, digest);
+        let min_timer_delay = backlog / TIMEOUTS_PER_SECOND;
         if pending.retry_due_at.is_some_and(|due_at| due_at <= now) {
             // The first retry is not paced, so one client's backlog barely delays the others.
             match pending.retried_at.map(|retried_at| retried_at + pace).filter(|&time| time > now)
             {
                 Some(allowed_at) => {
-                    pending.retry_due_at = Some(allowed_at.min(now + MAX_RETRY_DELAY))
+                    pending.retry_due_at =
+                        Some(allowed_at.min(now + MAX_RETRY_DELAY.max(min_timer_delay)))
                 }
                 None => self.send_retry(pending, now),
             }
@@ -82,7 +93,7 @@ impl Tracker {
                 self.send_poll(pending, now);
             }
             let delay = (now - pending.submitted_at).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY);
-            pending.poll_due_at = now + add_jitter(delay, digest);
+            pending.poll_due_at = now + add_jitter(delay.max(min_timer_delay), digest);
         }
     }
 

@@ -197,11 +197,12 @@ impl Health {
         recent.map(|(kind, _)| kind).or(lacks_votes.then_some(FaultKind::MissingCheckpointVotes))
     }
 
-    /// Returns whether `kind` is lateness while more than f peers look faulty.
+    /// Returns whether `kind` is lateness, of receipts or votes, while more than f peers look faulty.
     pub fn is_sign_of_overload(&self, kind: FaultKind, now: Timestamp) -> bool {
         let peers = self.quorums.all().without(self.replica).iter();
         let faulty = peers.filter(|&peer| self.find_fault(peer, now).is_some());
-        kind == FaultKind::LateReceipts && faulty.count() > self.quorums.max_faults()
+        matches!(kind, FaultKind::LateReceipts | FaultKind::MissingCheckpointVotes)
+            && faulty.count() > self.quorums.max_faults()
     }
 
     /// Returns whether a demoted `peer` can take its share of the requests again. One that is

@@ -24,8 +24,6 @@ const MAX_ROUND_COUNT: usize = 6;
 const PARTIAL_VOTE_DELAY: Duration = Duration::from_millis(250);
 /// The most that this replica's own writes postpone substitution.
 const MAX_WRITE_TIME: Duration = Duration::from_secs(4);
-/// The time between rounds of substitution for missing holders.
-const SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(400);
 
 /// A checkpoint on its way to disk.
 pub(super) enum Save {
@@ -89,7 +87,11 @@ impl Coordinator {
         for index in 0..self.checkpoints.rounds.len() {
             self.send_vote_if_due(index);
         }
-        if !self.postpone_substitution() {
+        for round in self.checkpoints.rounds.iter_mut().filter(|round| round.open_job_count > 0) {
+            round.written_at =
+                self.clock.min(round.built_at + MAX_WRITE_TIME).max(round.written_at);
+        }
+        if !self.should_postpone_substitution() {
             self.substitute_if_overdue();
         }
         self.save_next_checkpoint();
@@ -97,29 +99,25 @@ impl Coordinator {
 
     /// While this replica is still writing, its peers probably are too, and substitutes would only
     /// add writes to the disks. Returns whether that is a reason to wait.
-    fn postpone_substitution(&mut self) -> bool {
+    fn should_postpone_substitution(&self) -> bool {
         let stable_height = self.checkpoints.get_stable_height();
-        let rounds = &mut self.checkpoints.rounds;
+        let rounds = &self.checkpoints.rounds;
         let oldest = rounds.iter().find(|round| round.height() > stable_height);
         if rounds.len() == MAX_ROUND_COUNT
             || oldest.is_none_or(|round| self.clock > round.built_at + MAX_WRITE_TIME)
         {
             return false;
         }
-        let mut is_writing = false;
-        for round in rounds.iter_mut().filter(|round| round.open_job_count > 0) {
-            (round.written_at, is_writing) = (self.clock, true);
-        }
-        is_writing
+        rounds.iter().any(|round| round.open_job_count > 0)
     }
 
     fn substitute_if_overdue(&mut self) {
         // Substitutes for the newest overdue checkpoint also cover the changes of older ones.
         let stable_height = self.checkpoints.get_stable_height();
-        let is_overdue = |round: &Round| self.clock > round.written_at + SUBSTITUTION_INTERVAL;
+        let is_overdue = |round: &Round| self.clock > round.get_substitution_time(1);
         if let Some(index) = self.checkpoints.rounds.iter().rposition(is_overdue) {
             let round = &mut self.checkpoints.rounds[index];
-            let due_at = round.written_at + SUBSTITUTION_INTERVAL * (round.substitution_count + 1);
+            let due_at = round.get_substitution_time(round.substitution_count + 1);
             if round.height() > stable_height && round.certificate.is_none() && self.clock > due_at
             {
                 round.substitution_count += 1;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use selex_types::{
     BucketId, BucketSet, Certificate, CheckpointVote, Height, ReplicaId, ReplicaSet, Signed,
@@ -11,6 +12,7 @@ use selex_types::{
 use super::job::Changes;
 
 const MAX_VOTES_PER_VOTER: usize = 16;
+const MIN_SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Distinguishes a round from an earlier one at the same height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +39,13 @@ pub(super) struct Round {
 impl Round {
     pub fn height(&self) -> Height {
         self.vote.height
+    }
+
+    /// Returns when round `number` of substitution for missing holders is due. The rounds slow down
+    /// with this replica's own writes, or slow disks would get more to write the slower they are.
+    pub fn get_substitution_time(&self, number: u32) -> Timestamp {
+        let write_time = self.written_at.duration_since(self.built_at);
+        self.written_at + MIN_SUBSTITUTION_INTERVAL.max(write_time / 2) * number
     }
 }
 

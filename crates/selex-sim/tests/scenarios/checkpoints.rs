@@ -157,3 +157,19 @@ fn leased_versions_stay_until_the_lease_expires() {
     assert_eq!(cluster.count_stored_versions(maintainer), initial_count + 1);
     cluster.wait_until_settled();
 }
+
+#[test]
+fn slow_disks_do_not_make_every_replica_hold_every_change() {
+    const WRITE_COUNT: u64 = 120;
+    const NON_MAINTAINER_COUNT: u64 = 6;
+    let mut cluster = start_cluster(3);
+    cluster.set_conditions(Conditions { max_disk_delay: 2 * SECOND, ..Conditions::default() });
+    for index in 0..WRITE_COUNT {
+        cluster.submit_operation(CLIENT, Operation::write(ObjectId(index % 40)));
+        cluster.run_for(250 * MILLISECOND);
+    }
+    let fetch_count = cluster.take_fetches().len() as u64;
+    assert!(fetch_count < (NON_MAINTAINER_COUNT - 1) * WRITE_COUNT, "{fetch_count} fetches");
+    let stable_count = cluster.get_status(ReplicaId(0)).counters.stable_checkpoint_count;
+    assert!(stable_count >= 5, "{stable_count} stable checkpoints");
+}

@@ -24,3 +24,16 @@ requests must not cause a retry storm.
 
 **Session identifiers.** A time in microseconds can collide, and two equal deposits would then merge into one. The low
 bits now come from the process identifier, and numbers start at a random value, so a collision gives an error.
+
+**A backlog that stopped the client.** While other guests took a fifth of the machine, `many_objects` built a backlog, and from about 400,000 waiting
+requests nothing was accepted for 60 s. Each request's timer fired once a second, and the driver handled all expired timers before it read 256 more replies.
+Visiting them took longer than a second, so they never ran out. Offering 40,000/s to a cluster that holds about 10,000/s repeated it: nothing was accepted
+after the 15th second. One run each, on a busy machine:
+
+| Change | Accepted with 300,000 to 700,000 waiting |
+|---|---|
+| At most 64 timers between two batches of replies | 0 to 18,000/s, falling to 1,000/s |
+| And a backlog's timers fire at most 50,000 times a second | 3,000 to 10,000/s, with one sample of 0 |
+
+Neither run was followed to its end. In the second, the rate then fell to 600/s for about 10 s and rose again to 9,000/s, probably while polls recovered the
+submissions that the full queues had dropped.

@@ -188,3 +188,24 @@ The clocks' uncertainty was 6 ms after one run, and grew to 24 ms over all eight
 Interpolating between samples would keep it near the round trip.
 
 Machine time: 27 core-hours for rehearsals, 19 for coordinators alone, 360 for the full size and 43 for its check.
+
+## Substitution of holders amplified slow disks
+
+The guess about `MAX_WRITE_TIME` was close. Once the oldest round was 4 s old, the time at which a round's own writes ended was no longer recorded. Each new
+round then counted as written when it was built, so substitution began 400 ms later, when no replica had finished, and reached every replica after 1.2 s.
+
+The simulation shows it with ten correct replicas, 120 writes in 30 s, and syncs of up to the given time. No fetch is needed, and 720 would be one for every
+write on every replica that does not maintain it. Each cell is the fetches, and then the stable checkpoints summed over the replicas, on one seed:
+
+| Rule | 0.5 s | 1 s | 2 s | 3 s |
+|---|---|---|---|---|
+| Before | 96, 282 | 599, 173 | 808, 22 | 763, 20 |
+| Always record the end of own writes; rounds half that write time apart (chosen) | 96, 282 | 332, 174 | 531, 82 | 521, 36 |
+| Rounds a whole write time apart, at most 1.5 s | 113, 277 | 290, 158 | 448, 51 | 515, 21 |
+| Half the write time, doubling with each round | 96, 282 | 348, 179 | 510, 55 | 519, 20 |
+
+The chosen rule makes the most checkpoints. Much of the amplification remains, since a replica that happens to be quick still substitutes for slow ones. Longer
+waits would need more than six open rounds. A byte budget for substitutes, and storing a substitute's copy as a delta without its base, were not tried.
+
+Missing votes are now exempt from reports while more than f replicas look faulty, as late receipts were. Neither change has run on separate machines: the
+machine time was used up.

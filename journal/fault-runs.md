@@ -1,7 +1,7 @@
-# Soak and power loss
+# Soak, power loss and fault timings
 
 Problem: the simulator and the short end-to-end tests show neither slow leaks nor a missing `fsync`, since a killed process
-keeps the page cache. Both tests used commit d4a4268, on virtual machines (AMD EPYC).
+keeps the page cache. The soak and power loss tests used commit d4a4268, on virtual machines (AMD EPYC).
 
 ## Soak
 
@@ -48,3 +48,70 @@ A second run at 75c1268, with the same seed and schedule, also had 0 unanswered 
 farm were busy during it, so the slower times cannot be attributed to the build.
 
 Not covered: torn 4 KiB blocks, which this test's power loss never produces, and power loss with separate workers.
+
+## Fault timings at 3ac99e9
+
+Ten replicas with 3 pinned cores each, on the 32-core development machine. One run each, with no violation or unanswered request.
+
+| Workload | Fault | `max_ms` | `steady_p99_ms` |
+|---|---|---|---|
+| `silent_replica` | 1 paused | 126 | 38 |
+| | 1 wiped | 54 | too short to measure |
+| `three_liars` | 3 send wrong results | 141 | 79 |
+| | 3 serve wrong objects | 66 | 41 |
+| | 3 withhold | 89 | 46 |
+| `three_down` | `pause` (two runs) | 159, 796 | 114, 78 |
+| | `slow` | 152 | 52 |
+| | `equivocate` | 126 | 74 |
+| | `kill` | 201 | 83 |
+| | `wipe` | 705 | 346 |
+| | `rollback` | 171 | 82 |
+| | `partition` | 135 | 62 |
+| | `wrong_result` | 125 | 66 |
+| | `wrong_object` | 103 | 55 |
+| | `withhold` | 97 | 59 |
+
+The two runs with waits over 500 ms were already slow before their fault began. A compiler ran beside the `wipe` run, and
+probably beside the other. For about 7 s of each fault on three replicas, substitutes fetched and stored whole objects, and
+each second's p99 was 50 to 170 ms. All ten restarted in 1.5 to 2.5 s (11 runs). One wiped replica was repaired in 11.3 s, and
+three in 20.0 s. `overload` had a goodput of 1,492/s, drained at 1,720/s, and had a `cold_p99_ms` of 24.
+
+As the first fault of `three_down`, only `pause`, `slow` and `equivocate` were timed on later commits.
+
+## Fault timings at d7cf434
+
+The same machine. These are all the runs. None had a violation, and only `many_objects` on seed 302 had unanswered requests.
+
+| Workload | Seed | Cost, ms | Fault | `max_ms` | `steady_p99_ms` | Replays | `rejoin_s` | `repair_s` |
+|---|---|---|---|---|---|---|---|---|
+| three_down | 301 | 4.12 | `pause` of 3 | 141 | 65 | 6 | 0.7 | 9.2 |
+| | | | `kill` of 10 | 6,296 | | 2 | 2.0 | 2.0 |
+| many_objects | 301 | 0.10 | `pause` of 1 | 148 | 81 | 9 | 1.6 | 8.3 |
+| silent_replica | 301 | 3.99 | `pause` of 1 | 143 | 38 | 0 | 1.5 | 14.0 |
+| | | | `wipe` of 1 | 61 | | 0 | 0.5 | 13.0 |
+| three_liars | 301 | 4.05 | `wrong_result` of 3 | 129 | 42 | 0 | 0.1 | 2.3 |
+| | | | `wrong_object` of 3 | 63 | 37 | 0 | 0.1 | 5.4 |
+| | | | `withhold` of 3 | 60 | 41 | 0 | 0.1 | 2.9 |
+| three_down, 33 s | 301 | 4.12 | `slow` of 3 | 131 | 40 | 0 | 0.1 | 7.8 |
+| three_down, 33 s | 301 | 3.90 | `equivocate` of 3 | 57 | 40 | 0 | 0.2 | 5.4 |
+| three_down | 302 | 4.43 | `pause` of 3 | 10,959 | 2,686 | 187 | 0.7 | 11.1 |
+| | | | `kill` of 10 | 20,176 | | 6 | 2.7 | 2.7 |
+| many_objects | 302 | 0.15 | `pause` of 1 | 108,170 | 92,909 | 0 | not seen | not seen |
+| silent_replica | 302 | 4.69 | `pause` of 1 | 66,580 | 60,868 | 0 | 2.6 | 17.7 |
+| | | | `wipe` of 1 | 66,580 | | 0 | 1.6 | 16.7 |
+| three_liars | 302 | 4.97 | `wrong_result` of 3 | 62,897 | 62,129 | 0 | 0.1 | 2.6 |
+| | | | `wrong_object` of 3 | 62,897 | 48,736 | 0 | 0.1 | 15.7 |
+| | | | `withhold` of 3 | 62,897 | 30,800 | 0 | 0.1 | 0.1 |
+| three_down, 33 s | 302 | 5.55 | `slow` of 3 | 23,335 | 20,748 | 0 | 0.2 | 0.2 |
+| three_down, 33 s | 302 | 4.66 | `equivocate` of 3 | 23,513 | 19,354 | 0 | 0.2 | 6.1 |
+
+- `three_down` on seed 301 was noisy throughout, also after its fault. The cause is unknown; files may have been deleted beside it.
+- During `overload` and all of seed 302, other guests took up to a fifth of the machine. An execution of 4 ms cost 4.4 to
+  5.0 ms, and the offered load exceeded what was left, so backlogs grew until the traffic ended or the contention eased. A second
+  cluster also ran beside part of the `slow` run, whose cost was 5.55 ms.
+- `many_objects` on seed 301 had a p50 of 38 ms and a p99 of 78 ms. Its largest memory rose from 1,211 to 1,616 MB.
+- `many_objects` on seed 302 failed, with 1,067,729 of 1,200,994 requests unanswered. Its backlog exposed a client fault that
+  is since fixed ([client-retries.md](client-retries.md)).
+- `overload` on seed 301 (cost 4.94 ms) had no demotion. Its phases accepted 1,528, 1,122, 560 and 653 requests/s. Waits were
+  normal 25 s into phase 2, and `cold_p99_ms` was 35 in phase 3. Phase 4 did not recover: its p99 was 1.5 s, and the hot
+  portfolio's requests waited up to 43 s. The run on seed 302 was interrupted and has no report.

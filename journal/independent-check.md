@@ -1,8 +1,9 @@
 # Independent check
 
 A model that had written none of the product checked it as a user, with the harness in `verification/`. The last runs were
-on commit `b50c048`: **two schedules on separate machines and eight on one, 134,428 requests, no violation.** No run found a
-wrong answer or lost data. Two runs failed: a control without syncs, and one with a second, unrecorded client. Both are below.
+on commit `6d3526b`: **two schedules on separate machines and eleven on one, 548,412 requests, no violation.** No run found a
+wrong answer or lost data. Two runs on an earlier commit failed: a control without syncs, and one with a second, unrecorded
+client. Both are below.
 
 ## Promises
 
@@ -16,16 +17,87 @@ wrong answer or lost data. Two runs failed: a control without syncs, and one wit
 | A result is never lost | The replay, and a final read of every portfolio's lots and collateral |
 | A repeated request is eventually answered | Every request has an outcome within 30 s of the schedule's end, also with three replicas still faulty |
 | A client needs f + 1 matching replies | Only indirectly: three replicas send the same wrong results |
+| Any number of replicas may crash, pause, lose power or be cut off | The schedules do each to more than f at once, except that pauses on separate machines hit three |
+| A backup has every request accepted before it, and restores to that state | `restore.py`: the restored cluster's replies continue the record up to the backup |
+| An archive can be audited and executed again | `restore.py` runs `selex audit --backup` |
 | A replacement delays a request by at most 1 s (a target) | The longest wait |
 
 ## Method
 
-Ten replicas on loopback hold 200 imported portfolios of 1 to 900 lots, with no simulated cost. Open-loop traffic of 200
-requests/s goes through the Python package, the gateway and `selex call`. Half of it names four portfolios, and a quarter
-is transfers. The model follows `docs/margin.md`; its author also read the service's execution code.
+Ten replicas hold 3,000 imported portfolios, 200 of them with up to 900 lots, with no simulated cost. Open-loop traffic goes
+through the Python package, the gateway and `selex call`. A third of it names four portfolios, and a quarter is transfers.
+Before `6d3526b`, there were only those 200 portfolios, at 200 requests/s. The model follows `docs/margin.md`; its author also read the service's execution code.
 
 The checker rejected five changes to a real record: an amount off by one, a removed write, a shifted time, a different
 reply to a repetition, and a missing lot. `test_checker.py` has seven such cases.
+
+## Results on `6d3526b`
+
+A third model, which had written neither the product nor the earlier harness, reviewed the changes since `c6d8607`, added
+`restore.py`, and made these runs. The binary and the Python package were built from that commit.
+
+| Schedule | Seed | Requests/s | Requests | Checkpoints adopted | Longest wait |
+|---|---|---|---|---|---|
+| Separate machines, fixed, 215 s | 122 | 700 | 170,673 | 11 | 7.18 s, with an outage and capped disks |
+| Separate machines, random, 190 s | 123 | 700 | 140,675 | 31 | 3.44 s, with outages |
+| `crash_and_pause` | 111, 112 | 1,000 | 23,431 and 24,844 | 3 and 3 | 2.92 s and 0.52 s |
+| `lie_in_each_way` | 111, 112 | 1,000 | 23,443 and 24,809 | 0 | 2.24 s and 0.44 s |
+| `lose_disks` | 111 | 1,000 | 17,499 | 9 | 0.26 s |
+| `replace_running_replicas` | 111 | 1,000 | 16,138 | 4 | 0.22 s |
+| `replace_faulty_replicas` | 111 | 1,000 | 20,151 | 3 | 0.45 s |
+| `kill_all_replicas` | 111 | 1,000 | 21,404 | 0 | 4.97 s, with the outages |
+| `kill_all_and_lose_disks` | 111 | 1,000 | 18,161 | 3 | 4.78 s, with the outages |
+| `inject_random_faults` | 111 | 1,000 | 23,256 | 12 | 3.25 s, with the outages |
+| `restore.py`, before and after the restore | 111 | 1,000 | 17,941 and 5,987 | 1 | 0.77 s |
+
+None had a violation or a panic. Without the restored cluster, the routes were Python (294,932), HTTP (238,808), `selex call`
+(8,676) and `selex replace` (9). 107,380 requests were repeated after acceptance, and 68,895 retried. The audit verified 17,097
+archived requests and executed 9,502 again. `selex-sim` passed 10,000 seeds from 7,100,000, with 4,502,395 requests.
+
+These runs do not measure latency: the recorder is one Python thread near its limit. The first two schedules of seed 111 ran
+while other work raised the machine's load average to 49, and waited over 1 s even before their first fault. Seed 112 was added
+on the quiet machine to test that explanation.
+
+The state was enlarged so that delta tables outlive a checkpoint. In a rehearsal's backup, all 64 base tables had merged rows
+and 48 delta tables were not empty. The adopted checkpoints were not inspected.
+
+**Separate machines** were 21 with two cores and one with four for the clients. Five replicas had an embedded worker, and five
+had two workers on machines of their own. Caches of 2 MB forced reads from disk. The fixed schedule had three power losses of all
+machines, others of three replicas and of one worker, a pause, three kinds of partition, three liars beside a power loss of three
+correct replicas, a rollback, a wipe, packet loss with capped disks, clocks 0.7 s ahead on three replicas, and a replacement. It
+ended with seven replicas. The random one had 7 power losses of all machines, 7 of four replicas, 10 wipes of three replicas and
+8 periods of their lies. Only those three were demoted for wrong results or bytes.
+
+In the fixed run, the operator's script deleted the spare machine's files without a sync, so a power loss brought back a replica of
+the previous cluster. The new member therefore started 20 s late, empty and as one of exactly seven. `selex replace --output`
+overwrote that directory's `cluster.toml`, although it belonged to another cluster.
+
+Rehearsals on `2b979e1` had no violation either: 246,336 requests in the fixed schedule at 1,000/s, and over 170,000 on one machine.
+
+### Review of the changes since `c6d8607`
+
+Reading found no nondeterminism, skipped check, reachable panic or lost durability.
+
+| Finding | Result |
+|---|---|
+| The tables, their digests and the selector changed, but every format was still version 1. An older checkpoint store would have counted as damaged, an older archive as forged, and peers of both builds would have connected | Versions increased. `root_and_history_digest_change_only_with_the_state_version` ties the root to the version |
+| `02a7df8` made `wrong_object_bytes_are_rejected` write instead of read | **As strict.** Its assertion is unchanged, and workers reject five wrong responses in it. It fails if they do not report them, and never finishes if they skip the digest check |
+| The new selector could have made other scenarios vacuous | Executors were traced under both selectors, and differ in 33 of the 57 scenarios that select any. Most are random workloads, in which most requests still run on their maintainers. The scripted fault scenarios still reach their faulty replicas. `receipts_just_inside_the_timeout_demote_no_one_under_load` did not assert that, and now does |
+| **Not fixed:** checkpoints stop while all disks are very slow | See below. It is older than these changes, and is now in `docs/guarantees.md` |
+
+A replica keeps six unstable checkpoints, so it abandons one that its disk cannot hold within about 6 s. A simulation sent 240
+writes in 60 s, with each sync taking up to the time below, and each other store operation up to a twentieth of it. The table has the
+last request that a stable checkpoint covered by then, before and after `6d3526b` slowed down substitution, one seed each.
+
+| Longest sync | No fault | Three withhold votes | Three claim no bucket |
+|---|---|---|---|
+| 1 s | 230, 230 | 231, 231 | 230, 222 |
+| 2 s | 144, 170 | 214, 0 | 21, 5 |
+| 3 s | 5, 87 | 0, 0 | 0, 0 |
+| 4 s | 0, 0 | 0, 0 | 0, 0 |
+
+So that commit helps without faults, and may cost checkpoints with them. On it, all 240 requests were answered in every case, and a
+checkpoint covered them at most 9 s after the disks recovered. Under more load, the log would reach its limit and admission would stop.
 
 ## Results on `b50c048`
 
@@ -167,8 +239,8 @@ it, `demo --keep-running`, `pip install ./python`, curl, `keygen`, `client add`,
 
 - Torn writes within a 4 KiB block, lost directory entries (in these power losses, any sync saves all creates and renames), and a
   power loss of the gateway's machine.
-- Workers on other machines than their coordinator, the loss of a single worker, clock skew, and full or damaged disks.
-- Overload, large states, simulated cost, the netting of old lots, and runs longer than 300 s.
-- The real-time order of `selex replace` on separate machines: only its sequence number is recorded.
+- The permanent loss of a single worker, clock skew above 0.7 s, and full or damaged disks.
+- Overload, rates above 1,000 requests/s, large states, simulated cost, the netting of old lots, and runs longer than 300 s.
+- Backup and restore on separate machines, and the real-time order of `selex replace` there: only its sequence number is recorded.
 - Lies other than those of the product's own fault switches, and faulty clients.
 - The Rust crate called directly. All three routes use it.

@@ -50,11 +50,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if !is_repeated {
             create_output(&arguments, cluster)?;
         }
+        let output_directory = ClusterDirectory::new(&arguments.output);
+        if let Ok(existing) = output_directory.load_cluster() {
+            let path = arguments.output.display();
+            ensure!(
+                existing.id == cluster.id,
+                "{path} belongs to another cluster; choose a new --output"
+            );
+        }
         let member: Member = read_toml(&member_path)?;
         let membership = replace_member(client, &identity, replica, member, is_repeated).await?;
         let (epoch, output) = (membership.epoch, arguments.output.display());
         let cluster = ClusterConfig { membership, ..cluster.clone() };
-        ClusterDirectory::new(&arguments.output).save_cluster(&cluster)?;
+        output_directory.save_cluster(&cluster)?;
         directory.save_cluster(&cluster)?;
         println!(
             "Replica {replica} has a new key from epoch {epoch} on. The old one counts for nothing."

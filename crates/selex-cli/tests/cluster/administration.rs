@@ -25,6 +25,15 @@ fn clients_are_added_revoked_and_rekeyed() {
 }
 
 #[test]
+fn replacement_does_not_overwrite_the_directory_of_another_cluster() {
+    let [workspace, other] = [(); 2].map(|()| Workspace::with_cluster("--replicas 4"));
+    let output = other.get_path("cluster");
+    std::fs::write(output.join("member.toml"), "").unwrap();
+    let command = format!("replace --replica 1 --output {}", output.display());
+    workspace.assert_error(&command, "another cluster");
+}
+
+#[test]
 fn replica_is_replaced_under_load() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut cluster = workspace.start_cluster();

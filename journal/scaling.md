@@ -209,3 +209,16 @@ waits would need more than six open rounds. A byte budget for substitutes, and s
 
 Missing votes are now exempt from reports while more than f replicas look faulty, as late receipts were. Neither change has run on separate machines: the
 machine time was used up.
+
+The independent check found a case where the new rule does worse, so I ran its probe on six seeds: 240 writes in 60 s. Each cell is the mean of the last request that a
+stable checkpoint covered, without a fault, with three replicas that withhold votes, and with three that claim no bucket.
+
+| Rule | Syncs of up to 1 s | 2 s | 3 s |
+|---|---|---|---|
+| Before | 230, 231, 230 | 172, 75, 7 | 1, 0, 0 |
+| Chosen | 231, 227, 217 | 201, 0, 3 | 106, 0, 0 |
+| Chosen, and the oldest round is never given up | 231, 210, 209 | 190, 19, 19 | 105, 5, 5 |
+
+The chosen rule halves the fetches at 1 s without a fault (570 against 1,202). At 2 s with withheld votes it makes no checkpoint, where the old one managed on two seeds of six.
+Keeping the oldest round only crawls there, and is slower at 1 s, so it was not kept. Returning to the old rule after 12 s without a checkpoint brought the amplification back
+(777 fetches against 531). The limit stands in docs/guarantees.md.

@@ -70,7 +70,7 @@ ended with seven replicas. The random one had 7 power losses of all machines, 7 
 
 In the fixed run, the operator's script deleted the spare machine's files without a sync, so a power loss brought back a replica of
 the previous cluster. The new member therefore started 20 s late, empty and as one of exactly seven. `selex replace --output`
-overwrote that directory's `cluster.toml`, although it belonged to another cluster.
+overwrote that directory's `cluster.toml`, although it belonged to another cluster. It now refuses such a directory.
 
 Rehearsals on `2b979e1` had no violation either: 246,336 requests in the fixed schedule at 1,000/s, and over 170,000 on one machine.
 

@@ -37,3 +37,5 @@ after the 15th second. One run each, on a busy machine:
 
 Neither run was followed to its end. In the second, the rate then fell to 600/s for about 10 s and rose again to 9,000/s, probably while polls recovered the
 submissions that the full queues had dropped.
+
+A third run, with both changes and a new seed, was followed to its end: all 640,401 requests were answered and correct, with up to 502,000 waiting. It had the same dip.

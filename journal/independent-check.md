@@ -31,6 +31,11 @@ Before `6d3526b`, there were only those 200 portfolios, at 200 requests/s. The m
 The checker rejected five changes to a real record: an amount off by one, a removed write, a shifted time, a different
 reply to a repetition, and a missing lot. `test_checker.py` has seven such cases.
 
+## Results on `8e4936f`
+
+The only change of code after `6d3526b` makes `selex replace` refuse another cluster's directory. Its author repeated the eight local
+schedules with the unchanged harness, on seed 131 at 1,000 requests/s: 168,596 requests, with no violation and no panic.
+
 ## Results on `6d3526b`
 
 A third model, which had written neither the product nor the earlier harness, reviewed the changes since `c6d8607`, added

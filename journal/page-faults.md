@@ -22,3 +22,6 @@ All figures are single runs on a host whose speed varied by 5%.
 
 The thread only moves the cost off the request path: about 6 µs per KB on this host, once. It uses at most half a core, so a heap that
 grows faster than about 100 MB/s overtakes it.
+
+The headroom does not make memory grow. In 18 minutes at 2,000 short requests/s on four replicas (8e4936f, without faults, beside other work), the largest replica's memory
+varied between 335 and 515 MB from the third minute on, and ended at 417 MiB. All 2,160,302 replies were correct.

@@ -115,3 +115,41 @@ The same machine. These are all the runs. None had a violation, and only `many_o
 - `overload` on seed 301 (cost 4.94 ms) had no demotion. Its phases accepted 1,528, 1,122, 560 and 653 requests/s. Waits were
   normal 25 s into phase 2, and `cold_p99_ms` was 35 in phase 3. Phase 4 did not recover: its p99 was 1.5 s, and the hot
   portfolio's requests waited up to 43 s. The run on seed 302 was interrupted and has no report.
+
+## Fault timings at 0f2be8a
+
+A fresh 32-core machine that ran nothing else, with at most 0.1% of CPU time stolen. These are all 14 runs, in the order of their seeds. None had
+a violation or an unanswered request. Memory is that of the largest replica.
+
+| Workload | Seed | Cost, ms | Overall p99, ms | Demotions | Peak memory, MB | Fault | `max_ms` | `steady_p99_ms` | Replays | `rejoin_s` | `repair_s` | Stored requests |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| three_down | 8401 | 4.13 | 3,588 | 3 | 992 | `pause` of 3 | 147 | 39.6 | 9 | 0.7 | 9.0 | 2,907 |
+| | | | | | | `kill` of 10 | 5,729 | | 3 | 1.7 | 1.7 | 236 |
+| three_liars | 8402 | 4.05 | 61 | 12 | 907 | `wrong_result` of 3 | 118 | 83.7 | 0 | 0.1 | 1.9 | 1,555 |
+| | | | | | | `wrong_object` of 3 | 47 | 34.1 | 0 | 0.1 | 1.9 | 1,513 |
+| | | | | | | `withhold` of 3 | 101 | 35.9 | 0 | 0.1 | 3.3 | 1,659 |
+| silent_replica | 8403 | 4.13 | 37 | 1 | 955 | `pause` of 1 | 130 | 36.6 | 0 | 1.5 | 14.0 | 1,904 |
+| | | | | | | `wipe` of 1 | 50 | | 0 | 0.5 | 13.0 | 1,350 |
+| many_objects | 8404 | 0.11 | 57 | 1 | 1,551 | `pause` of 1 | 131 | 55.6 | 19 | 1.6 | 8.3 | 32,475 |
+| three_down | 8405 | 4.11 | 3,528 | 3 | 987 | `pause` of 3 | 132 | 39.4 | 1 | 0.7 | 8.9 | 2,942 |
+| | | | | | | `kill` of 10 | 5,636 | | 4 | 1.6 | 1.6 | 298 |
+| three_liars | 8406 | 4.14 | 39 | 12 | 928 | `wrong_result` of 3 | 69 | 39.0 | 0 | 0.1 | 1.9 | 1,671 |
+| | | | | | | `wrong_object` of 3 | 69 | 36.4 | 0 | 0.1 | 2.5 | 1,696 |
+| | | | | | | `withhold` of 3 | 133 | 38.1 | 0 | 0.1 | 3.1 | 1,941 |
+| silent_replica | 8407 | 4.10 | 42 | 1 | 909 | `pause` of 1 | 122 | 39.4 | 0 | 1.5 | 14.2 | 2,098 |
+| | | | | | | `wipe` of 1 | 49 | | 0 | 0.5 | 13.2 | 1,293 |
+| many_objects | 8408 | 0.11 | 56 | 1 | 1,622 | `pause` of 1 | 129 | 55.6 | 19 | 1.3 | 7.4 | 32,837 |
+| three_down | 8409 | 4.10 | 3,560 | 3 | 975 | `pause` of 3 | 140 | 36.2 | 8 | 0.7 | 8.3 | 2,110 |
+| | | | | | | `kill` of 10 | 5,702 | | 2 | 1.6 | 1.6 | 214 |
+| three_down, 33 s | 8410 | 4.28 | 42 | 12 | 978 | `slow` of 3 | 142 | 39.1 | 0 | 0.1 | 7.8 | 1,571 |
+| three_down, 33 s | 8411 | 4.07 | 52 | 9 | 912 | `equivocate` of 3 | 92 | 51.8 | 0 | 0.2 | 5.4 | 1,757 |
+| overload | 8412 | 4.12 | | 0 | 932 | | | | | | | |
+| three_down, 33 s | 8413 | 4.29 | 446 | 12 | 922 | `slow` of 3 | 920 | 467.5 | 0 | 0.1 | 7.8 | 1,683 |
+| three_down, 33 s | 8414 | 4.12 | 408 | 9 | 907 | `equivocate` of 3 | 454 | 426.0 | 0 | 0.2 | 5.4 | 1,796 |
+
+- Seed 8413 had a p99 of 810 and 399 ms in seconds 26 and 27, and seed 8414 of 449 and 376 ms in seconds 8 and 9. No CPU time was stolen, and
+  the demotion counts equal those of seeds 8410 and 8411. Disk latency was not recorded, so the cause is unknown.
+- Memory in `many_objects`, every 10 s: 1,215, 1,215, 1,253, 1,419, 1,520, 1,551 and 1,551 MB; then 1,184, 1,186, 1,259, 1,379, 1,484, 1,523
+  and 1,622 MB. The rise starts with the pause. A run of 60 s does not show whether it ends.
+- The phases of `overload` accepted 1,531, 1,114, 621 and 740 requests/s. Waits were normal 21 s into phase 2. In phase 3, `cold_p99_ms` was 24
+  and the longest wait 14 s. Requests sent in phase 4 waited at most 36 ms.

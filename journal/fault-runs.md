@@ -153,3 +153,15 @@ a violation or an unanswered request. Memory is that of the largest replica.
   and 1,622 MB. The rise starts with the pause. A run of 60 s does not show whether it ends.
 - The phases of `overload` accepted 1,531, 1,114, 621 and 740 requests/s. Waits were normal 21 s into phase 2. In phase 3, `cold_p99_ms` was 24
   and the longest wait 14 s. Requests sent in phase 4 waited at most 36 ms.
+
+## Third runs, on 8e4936f
+
+These complete the medians of three. They ran on another machine, with almost no stolen time, and had no violation or unanswered request.
+
+| Fault | Seed | Measured cost | `max_ms` | `steady_p99_ms` |
+|---|---|---|---|---|
+| `slow` | 8501 | 4.13 ms | 202 | 81 |
+| `equivocate` | 8501 | 3.83 ms | 58 | 34 |
+| `three_liars`, its three faults | 8502 | 4.14 ms | 72, 114, 106 | 49.5, 56, 58 |
+
+The median steady p99 thus misses 50 ms for `slow` and `equivocate`. The profiles and changes of page-faults.md were made with paused replicas; these two kinds were not profiled apart.

@@ -13,7 +13,7 @@ const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
 /// With many outstanding requests, repeated retries and polls are each postponed to stay near this
 /// rate. The decision is repeated at each backoff, so they resume as soon as the backlog is gone.
 const RETRIES_PER_SECOND: u32 = 4000;
-/// A backlog repeats those decisions at most at this rate, which takes about a fifth of a core.
+/// A backlog repeats those decisions at most at this rate, which leaves time for the replies.
 const TIMEOUTS_PER_SECOND: u32 = 50_000;
 /// Polls that may leave despite that pacing: this many per `MAX_SILENCE_DELAY`, and two more for
 /// each one that helped. A backlog whose submissions were lost thus drains at the cluster's rate.

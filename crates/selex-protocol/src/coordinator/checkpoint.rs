@@ -88,8 +88,7 @@ impl Coordinator {
             self.send_vote_if_due(index);
         }
         for round in self.checkpoints.rounds.iter_mut().filter(|round| round.open_job_count > 0) {
-            round.written_at =
-                self.clock.min(round.built_at + MAX_WRITE_TIME).max(round.written_at);
+            round.written_at = self.clock.min(round.built_at + MAX_WRITE_TIME);
         }
         if !self.should_postpone_substitution() {
             self.substitute_if_overdue();

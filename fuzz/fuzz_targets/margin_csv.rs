@@ -2,7 +2,7 @@
 
 #![no_main]
 
-#[path = "../../crates/selex-margin-csv/tests/common/mod.rs"]
+#[path = "../../margin/csv/tests/common/mod.rs"]
 mod common;
 
 const FILE_NAMES: [&str; 6] = [

@@ -125,7 +125,8 @@ impl Cluster {
         state.next_number.0 += 1;
         state.open_numbers.insert(id.number);
         let acknowledged = state.open_numbers.first().copied().unwrap_or(id.number);
-        let body = RequestBody { id, key: state.key.public_key(), acknowledged, command };
+        let body =
+            RequestBody { id, key: state.key.public_key(), acknowledged, terms: None, command };
         state.key.sign(CLUSTER, body)
     }
 

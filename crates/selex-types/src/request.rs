@@ -1,11 +1,14 @@
 //! What a client asks the cluster to do.
 
+use std::io;
+
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
     ClientId, ClientProfile, Digest, Member, ObjectId, PublicKey, ReplicaId, RequestNumber,
-    SessionId, Signable, Signed,
+    SessionId, Signable, Signed, Timestamp,
 };
 
 /// A request with its client's signature.
@@ -21,7 +24,8 @@ pub struct RequestId {
     pub number: RequestNumber,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// One attempt of a request. Attempts differ only in their deadline and in `acknowledged`.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RequestBody {
     pub id: RequestId,
     /// The signing key. It makes signature checks independent of the registry, which is consulted
@@ -29,7 +33,91 @@ pub struct RequestBody {
     pub key: PublicKey,
     /// The client needs no reply to any lower number of this session, and none may still execute.
     pub acknowledged: RequestNumber,
+    /// `None` in the legacy format of release 0.1, which is read but no longer ordered.
+    pub terms: Option<RequestTerms>,
     pub command: Command,
+}
+
+/// The conditions under which an attempt is ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestTerms {
+    /// A block with a later time does not order the attempt.
+    pub deadline: Timestamp,
+    pub options: RequestOptions,
+}
+
+/// What a caller may choose for a request besides its payload and its timeout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestOptions {
+    /// All of a client's requests with this key have one effect, and get the first one's reply.
+    pub idempotency_key: Option<IdempotencyKey>,
+    pub priority: RequestPriority,
+}
+
+/// The digest of the text with which a caller names one intended effect.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct IdempotencyKey(pub Digest);
+
+impl IdempotencyKey {
+    pub fn from_text(text: &str) -> Self {
+        Self(Digest::of_value("selex idempotency key", &text))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestPriority {
+    #[default]
+    Normal,
+    /// Bulk work, which is ordered only with capacity that normal requests leave unused.
+    Low,
+}
+
+impl RequestBody {
+    /// Returns whether release 0.1 signed the request.
+    pub fn is_legacy_format(&self) -> bool {
+        self.terms.is_none()
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.terms.map(|terms| terms.deadline)
+    }
+
+    pub fn get_options(&self) -> RequestOptions {
+        self.terms.map(|terms| terms.options).unwrap_or_default()
+    }
+
+    pub fn get_idempotency_key(&self) -> Option<IdempotencyKey> {
+        self.get_options().idempotency_key
+    }
+}
+
+/// Precedes [`RequestBody::terms`], where the legacy format has the tag of its [`Command`].
+const TERMS_TAG: u8 = u8::MAX;
+
+impl BorshSerialize for RequestBody {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.id, self.key, self.acknowledged).serialize(writer)?;
+        if let Some(terms) = self.terms {
+            (TERMS_TAG, terms).serialize(writer)?;
+        }
+        self.command.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RequestBody {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, key, acknowledged, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (terms, command) = match tag {
+            TERMS_TAG => {
+                let (terms, command) = BorshDeserialize::deserialize_reader(reader)?;
+                (Some(terms), command)
+            }
+            tag => (None, Command::deserialize_variant(reader, tag)?),
+        };
+        Ok(Self { id, key, acknowledged, terms, command })
+    }
 }
 
 impl Signable for RequestBody {
@@ -37,9 +125,16 @@ impl Signable for RequestBody {
 }
 
 impl Request {
-    /// The digest covers the signature, so only a holder of the request can poll for its reply.
+    /// Returns the digest that all attempts of the request share. It covers the request's number,
+    /// which starts at a random value, so only a holder of the request can poll for its reply.
     pub fn compute_digest(&self) -> Digest {
-        Digest::of_value("selex signed request", self)
+        let RequestBody { id, key, terms, command, .. } = &self.body;
+        match terms {
+            Some(terms) => {
+                Digest::of_value("selex request identity", &(id, key, terms.options, command))
+            }
+            None => Digest::of_value("selex signed request", self),
+        }
     }
 }
 
@@ -118,5 +213,43 @@ pub struct Plan {
 impl Plan {
     pub fn iter_writes(&self) -> impl Iterator<Item = ObjectId> + '_ {
         self.accesses.iter().filter(|access| access.is_write()).map(|access| access.object)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterId, SecretKey, Signature, decode, encode};
+
+    fn sign_request(acknowledged: u64, terms: Option<RequestTerms>) -> Request {
+        let key = SecretKey::from_seed([1; 32]);
+        let id = RequestId { client: ClientId(2), session: SessionId(3), number: RequestNumber(4) };
+        let (acknowledged, command) = (RequestNumber(acknowledged), Command::Service("a".into()));
+        let body = RequestBody { id, key: key.public_key(), acknowledged, terms, command };
+        key.sign(ClusterId([5; 16]), body)
+    }
+
+    #[test]
+    fn legacy_request_keeps_its_encoding_and_its_digest() {
+        let request = sign_request(0, None);
+        let RequestBody { id, key, acknowledged, command, .. } = &request.body;
+        let fields: (_, Signature) = ((id, key, acknowledged, command), request.signature);
+        assert_eq!(encode(&request), encode(&fields));
+        assert_eq!(decode::<Request>(&encode(&fields)).unwrap(), request);
+        assert_eq!(request.compute_digest(), Digest::of_value("selex signed request", &fields));
+    }
+
+    #[test]
+    fn attempts_share_a_digest_unless_their_options_differ() {
+        let create_terms = |deadline, idempotency_key| {
+            let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+            Some(RequestTerms { deadline: Timestamp(deadline), options })
+        };
+        let first = sign_request(0, create_terms(10, None));
+        let second = sign_request(1, create_terms(20, None));
+        let keyed = sign_request(0, create_terms(10, Some(IdempotencyKey::from_text("key"))));
+        assert_eq!(decode::<Request>(&encode(&keyed)).unwrap(), keyed);
+        assert_eq!(first.compute_digest(), second.compute_digest());
+        assert_ne!(first.compute_digest(), keyed.compute_digest());
     }
 }

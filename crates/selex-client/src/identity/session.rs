@@ -95,7 +95,7 @@ impl Session {
         let Signer { cluster, client, key, public_key } = &*self.signer;
         let id = RequestId { client: *client, session: self.id, number: RequestNumber(number) };
         let acknowledged = RequestNumber(acknowledged);
-        let body = RequestBody { id, key: *public_key, acknowledged, command };
+        let body = RequestBody { id, key: *public_key, acknowledged, terms: None, command };
         let signature = key.sign(&body.compute_signed_digest(*cluster).0);
         let signature = signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
         Request { body, signature: Signature(signature) }

@@ -103,6 +103,7 @@ impl Ledger {
             },
             key: self.administrator.public_key(),
             acknowledged: RequestNumber(0),
+            terms: None,
             command: Command::Service(payload.to_vec().into()),
         };
         let request = self.administrator.sign(self.cluster, body);

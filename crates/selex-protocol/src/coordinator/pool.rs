@@ -291,6 +291,7 @@ mod tests {
             id: RequestId { client, session: SessionId(0), number: RequestNumber(number) },
             key: PublicKey([0; 32]),
             acknowledged: RequestNumber(0),
+            terms: None,
             command: Command::Acknowledge,
         };
         let request = Request { body, signature: Signature([0; 64]) };

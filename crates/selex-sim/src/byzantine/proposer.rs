@@ -77,6 +77,7 @@ fn create_impersonation(sender: &mut Sender) -> Request {
         id: RequestId { client, session, number: RequestNumber(0) },
         key: sender.key.public_key(),
         acknowledged: RequestNumber(0),
+        terms: None,
         command: Command::Service(payload),
     })
 }

@@ -23,7 +23,13 @@ fn create_request() -> Request {
     let key = create_key(0);
     let id = RequestId { client: ClientId(1), session: SessionId(2), number: RequestNumber(3) };
     let command = Command::Service(Bytes::from_static(b"payload"));
-    let body = RequestBody { id, key: key.public_key(), acknowledged: RequestNumber(1), command };
+    let body = RequestBody {
+        id,
+        key: key.public_key(),
+        acknowledged: RequestNumber(1),
+        terms: None,
+        command,
+    };
     key.sign(CLUSTER, body)
 }
 

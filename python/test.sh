@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 if [[ -z "${SELEX:-}" ]]; then
-    cargo build --locked --manifest-path ../Cargo.toml --package selex-cli
+    cargo build --locked --manifest-path ../Cargo.toml --package selex
     SELEX="${CARGO_TARGET_DIR:-$PWD/../target}/debug/selex"
 fi
 export SELEX

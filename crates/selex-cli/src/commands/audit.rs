@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use selex_operations::{audit_archive, reexecute_archive};
+use selex_service::ServiceFactory;
 
-use super::create_service;
 use super::restore::SourceArgument;
 use crate::progress::Progress;
 
@@ -26,6 +26,7 @@ pub struct Arguments {
 
 pub fn run_command(
     Arguments { archive, source, backup, scratch_directory }: Arguments,
+    create_service: ServiceFactory,
 ) -> anyhow::Result<()> {
     let (trusted, progress) = (source.load_cluster()?, Progress::new("files"));
     let audit = audit_archive(&archive, trusted.as_ref(), move |done, total| {

@@ -8,8 +8,8 @@ use selex_margin::StateDescription;
 use selex_types::ExecutionMode;
 
 use crate::connection::ClusterArgument;
-use crate::import::{import_cluster, open_import};
 use crate::topology::{TopologyArguments, print_next_steps};
+use crate::{Application, Import};
 
 /// The state of a cluster without a workload.
 const SAMPLE_STATE: StateDescription = StateDescription {
@@ -22,42 +22,38 @@ const SAMPLE_STATE: StateDescription = StateDescription {
 };
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct Arguments<A: Application> {
     #[command(flatten)]
     cluster: ClusterArgument,
     #[command(flatten)]
     topology: TopologyArguments,
     /// Generate the state and request cost of this workload [default: 100 sample portfolios]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long = "workload", value_name = "FILE", id = "source")]
     workload: Option<PathBuf>,
-    /// Read the state from portfolios.csv, positions.csv and prices.csv in this directory
-    #[arg(long, value_name = "DIR", conflicts_with = "workload")]
-    import: Option<PathBuf>,
+    #[command(flatten)]
+    import: Option<A::Import>,
     /// `selective`, or one of the reference modes `full` and `replay`
     #[arg(long, default_value = "selective", value_name = "MODE")]
     execution: ExecutionMode,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
     let topology = arguments.topology.create_topology()?;
     let directory = arguments.cluster.get_directory();
-    let (firm_count, portfolio_count, load_command) = if let Some(source) = &arguments.import {
-        let import = open_import(source)?;
-        let (firm_count, portfolio_count) = (import.count_firms(), import.portfolio_count());
-        import_cluster(directory.path(), &topology, import, arguments.execution)?;
-        (firm_count, portfolio_count, "selex load --import DIR")
+    let (description, load_command) = if let Some(import) = arguments.import {
+        let description =
+            import.create_cluster(directory.path(), &topology, arguments.execution)?;
+        (description, "selex load --import DIR")
     } else {
         let (state, cost) = match arguments.workload.as_deref().map(Workload::load).transpose()? {
             Some(workload) => (workload.describe_state(), workload.cost),
             None => (SAMPLE_STATE, Cost { min_ms: 0.0, max_ms: 0.0 }),
         };
         create_cluster(directory.path(), &topology, state, cost, arguments.execution)?;
-        (state.firm_count, state.portfolio_count, "selex load")
+        (format!("{} firms, {} portfolios", state.firm_count, state.portfolio_count), "selex load")
     };
     let (path, replica_count) = (directory.path().display(), topology.replicas.len());
-    println!(
-        "Created {path}: {replica_count} replicas, {firm_count} firms, {portfolio_count} portfolios."
-    );
+    println!("Created {path}: {replica_count} replicas, {description}.");
     print_next_steps(&directory, &topology, load_command);
     Ok(())
 }

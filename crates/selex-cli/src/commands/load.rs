@@ -12,11 +12,11 @@ use selex_types::{ReplicaId, Sequence, WorkerId};
 
 use super::restore::SourceArgument;
 use crate::connection::ClusterArgument;
-use crate::import::{import_objects, open_import};
 use crate::progress::Progress;
+use crate::{Application, Import};
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct Arguments<A: Application> {
     #[command(flatten)]
     cluster: ClusterArgument,
     /// The replica's slot, from 0
@@ -29,17 +29,16 @@ pub struct Arguments {
     #[arg(long, env = "SELEX_DATA_DIRECTORY", value_name = "DIR")]
     data_directory: Option<PathBuf>,
     /// Load from this backup, after `selex restore --hosts`
-    #[arg(long, value_name = "DIR")]
+    #[arg(long = "backup", value_name = "DIR", id = "source")]
     backup: Option<PathBuf>,
-    /// Load from these CSV files, after `selex init --hosts --import`
-    #[arg(long, value_name = "DIR", conflicts_with = "backup")]
-    import: Option<PathBuf>,
+    #[command(flatten)]
+    import: Option<A::Import>,
     #[command(flatten)]
     source: SourceArgument,
 }
 
-pub fn run_command(
-    Arguments { cluster, replica, worker, data_directory, backup, import, source }: Arguments,
+pub fn run_command<A: Application>(
+    Arguments { cluster, replica, worker, data_directory, backup, import, source }: Arguments<A>,
 ) -> anyhow::Result<()> {
     let (directory, process) = (cluster.get_directory(), ProcessId { replica, worker });
     let started_at = Instant::now();
@@ -53,7 +52,7 @@ pub fn run_command(
     } else {
         let loader = open_loader()?;
         match import {
-            Some(path) => import_objects(open_import(&path)?, &loader, directory.path())?,
+            Some(import) => import.load_objects(&loader, directory.path())?,
             None => generate_state(&loader, &load_state_generator(&directory)?)?,
         }
         let clients = genesis.clients.into_iter().map(|client| (client.id, client.into_record()));

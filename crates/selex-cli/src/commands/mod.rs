@@ -10,7 +10,6 @@ mod check;
 mod client;
 mod dashboard;
 mod demo;
-mod export;
 mod gateway;
 mod init;
 mod keygen;
@@ -20,21 +19,20 @@ mod restore;
 mod status;
 mod up;
 
-use selex_margin::create_service;
-
+use crate::Application;
 use crate::allocator::maintain_headroom;
 use crate::connection::CheckpointArguments;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum Command<A: Application> {
     /// Run ten replicas under load while one goes silent and another lies, and check every result
     Demo(demo::Arguments),
     /// Write the keys, configuration and initial state of a new cluster
-    Init(init::Arguments),
+    Init(init::Arguments<A>),
     /// Run all of a cluster's processes on this machine, until Ctrl-C
     Up(up::Arguments),
     /// Send one request, and print the accepted result
-    Call(call::Arguments),
+    Call(call::Arguments<A>),
     /// Print each replica's state, and how many more faults the cluster tolerates
     Status(status::Arguments),
     /// Serve HTTP and JSON for one client, with that client's key
@@ -50,7 +48,7 @@ pub enum Command {
     /// Run one separate worker of a replica
     Worker(selex_replica::WorkerArguments),
     /// Generate one process's share of the initial state, after `init --hosts`
-    Load(load::Arguments),
+    Load(load::Arguments<A>),
     /// Add, revoke or re-key a client
     Client(client::Arguments),
     /// Give a replica's slot to a new machine with a new key
@@ -59,8 +57,6 @@ pub enum Command {
     AddWorker(add_worker::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory
     Backup(CheckpointArguments),
-    /// Write the state at one verified checkpoint as CSV files, which `init --import` reads
-    Export(CheckpointArguments),
     /// Create a new cluster from a backup
     Restore(restore::Arguments),
     /// Follow the order, and write requests and outcomes to verifiable files
@@ -69,9 +65,11 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Create a private key file and print its public key
     Keygen(keygen::Arguments),
+    #[command(flatten)]
+    Application(A::Command),
 }
 
-impl Command {
+impl<A: Application> Command<A> {
     pub fn run_command(self) -> anyhow::Result<()> {
         match self {
             Self::Demo(arguments) => demo::run_command(arguments),
@@ -85,22 +83,22 @@ impl Command {
             Self::Check(arguments) => check::run_command(arguments),
             Self::Replica(arguments) => {
                 maintain_headroom()?;
-                selex_replica::run_replica(arguments, create_service)
+                selex_replica::run_replica(arguments, A::SERVICE)
             }
             Self::Worker(arguments) => {
                 maintain_headroom()?;
-                selex_replica::run_worker(arguments, create_service)
+                selex_replica::run_worker(arguments, A::SERVICE)
             }
             Self::Load(arguments) => load::run_command(arguments),
             Self::Replace(arguments) => replace::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
             Self::Client(arguments) => client::run_command(arguments),
-            Self::Export(arguments) => export::run_command(arguments),
             Self::Backup(arguments) => backup::run_command(arguments),
             Self::Restore(arguments) => restore::run_command(arguments),
             Self::Archive(arguments) => archive::run_command(arguments),
-            Self::Audit(arguments) => audit::run_command(arguments),
+            Self::Audit(arguments) => audit::run_command(arguments, A::SERVICE),
             Self::Keygen(arguments) => keygen::run_command(arguments),
+            Self::Application(command) => A::run_command(command),
         }
     }
 }

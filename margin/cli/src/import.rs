@@ -1,10 +1,11 @@
 //! `--import` of `selex init` and `selex load`: the initial state from CSV files.
 
 use std::collections::{BTreeMap, HashSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};
+use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
 use selex_margin::{MARKET_OBJECT, Settings};
 use selex_margin_csv::{Import, ImportedClient};
@@ -13,17 +14,40 @@ use selex_types::{
     ClientId, ClientRecord, ExecutionMode, Object, ObjectId, Parameters, SecretKey, Sequence,
 };
 
-use crate::progress::Progress;
+#[derive(clap::Args)]
+pub struct ImportArguments {
+    /// Read the state from portfolios.csv, positions.csv and prices.csv in this directory
+    #[arg(long, value_name = "DIR", required = false, conflicts_with = "source")]
+    import: PathBuf,
+}
+
+impl selex_cli::Import for ImportArguments {
+    fn create_cluster(
+        self,
+        path: &Path,
+        topology: &Topology,
+        execution: ExecutionMode,
+    ) -> anyhow::Result<String> {
+        let import = open_import(&self.import)?;
+        let (firm_count, portfolio_count) = (import.count_firms(), import.portfolio_count());
+        import_cluster(path, topology, import, execution)?;
+        Ok(format!("{firm_count} firms, {portfolio_count} portfolios"))
+    }
+
+    fn load_objects(self, loader: &StateLoader, temporary_directory: &Path) -> anyhow::Result<()> {
+        import_objects(open_import(&self.import)?, loader, temporary_directory)
+    }
+}
 
 /// Reads the small files of `source`, and prints their warnings.
-pub fn open_import(source: &Path) -> anyhow::Result<Import> {
+fn open_import(source: &Path) -> anyhow::Result<Import> {
     let import = Import::open(source)?;
     import.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(import)
 }
 
 /// Creates the cluster at `path`, completely or not at all.
-pub fn import_cluster(
+fn import_cluster(
     path: &Path,
     topology: &Topology,
     mut import: Import,
@@ -47,7 +71,7 @@ pub fn import_cluster(
 }
 
 /// Validates all positions, and gives `loader` the objects that it needs.
-pub fn import_objects(
+fn import_objects(
     import: Import,
     loader: &StateLoader,
     temporary_directory: &Path,

@@ -5,14 +5,13 @@ use std::time::Instant;
 
 use anyhow::Context;
 use futures::StreamExt;
+use selex_cli::connection::CheckpointArguments;
+use selex_cli::progress::Progress;
+use selex_cli::runtime::block_on_until_signal;
 use selex_margin_csv::Exporter;
 use selex_operations::CheckpointReader;
 use selex_replica::StagingDirectory;
 use selex_types::StableCheckpoint;
-
-use crate::connection::CheckpointArguments;
-use crate::progress::Progress;
-use crate::runtime::block_on_until_signal;
 
 /// Objects that are formatted in parallel. The reader fetches the next ones meanwhile.
 const BATCH_OBJECT_COUNT: usize = 32;

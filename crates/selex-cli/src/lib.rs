@@ -1,0 +1,47 @@
+//! Every command of a replicated service's program. The service's author implements
+//! [`Application`], and calls [`run_program`] from `main`.
+
+mod allocator;
+mod application;
+mod commands;
+pub mod connection;
+pub mod output;
+pub mod progress;
+pub mod runtime;
+mod topology;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+pub use application::{Application, Import};
+use clap::{CommandFactory, FromArgMatches};
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Parser)]
+struct Arguments<A: Application> {
+    #[command(subcommand)]
+    command: commands::Command<A>,
+    /// Log filter, such as `debug` or `warn,selex_protocol=debug`
+    #[arg(long, global = true, env = "SELEX_LOG", default_value = "warn,selex=info")]
+    log: String,
+}
+
+/// Parses the command line and runs its command. It must be called before any thread is started.
+pub fn run_program<A: Application>() -> ExitCode {
+    allocator::delay_purging();
+    let parser = Arguments::<A>::command().name(A::NAME).about(A::DESCRIPTION).version(A::VERSION);
+    let arguments = Arguments::<A>::from_arg_matches(&parser.get_matches())
+        .unwrap_or_else(|error| error.exit());
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(&arguments.log))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+    match arguments.command.run_command() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

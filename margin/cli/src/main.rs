@@ -1,0 +1,48 @@
+//! The `selex` command: the engine's commands for the margin service, and those particular to it.
+
+mod call;
+mod export;
+mod import;
+
+use std::process::ExitCode;
+
+use selex_cli::Application;
+use selex_cli::connection::CheckpointArguments;
+use selex_margin::Operation;
+use selex_service::ServiceFactory;
+
+struct Margin;
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write the state at one verified checkpoint as CSV files, which `init --import` reads
+    Export(CheckpointArguments),
+}
+
+impl Application for Margin {
+    const NAME: &str = "selex";
+    const DESCRIPTION: &str = env!("CARGO_PKG_DESCRIPTION");
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    const SERVICE: ServiceFactory = selex_margin::create_service;
+
+    type CallArguments = call::OperationArguments;
+    type Import = import::ImportArguments;
+    type Command = Command;
+
+    fn get_default_caller(operation: &Operation) -> &'static str {
+        match operation {
+            Operation::UpdatePrices { .. } => "prices",
+            _ => "clearing-house-0",
+        }
+    }
+
+    fn run_command(command: Command) -> anyhow::Result<()> {
+        match command {
+            Command::Export(arguments) => export::run_command(arguments),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    selex_cli::run_program::<Margin>()
+}

@@ -84,7 +84,7 @@ impl Step<'_> {
     fn execute(&self, service: &MarginService, inputs: &[Object]) -> (Outcome, Vec<Object>) {
         let (sequence, caller) = (self.ordered.sequence, self.ordered.request.caller);
         // The margin service does not read the time.
-        let context = Context { sequence, time: Timestamp(0), caller };
+        let context = Context::new(sequence, Timestamp(0), caller);
         run_request(service, &context, self.payload, &self.plan, inputs)
     }
 

@@ -1,14 +1,19 @@
 //! All that the author of a replicated service needs: implement [`Service`].
 
+mod idempotency;
+mod retention_table;
 mod run;
 mod view;
 
 use std::sync::Arc;
 
-pub use run::{plan_request, run_request};
+pub use idempotency::add_key_table;
+pub use retention_table::{RetentionTable, TableFull};
+pub use run::{abort_request, plan_request, run_request};
 pub use selex_types::limits;
 pub use selex_types::{
-    Access, AccessMode, Caller, ClientId, Digest, Object, ObjectId, Plan, Sequence, Timestamp,
+    Access, AccessMode, Caller, ClientId, Digest, LogicVersion, Object, ObjectId, Plan, Sequence,
+    Timestamp,
 };
 pub use view::ObjectView;
 
@@ -29,6 +34,19 @@ pub trait Service: Send + Sync + 'static {
         payload: &[u8],
         objects: &mut [ObjectView],
     ) -> Result<Vec<u8>, String>;
+
+    /// Returns the newest version of the logic that this build implements. It must implement all
+    /// older ones too, and select one by [`Context::logic_version`]. A payload's plan is the same
+    /// in every build that accepts the payload.
+    fn get_max_logic_version(&self) -> LogicVersion {
+        LogicVersion::INITIAL
+    }
+
+    /// Returns the first version whose builds can plan `payload`, which [`Self::plan`] accepted.
+    /// The payload is not ordered before that version is in force, so older builds never meet it.
+    fn get_required_logic_version(&self, _payload: &[u8]) -> LogicVersion {
+        LogicVersion::INITIAL
+    }
 }
 
 /// Creates a service from the settings stored in its cluster's replicated state.
@@ -41,4 +59,15 @@ pub struct Context {
     /// The time of the request's block.
     pub time: Timestamp,
     pub caller: Caller,
+    /// The version of the logic that is in force at `sequence`.
+    pub logic_version: LogicVersion,
+    /// The digest of the caller's idempotency key. The engine enforces it, not the service.
+    pub idempotency_key: Option<Digest>,
+}
+
+impl Context {
+    /// Returns the context of a request without an idempotency key, under the initial logic.
+    pub fn new(sequence: Sequence, time: Timestamp, caller: Caller) -> Self {
+        Self { sequence, time, caller, logic_version: LogicVersion::INITIAL, idempotency_key: None }
+    }
 }

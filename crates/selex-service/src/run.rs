@@ -5,8 +5,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use selex_types::limits::{
     MAX_ACCESS_COUNT, MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_COST_US, MAX_TEXT_BYTES,
 };
-use selex_types::{Failure, Object, Outcome, Plan};
+use selex_types::{Access, Failure, Object, Outcome, Plan, RequestResult};
 
+use crate::idempotency::execute_once;
 use crate::{Context, ObjectView, Service};
 
 /// Returns the service's plan for `payload` if it is within the limits, or why it is invalid.
@@ -16,9 +17,17 @@ pub fn plan_request(service: &dyn Service, payload: &[u8]) -> Result<Plan, Strin
     check_limit("object count", plan.accesses.len(), MAX_ACCESS_COUNT)?;
     check_limit("cost in microseconds", plan.cost_us as usize, MAX_REQUEST_COST_US as usize)?;
     check_limit("declared reply size in bytes", plan.max_reply_bytes as usize, MAX_REPLY_BYTES)?;
-    for (index, access) in plan.accesses.iter().enumerate() {
-        if plan.accesses[..index].iter().any(|earlier| earlier.object == access.object) {
-            return Err(format!("the request names object {} twice", access.object));
+    for (index, &Access { object, .. }) in plan.accesses.iter().enumerate() {
+        if plan.accesses[..index].iter().any(|earlier| earlier.object == object) {
+            return Err(format!("the request names object {object} twice"));
+        }
+        if object.is_key_table() {
+            return Err(format!("object {object} belongs to the engine"));
+        }
+        if object.is_companion()
+            && !plan.accesses.iter().any(|parent| object.is_companion_of(parent.object))
+        {
+            return Err(format!("the request names companion {object} without its parent"));
         }
     }
     if plan.iter_writes().any(|object| object.is_shared())
@@ -31,6 +40,8 @@ pub fn plan_request(service: &dyn Service, payload: &[u8]) -> Result<Plan, Strin
 
 /// Executes `payload` on `inputs`, one per access of `plan`. Returns the outcome, and the new
 /// version of each declared write in the order of the accesses.
+///
+/// If `context` has an idempotency key, `plan` has been through [`crate::add_key_table`].
 pub fn run_request(
     service: &dyn Service,
     context: &Context,
@@ -38,28 +49,51 @@ pub fn run_request(
     plan: &Plan,
     inputs: &[Object],
 ) -> (Outcome, Vec<Object>) {
-    let create_views = || -> Vec<ObjectView> {
-        let pairs = plan.accesses.iter().zip(inputs);
-        pairs.map(|(access, input)| ObjectView::new(*access, input.clone())).collect()
-    };
-    let mut views = create_views();
-    let result = call_service(|| service.execute(context, payload, &mut views)).and_then(|reply| {
+    let mut views = create_views(plan, inputs);
+    let mut key_table = views.pop_if(|view| view.id().is_key_table());
+    let service_accesses = &plan.accesses[..views.len()];
+    let execute = || {
+        let reply = call_service(|| service.execute(context, payload, &mut views))?;
         check_limit("reply size in bytes", reply.len(), plan.max_reply_bytes as usize)?;
-        if !views.iter().map(ObjectView::id).eq(plan.accesses.iter().map(|access| access.object)) {
+        if !views.iter().map(ObjectView::id).eq(service_accesses.iter().map(|access| access.object))
+        {
             return Err("the service reordered or replaced its object views".into());
         }
         Ok(reply)
-    });
+    };
+    let result = match context.idempotency_key.zip(key_table.as_mut()) {
+        Some((key, table)) => execute_once(table, key, context, payload, execute),
+        None => convert_result({ execute }()),
+    };
     if result.is_err() {
-        views = create_views();
+        views = create_views(plan, &inputs[..service_accesses.len()]);
     }
+    views.extend(key_table);
+    create_outcome(result, plan, views)
+}
+
+/// Returns what [`run_request`] does for a request that crashes the service, without calling it.
+pub fn abort_request(plan: &Plan, inputs: &[Object]) -> (Outcome, Vec<Object>) {
+    create_outcome(Err(Failure::Aborted), plan, create_views(plan, inputs))
+}
+
+pub(crate) fn convert_result(result: Result<Vec<u8>, String>) -> RequestResult {
+    result.map(Into::into).map_err(Failure::Service)
+}
+
+fn create_views(plan: &Plan, inputs: &[Object]) -> Vec<ObjectView> {
+    let pairs = plan.accesses.iter().zip(inputs);
+    pairs.map(|(access, input)| ObjectView::new(*access, input.clone())).collect()
+}
+
+fn create_outcome(
+    result: RequestResult,
+    plan: &Plan,
+    views: Vec<ObjectView>,
+) -> (Outcome, Vec<Object>) {
     let written = views.into_iter().zip(&plan.accesses).filter(|(_, access)| access.is_write());
     let outputs: Vec<Object> = written.map(|(view, _)| view.into_object()).collect();
-    let outcome = Outcome {
-        result: result.map(Into::into).map_err(Failure::Service),
-        write_digests: outputs.iter().map(Object::digest).collect(),
-    };
-    (outcome, outputs)
+    (Outcome { result, write_digests: outputs.iter().map(Object::digest).collect() }, outputs)
 }
 
 /// Turns a panic into an error, and bounds an error's length.
@@ -72,7 +106,7 @@ fn call_service<T>(call: impl FnOnce() -> Result<T, String>) -> Result<T, String
     })
 }
 
-fn check_limit(quantity: &str, actual: usize, limit: usize) -> Result<(), String> {
+pub(crate) fn check_limit(quantity: &str, actual: usize, limit: usize) -> Result<(), String> {
     if actual > limit {
         return Err(format!("the request's {quantity} is {actual}; the limit is {limit}"));
     }

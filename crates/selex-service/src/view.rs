@@ -95,7 +95,7 @@ impl ObjectView {
         Object::from_pages(pages.collect()).expect("resize keeps page lengths and the size valid")
     }
 
-    fn get_page(&self, index: usize) -> &[u8] {
+    pub(crate) fn get_page(&self, index: usize) -> &[u8] {
         match self.written_pages.get(&index) {
             Some(bytes) => bytes,
             None => self.input.pages()[index].bytes(),

@@ -54,7 +54,7 @@ fn failed_execution_discards_its_writes() {
         },
     ];
     let caller = Caller { client: ClientId(0), roles: 0 };
-    let context = Context { sequence: Sequence(1), time: Default::default(), caller };
+    let context = Context::new(Sequence(1), Default::default(), caller);
     for finish in failures {
         let service = TestService { accesses: accesses.clone(), finish };
         let plan = plan_request(&service, &[]).unwrap();

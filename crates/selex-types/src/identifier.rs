@@ -42,7 +42,8 @@ define_identifiers! {
     SessionId(u64);
     /// The position of a request within its session, from 0.
     RequestNumber(u64);
-    /// An object. Identifiers with the top bit set name shared objects.
+    /// An object. Identifiers below 2^63 are the service's to choose; see [`ObjectId::shared`] and
+    /// [`ObjectId::companion`] for the others.
     ObjectId(u64);
     /// A group of objects that have the same maintainers.
     BucketId(u16);
@@ -50,6 +51,8 @@ define_identifiers! {
     Sequence(u64);
     /// The position of a block in the order, from 1. The initial state has height 0.
     Height(u64);
+    /// A version of a service's logic. The version in force is replicated state.
+    LogicVersion(u32);
     /// Microseconds since the Unix epoch.
     Timestamp(u64);
 }
@@ -69,17 +72,11 @@ impl BucketId {
     }
 }
 
-impl ObjectId {
-    const SHARED_BIT: u64 = 1 << 63;
-
-    /// Returns the identifier of shared object number `index`.
-    pub const fn shared(index: u32) -> Self {
-        Self(Self::SHARED_BIT | index as u64)
-    }
-
-    pub const fn is_shared(self) -> bool {
-        self.0 & Self::SHARED_BIT != 0
-    }
+impl LogicVersion {
+    /// In force for the requests that release 0.1 ordered, and for no others.
+    pub const UNVERSIONED: Self = Self(0);
+    /// In force in a new cluster, and from the first request after an upgrade from release 0.1.
+    pub const INITIAL: Self = Self(1);
 }
 
 impl Sequence {

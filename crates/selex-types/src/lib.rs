@@ -13,6 +13,7 @@ mod identifier;
 pub mod limits;
 mod membership;
 mod object;
+mod object_kind;
 mod object_table;
 mod outcome;
 mod peer_message;

@@ -18,6 +18,8 @@ pub const MAX_OBJECT_BYTES: usize = 8 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 64 << 10;
 pub const MAX_REPLY_BYTES: usize = 64 << 10;
 pub const MAX_ACCESS_COUNT: usize = 32;
+/// Companions of one object. A power of two.
+pub const MAX_COMPANION_COUNT: u8 = 16;
 pub const MAX_REQUEST_COST_US: u32 = 100_000;
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 
@@ -36,6 +38,11 @@ pub const MAX_SESSION_COUNT: usize = 1024;
 pub const BASE_SESSION_COUNT: usize = 64;
 /// Bytes of unacknowledged replies that a client may retain, per unit of its weight.
 pub const RETAINED_REPLY_BYTES_PER_WEIGHT: u64 = 4 << 20;
+
+/// How long an idempotency key is retained after its first use, in block time.
+pub const IDEMPOTENCY_KEY_RETENTION: std::time::Duration = std::time::Duration::from_hours(24);
+/// Largest reply that a write with an idempotency key may declare.
+pub const MAX_KEYED_REPLY_BYTES: usize = 1024;
 
 /// Blocks between ordering a membership change and its first block.
 pub const MEMBERSHIP_ACTIVATION_DELAY: u64 = 64;

@@ -17,6 +17,22 @@ pub enum Failure {
     ObjectQuotaExceeded { quota: u64 },
     #[error("administrative command refused: {0}")]
     Admin(String),
+    /// The client used the request's idempotency key with another payload.
+    #[error("the idempotency key was used for another operation, at sequence {sequence}")]
+    IdempotencyKeyConflict { sequence: Sequence },
+    /// The request's idempotency key is new, and the client has no room to retain it.
+    #[error("the client has its quota of idempotency keys; each expires 24 hours after its use")]
+    IdempotencyKeyQuotaExceeded,
+    /// The request ended the processes of 2f + 1 replicas, so none executes it again.
+    #[error("the request crashed the service or never returned, and was aborted")]
+    Aborted,
+}
+
+impl Failure {
+    /// Returns whether executors produced the failure. The order alone decides all others.
+    pub fn is_from_execution(&self) -> bool {
+        !matches!(self, Self::UnknownObject(_) | Self::ObjectQuotaExceeded { .. } | Self::Admin(_))
+    }
 }
 
 pub type RequestResult = Result<Bytes, Failure>;

@@ -12,8 +12,7 @@ pub fn get_bucket(object: ObjectId, bucket_count: u16) -> BucketId {
     if object.is_shared() {
         return BucketId::SHARED;
     }
-    // Fibonacci hashing spreads consecutive identifiers evenly.
-    let fraction = object.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+    let fraction = object.compute_placement_hash() >> 32;
     BucketId(1 + ((fraction * u64::from(bucket_count - 1)) >> 32) as u16)
 }
 

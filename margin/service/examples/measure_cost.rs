@@ -89,7 +89,7 @@ fn measure_execution(
         });
         let mut views: Vec<ObjectView> = views.collect();
         let caller = Caller { client, roles: u32::MAX };
-        let context = Context { sequence: Sequence(1), time: Timestamp(0), caller };
+        let context = Context::new(Sequence(1), Timestamp(0), caller);
         let start = read_cpu_time();
         let reply = service.execute(&context, &payload, &mut views).expect("the request succeeds");
         cpu_time += read_cpu_time() - start;

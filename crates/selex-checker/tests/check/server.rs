@@ -60,7 +60,7 @@ impl Server {
             object.ok_or(Failure::UnknownObject(access.object))
         });
         let result = inputs.collect::<Result<Vec<_>, _>>().and_then(|inputs| {
-            let context = Context { sequence, time: Timestamp(sequence.0), caller };
+            let context = Context::new(sequence, Timestamp(sequence.0), caller);
             let (outcome, outputs) = run_request(&service, &context, &payload, &plan, &inputs);
             self.objects.extend(plan.iter_writes().zip(outputs));
             outcome.result

@@ -132,8 +132,7 @@ impl Executor<'_> {
     ) -> Result<()> {
         let inputs = plan.accesses.iter().map(|&access| self.load_input(record, access));
         let inputs: Vec<Object> = inputs.collect::<Result<_>>()?;
-        let context =
-            Context { sequence: record.sequence, time: record.time, caller: record.caller };
+        let context = Context::new(record.sequence, record.time, record.caller);
         let (outcome, outputs) = run_request(self.service, &context, payload, plan, &inputs);
         if outcome != record.outcome {
             let cause = format!("the outcome is {outcome:?}; expected {:?}", record.outcome);

@@ -88,7 +88,7 @@ impl Ledger {
             }
             (Some(first), second) => {
                 let (context, plan) =
-                    (Context { sequence, time, caller }, service.plan(&payload).unwrap());
+                    (Context::new(sequence, time, caller), service.plan(&payload).unwrap());
                 let (outcome, outputs) =
                     run_request(&service, &context, &payload, &plan, &[first, second]);
                 self.insert_version(target, sequence, outputs[0].clone());

@@ -143,7 +143,7 @@ impl Execution {
 
     pub fn run(&self, service: &dyn Service) -> ExecutionOutput {
         let Task { sequence, time, caller, ref payload, ref plan, .. } = self.task;
-        let context = Context { sequence, time, caller };
+        let context = Context::new(sequence, time, caller);
         let (outcome, outputs) = run_request(service, &context, payload, plan, &self.inputs);
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
         ExecutionOutput { sequence, outcome, versions: keys.zip(outputs).collect() }

@@ -38,7 +38,7 @@ impl Model {
                 }
             });
         }
-        let context = Context { sequence, time, caller };
+        let context = Context::new(sequence, time, caller);
         let (outcome, outputs) =
             run_request(&DigestService, &context, &task.payload, &plan, &inputs);
         for (object, output) in plan.iter_writes().zip(outputs) {

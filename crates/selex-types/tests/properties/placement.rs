@@ -57,3 +57,16 @@ proptest! {
         prop_assert!(set.iter().eq(expected));
     }
 }
+
+#[test]
+fn companions_are_distinct_and_in_the_bucket_of_their_parent() {
+    let parents = (0..2000).chain(u64::MAX / 2 - 2000..=u64::MAX / 2).map(ObjectId);
+    let mut companions = std::collections::BTreeSet::new();
+    for parent in parents {
+        for companion in (0..16).map(|index| ObjectId::companion(parent, index)) {
+            assert_eq!(get_bucket(companion, 16_384), get_bucket(parent, 16_384));
+            assert!(companion.is_companion_of(parent) && companions.insert(companion));
+            assert!(!companion.is_shared() && !companion.is_key_table());
+        }
+    }
+}

@@ -52,7 +52,7 @@ impl Fixture {
         let plan = plan_request(&self.service, payload)?;
         let inputs = plan.accesses.iter().map(|access| self.objects.get(&access.object).cloned());
         let inputs: Vec<Object> = inputs.map(Option::unwrap_or_default).collect();
-        let context = Context { sequence: Sequence(7), time: Timestamp(0), caller };
+        let context = Context::new(Sequence(7), Timestamp(0), caller);
         let (outcome, outputs) = run_request(&self.service, &context, payload, &plan, &inputs);
         self.objects.extend(plan.iter_writes().zip(outputs));
         Ok(Reply::decode(&outcome.result.map_err(|failure| failure.to_string())?).unwrap())

@@ -174,6 +174,7 @@ impl ReplicatedState {
         let mut created_count = 0;
         for (access, _) in plan.accesses.iter().zip(&inputs).filter(|(_, input)| input.is_none()) {
             match access.mode {
+                _ if access.object.exists_implicitly() => {}
                 AccessMode::Create => created_count += 1,
                 _ => return Err(Failure::UnknownObject(access.object)),
             }

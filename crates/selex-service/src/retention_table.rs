@@ -1,0 +1,189 @@
+//! A table in one object that retains each entry for a stated time.
+//!
+//! It is a B+ tree of at most two levels, with one node per page. A table of at most one page is a
+//! single leaf. Otherwise page 0 is the root, which has the first key prefix and the page index of
+//! each leaf, in key order. A leaf is its entries in key order:
+//!
+//! | Bytes | Field |
+//! |---|---|
+//! | 12 | the start of the key's digest |
+//! | 4 | the expiry, in minutes since the Unix epoch; 0 ends the leaf |
+//! | 2 | the value's length |
+//! | | the value |
+
+use std::time::Duration;
+
+use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+
+use crate::{Digest, ObjectView, Timestamp};
+
+const KEY_BYTES: usize = 12;
+const HEADER_BYTES: usize = KEY_BYTES + 4 + 2;
+/// A root entry is a big-endian word: 48 bits of key prefix, then a page index, which is never 0.
+const PAGE_INDEX_MASK: u64 = 0xFFFF;
+const MICROSECONDS_PER_MINUTE: u64 = 60_000_000;
+
+type Key = [u8; KEY_BYTES];
+
+/// The table has no room for an entry until others expire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TableFull;
+
+/// Maps digests to short values within one object, which starts empty.
+///
+/// A lookup reads two pages, and an insertion writes one, or three when a leaf splits. An entry is
+/// never dropped before its expiry: a full table refuses the insertion instead. An entry takes 18
+/// bytes plus its value, and a table holds at least 5 MB of entries whose keys are uniform.
+pub struct RetentionTable;
+
+impl RetentionTable {
+    /// The longest value.
+    pub const MAX_VALUE_BYTES: usize = PAGE_BYTES / 4;
+
+    /// Returns the value of `key`, unless it is absent or has expired by `now`.
+    pub fn find_value(object: &ObjectView, key: Digest, now: Timestamp) -> Option<Vec<u8>> {
+        let key = truncate_key(key);
+        let mut entries = iter_entries(object, find_leaf(object, key).page_index, now);
+        entries.find(|entry| entry.starts_with(&key)).map(|entry| entry[HEADER_BYTES..].to_vec())
+    }
+
+    /// Iterates over the values that have not expired by `now`, in no useful order.
+    pub fn iter_values(object: &ObjectView, now: Timestamp) -> impl Iterator<Item = &[u8]> {
+        let leaves = usize::from(has_root(object))..object.len().div_ceil(PAGE_BYTES);
+        let entries = leaves.flat_map(move |page_index| iter_entries(object, page_index, now));
+        entries.map(|entry| &entry[HEADER_BYTES..])
+    }
+
+    /// Inserts or replaces the value of `key`, and retains it for at least `retention` from `now`.
+    /// After an error the object is unchanged.
+    ///
+    /// # Panics
+    ///
+    /// If `value` is longer than [`Self::MAX_VALUE_BYTES`].
+    pub fn insert_value(
+        object: &mut ObjectView,
+        key: Digest,
+        value: &[u8],
+        now: Timestamp,
+        retention: Duration,
+    ) -> Result<(), TableFull> {
+        assert!(value.len() <= Self::MAX_VALUE_BYTES, "a value has {} bytes", value.len());
+        let key = truncate_key(key);
+        let expiry = convert_to_minutes(now + retention).saturating_add(1).to_le_bytes();
+        let entry = [&key[..], &expiry, &(value.len() as u16).to_le_bytes(), value].concat();
+        let leaf = find_leaf(object, key);
+        let others = iter_entries(object, leaf.page_index, now);
+        let mut entries: Vec<&[u8]> = others.filter(|other| !other.starts_with(&key)).collect();
+        entries.insert(entries.partition_point(|other| other[..KEY_BYTES] < key[..]), &entry);
+        let bytes = entries.concat();
+        if bytes.len() > PAGE_BYTES {
+            let offset = find_split_offset(&entries)?;
+            return split_leaf(object, leaf, bytes.split_at(offset));
+        }
+        if has_root(object) {
+            write_page(object, leaf.page_index, &bytes);
+        } else {
+            object.resize(0);
+            object.append(&bytes);
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Leaf {
+    root_index: usize,
+    page_index: usize,
+}
+
+fn has_root(object: &ObjectView) -> bool {
+    object.len() > PAGE_BYTES
+}
+
+fn truncate_key(key: Digest) -> Key {
+    *key.0.first_chunk().expect("a digest is longer than a key")
+}
+
+fn get_prefix(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.first_chunk().expect("a key has 12 bytes")) & !PAGE_INDEX_MASK
+}
+
+fn convert_to_minutes(time: Timestamp) -> u32 {
+    (time.0 / MICROSECONDS_PER_MINUTE).try_into().unwrap_or(u32::MAX)
+}
+
+fn get_root_entries(object: &ObjectView) -> &[[u8; 8]] {
+    &object.get_page(0).as_chunks().0[..object.len() / PAGE_BYTES - 1]
+}
+
+fn find_leaf(object: &ObjectView, key: Key) -> Leaf {
+    if !has_root(object) {
+        return Leaf { root_index: 0, page_index: 0 };
+    }
+    let (entries, prefix) = (get_root_entries(object), get_prefix(&key));
+    // The first leaf has the prefix 0.
+    let root_index = entries.partition_point(|entry| get_prefix(entry) <= prefix) - 1;
+    let page_index = (u64::from_be_bytes(entries[root_index]) & PAGE_INDEX_MASK) as usize;
+    Leaf { root_index, page_index }
+}
+
+/// Iterates over the encoded entries of a leaf that have not expired by `now`.
+fn iter_entries(
+    object: &ObjectView,
+    page_index: usize,
+    now: Timestamp,
+) -> impl Iterator<Item = &[u8]> {
+    let mut remaining = if object.is_empty() { &[] } else { object.get_page(page_index) };
+    let entries = std::iter::from_fn(move || {
+        let &[.., a, b, c, d, low, high] = remaining.first_chunk::<HEADER_BYTES>()?;
+        let entry =
+            remaining.split_off(..HEADER_BYTES + usize::from(u16::from_le_bytes([low, high])))?;
+        Some((u32::from_le_bytes([a, b, c, d]), entry))
+    });
+    let minute = convert_to_minutes(now);
+    entries
+        .take_while(|&(expiry, _)| expiry != 0)
+        .filter_map(move |(expiry, entry)| (expiry > minute).then_some(entry))
+}
+
+/// Returns the offset nearest to the middle at which the prefix changes and both parts fit a page.
+fn find_split_offset(entries: &[&[u8]]) -> Result<usize, TableFull> {
+    let byte_count: usize = entries.iter().map(|entry| entry.len()).sum();
+    let boundaries = entries.windows(2).scan(0, |offset, pair| {
+        *offset += pair[0].len();
+        Some((get_prefix(pair[0]) != get_prefix(pair[1])).then_some(*offset))
+    });
+    let fitting =
+        boundaries.flatten().filter(|&offset| offset.max(byte_count - offset) <= PAGE_BYTES);
+    fitting.min_by_key(|offset| offset.abs_diff(byte_count / 2)).ok_or(TableFull)
+}
+
+fn split_leaf(
+    object: &mut ObjectView,
+    mut leaf: Leaf,
+    (lower, upper): (&[u8], &[u8]),
+) -> Result<(), TableFull> {
+    if object.len() == MAX_OBJECT_BYTES {
+        return Err(TableFull);
+    }
+    let mut root = if has_root(object) {
+        get_root_entries(object).to_vec()
+    } else {
+        object.resize(2 * PAGE_BYTES);
+        leaf.page_index = 1;
+        vec![1u64.to_be_bytes()]
+    };
+    let new_index = object.len() / PAGE_BYTES;
+    object.resize(object.len() + PAGE_BYTES);
+    root.insert(leaf.root_index + 1, (get_prefix(upper) | new_index as u64).to_be_bytes());
+    write_page(object, 0, root.as_flattened());
+    write_page(object, leaf.page_index, lower);
+    write_page(object, new_index, upper);
+    Ok(())
+}
+
+fn write_page(object: &mut ObjectView, page_index: usize, bytes: &[u8]) {
+    let mut page = [0; PAGE_BYTES];
+    page[..bytes.len()].copy_from_slice(bytes);
+    object.write_at(page_index * PAGE_BYTES, &page);
+}

@@ -56,6 +56,13 @@ impl Directory {
         self.written_bytes.load(Ordering::Relaxed)
     }
 
+    /// Returns the space that this process may still use on the directory's file system.
+    pub fn get_free_bytes(&self) -> Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.handle).map_err(io::Error::from);
+        let statistics = statistics.add_context("inspect", &self.path)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     pub fn get_file_path(&self, number: u32, extension: &str) -> PathBuf {
         self.path.join(format!("{number:010}.{extension}"))
     }
@@ -110,6 +117,10 @@ pub(crate) struct AppendFile {
 }
 
 impl AppendFile {
+    pub fn get_length(&self) -> u64 {
+        self.length
+    }
+
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         #[cfg(test)]
         crate::tests::disk::consume_space(&self.file, bytes).add_context("write", &self.path)?;

@@ -1,7 +1,9 @@
-//! The errors of both stores.
+//! The errors of the stores.
 
 use std::io;
 use std::path::{Path, PathBuf};
+
+use rustix::io::Errno;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -40,6 +42,12 @@ impl<T> IoContext<T> for io::Result<T> {
             _ => StoreError::Io { action, path: path.into(), cause },
         })
     }
+}
+
+/// Returns whether a read failed because its bytes are missing or the device cannot read them.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        || Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// State that becomes inaccessible once a change to it fails. A repeated `fsync` may report

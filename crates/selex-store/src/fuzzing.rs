@@ -5,7 +5,7 @@ use std::path::Path;
 
 use selex_types::{BucketId, Object, ObjectId, ObjectVersion, Sequence};
 
-use crate::journal::{HEADER_BYTES, encode_header};
+use crate::frame::{HEADER_BYTES, encode_header};
 use crate::{CheckpointStore, Loaded, ObjectStore, StoreError};
 
 const BUCKET_COUNT: u16 = 2;

@@ -2,19 +2,15 @@
 //!
 //! Later frames supersede earlier ones. When the log has grown to twice its live size, a *rewrite*
 //! begins in a new file: the owner adds a part of its live state to each frame, and once it has
-//! added all of it, the older files are removed. Each process appends to new files only, so a torn
-//! tail is never overwritten and needs no repair.
+//! added all of it, the older files are removed.
 
-use std::fs::File;
-use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 
 use crate::directory::{AppendFile, Directory};
-use crate::error::{IoContext, Result};
+use crate::error::Result;
+use crate::frame::{append_frame, replay_file};
 
 const EXTENSION: &str = "journal";
-/// The payload's length (8 bytes), its CRC-32, and the CRC-32 of those two fields.
-pub(crate) const HEADER_BYTES: usize = 16;
 /// The least growth that starts a rewrite, and the least that a frame adds to one.
 const MIN_REWRITE_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 256 << 10 };
 /// Bytes rewritten per byte of changes. It bounds the log's growth during a rewrite.
@@ -41,11 +37,7 @@ impl Journal {
         let mut skipped_count = 0;
         for &(number, length) in &self.files {
             let path = self.directory.get_file_path(number, EXTENSION);
-            let file = File::open(&path).add_context("open", &path)?;
-            // A killed process may have left frames that are readable but not yet durable.
-            file.sync_data().add_context("sync", &path)?;
-            skipped_count +=
-                read_frames(file, length, &mut handle_frame).add_context("read", &path)?;
+            skipped_count += replay_file(&path, length, |_, payload| handle_frame(payload))?;
         }
         Ok(skipped_count)
     }
@@ -65,11 +57,10 @@ impl Journal {
                 self.active_file.insert(file)
             }
         };
-        file.append(&encode_header(payload.len() as u64, crc32fast::hash(payload)))?;
-        file.append(payload)?;
+        let frame_bytes = append_frame(file, payload)?;
         file.sync()?;
         let (_, length) = self.files.last_mut().expect("the active file is listed");
-        *length += (HEADER_BYTES + payload.len()) as u64;
+        *length += frame_bytes;
         Ok(())
     }
 
@@ -95,43 +86,4 @@ impl Journal {
         let mut replaced = self.files.drain(..self.replaced_file_count.take().unwrap_or(0));
         replaced.try_for_each(|(number, _)| self.directory.remove_file(number, EXTENSION))
     }
-}
-
-pub(crate) fn encode_header(length: u64, checksum: u32) -> [u8; HEADER_BYTES] {
-    let mut header = [0; HEADER_BYTES];
-    header[..8].copy_from_slice(&length.to_le_bytes());
-    header[8..12].copy_from_slice(&checksum.to_le_bytes());
-    let header_checksum = crc32fast::hash(&header[..12]);
-    header[12..].copy_from_slice(&header_checksum.to_le_bytes());
-    header
-}
-
-fn decode_header(header: [u8; HEADER_BYTES]) -> Option<(u64, u32)> {
-    let (length, checksum, _): (u64, u32, u32) = borsh::from_slice(&header).ok()?;
-    (encode_header(length, checksum) == header).then_some((length, checksum))
-}
-
-/// Skips a frame with a damaged payload, and stops at a damaged header or an incomplete frame.
-fn read_frames(
-    file: File,
-    mut remaining_bytes: u64,
-    handle_frame: &mut impl FnMut(&[u8]),
-) -> io::Result<usize> {
-    let mut reader = BufReader::new(file);
-    let (mut header, mut payload) = ([0; HEADER_BYTES], Vec::new());
-    let mut skipped_count = 0;
-    while let Some(max_length) = remaining_bytes.checked_sub(HEADER_BYTES as u64) {
-        reader.read_exact(&mut header)?;
-        let fields = decode_header(header).filter(|&(length, _)| length <= max_length);
-        let Some((length, checksum)) = fields else { break };
-        payload.resize(length as usize, 0);
-        reader.read_exact(&mut payload)?;
-        if crc32fast::hash(&payload) == checksum {
-            handle_frame(&payload);
-        } else {
-            skipped_count += 1;
-        }
-        remaining_bytes = max_length - length;
-    }
-    Ok(skipped_count + usize::from(remaining_bytes > 0))
 }

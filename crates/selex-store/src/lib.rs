@@ -1,4 +1,4 @@
-//! A replica's object versions and checkpoints on disk. `docs/storage.md` has the formats.
+//! A replica's object versions, checkpoints and history on disk. `docs/storage.md` has the formats.
 //!
 //! Every call blocks, and may come from any thread. After a failed write or sync, a store refuses
 //! further changes, because the state of its unsynced data is unknown; opening it again recovers
@@ -7,8 +7,10 @@
 mod checkpoints;
 mod directory;
 mod error;
+mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod history;
 mod journal;
 mod objects;
 #[cfg(test)]
@@ -16,4 +18,5 @@ mod tests;
 
 pub use checkpoints::CheckpointStore;
 pub use error::StoreError;
+pub use history::HistoryStore;
 pub use objects::{BulkLoader, Loaded, ObjectStore, StoreStatistics};

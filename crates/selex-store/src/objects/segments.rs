@@ -9,11 +9,10 @@ use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rustix::io::Errno;
 
 use super::pacing::WritePacer;
 use crate::directory::{AppendFile, Directory};
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, Result, is_damage};
 
 pub(super) const EXTENSION: &str = "pages";
 pub(super) const SEGMENT_BYTES: u32 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
@@ -176,9 +175,4 @@ impl SegmentReader {
         open_files.insert(segment, file.clone());
         Ok(file)
     }
-}
-
-fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || Errno::from_io_error(error) == Some(Errno::IO)
 }

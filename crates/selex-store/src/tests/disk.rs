@@ -42,7 +42,8 @@ pub fn record_sync(path: &Path, length: u64) -> io::Result<()> {
 /// Drops the unsynced bytes of every file, except for the first `surviving_bytes` of them.
 pub fn simulate_power_loss(directory: &Path, surviving_bytes: u64) {
     clear_limits();
-    for path in [list_files(directory, "pages"), list_files(directory, "journal")].concat() {
+    for path in ["pages", "journal", "history", "index"].map(|e| list_files(directory, e)).concat()
+    {
         SYNCED_LENGTHS.with_borrow_mut(|lengths| {
             let length = lengths.entry(path.clone()).or_default();
             *length = get_length(&path).min(*length + surviving_bytes);

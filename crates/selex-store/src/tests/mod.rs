@@ -3,5 +3,6 @@
 mod checkpoints;
 mod decoding;
 pub(crate) mod disk;
+mod history;
 mod object_model;
 mod objects;

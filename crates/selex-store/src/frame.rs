@@ -1,0 +1,79 @@
+//! Checksummed frames in an append-only file: the format of every journal and of the history.
+//!
+//! Each process appends to new files only, so a torn tail is never overwritten and needs no repair.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+
+use crate::directory::AppendFile;
+use crate::error::{IoContext, Result};
+
+/// The payload's length (8 bytes), its CRC-32, and the CRC-32 of those two fields.
+pub(crate) const HEADER_BYTES: usize = 16;
+
+/// Appends one frame without a sync, and returns its length.
+pub(crate) fn append_frame(file: &mut AppendFile, payload: &[u8]) -> Result<u64> {
+    file.append(&encode_header(payload.len() as u64, crc32fast::hash(payload)))?;
+    file.append(payload)?;
+    Ok((HEADER_BYTES + payload.len()) as u64)
+}
+
+/// Returns the payload of `frame`, if that is one whole, intact frame.
+pub(crate) fn extract_payload(frame: &[u8]) -> Option<&[u8]> {
+    let (header, payload) = frame.split_first_chunk()?;
+    (encode_header(payload.len() as u64, crc32fast::hash(payload)) == *header).then_some(payload)
+}
+
+/// Passes the offset and the payload of each intact frame in the first `length` bytes of `path` to
+/// `handle_frame`. Returns how many frames were incomplete or damaged.
+pub(crate) fn replay_file(
+    path: &Path,
+    length: u64,
+    handle_frame: impl FnMut(u64, &[u8]),
+) -> Result<usize> {
+    let file = File::open(path).add_context("open", path)?;
+    // A killed process may have left frames that are readable but not yet durable.
+    file.sync_data().add_context("sync", path)?;
+    read_frames(file, length, handle_frame).add_context("read", path)
+}
+
+pub(crate) fn encode_header(length: u64, checksum: u32) -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_BYTES];
+    header[..8].copy_from_slice(&length.to_le_bytes());
+    header[8..12].copy_from_slice(&checksum.to_le_bytes());
+    let header_checksum = crc32fast::hash(&header[..12]);
+    header[12..].copy_from_slice(&header_checksum.to_le_bytes());
+    header
+}
+
+fn decode_header(header: [u8; HEADER_BYTES]) -> Option<(u64, u32)> {
+    let (length, checksum, _): (u64, u32, u32) = borsh::from_slice(&header).ok()?;
+    (encode_header(length, checksum) == header).then_some((length, checksum))
+}
+
+/// Skips a frame with a damaged payload, and stops at a damaged header or an incomplete frame.
+fn read_frames(
+    file: File,
+    file_bytes: u64,
+    mut handle_frame: impl FnMut(u64, &[u8]),
+) -> io::Result<usize> {
+    let mut remaining_bytes = file_bytes;
+    let mut reader = BufReader::new(file);
+    let (mut header, mut payload) = ([0; HEADER_BYTES], Vec::new());
+    let mut skipped_count = 0;
+    while let Some(max_length) = remaining_bytes.checked_sub(HEADER_BYTES as u64) {
+        reader.read_exact(&mut header)?;
+        let fields = decode_header(header).filter(|&(length, _)| length <= max_length);
+        let Some((length, checksum)) = fields else { break };
+        payload.resize(length as usize, 0);
+        reader.read_exact(&mut payload)?;
+        if crc32fast::hash(&payload) == checksum {
+            handle_frame(file_bytes - remaining_bytes, &payload);
+        } else {
+            skipped_count += 1;
+        }
+        remaining_bytes = max_length - length;
+    }
+    Ok(skipped_count + usize::from(remaining_bytes > 0))
+}

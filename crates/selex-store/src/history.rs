@@ -1,0 +1,198 @@
+//! The history's items, in segments with one frame per item.
+//!
+//! The store only appends, reads and removes. Its caller keeps the index, and decides what to
+//! retain. A closed segment gets an index file, so that opening the store does not read it.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use selex_types::{
+    HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten, decode, encode,
+};
+
+use crate::directory::{AppendFile, Directory};
+use crate::error::{FailStop, IoContext, Result, is_damage};
+use crate::frame::{HEADER_BYTES, append_frame, extract_payload, replay_file};
+
+const FORMAT: &str = "selex history store 1";
+const SEGMENT_EXTENSION: &str = "history";
+const INDEX_EXTENSION: &str = "index";
+/// Keeps every offset within 32 bits.
+const MAX_SEGMENT_BYTES: u32 = 1 << 30;
+
+/// A replica's history on disk.
+pub struct HistoryStore {
+    directory: Arc<Directory>,
+    writer: Mutex<FailStop<Writer>>,
+}
+
+struct Writer {
+    directory: Arc<Directory>,
+    next_segment: u32,
+    /// For [`HistoryWrite::items`] and [`HistoryWrite::fetched_items`].
+    active_segments: [Option<ActiveSegment>; 2],
+}
+
+struct ActiveSegment {
+    number: u32,
+    file: AppendFile,
+    entries: Vec<HistoryEntry>,
+}
+
+impl HistoryStore {
+    /// Opens and locks the store in `directory`, which is created if it is absent. Returns it with
+    /// the entries of its items, oldest segment first.
+    pub fn open(directory: &Path) -> Result<(Self, Vec<HistoryEntry>)> {
+        let directory = Directory::open(directory, FORMAT)?;
+        let segments = directory.list_files(SEGMENT_EXTENSION)?;
+        let mut entries = Vec::new();
+        for &(number, length) in &segments {
+            let indexed = read_index(&directory, number);
+            entries.extend(indexed.map_or_else(|| rebuild_index(&directory, number, length), Ok)?);
+        }
+        // A power loss may have undone the removal of an index file, but not that of its segment.
+        for (number, _) in directory.list_files(INDEX_EXTENSION)? {
+            if segments.binary_search_by_key(&number, |&(number, _)| number).is_err() {
+                directory.remove_file(number, INDEX_EXTENSION)?;
+            }
+        }
+        let writer = Writer {
+            directory: directory.clone(),
+            next_segment: segments.last().map_or(0, |(number, _)| number + 1),
+            active_segments: [None, None],
+        };
+        Ok((Self { directory, writer: Mutex::new(FailStop::new(writer)) }, entries))
+    }
+
+    /// Performs `write`. Its items are durable once this returns.
+    pub fn write(&self, write: &HistoryWrite) -> Result<HistoryWritten> {
+        let entries = self.writer.lock().apply_change(|writer| writer.write(write))?;
+        Ok(HistoryWritten { entries, free_bytes: self.get_free_bytes()? })
+    }
+
+    /// Returns the item at `location`, or `None` if it is damaged or has been removed.
+    pub fn read_item(&self, location: HistoryLocation) -> Result<Option<HistoryItem>> {
+        let path = self.directory.get_file_path(location.segment, SEGMENT_EXTENSION);
+        let mut frame = vec![0; location.byte_count as usize];
+        let file = File::open(&path);
+        match file.and_then(|file| file.read_exact_at(&mut frame, location.offset.into())) {
+            Ok(()) => Ok(extract_payload(&frame).and_then(|payload| decode(payload).ok())),
+            Err(error) if is_damage(&error) => Ok(None),
+            Err(error) => Err(error).add_context("read", &path),
+        }
+    }
+
+    /// Returns the space that is left on the store's file system.
+    pub fn get_free_bytes(&self) -> Result<u64> {
+        self.directory.get_free_bytes()
+    }
+
+    /// Returns the bytes written since the store was opened.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.directory.get_written_bytes()
+    }
+}
+
+impl Writer {
+    fn write(&mut self, write: &HistoryWrite) -> Result<Vec<HistoryEntry>> {
+        for &number in &write.removed_segments {
+            for segment in &mut self.active_segments {
+                segment.take_if(|segment| segment.number == number);
+            }
+            remove_segment(&self.directory, number)?;
+        }
+        let segment_bytes = write.segment_bytes.min(MAX_SEGMENT_BYTES).into();
+        let mut entries = Vec::new();
+        for (index, items) in [&write.items, &write.fetched_items].into_iter().enumerate() {
+            let mut active = self.active_segments[index].take();
+            for item in items {
+                let mut segment = active.take().map_or_else(|| self.create_segment(), Ok)?;
+                entries.push(segment.append_item(item)?);
+                if segment.file.get_length() < segment_bytes {
+                    active = Some(segment);
+                } else {
+                    segment.close(&self.directory)?;
+                }
+            }
+            active.as_mut().map_or(Ok(()), |segment| segment.file.sync())?;
+            self.active_segments[index] = active;
+        }
+        Ok(entries)
+    }
+
+    fn create_segment(&mut self) -> Result<ActiveSegment> {
+        let number = self.next_segment;
+        self.next_segment += 1;
+        let file = self.directory.create_file(number, SEGMENT_EXTENSION)?;
+        Ok(ActiveSegment { number, file, entries: Vec::new() })
+    }
+}
+
+impl ActiveSegment {
+    fn append_item(&mut self, item: &HistoryItem) -> Result<HistoryEntry> {
+        let (offset, payload) = (self.file.get_length(), encode(item));
+        append_frame(&mut self.file, &payload)?;
+        let entry = create_entry(item, self.number, offset, payload.len());
+        self.entries.push(entry);
+        Ok(entry)
+    }
+
+    fn close(mut self, directory: &Arc<Directory>) -> Result<()> {
+        self.file.sync()?;
+        // Few records are read again, and the page cache is better spent on objects.
+        self.file.evict_cached_pages();
+        write_index(directory, self.number, &self.entries)
+    }
+}
+
+fn create_entry(
+    item: &HistoryItem,
+    segment: u32,
+    offset: u64,
+    payload_bytes: usize,
+) -> HistoryEntry {
+    let (offset, byte_count) = (offset as u32, (HEADER_BYTES + payload_bytes) as u32);
+    let location = HistoryLocation { segment, offset, byte_count };
+    HistoryEntry { summary: item.summarize(), location }
+}
+
+/// The file needs no sync: if it is lost or torn, the next start rebuilds it.
+fn write_index(directory: &Arc<Directory>, number: u32, entries: &[HistoryEntry]) -> Result<()> {
+    let mut file = directory.create_file(number, INDEX_EXTENSION)?;
+    append_frame(&mut file, &encode(entries)).map(drop)
+}
+
+fn read_index(directory: &Directory, number: u32) -> Option<Vec<HistoryEntry>> {
+    let frame = std::fs::read(directory.get_file_path(number, INDEX_EXTENSION)).ok()?;
+    decode(extract_payload(&frame)?).ok()
+}
+
+/// Reads a segment that was not closed, or whose index file is damaged.
+fn rebuild_index(
+    directory: &Arc<Directory>,
+    number: u32,
+    length: u64,
+) -> Result<Vec<HistoryEntry>> {
+    let mut entries = Vec::new();
+    replay_file(&directory.get_file_path(number, SEGMENT_EXTENSION), length, |offset, payload| {
+        let item = decode(payload).ok();
+        entries.extend(item.map(|item| create_entry(&item, number, offset, payload.len())));
+    })?;
+    if entries.is_empty() {
+        return remove_segment(directory, number).map(|()| entries);
+    }
+    directory.remove_file(number, INDEX_EXTENSION)?;
+    // The store must open on a full disk, since removing its segments is what frees space.
+    if let Err(error) = write_index(directory, number, &entries) {
+        tracing::warn!("{error}; the next start reads segment {number} again");
+    }
+    Ok(entries)
+}
+
+fn remove_segment(directory: &Directory, number: u32) -> Result<()> {
+    directory.remove_file(number, INDEX_EXTENSION)?;
+    directory.remove_file(number, SEGMENT_EXTENSION)
+}

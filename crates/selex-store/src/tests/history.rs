@@ -1,0 +1,98 @@
+use std::path::Path;
+
+use selex_types::{
+    ChunkRange, Digest, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition, HistoryWrite,
+    Sequence, Timestamp,
+};
+
+use super::disk;
+use crate::{HistoryStore, StoreError};
+
+const SEGMENT_BYTES: u32 = 4096;
+
+fn create_item(number: u64) -> HistoryItem {
+    let [base, end] = [number, number + 1]
+        .map(|sequence| HistoryPosition { sequence: Sequence(sequence), digest: Digest::ZERO });
+    let range = ChunkRange { base, end, time: Timestamp(number) };
+    HistoryItem::Chunk(HistoryChunk { range, records: vec![number as u8; 1000].into() })
+}
+
+fn create_write(numbers: std::ops::Range<u64>) -> HistoryWrite {
+    let items = numbers.map(create_item).collect();
+    HistoryWrite { items, segment_bytes: SEGMENT_BYTES, ..HistoryWrite::default() }
+}
+
+fn read_items(store: &HistoryStore, entries: &[HistoryEntry]) -> Vec<Option<HistoryItem>> {
+    entries.iter().map(|entry| store.read_item(entry.location).unwrap()).collect()
+}
+
+fn reopen_entries(directory: &Path) -> Vec<HistoryEntry> {
+    HistoryStore::open(directory).unwrap().1
+}
+
+#[test]
+fn written_items_survive_a_power_loss_at_any_point_of_the_next_write() {
+    for free_bytes in (0..7000).step_by(331) {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = HistoryStore::open(directory.path()).unwrap();
+        let written = store.write(&create_write(0..10)).unwrap().entries;
+        disk::set_limits(free_bytes, usize::MAX);
+        let error = store.write(&create_write(10..20)).unwrap_err();
+        assert!(matches!(error, StoreError::DiskFull { .. }), "{error}");
+        drop(store);
+        disk::simulate_power_loss(directory.path(), free_bytes as u64 / 2);
+
+        let (store, entries) = HistoryStore::open(directory.path()).unwrap();
+        assert_eq!(entries[..10], written);
+        let expected: Vec<_> = (0..entries.len() as u64).map(create_item).map(Some).collect();
+        assert_eq!(read_items(&store, &entries), expected);
+        let later = store.write(&create_write(20..21)).unwrap().entries;
+        drop(store);
+        assert_eq!(reopen_entries(directory.path()), [entries, later].concat());
+    }
+}
+
+#[test]
+fn damaged_item_reads_as_absent_and_damaged_index_is_rebuilt() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = HistoryStore::open(directory.path()).unwrap();
+    let mut entries = store.write(&create_write(0..8)).unwrap().entries;
+    let segment = &disk::list_files(directory.path(), "history")[0];
+    disk::flip_bit(segment, u64::from(entries[1].location.offset) + 500);
+    let expected: Vec<_> = (0..8).map(|index| (index != 1).then(|| create_item(index))).collect();
+    assert_eq!(read_items(&store, &entries), expected);
+    drop(store);
+
+    assert_eq!(reopen_entries(directory.path()), entries, "the segment is not read");
+    disk::flip_bit(&disk::list_files(directory.path(), "index")[0], 20);
+    entries.remove(1);
+    assert_eq!(reopen_entries(directory.path()), entries);
+}
+
+#[test]
+fn fetched_items_have_their_own_segment_which_is_removable_while_active() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = HistoryStore::open(directory.path()).unwrap();
+    let write = HistoryWrite { fetched_items: vec![create_item(0)], ..create_write(5..6) };
+    let [own, fetched] = store.write(&write).unwrap().entries[..] else { panic!("two entries") };
+    let removed_segments = vec![fetched.location.segment];
+    let write = HistoryWrite { removed_segments, items: Vec::new(), ..write };
+    let refetched = store.write(&write).unwrap().entries[0];
+    let expected = [Some(create_item(5)), None, Some(create_item(0))];
+    assert_eq!(read_items(&store, &[own, fetched, refetched]), expected);
+    drop(store);
+    assert_eq!(reopen_entries(directory.path()), [own, refetched]);
+}
+
+#[test]
+fn store_opens_and_frees_space_on_a_full_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = HistoryStore::open(directory.path()).unwrap();
+    let written = store.write(&create_write(0..6)).unwrap().entries;
+    drop(store);
+    disk::set_limits(0, usize::MAX);
+    let (store, entries) = HistoryStore::open(directory.path()).unwrap();
+    assert_eq!(entries, written);
+    store.write(&HistoryWrite { removed_segments: vec![0], ..create_write(0..0) }).unwrap();
+    assert_eq!(disk::list_files(directory.path(), "history").len(), 1);
+}

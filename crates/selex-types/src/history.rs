@@ -1,0 +1,251 @@
+//! The ordered requests with their outcomes, in the units that replicas store and send.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::limits::SYNC_CHUNK_BYTES;
+use crate::{
+    Caller, Certificate, ClientId, DecodeError, Digest, HistoryRecord, Manifest, Membership,
+    Outcome, Request, Sequence, Snapshot, SnapshotError, StableCheckpoint, Timestamp,
+    append_encoded, decode, encode, extend_history_digest, get_encoded_length,
+};
+
+/// A point in the history: the last request before it, and the running hash up to that request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryPosition {
+    pub sequence: Sequence,
+    pub digest: Digest,
+}
+
+impl HistoryPosition {
+    /// Returns the position that `manifest` certifies.
+    pub fn from_manifest(manifest: &Manifest) -> Self {
+        Self { sequence: manifest.position.sequence, digest: manifest.history_digest }
+    }
+
+    /// Returns whether no record precedes this position. That holds for the initial state of a new
+    /// or restored cluster.
+    pub fn is_origin(self) -> bool {
+        self.digest == Digest::ZERO
+    }
+
+    /// Returns the position after `record`, or `None` if it is not the next one.
+    pub fn append_record(self, record: &HistoryRecord) -> Option<Self> {
+        self.append_encoded(&encode(record)).filter(|next| next.sequence == record.sequence)
+    }
+
+    /// Returns the position after one more encoded record, unless the sequence number overflows.
+    pub fn append_encoded(self, encoded_record: &[u8]) -> Option<Self> {
+        let sequence = Sequence(self.sequence.0.checked_add(1)?);
+        Some(Self { sequence, digest: extend_history_digest(self.digest, encoded_record) })
+    }
+}
+
+/// Where a chunk lies in the history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkRange {
+    /// The position before the first record.
+    pub base: HistoryPosition,
+    /// The position after the last record.
+    pub end: HistoryPosition,
+    /// The block time of the last record.
+    pub time: Timestamp,
+}
+
+/// Consecutive records of about [`SYNC_CHUNK_BYTES`] at most. A chunk never spans a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryChunk {
+    pub range: ChunkRange,
+    /// Each encoded record after its length (4 bytes), so that hashing needs no decoding.
+    pub records: Bytes,
+}
+
+impl HistoryChunk {
+    /// Returns the records of a chunk from a peer up to the trusted position `end`, if the running
+    /// hash leads there. Since the hash is a chain, that authenticates each record and the base.
+    pub fn verify_through(&self, end: HistoryPosition) -> Option<Self> {
+        let record_count = end.sequence.0.checked_sub(self.range.base.sequence.0)?;
+        let records = split_records(&self.records).take(usize::try_from(record_count).ok()?);
+        let byte_count: usize = records.map(|record| LENGTH_BYTES + record.len()).sum();
+        let chunk = Self::from_records(self.range.base, self.records.slice(..byte_count))?;
+        (chunk.range.end == end).then_some(chunk)
+    }
+
+    /// Returns `None` if there is no record, or the last one is malformed.
+    fn from_records(base: HistoryPosition, records: Bytes) -> Option<Self> {
+        let end = split_records(&records).try_fold(base, HistoryPosition::append_encoded)?;
+        let last: HistoryRecord = decode(split_records(&records).last()?).ok()?;
+        Some(Self { range: ChunkRange { base, end, time: last.time }, records })
+    }
+
+    /// Iterates over the sequence number and the encoding of each record.
+    pub fn iter_encoded(&self) -> impl Iterator<Item = (Sequence, &[u8])> {
+        let sequences = (self.range.base.sequence.0..u64::MAX).map(|base| Sequence(base + 1));
+        sequences.zip(split_records(&self.records))
+    }
+
+    /// Iterates over the caller and the encoded length of each record, without decoding the rest.
+    pub fn iter_sizes(&self) -> impl Iterator<Item = (ClientId, usize)> {
+        split_records(&self.records).filter_map(|record| {
+            let (_, _, caller) =
+                <(Sequence, Timestamp, Caller)>::deserialize(&mut &*record).ok()?;
+            Some((caller.client, record.len()))
+        })
+    }
+
+    /// Iterates over the decoded records.
+    pub fn iter_records(&self) -> impl Iterator<Item = Result<HistoryRecord, DecodeError>> {
+        split_records(&self.records).map(decode)
+    }
+}
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// Stops at the first incomplete record.
+fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (length, rest) = bytes.split_first_chunk::<LENGTH_BYTES>()?;
+        let record;
+        (record, bytes) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Some(record)
+    })
+}
+
+/// Encodes the records between two checkpoints. Hashing them is left to [`Self::finish`], which
+/// may run on another thread.
+#[derive(Debug, Default)]
+pub struct ChunkBuilder {
+    full_chunks: Vec<Vec<u8>>,
+    current_chunk: Vec<u8>,
+}
+
+impl ChunkBuilder {
+    /// Adds the next record.
+    pub fn push_record(&mut self, record: HistoryRecord<&Request, &Outcome>) {
+        let length = get_encoded_length(&record);
+        let chunk = &mut self.current_chunk;
+        if chunk.len() + LENGTH_BYTES + length > SYNC_CHUNK_BYTES && !chunk.is_empty() {
+            self.full_chunks.push(std::mem::replace(chunk, Vec::with_capacity(SYNC_CHUNK_BYTES)));
+        }
+        append_encoded(chunk, &(length as u32));
+        append_encoded(chunk, &record);
+    }
+
+    /// Returns the chunks of the records, which follow `base`, and the position after them.
+    pub fn finish(self, base: HistoryPosition) -> (Vec<HistoryChunk>, HistoryPosition) {
+        let mut end = base;
+        let parts = self.full_chunks.into_iter().chain([self.current_chunk]);
+        let chunks = parts.filter(|records| !records.is_empty()).map(|records| {
+            let chunk = HistoryChunk::from_records(end, records.into());
+            chunk.inspect(|chunk| end = chunk.range.end).expect("an encoded record is decodable")
+        });
+        (chunks.collect(), end)
+    }
+}
+
+/// A manifest with the certificate that is claimed for it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointHeader {
+    pub certificate: Certificate,
+    pub manifest: Manifest,
+}
+
+impl CheckpointHeader {
+    /// Returns everything of `checkpoint` but its tables.
+    pub fn from_checkpoint(checkpoint: &StableCheckpoint) -> Self {
+        let certificate = Certificate::clone(&checkpoint.certificate);
+        Self { certificate, manifest: checkpoint.snapshot.manifest().clone() }
+    }
+
+    /// Adds the tables, if they match the manifest.
+    pub fn into_checkpoint(
+        self,
+        partitions: Vec<Bytes>,
+    ) -> Result<StableCheckpoint, SnapshotError> {
+        let snapshot = Arc::new(Snapshot::from_parts(self.manifest, partitions)?);
+        Ok(StableCheckpoint { snapshot, certificate: Arc::new(self.certificate) })
+    }
+
+    /// The members at the checkpoint.
+    pub fn membership(&self) -> &Membership {
+        &self.manifest.control.membership
+    }
+
+    /// The last request that the checkpoint covers.
+    pub fn sequence(&self) -> Sequence {
+        self.manifest.position.sequence
+    }
+}
+
+/// What a history store keeps.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryItem {
+    Chunk(HistoryChunk),
+    /// Proves the running hash at an earlier checkpoint to an archiver.
+    Checkpoint(Box<CheckpointHeader>),
+    /// An archiver has the records up to this one. `None` means that there is no archiver anymore.
+    Archived(Option<Sequence>),
+}
+
+impl HistoryItem {
+    /// Returns what an index keeps of the item.
+    pub fn summarize(&self) -> HistorySummary {
+        match self {
+            Self::Chunk(chunk) => HistorySummary::Chunk(chunk.range),
+            Self::Checkpoint(header) => HistorySummary::Checkpoint(header.sequence()),
+            Self::Archived(sequence) => HistorySummary::Archived(*sequence),
+        }
+    }
+}
+
+/// A [`HistoryItem`] without its contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistorySummary {
+    Chunk(ChunkRange),
+    Checkpoint(Sequence),
+    Archived(Option<Sequence>),
+}
+
+/// Where a store has an item. Space is freed a segment at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct HistoryLocation {
+    pub segment: u32,
+    pub offset: u32,
+    pub byte_count: u32,
+}
+
+/// A durable item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryEntry {
+    pub summary: HistorySummary,
+    pub location: HistoryLocation,
+}
+
+/// One change to a history store: remove the segments, append the items, and sync.
+#[derive(Debug, Default)]
+pub struct HistoryWrite {
+    pub removed_segments: Vec<u32>,
+    pub items: Vec<HistoryItem>,
+    /// Older chunks from peers. They expire before `items`, so they get segments of their own.
+    pub fetched_items: Vec<HistoryItem>,
+    /// A segment takes no more items once it has this many bytes.
+    pub segment_bytes: u32,
+}
+
+impl HistoryWrite {
+    /// Returns about how many bytes the write adds to the disk.
+    pub fn get_byte_count(&self) -> usize {
+        self.items.iter().chain(&self.fetched_items).map(get_encoded_length).sum()
+    }
+}
+
+/// The result of a [`HistoryWrite`].
+#[derive(Debug)]
+pub struct HistoryWritten {
+    /// One per item.
+    pub entries: Vec<HistoryEntry>,
+    /// The space that is left on the store's file system.
+    pub free_bytes: u64,
+}

@@ -169,7 +169,8 @@ impl Cluster {
         self.oracle.record_block(&block, payload.requests);
         for &voter in voters {
             self.nodes[voter].disks.block_heights.insert(block.height);
-            let delay = self.draw_delay(2 * self.conditions.max_message_delay);
+            let delay = 3 * self.options.hardware.one_way_delay
+                + self.draw_delay(2 * self.conditions.max_message_delay);
             self.schedule_on_node(voter, delay, NodeEvent::DeliverBlocks);
         }
         self.agreement.last_block_at = self.now();

@@ -1,12 +1,13 @@
 //! The event loop, and what a test can observe.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use selex_types::{
     Block, Membership, ObjectId, ObjectVersion, Placement, PublicKey, Query, QueryResponse,
-    ReplicaId, ReplicaSet, ReplicaStatus, Snapshot, Timestamp,
+    ReplicaId, ReplicaSet, ReplicaStatus, Snapshot, Timestamp, WorkerAddress,
 };
 
 use crate::agreement::Agreement;
@@ -16,6 +17,7 @@ use crate::network::Conditions;
 use crate::node::{Node, NodeEvent, NodeId, ProcessId};
 use crate::oracle::Oracle;
 use crate::queue::EventQueue;
+use crate::resources::{DiskSpeed, Usage};
 
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 /// How often [`Cluster::run_until`] evaluates its condition.
@@ -36,7 +38,12 @@ pub struct Cluster {
     pub(crate) options: Options,
     pub(crate) random: SmallRng,
     pub(crate) queue: EventQueue<Event>,
+    pub(crate) started_at: Timestamp,
     pub(crate) conditions: Conditions,
+    /// The disks and links that differ from [`Options::hardware`].
+    pub(crate) disk_speeds: BTreeMap<WorkerAddress, DiskSpeed>,
+    pub(crate) link_speeds: BTreeMap<ReplicaId, u64>,
+    pub(crate) usage: Usage,
     /// The node of each slot. `nodes` also has twins and former members.
     pub(crate) members: Vec<NodeId>,
     pub(crate) nodes: Vec<Node>,
@@ -59,7 +66,11 @@ impl Cluster {
         let mut cluster = Self {
             random: SmallRng::seed_from_u64(options.seed),
             queue: EventQueue::new(START_TIME),
+            started_at: START_TIME,
             conditions: Conditions::default(),
+            disk_speeds: BTreeMap::new(),
+            link_speeds: BTreeMap::new(),
+            usage: Usage::default(),
             members: (0..options.replica_count()).collect(),
             nodes: Vec::new(),
             replacement: None,
@@ -73,7 +84,8 @@ impl Cluster {
         };
         for replica in cluster.get_replicas().iter() {
             let node = cluster.add_node(replica, replica.index(), control.membership.clone());
-            cluster.nodes[node].load_genesis(&genesis, &cluster.placement);
+            let is_cached = cluster.options.hardware.is_page_cache_warm;
+            cluster.nodes[node].load_genesis(&genesis, &cluster.placement, is_cached);
             cluster.start_node(node);
         }
         cluster.schedule_event(Duration::ZERO, Event::AgreementRound);

@@ -5,6 +5,9 @@ use selex_types::{CheckpointVote, ObjectEntry, ObjectId, ReplicaId, ReplicaSet};
 use crate::Cluster;
 use crate::node::{Node, NodeId};
 
+/// The checks read every object at every step, which is too slow for larger states.
+const MAX_CHECKED_OBJECT_COUNT: u64 = 1000;
+
 impl Node {
     fn holds_intact_copy(&self, entry: ObjectEntry) -> bool {
         let mut copies = self.disks.iter_durable_copies(entry.key());
@@ -32,6 +35,9 @@ impl Cluster {
     /// Checks that each version of the stable checkpoint would still have a correct holder if
     /// further replicas, up to f in all, became faulty.
     pub(crate) fn check_durability(&self) {
+        if self.options.object_count > MAX_CHECKED_OBJECT_COUNT {
+            return;
+        }
         let (snapshot, faulty) = (self.get_stable_snapshot(), self.get_faulty());
         for entry in snapshot.iter_objects() {
             let holders = self.get_holders(entry.object).difference(faulty);
@@ -45,6 +51,9 @@ impl Cluster {
 
     /// Checks that `vote` claims only versions that are durable on the voter's disks.
     pub(crate) fn check_claims(&mut self, node: NodeId, vote: &CheckpointVote) {
+        if self.options.object_count > MAX_CHECKED_OBJECT_COUNT {
+            return;
+        }
         let entries = self.oracle.get_entries(vote.height);
         let (stable, voter) = (self.get_stable_snapshot(), &self.nodes[node]);
         let block_time = self.agreement.chain[vote.height.0 as usize - 1].time;

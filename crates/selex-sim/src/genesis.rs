@@ -1,12 +1,23 @@
 //! The shape of a simulated cluster, and its initial state.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use selex_types::limits::PAGE_BYTES;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
     ClientId, ClientProfile, ClientRecord, ClusterId, ControlState, Digest, ExecutionMode, Height,
     Member, Membership, Object, ObjectEntry, ObjectId, Parameters, SecretKey, Sequence, Snapshot,
     StableCheckpoint,
 };
+
+use crate::Hardware;
+
+/// The last page of an object of realistic size. Writes change only that page.
+pub(crate) const TAIL_BYTES: usize = 40;
+/// The spread of the logarithm of realistic sizes.
+const SIZE_SIGMA: f64 = 0.8;
 
 pub(crate) const CLUSTER: ClusterId = ClusterId([1; 16]);
 pub const ADMINISTRATOR: ClientId = ClientId(0);
@@ -19,6 +30,8 @@ pub struct Options {
     pub execution: ExecutionMode,
     /// The initial objects are [`SHARED_OBJECT`] and those from 0 to `object_count - 1`.
     pub object_count: u64,
+    /// Gives the objects log-normal sizes, in place of mostly tiny ones. They share their pages.
+    pub mean_object_bytes: Option<usize>,
     pub bucket_count: u16,
     pub checkpoint_interval_ms: u32,
     /// Workers per replica.
@@ -32,6 +45,7 @@ pub struct Options {
     pub client_weights: Vec<u16>,
     /// The most that a replica's clock is ahead.
     pub max_clock_skew_ms: u64,
+    pub hardware: Hardware,
 }
 
 impl Options {
@@ -41,6 +55,7 @@ impl Options {
             max_faults,
             execution: ExecutionMode::Selective,
             object_count: 40,
+            mean_object_bytes: None,
             bucket_count: 11,
             checkpoint_interval_ms: 1000,
             worker_count: 1,
@@ -49,6 +64,7 @@ impl Options {
             queue_length: 2000,
             client_weights: vec![1; 4],
             max_clock_skew_ms: 0,
+            hardware: Hardware::UNLIMITED,
         }
     }
 
@@ -65,7 +81,10 @@ pub(crate) struct Genesis {
 impl Genesis {
     pub fn new(options: &Options) -> Self {
         let ids = (0..options.object_count).map(ObjectId).chain([SHARED_OBJECT]);
-        let objects: Vec<_> = ids.map(|id| (id, create_object(id))).collect();
+        let objects: Vec<_> = match options.mean_object_bytes {
+            Some(mean_bytes) => ids.zip(iter_sized_objects(mean_bytes)).collect(),
+            None => ids.map(|id| (id, create_object(id))).collect(),
+        };
         let entries = objects.iter().map(|(id, object)| ObjectEntry {
             object: *id,
             version: Sequence(0),
@@ -93,6 +112,21 @@ fn create_object(id: ObjectId) -> Object {
     let byte_count = if id.0 % 8 == 7 { 2 * PAGE_BYTES + 104 } else { 64 };
     let bytes = id.0.to_le_bytes().repeat(byte_count / 8);
     Object::from_bytes(bytes.into()).expect("the object is within the size limit")
+}
+
+/// Objects of one size are one value, so that gigabytes of them take little memory or time.
+fn iter_sized_objects(mean_bytes: usize) -> impl Iterator<Item = Object> {
+    let zeros = Bytes::from(vec![0; MAX_OBJECT_BYTES]);
+    let (mut random, mut objects) = (SmallRng::seed_from_u64(0), BTreeMap::new());
+    std::iter::repeat_with(move || {
+        // The sum of twelve uniform numbers is nearly normal, with variance 1.
+        let normal = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+        let factor = (SIZE_SIGMA * normal - SIZE_SIGMA * SIZE_SIGMA / 2.0).exp();
+        let byte_count = ((factor * mean_bytes as f64) as usize).min(MAX_OBJECT_BYTES - 1);
+        let byte_count = byte_count / PAGE_BYTES * PAGE_BYTES + TAIL_BYTES;
+        let create = || Object::from_bytes(zeros.slice(..byte_count)).expect("the size is valid");
+        objects.entry(byte_count).or_insert_with(create).clone()
+    })
 }
 
 pub fn create_client_key(client: ClientId) -> SecretKey {

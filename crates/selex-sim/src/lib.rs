@@ -4,6 +4,7 @@
 //! surrounds them: the clock, the network, disks, execution threads, agreement and clients. An
 //! oracle checks safety at every step and panics on a violation. [`run_seed`] draws a cluster, a
 //! workload and faults from a seed, and checks liveness once the faults have healed.
+//! [`Cluster::run_load`] measures throughput and latency on [`Hardware`] of limited speed.
 
 mod agreement;
 pub mod byzantine;
@@ -13,6 +14,7 @@ mod durability;
 mod faults;
 mod genesis;
 mod liveness;
+mod load;
 mod network;
 mod node;
 mod oracle;
@@ -20,6 +22,7 @@ mod queue;
 mod random_faults;
 mod random_run;
 mod replacement;
+mod resources;
 mod service;
 mod workload;
 
@@ -27,6 +30,8 @@ pub use client::{RequestHandle, Submission};
 pub use cluster::Cluster;
 pub use faults::{Damage, DataLoss};
 pub use genesis::{ADMINISTRATOR, Options, SHARED_OBJECT, create_client_key, create_profile};
+pub use load::{Load, LoadReport};
 pub use network::Conditions;
 pub use random_run::{RunSummary, run_seed};
+pub use resources::{DiskSpeed, Hardware};
 pub use service::{Ending, Operation};

@@ -5,15 +5,17 @@ use std::time::Duration;
 use rand::Rng;
 use selex_faults::Delivery;
 use selex_protocol::coordinator::{ConnectionId, Input, TICK_INTERVAL};
-use selex_protocol::worker::{self, Peer};
+use selex_protocol::worker::Peer;
 use selex_types::{
     FetchMessage, PeerMessage, ReplicaId, ServerMessage, SyncResponse, WorkerAddress, WorkerId,
+    get_encoded_length,
 };
 
 use crate::Cluster;
 use crate::client::ClientEvent;
 use crate::cluster::Event;
 use crate::node::{NodeEvent, NodeId, WorkerStep};
+use crate::resources::{compute_transfer_time, get_message_bytes};
 
 /// The quality of all links and disks.
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +55,9 @@ impl Cluster {
             self.conditions;
         let probabilities = [1.0 - loss_probability, duplication_probability];
         let arrivals = probabilities.map(|probability| {
-            self.random.random_bool(probability).then(|| self.draw_delay(max_message_delay))
+            self.random
+                .random_bool(probability)
+                .then(|| self.options.hardware.one_way_delay + self.draw_delay(max_message_delay))
         });
         arrivals.into_iter().flatten()
     }
@@ -77,6 +81,7 @@ impl Cluster {
         }
         let sender = self.nodes[node].replica;
         for target in self.find_linked_nodes(node, recipient) {
+            let delay = delay + self.transmit_peer_message(node, target, &message);
             for arrival in self.draw_arrivals() {
                 let input = Input::Peer { sender, message: message.clone() };
                 self.schedule_on_node(target, delay + arrival, NodeEvent::Input(input));
@@ -118,13 +123,31 @@ impl Cluster {
             (delivery, self.find_linked_nodes(node, recipient.replica))
         };
         let Some(Delivery { message, delay }) = delivery else { return };
+        let delay = delay + self.transmit_bytes(node, worker, get_message_bytes(&message));
         for target in targets {
             for arrival in self.draw_arrivals() {
                 let (sender, message) = (Peer::Worker(sender), message.clone());
-                let step = WorkerStep::Input(worker::Input::Message { sender, message });
+                let step = WorkerStep::Arrival(sender, message);
                 self.schedule_on_worker(target, recipient.worker, delay + arrival, step);
             }
         }
+    }
+
+    /// Returns the time that `message` waits for the slower of the two coordinators' interfaces.
+    fn transmit_peer_message(
+        &mut self,
+        sender: NodeId,
+        recipient: NodeId,
+        message: &PeerMessage,
+    ) -> Duration {
+        let (now, speeds) = (self.now(), [sender, recipient].map(|node| self.get_link_speed(node)));
+        let (queue, speed) = if speeds[0] <= speeds[1] {
+            (&mut self.nodes[sender].outbound, speeds[0])
+        } else {
+            (&mut self.nodes[recipient].inbound, speeds[1])
+        };
+        let duration = compute_transfer_time(get_encoded_length(message) as u64, speed);
+        queue.enqueue_work(now, duration).duration_since(now)
     }
 
     fn find_linked_nodes(&self, sender: NodeId, replica: ReplicaId) -> Vec<NodeId> {

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{Context, ObjectView, Service};
+use selex_types::limits::PAGE_BYTES;
 use selex_types::{Access, AccessMode, Digest, ObjectId, Plan, decode};
+
+use crate::genesis::TAIL_BYTES;
 
 /// The payload of a request, apart from a number that makes it unique.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -70,7 +73,12 @@ impl Service for DigestService {
                 let byte_count = operation.resize_to.map_or(object.len(), |size| size as usize);
                 object.resize(byte_count.max(digest.len()));
                 let offset = usize::from(u16::from_le_bytes([digest[0], digest[1]]));
-                object.write_at(offset % (object.len() - digest.len() + 1), &digest);
+                let last_offset = object.len() - digest.len();
+                let has_tail = object.len() % PAGE_BYTES == TAIL_BYTES;
+                object.write_at(
+                    if has_tail { last_offset } else { offset % (last_offset + 1) },
+                    &digest,
+                );
             }
         }
         match operation.ending {

@@ -41,7 +41,7 @@ impl Cluster {
             workers: BTreeMap::new(),
             paused_events: None,
             is_saving: false,
-            link_time: Timestamp(0),
+            link_times: BTreeMap::new(),
         });
         let workers: Vec<_> = state.disks.stores.keys().copied().collect();
         workers.into_iter().for_each(|worker| self.start_worker(node, worker));

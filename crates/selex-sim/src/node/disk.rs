@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use selex_protocol::worker::{LoadResult, StoreOperation, StoreResult};
 use selex_types::{
-    Digest, Height, Membership, Object, ObjectId, ObjectVersion, PublicKey, Sequence,
-    StableCheckpoint, WorkerId, WorkerInfo, get_bucket,
+    BucketId, Digest, Height, Membership, Object, ObjectId, ObjectVersion, Page, PublicKey,
+    Sequence, StableCheckpoint, WorkerId, WorkerInfo, get_bucket,
 };
 
 use crate::Damage;
+use crate::resources::get_page_bytes;
 
 #[derive(Clone)]
 pub(crate) struct Disks {
@@ -41,7 +42,8 @@ impl Disks {
         self.next_worker.0 += 1;
         let (key, address) = (PublicKey([id.0 as u8; 32]), format!("worker{id}:1"));
         let info = WorkerInfo { id, key, address, thread_count };
-        self.stores.insert(id, ObjectStore { info, versions: BTreeMap::new() });
+        let (versions, unsynced, buckets, uncached) = Default::default();
+        self.stores.insert(id, ObjectStore { info, versions, unsynced, buckets, uncached });
         id
     }
 
@@ -67,6 +69,12 @@ impl Disks {
 pub(crate) struct ObjectStore {
     pub info: WorkerInfo,
     pub versions: BTreeMap<ObjectVersion, StoredVersion>,
+    /// The versions that were written since the last sync.
+    unsynced: Vec<ObjectVersion>,
+    /// Every bucket that has ever had a version here.
+    buckets: BTreeSet<BucketId>,
+    /// The objects that are not in the page cache.
+    uncached: BTreeSet<ObjectId>,
 }
 
 #[derive(Clone)]
@@ -77,9 +85,50 @@ pub(crate) struct StoredVersion {
 }
 
 impl ObjectStore {
-    pub fn insert_initial_object(&mut self, id: ObjectId, object: Object) {
+    pub fn insert_initial_object(
+        &mut self,
+        id: ObjectId,
+        bucket: BucketId,
+        object: Object,
+        is_cached: bool,
+    ) {
+        self.buckets.insert(bucket);
+        self.uncached.extend((!is_cached).then_some(id));
         let stored = StoredVersion { object, is_synced: true, damage: None };
         self.versions.insert(ObjectVersion { object: id, version: Sequence(0) }, stored);
+    }
+
+    /// Reads the version that a load of `key` finds into the page cache. Returns its size, and
+    /// whether it was there already.
+    pub fn cache_version(&mut self, key: ObjectVersion) -> (u64, bool) {
+        let newest = self.iter_versions_through(key).next_back();
+        let byte_count = get_page_bytes(newest.map_or(0, |stored| stored.object.pages().len()));
+        (byte_count, !self.uncached.remove(&key.object))
+    }
+
+    /// Returns the size of the pages that `operation` writes because no stored version has them.
+    pub fn count_new_bytes(&self, operation: &StoreOperation) -> u64 {
+        let StoreOperation::Write(versions) = operation else { return 0 };
+        let count_new_pages = |(key, object): &(ObjectVersion, Object)| {
+            let stored =
+                self.iter_versions_through(ObjectVersion { version: Sequence(u64::MAX), ..*key });
+            let pages = object.pages().iter().enumerate();
+            let is_new = |(index, page): &(usize, &Page)| {
+                let mut others =
+                    stored.clone().filter_map(|other| other.object.pages().get(*index));
+                !others.any(|other| other.digest() == page.digest())
+            };
+            pages.filter(is_new).count()
+        };
+        get_page_bytes(versions.iter().map(count_new_pages).sum())
+    }
+
+    fn iter_versions_through(
+        &self,
+        key: ObjectVersion,
+    ) -> impl DoubleEndedIterator<Item = &StoredVersion> + Clone {
+        let oldest = ObjectVersion { version: Sequence(0), ..key };
+        self.versions.range(oldest..=key).map(|(_, stored)| stored)
     }
 
     pub fn load_version(&mut self, key: ObjectVersion) -> LoadResult {
@@ -114,13 +163,17 @@ impl ObjectStore {
             StoreOperation::Write(versions) => {
                 for (key, object) in versions {
                     if !self.has_version(key, object.digest()) {
+                        self.unsynced.push(key);
+                        self.buckets.insert(get_bucket(key.object, bucket_count));
                         self.versions
                             .insert(key, StoredVersion { object, is_synced: false, damage: None });
                     }
                 }
             }
             StoreOperation::Sync => {
-                self.versions.values_mut().for_each(|stored| stored.is_synced = true);
+                for key in self.unsynced.drain(..) {
+                    self.versions.entry(key).and_modify(|stored| stored.is_synced = true);
+                }
             }
             StoreOperation::Prune(keys) => {
                 for key in keys {
@@ -128,6 +181,7 @@ impl ObjectStore {
                     self.versions.extract_if(oldest..key, |_, _| true).for_each(drop);
                 }
             }
+            StoreOperation::Release { bucket, .. } if !self.buckets.contains(&bucket) => {}
             StoreOperation::Release { bucket, sequence } => self.versions.retain(|key, _| {
                 key.version > sequence || get_bucket(key.object, bucket_count) != bucket
             }),

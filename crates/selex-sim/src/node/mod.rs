@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod disk;
+mod machine;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use crate::agreement::Participant;
 use crate::byzantine::Behavior;
 use crate::cluster::Event;
 use crate::genesis::{Genesis, create_node_key};
+use crate::resources::WorkQueue;
 
 /// An index into [`Cluster::nodes`].
 pub(crate) type NodeId = usize;
@@ -61,6 +63,9 @@ pub(crate) struct Node {
     /// When the scrubber last removed each damaged version.
     pub scrubbed_at: BTreeMap<ObjectVersion, Timestamp>,
     pub disks: Disks,
+    /// The coordinator's network interface.
+    pub outbound: WorkQueue,
+    pub inbound: WorkQueue,
     /// What a rollback restores.
     pub backup: Option<Disks>,
     pub process: Option<Process>,
@@ -75,8 +80,8 @@ pub(crate) struct Process {
     /// The events that wait for the end of a pause.
     pub paused_events: Option<Vec<NodeEvent>>,
     is_saving: bool,
-    /// When the latest message on any link between the coordinator and a worker arrives.
-    link_time: Timestamp,
+    /// When the latest message on the link between the coordinator and each worker arrives.
+    link_times: BTreeMap<WorkerId, Timestamp>,
 }
 
 impl Node {
@@ -105,14 +110,17 @@ impl Node {
         other.is_member_of(&self.disks.membership)
     }
 
-    pub fn load_genesis(&mut self, genesis: &Genesis, placement: &Placement) {
+    pub fn load_genesis(&mut self, genesis: &Genesis, placement: &Placement, is_cached: bool) {
         self.disks.checkpoint = Some(genesis.checkpoint.clone());
         let workers: Vec<_> = self.disks.stores.values().map(|store| store.info.clone()).collect();
+        let find_owner =
+            |bucket| find_bucket_owner(bucket, &workers).expect("the node has a worker");
+        let owners: Vec<WorkerId> = placement.iter_buckets().map(find_owner).collect();
         for (id, object) in &genesis.objects {
             let bucket = placement.get_bucket(*id);
             if placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(self.replica) {
-                let owner = find_bucket_owner(bucket, &workers).expect("the node has a worker");
-                self.disks.get_store(owner).insert_initial_object(*id, object.clone());
+                let store = self.disks.get_store(owners[bucket.index()]);
+                store.insert_initial_object(*id, bucket, object.clone(), is_cached);
             }
         }
     }
@@ -168,6 +176,8 @@ impl Cluster {
             destroyed_at: None,
             scrubbed_at: BTreeMap::new(),
             disks,
+            outbound: WorkQueue::default(),
+            inbound: WorkQueue::default(),
             backup: None,
             process: None,
         });
@@ -222,11 +232,10 @@ impl Cluster {
 
 impl NodeEvent {
     fn is_from_network(&self) -> bool {
-        use selex_protocol::worker::Input::Message;
         matches!(
             self,
             Self::Input(Input::Peer { .. } | Input::Submit(_) | Input::Poll { .. })
-                | Self::Worker { step: WorkerStep::Input(Message { .. }), .. }
+                | Self::Worker { step: WorkerStep::Arrival(..), .. }
         )
     }
 }

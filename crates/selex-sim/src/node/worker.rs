@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use rand::Rng;
 use selex_protocol::coordinator;
-use selex_protocol::worker::{
-    Action, Execution, Input, LoadId, Peer, StoreOperation, Worker, WorkerConfig,
-};
+use selex_protocol::worker::{Action, Execution, Input, LoadId, Peer, Worker, WorkerConfig};
 use selex_types::{
     FetchMessage, ObjectVersion, Timestamp, WorkerAddress, WorkerCommand, WorkerCounters,
     WorkerEvent, WorkerId,
 };
 
+use super::machine::Machine;
 use super::{NodeEvent, NodeId, ProcessId};
 use crate::Cluster;
+use crate::resources::get_message_bytes;
 use crate::service::DigestService;
 
 const MAX_LINK_DELAY: Duration = Duration::from_micros(300);
@@ -25,20 +25,19 @@ const SCRUB_PROBABILITY: f64 = 0.01;
 pub(crate) enum WorkerStep {
     Join,
     Input(Input),
+    /// A message has reached the worker's network interface.
+    Arrival(Peer, FetchMessage),
     Timeout,
     FinishExecution(Execution),
     FinishLoad(LoadId, ObjectVersion),
-    FinishStoreOperation(StoreOperation),
+    ContinueStoreOperation,
 }
 
 pub(crate) struct WorkerProcess {
     id: ProcessId,
     worker: Worker,
     has_joined: bool,
-    /// When each execution thread has finished its queue.
-    thread_times: Vec<Timestamp>,
-    /// When the last queued store operation finishes.
-    store_time: Timestamp,
+    pub(super) machine: Machine,
     /// The earliest scheduled [`WorkerStep::Timeout`], on the node's clock.
     timeout: Option<Timestamp>,
     /// The version that each unanswered fetch request names.
@@ -64,27 +63,26 @@ impl Cluster {
             id: self.create_process_id(),
             worker: Worker::new(config),
             has_joined: false,
-            thread_times: vec![Timestamp(0); thread_count],
-            store_time: Timestamp(0),
+            machine: Machine::new(thread_count),
             timeout: None,
             fetch_keys: BTreeMap::new(),
         };
         self.get_process(node).workers.insert(worker, process);
-        let delay = self.draw_link_delay(node);
+        let delay = self.draw_link_delay(node, worker);
         self.schedule_on_worker(node, worker, delay, WorkerStep::Join);
     }
 
     pub(crate) fn stop_worker(&mut self, node: NodeId, worker: WorkerId) {
         if self.get_process(node).workers.remove(&worker).is_some_and(|process| process.has_joined)
         {
-            self.send_to_coordinator(node, coordinator::Input::WorkerLeft(worker));
+            self.send_to_coordinator(node, worker, coordinator::Input::WorkerLeft(worker));
         }
     }
 
     pub(super) fn send_command(&mut self, node: NodeId, worker: WorkerId, command: WorkerCommand) {
         // A command for an earlier process of the worker must not reach its successor.
         if self.find_worker(node, worker).is_some_and(|process| process.has_joined) {
-            let delay = self.draw_link_delay(node);
+            let delay = self.draw_link_delay(node, worker);
             self.schedule_on_worker(
                 node,
                 worker,
@@ -170,16 +168,31 @@ impl Cluster {
                 self.record_worker_input(node, worker, &input);
                 input
             }
+            WorkerStep::Arrival(sender, message) => {
+                let byte_count = get_message_bytes(&message);
+                self.usage.fetched_bytes += byte_count;
+                let delay = self.receive_bytes(node, worker, byte_count);
+                let step = WorkerStep::Input(Input::Message { sender, message });
+                self.schedule_on_worker(node, worker, delay, step);
+                return None;
+            }
             WorkerStep::FinishExecution(execution) => {
+                let is_shared =
+                    execution.task().plan.iter_writes().any(|object| object.is_shared());
+                self.usage.execution_count += u64::from(!is_shared);
                 let cpu_us = execution.task().plan.cost_us;
                 Input::Executed { output: execution.run(&DigestService), cpu_us }
             }
             WorkerStep::FinishLoad(id, key) => {
                 Input::Loaded { id, result: store.load_version(key) }
             }
-            WorkerStep::FinishStoreOperation(operation) => {
+            WorkerStep::ContinueStoreOperation => {
+                let operation = self.continue_store_operation(node, worker)?;
                 tracing::trace!(?operation);
-                Input::Stored(store.run_operation(operation, self.options.bucket_count))
+                let store = self.nodes[node].disks.get_store(worker);
+                let result = store.run_operation(operation, self.options.bucket_count);
+                self.start_store_operation(node, worker);
+                Input::Stored(result)
             }
         })
     }
@@ -212,6 +225,7 @@ impl Cluster {
                 }
                 self.send_to_coordinator(
                     node,
+                    worker,
                     coordinator::Input::WorkerEvents(vec![(worker, event)]),
                 );
             }
@@ -228,9 +242,8 @@ impl Cluster {
                 let behaviors = self.nodes[node].behaviors.iter();
                 let factor: u32 = behaviors.map(|behavior| behavior.get_slowdown()).product();
                 let duration = factor * Duration::from_micros(execution.task().plan.cost_us.into());
-                let threads = self.get_worker(node, worker).thread_times.iter_mut();
-                let delay =
-                    enqueue_work(threads.min().expect("a worker has a thread"), now, duration);
+                let end = self.get_machine(node, worker).enqueue_execution(now, duration);
+                let delay = end.duration_since(now);
                 self.schedule_on_worker(
                     node,
                     worker,
@@ -238,31 +251,23 @@ impl Cluster {
                     WorkerStep::FinishExecution(execution),
                 );
             }
-            Action::Load { id, key, .. } => {
-                let delay = self.draw_delay(self.conditions.max_disk_delay / 4);
-                self.schedule_on_worker(node, worker, delay, WorkerStep::FinishLoad(id, key));
-            }
-            Action::Store(operation) => {
-                let divisor = if matches!(operation, StoreOperation::Sync) { 1 } else { 20 };
-                let duration = self.draw_delay(self.conditions.max_disk_delay / divisor);
-                let delay =
-                    enqueue_work(&mut self.get_worker(node, worker).store_time, now, duration);
-                let step = WorkerStep::FinishStoreOperation(operation);
-                self.schedule_on_worker(node, worker, delay, step);
-            }
+            Action::Load { id, key, .. } => self.start_load(node, worker, id, key),
+            Action::Store(operation) => self.queue_store_operation(node, worker, operation),
         }
     }
 
-    fn send_to_coordinator(&mut self, node: NodeId, input: coordinator::Input) {
-        let delay = self.draw_link_delay(node);
+    fn send_to_coordinator(&mut self, node: NodeId, worker: WorkerId, input: coordinator::Input) {
+        let delay = self.draw_link_delay(node, worker);
         self.schedule_on_node(node, delay, NodeEvent::Input(input));
     }
 
-    /// Returns a delay that keeps the messages between a coordinator and its workers in order.
-    fn draw_link_delay(&mut self, node: NodeId) -> Duration {
+    /// Returns a delay that keeps the messages between a coordinator and a worker in order.
+    fn draw_link_delay(&mut self, node: NodeId, worker: WorkerId) -> Duration {
         let now = self.now();
-        let arrival = now + self.draw_delay(MAX_LINK_DELAY);
-        let link_time = &mut self.get_process(node).link_time;
+        let (hardware, replica) = (self.options.hardware, self.nodes[node].replica);
+        let departure = hardware.skip_stall(WorkerAddress { replica, worker }, now);
+        let arrival = departure + hardware.one_way_delay + self.draw_delay(MAX_LINK_DELAY);
+        let link_time = self.get_process(node).link_times.entry(worker).or_default();
         *link_time = arrival.max(*link_time);
         link_time.duration_since(now)
     }
@@ -271,14 +276,7 @@ impl Cluster {
         self.nodes[node].process.as_mut()?.workers.get_mut(&worker)
     }
 
-    fn get_worker(&mut self, node: NodeId, worker: WorkerId) -> &mut WorkerProcess {
+    pub(super) fn get_worker(&mut self, node: NodeId, worker: WorkerId) -> &mut WorkerProcess {
         self.find_worker(node, worker).expect("the worker is running")
     }
-}
-
-/// Queues work of `duration` on a resource that is busy until `free_time`. Returns the delay until
-/// the work finishes.
-fn enqueue_work(free_time: &mut Timestamp, now: Timestamp, duration: Duration) -> Duration {
-    *free_time = now.max(*free_time) + duration;
-    free_time.duration_since(now)
 }

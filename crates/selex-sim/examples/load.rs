@@ -1,0 +1,119 @@
+//! Runs one load scenario in the simulator, and prints its figures period by period.
+//!
+//! ```sh
+//! cargo run --release -p selex-sim --example load -- slice --rate 5000 --fault three-down
+//! ```
+
+use std::time::Duration;
+
+use clap::{Parser, ValueEnum};
+use selex_faults::Faults;
+use selex_sim::{Cluster, DataLoss, DiskSpeed, Load, Options};
+use selex_types::{ReplicaId, WorkerId};
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Shape {
+    Slice,
+    OneMachine,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Fault {
+    ThreeDown,
+    /// One replica is down, and two return wrong results.
+    ThreeFaulty,
+    /// The benchmark's `slow_disk` on every worker.
+    SlowDisks,
+    /// One worker's disk has 10 MiB/s.
+    OneSlowDisk,
+    /// One replica restarts with empty disks.
+    Wipe,
+}
+
+#[derive(Parser)]
+struct Arguments {
+    shape: Shape,
+    /// Divides the slice and its rates, to run sooner. The printed figures are the divided ones.
+    #[arg(long, default_value_t = 4)]
+    divisor: u16,
+    /// Offered requests per second.
+    #[arg(long)]
+    rate: u32,
+    #[arg(long, default_value_t = 0.6)]
+    zipf_exponent: f64,
+    /// Starts after the first period, and ends before the last two.
+    #[arg(long)]
+    fault: Vec<Fault>,
+    /// The bandwidth of every disk. The page caches then start cold.
+    #[arg(long)]
+    cold_disk_mib_s: Option<u64>,
+    #[arg(long, default_value_t = 7)]
+    period_count: u32,
+    #[arg(long, default_value_t = 10)]
+    period_s: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let (mut options, divisor) = match arguments.shape {
+        Shape::Slice => (Options::create_slice(arguments.divisor), arguments.divisor),
+        Shape::OneMachine => (Options::create_one_machine(), 1),
+    };
+    let create_disk = |mib_s: u64| DiskSpeed::new((mib_s << 20) / u64::from(divisor));
+    if let Some(mib_s) = arguments.cold_disk_mib_s {
+        options.hardware.disk = create_disk(mib_s);
+        options.hardware.is_page_cache_warm = false;
+    }
+    let load = Load {
+        zipf_exponent: arguments.zipf_exponent,
+        ..Load::new(arguments.rate / u32::from(divisor))
+    };
+    let mut cluster = Cluster::start(Options { seed: arguments.seed, ..options });
+    for period in 0..arguments.period_count {
+        if period == 1 {
+            for &fault in &arguments.fault {
+                inject_fault(&mut cluster, fault, create_disk(10));
+            }
+        } else if period + 2 == arguments.period_count {
+            cluster.restore_disk_speeds();
+            for replica in cluster.get_replicas().iter() {
+                cluster.make_correct(replica);
+                cluster.resume_replica(replica);
+            }
+        }
+        let report = cluster.run_load(&load, Duration::from_secs(arguments.period_s));
+        let incomplete_count = cluster.sum_statuses(|status| status.incomplete_bucket_count.into());
+        println!("{report}; demoted {:?}; {incomplete_count} incomplete", cluster.get_demoted());
+    }
+}
+
+fn inject_fault(cluster: &mut Cluster, fault: Fault, slow_disk: DiskSpeed) {
+    let [first, second, third] = [2, 5, 8].map(ReplicaId);
+    match fault {
+        Fault::ThreeDown => {
+            for replica in [first, second, third] {
+                cluster.crash_replica(replica, DataLoss::None);
+            }
+        }
+        Fault::ThreeFaulty => {
+            cluster.crash_replica(first, DataLoss::None);
+            for replica in [second, third] {
+                cluster.add_behavior(replica, Faults { wrong_result: true, ..Faults::default() });
+            }
+        }
+        Fault::SlowDisks => {
+            for replica in cluster.get_replicas().iter() {
+                for worker in cluster.get_workers(replica) {
+                    cluster.set_disk_speed(replica, worker, DiskSpeed::SLOW_WRITES);
+                }
+            }
+        }
+        Fault::OneSlowDisk => cluster.set_disk_speed(first, WorkerId(0), slow_disk),
+        Fault::Wipe => {
+            cluster.crash_replica(first, DataLoss::Wipe);
+            cluster.resume_replica(first);
+        }
+    }
+}

@@ -1,7 +1,5 @@
 //! A newtype for each identifier and counter.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +28,7 @@ macro_rules! define_identifiers {
         }
     )*};
 }
+pub(crate) use define_identifiers;
 
 define_identifiers! {
     /// A replica's slot in the membership, from 0 to n - 1.
@@ -53,8 +52,6 @@ define_identifiers! {
     Height(u64);
     /// A version of a service's logic. The version in force is replicated state.
     LogicVersion(u32);
-    /// Microseconds since the Unix epoch.
-    Timestamp(u64);
 }
 
 impl ReplicaId {
@@ -88,26 +85,6 @@ impl Sequence {
 impl Height {
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
-    }
-}
-
-impl Timestamp {
-    /// Reads the system clock. State machines take the time as an argument instead.
-    pub fn now() -> Self {
-        Self(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
-    }
-
-    /// Returns the time since `earlier`, or zero if `earlier` is later.
-    pub fn duration_since(self, earlier: Self) -> Duration {
-        Duration::from_micros(self.0.saturating_sub(earlier.0))
-    }
-}
-
-impl std::ops::Add<Duration> for Timestamp {
-    type Output = Self;
-
-    fn add(self, duration: Duration) -> Self {
-        Self(self.0.saturating_add(duration.as_micros() as u64))
     }
 }
 

@@ -25,6 +25,7 @@ mod request;
 mod snapshot;
 mod sorted_map;
 mod status;
+mod time;
 mod worker_message;
 
 pub use batch_verification::*;
@@ -49,4 +50,5 @@ pub use request::*;
 pub use snapshot::*;
 pub use sorted_map::*;
 pub use status::*;
+pub use time::*;
 pub use worker_message::*;

@@ -78,7 +78,7 @@ class Cluster:
     def start_replicas(self, replicas: Iterable[int]) -> None:
         for replica in replicas:
             arguments = ["--cluster", self.replica_directories[replica], "--replica", replica]
-            arguments += ["--execution-thread-count", 2, "--use-idle-priority", "false"]
+            arguments += ["--execution-thread-count", 2]
             self.start_process(
                 f"replica-{replica}", "replica", *arguments, "--enable-fault-injection"
             )

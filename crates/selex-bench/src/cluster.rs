@@ -149,8 +149,6 @@ impl TemporaryCluster {
         let thread_count = (cores.replica_core_count / self.replica_count / worker_count).max(1);
         for settings in topology.iter_worker_settings() {
             settings.execution_thread_count = Some(thread_count as u16);
-            // On shared cores, other replicas' protocol threads would starve idle-priority threads.
-            settings.use_idle_priority = cores.is_pinned();
             settings.cache_bytes =
                 self.cache_bytes.unwrap_or(settings.cache_bytes) / worker_count as u64;
         }

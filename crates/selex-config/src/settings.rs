@@ -97,8 +97,9 @@ pub struct WorkerSettings {
     pub cache_bytes: u64,
     /// The highest rate at which the worker fetches missing objects in the background.
     pub repair_bytes_per_second: u64,
-    /// Runs execution threads under `SCHED_IDLE`, so that they never delay protocol threads.
-    pub use_idle_priority: bool,
+    /// Runs execution threads at a lower priority, so that protocol threads preempt them.
+    #[serde(alias = "use_idle_priority")]
+    pub use_low_priority: bool,
 }
 
 impl Default for WorkerSettings {
@@ -112,7 +113,7 @@ impl Default for WorkerSettings {
             execution_thread_count: None,
             cache_bytes: 384 << 20,
             repair_bytes_per_second: 200_000_000,
-            use_idle_priority: true,
+            use_low_priority: true,
         }
     }
 }

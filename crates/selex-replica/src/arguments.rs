@@ -57,9 +57,9 @@ pub(crate) struct ProcessArguments {
     /// Memory for object versions that are also on disk
     #[arg(long, env = "SELEX_CACHE_BYTES", value_name = "BYTES")]
     cache_bytes: Option<u64>,
-    /// Whether execution threads run only on cores that nothing else needs
-    #[arg(long, env = "SELEX_USE_IDLE_PRIORITY", value_name = "BOOL")]
-    use_idle_priority: Option<bool>,
+    /// Whether execution threads run at a lower priority than protocol threads
+    #[arg(long, alias = "use-idle-priority", env = "SELEX_USE_LOW_PRIORITY", value_name = "BOOL")]
+    use_low_priority: Option<bool>,
     /// Derive default thread counts from this many cores [default: all that the process may use]
     #[arg(long, env = "SELEX_CORE_COUNT", value_name = "COUNT")]
     core_count: Option<NonZeroU16>,
@@ -97,7 +97,7 @@ impl ProcessArguments {
         override_option(&mut settings.execution_thread_count, &thread_count);
         settings.execution_thread_count.get_or_insert(self.get_core_count());
         settings.cache_bytes = self.cache_bytes.unwrap_or(settings.cache_bytes);
-        settings.use_idle_priority = self.use_idle_priority.unwrap_or(settings.use_idle_priority);
+        settings.use_low_priority = self.use_low_priority.unwrap_or(settings.use_low_priority);
         Ok(settings.check_overrides()?)
     }
 }

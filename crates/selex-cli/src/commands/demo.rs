@@ -69,7 +69,7 @@ fn create_options(report_directory: &Path) -> anyhow::Result<BenchOptions> {
             is_kept: false,
         }),
         report_path: report_directory.join("demo.json"),
-        // Pinned replicas execute at idle priority, where any other busy program starves them.
+        // The demo shares the machine with other programs, and adapts to their load.
         pins_cores: false,
         stall_timeout: STALL_TIMEOUT,
         max_waiting_count: None,

@@ -111,10 +111,6 @@ impl LocalCluster {
             Some(worker) => command.args(["worker", "--worker", &worker.to_string()]),
             None => command.arg("replica"),
         };
-        if self.get_cores(process.replica).is_empty() {
-            // On shared cores, any other busy program would starve execution at idle priority.
-            command.env("SELEX_USE_IDLE_PRIORITY", "false");
-        }
         command
             .arg("--cluster")
             .arg(self.directory.path())

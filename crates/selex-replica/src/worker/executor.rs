@@ -1,6 +1,6 @@
 //! The execution threads.
 //!
-//! Under `SCHED_IDLE` a thread can be preempted anywhere and for long, so the protocol threads must
+//! At its low priority a thread can be preempted anywhere and for long, so the protocol threads must
 //! never wait for one. Results therefore return through wait-free rings and an eventfd, instead of
 //! a channel or a waker, which take locks.
 
@@ -21,7 +21,7 @@ use selex_service::Service;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::affinity::Affinity;
+use super::priority::lower_thread_priority;
 
 /// A thread announces its results late by at most this much estimated work, so that short
 /// executions share a wake-up.
@@ -54,7 +54,7 @@ impl Executor {
     pub fn spawn(
         service: &Arc<dyn Service>,
         thread_count: usize,
-        use_idle_priority: bool,
+        use_low_priority: bool,
     ) -> io::Result<Self> {
         let event = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let shared = Arc::new(Shared {
@@ -69,9 +69,8 @@ impl Executor {
         for index in 0..thread_count {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
             let (shared, service) = (executor.shared.clone(), service.clone());
-            let affinity = Affinity::new(index, thread_count)?.filter(|_| use_idle_priority);
-            let thread = ExecutionThread { index, shared, service, outputs, affinity };
-            let thread = spawn_thread(format!("execute-{index}"), use_idle_priority, move || {
+            let thread = ExecutionThread { index, shared, service, outputs };
+            let thread = spawn_thread(format!("execute-{index}"), use_low_priority, move || {
                 thread.run();
             })?;
             executor.threads.push((thread, consumer));
@@ -119,7 +118,6 @@ struct ExecutionThread {
     shared: Arc<Shared>,
     service: Arc<dyn Service>,
     outputs: rtrb::Producer<(ExecutionOutput, u32)>,
-    affinity: Option<Affinity>,
 }
 
 impl ExecutionThread {
@@ -140,9 +138,6 @@ impl ExecutionThread {
             }
             match job {
                 Some(job) => {
-                    if let Some(affinity) = &mut self.affinity {
-                        affinity.record_cost(cost_us);
-                    }
                     self.run_job(job);
                     deferred_cost_us.get_or_insert(0);
                 }
@@ -183,12 +178,12 @@ impl ExecutionThread {
 
 fn spawn_thread(
     name: String,
-    use_idle_priority: bool,
+    use_low_priority: bool,
     run: impl FnOnce() + Send + 'static,
 ) -> io::Result<Thread> {
     let handle = std::thread::Builder::new().name(name).spawn(move || {
-        if use_idle_priority && let Err(error) = set_idle_priority() {
-            tracing::warn!(%error, "cannot run a thread under SCHED_IDLE");
+        if use_low_priority && let Err(error) = lower_thread_priority() {
+            tracing::warn!(%error, "cannot lower the priority of an execution thread");
         }
         run();
     })?;
@@ -203,14 +198,4 @@ fn get_thread_cpu_time() -> Duration {
 fn register_event(event: Arc<OwnedFd>) -> io::Result<AsyncFd<Arc<OwnedFd>>> {
     // SAFETY: the `Arc` keeps the descriptor open and unchanged for as long as the `AsyncFd` exists.
     Ok(unsafe { AsyncFd::register_with_interest(event, Interest::READABLE) }?)
-}
-
-#[allow(unsafe_code)]
-fn set_idle_priority() -> io::Result<()> {
-    // SAFETY: `sched_param` is plain data, and zero is the only priority of `SCHED_IDLE`. The call
-    // only reads it, and affects only the calling thread.
-    let code = unsafe {
-        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed())
-    };
-    if code == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(code)) }
 }

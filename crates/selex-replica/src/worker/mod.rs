@@ -3,13 +3,13 @@
 //! The state machine and all its links are one task on the ambient Tokio runtime. It talks to its
 //! coordinator through channels, whether that is in this process or behind a connection.
 
-mod affinity;
 mod disk;
 mod executor;
 mod faults;
 mod inbound;
 mod outbound;
 mod prefault;
+mod priority;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -44,7 +44,7 @@ pub struct WorkerOptions {
 pub struct WorkerDriver {
     info: WorkerInfo,
     config: WorkerConfig,
-    use_idle_priority: bool,
+    use_low_priority: bool,
     service: Arc<dyn Service>,
     faults: FaultSwitch,
     endpoint: Endpoint,
@@ -86,7 +86,7 @@ impl WorkerDriver {
                 cache_bytes: settings.cache_bytes,
                 repair_bytes_per_second: settings.repair_bytes_per_second,
             },
-            use_idle_priority: settings.use_idle_priority,
+            use_low_priority: settings.use_low_priority,
             service,
             faults,
             endpoint,

@@ -64,7 +64,7 @@ impl<'a> Session<'a> {
     ) -> anyhow::Result<Self> {
         let faults = FaultInjector::new(driver.faults.clone(), driver.config.address.replica);
         let executor =
-            Executor::spawn(&driver.service, driver.config.thread_count, driver.use_idle_priority);
+            Executor::spawn(&driver.service, driver.config.thread_count, driver.use_low_priority);
         let mut maintenance_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
         maintenance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {

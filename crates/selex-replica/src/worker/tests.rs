@@ -33,8 +33,6 @@ impl TestWorker {
             settings: WorkerSettings {
                 address: "127.0.0.1:0".into(),
                 execution_thread_count: Some(2),
-                // Under `SCHED_IDLE`, other tests could starve the executions.
-                use_idle_priority: false,
                 ..WorkerSettings::default()
             },
             store_directory,

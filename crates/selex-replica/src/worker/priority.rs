@@ -1,0 +1,66 @@
+//! The scheduling priority of execution threads.
+//!
+//! Protocol threads must preempt them, and other programs must not starve them, as they would under
+//! `SCHED_IDLE`. See `journal/replica-threads.md`.
+
+use std::io;
+use std::time::Duration;
+
+/// Gives a thread a third of the weight of one at the process's own priority.
+const NICE_INCREMENT: i32 = 5;
+const MAX_NICE: i32 = 19;
+/// From Linux 6.12, a waking thread preempts one with a longer slice. The default is at most 3 ms.
+const TIME_SLICE: Duration = Duration::from_millis(4);
+
+/// Lowers the priority of the calling thread, which needs no privilege.
+#[allow(unsafe_code)]
+pub fn lower_thread_priority() -> io::Result<()> {
+    let nice = rustix::process::getpriority_process(None)?;
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_BATCH as u32,
+        sched_flags: 0,
+        sched_nice: (nice + NICE_INCREMENT).min(MAX_NICE),
+        sched_priority: 0,
+        sched_runtime: TIME_SLICE.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call reads `size` bytes of `attributes`, and affects only the calling thread.
+    let code = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    if code == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+    use rustix::time::{ClockId, clock_gettime};
+
+    use super::*;
+
+    /// Compares CPU times on one core, so the load of other processes does not matter.
+    #[test]
+    fn execution_thread_gets_a_share_of_a_busy_core() {
+        let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let mut cores = CpuSet::new();
+        cores.set(sched_getcpu());
+        sched_setaffinity(None, &cores).unwrap();
+        let (busy_time, is_stopped) = (Duration::from_millis(300), AtomicBool::new(false));
+        let execution_time = std::thread::scope(|scope| {
+            let execution = scope.spawn(|| {
+                lower_thread_priority().unwrap();
+                while !is_stopped.load(Relaxed) {
+                    std::hint::spin_loop();
+                }
+                get_cpu_time()
+            });
+            while get_cpu_time() < busy_time {}
+            is_stopped.store(true, Relaxed);
+            execution.join().unwrap()
+        });
+        let ratio = execution_time.div_duration_f32(busy_time);
+        assert!((0.15..0.6).contains(&ratio), "execution got {ratio} of the busy thread's time");
+    }
+}

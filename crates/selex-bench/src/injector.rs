@@ -4,15 +4,17 @@
 //! and every step moves the replica toward it. So a replica that restarts during another fault is
 //! given that fault again.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use selex_config::ClusterDirectory;
+use selex_config::{ClusterDirectory, ProcessId};
 use selex_replica::{Faults, LocalCluster, set_faults};
 use selex_types::{ReplicaId, ReplicaSet};
 use tempfile::TempDir;
 use walkdir::WalkDir;
 
+use crate::stalls::Stalls;
 use crate::workload::{Fault, InjectedFault};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,7 @@ struct ScheduledFault {
 struct ReplicaState {
     is_killed: bool,
     is_paused: bool,
+    has_stalls: bool,
     switch: Faults,
 }
 
@@ -42,6 +45,9 @@ pub struct Injector {
     directory: ClusterDirectory,
     faults: Vec<ScheduledFault>,
     replicas: Vec<ReplicaState>,
+    stalls: Stalls,
+    /// The processes whose last signal was SIGSTOP.
+    stopped: BTreeSet<ProcessId>,
 }
 
 impl InjectedFault {
@@ -51,12 +57,17 @@ impl InjectedFault {
 
     /// Whether only the parent of a replica's processes can inject this fault.
     pub(crate) fn needs_processes(self) -> bool {
-        self == Self::Pause || self.kills_processes()
+        matches!(self, Self::Pause | Self::Stall) || self.kills_processes()
     }
 }
 
 impl Injector {
-    pub fn new(directory: ClusterDirectory, replica_count: usize, faults: Vec<Fault>) -> Self {
+    pub fn new(
+        directory: ClusterDirectory,
+        replica_count: usize,
+        faults: Vec<Fault>,
+        seed: u64,
+    ) -> Self {
         let schedule_fault = |fault| ScheduledFault {
             fault,
             stage: Stage::Pending,
@@ -64,7 +75,13 @@ impl Injector {
             copies: Vec::new(),
         };
         let faults = faults.into_iter().map(schedule_fault).collect();
-        Self { directory, faults, replicas: vec![ReplicaState::default(); replica_count] }
+        Self {
+            directory,
+            faults,
+            replicas: vec![ReplicaState::default(); replica_count],
+            stalls: Stalls::new(seed),
+            stopped: BTreeSet::new(),
+        }
     }
 
     /// Copies the data directories that rollbacks will restore. No process may be running.
@@ -136,7 +153,7 @@ impl Injector {
         for replica in ReplicaSet::all(self.replicas.len()).iter() {
             let expected = self.derive_state(replica);
             if let Some(processes) = processes.as_deref_mut() {
-                self.update_processes(replica, expected, processes)?;
+                self.update_processes(replica, expected, time_s, processes)?;
             }
             self.update_switch(replica, expected);
         }
@@ -161,6 +178,8 @@ impl Injector {
                 InjectedFault::WrongObject => state.switch.wrong_object = true,
                 InjectedFault::Withhold => state.switch.withhold = true,
                 InjectedFault::Equivocate => state.switch.equivocate = true,
+                InjectedFault::SlowDisk => state.switch.slow_disk = true,
+                InjectedFault::Stall => state.has_stalls = true,
             }
         }
         state
@@ -170,19 +189,25 @@ impl Injector {
         &mut self,
         replica: ReplicaId,
         expected: ReplicaState,
+        time_s: f64,
         processes: &mut LocalCluster,
     ) -> anyhow::Result<()> {
         let actual = &mut self.replicas[replica.index()];
         if actual.is_killed && !expected.is_killed {
             processes.restart(replica)?;
             *actual = ReplicaState::default();
+            self.stopped.retain(|process| process.replica != replica);
         }
-        match (actual.is_paused, expected.is_paused) {
-            (false, true) => processes.pause(replica)?,
-            (true, false) => processes.resume(replica)?,
-            _ => {}
+        for process in processes.list_processes(replica) {
+            let is_stalled = expected.has_stalls && self.stalls.is_stalled(process, time_s);
+            if expected.is_paused || is_stalled {
+                if self.stopped.insert(process) {
+                    processes.pause(process)?;
+                }
+            } else if self.stopped.remove(&process) {
+                processes.resume(process)?;
+            }
         }
-        actual.is_paused = expected.is_paused;
         self.mark_affected(replica, true);
         Ok(())
     }
@@ -193,7 +218,8 @@ impl Injector {
         // If the operator performs a kill, the switch is unknown afterwards and must be set again.
         actual.is_killed |= expected.is_killed && !actual.switch.is_empty();
         let is_outdated = actual.switch != expected.switch || actual.is_killed;
-        if is_outdated && !expected.is_killed && !expected.is_paused {
+        let is_stopped = self.stopped.iter().any(|process| process.replica == replica);
+        if is_outdated && !expected.is_killed && !is_stopped {
             match set_faults(&self.directory, replica, expected.switch) {
                 Ok(()) => (actual.switch, actual.is_killed) = (expected.switch, false),
                 Err(error) => tracing::debug!("{error:#}"),

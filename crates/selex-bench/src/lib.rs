@@ -24,6 +24,7 @@ mod run;
 mod scraper;
 mod sender;
 mod share;
+mod stalls;
 mod state;
 mod traffic;
 pub mod workload;

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 pub const SLOW_MESSAGE_DELAY: Duration = Duration::from_millis(20);
 /// How many times longer a slow replica's executions take.
 pub const SLOW_EXECUTION_FACTOR: u32 = 5;
+/// The most that the object store of a slow disk writes.
+pub const SLOW_DISK_BYTES_PER_SECOND: f64 = 5e6;
+/// How much longer each sync of that store takes.
+pub const SLOW_DISK_SYNC_DELAY: Duration = Duration::from_millis(200);
 
 /// A set of faults. The default is a correct replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +32,8 @@ pub struct Faults {
     pub withhold: bool,
     /// Sends conflicting proposals, votes, receipts and replies to different peers.
     pub equivocate: bool,
+    /// Applies [`SLOW_DISK_BYTES_PER_SECOND`] and [`SLOW_DISK_SYNC_DELAY`].
+    pub slow_disk: bool,
 }
 
 impl Faults {

@@ -34,10 +34,11 @@ impl Display for FaultReport {
         write!(
             formatter,
             "{fault} at {} s{}: max {max_ms:.0} ms, steady p99 {steady_p99_ms:.1} ms, \
-             {replayed_request_count} replayed, {} MB fetched, rejoin {}, repair {}",
+             {replayed_request_count} replayed, {} MB fetched, {} MB written, rejoin {}, repair {}",
             fault.at_s,
             if self.injected { "" } else { " (not injected by bench)" },
             self.fetched_bytes / 1_000_000,
+            self.disk_written_bytes / 1_000_000,
             format_delay(self.rejoin_s),
             format_delay(self.repair_s),
         )

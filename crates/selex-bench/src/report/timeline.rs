@@ -42,6 +42,7 @@ pub struct FaultReport {
     pub replayed_request_count: u64,
     pub escalated_request_count: u64,
     pub fetched_bytes: u64,
+    pub disk_written_bytes: u64,
     /// Absent if the run ended first.
     pub rejoin_s: Option<f64>,
     pub repair_s: Option<f64>,
@@ -127,6 +128,7 @@ impl FaultReport {
             replayed_request_count: counters.get_total("replayed_request_count"),
             escalated_request_count: counters.get_total("escalated_request_count"),
             fetched_bytes: counters.get_total("worker_fetched_bytes"),
+            disk_written_bytes: counters.get_combined_total("disk_written_bytes"),
             rejoin_s,
             repair_s,
         }

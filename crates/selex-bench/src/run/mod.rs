@@ -89,7 +89,8 @@ impl<'a> Bench<'a> {
         let mut cluster = Cluster::open(&options.cluster, workload, options.pins_cores)?;
         let replica_count = cluster.quorums().replica_count;
         let faults = if injects_faults { workload.list_faults(replica_count)? } else { Vec::new() };
-        let mut injector = Injector::new(cluster.directory.clone(), replica_count, faults);
+        let mut injector =
+            Injector::new(cluster.directory.clone(), replica_count, faults, workload.seed);
         let is_on_loopback = cluster.is_on_loopback();
         let starts_processes = is_on_loopback && !cluster.is_running();
         let verb = if starts_processes { "starting" } else { "connecting to" };

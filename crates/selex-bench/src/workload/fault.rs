@@ -34,6 +34,8 @@ pub enum InjectedFault {
     WrongObject,
     Withhold,
     Equivocate,
+    SlowDisk,
+    Stall,
 }
 
 /// One fault in every period, on 1 to f replicas. Kinds are drawn without replacement, and wipes
@@ -61,7 +63,7 @@ impl std::fmt::Display for Fault {
 }
 
 impl InjectedFault {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::Pause,
         Self::Kill,
         Self::Wipe,
@@ -72,6 +74,8 @@ impl InjectedFault {
         Self::WrongObject,
         Self::Withhold,
         Self::Equivocate,
+        Self::SlowDisk,
+        Self::Stall,
     ];
 }
 

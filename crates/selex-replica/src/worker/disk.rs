@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
+use selex_faults::{FaultSwitch, SLOW_DISK_BYTES_PER_SECOND, SLOW_DISK_SYNC_DELAY};
 use selex_protocol::worker::{Input, LoadId, LoadPurpose, LoadResult, StoreOperation, StoreResult};
 use selex_store::{Loaded, ObjectStore, StoreError};
 use selex_types::{ObjectEntry, ObjectId, ObjectVersion};
@@ -61,15 +63,22 @@ impl DiskThreads {
         Ok(Self { store, changes, foreground_loads, serving_loads, background_loads })
     }
 
-    pub fn create_client(&self) -> DiskClient {
+    pub fn create_client(&self, faults: FaultSwitch) -> DiskClient {
         let (completion_sender, completions) = mpsc::unbounded_channel();
-        DiskClient { threads: self.clone(), completion_sender, completions, is_scrubbing: false }
+        DiskClient {
+            threads: self.clone(),
+            faults,
+            completion_sender,
+            completions,
+            is_scrubbing: false,
+        }
     }
 }
 
 /// Starts disk work and receives its results. The state machine bounds how much is pending.
 pub struct DiskClient {
     threads: DiskThreads,
+    faults: FaultSwitch,
     completion_sender: mpsc::UnboundedSender<Result<Completion, StoreError>>,
     completions: mpsc::UnboundedReceiver<Result<Completion, StoreError>>,
     is_scrubbing: bool,
@@ -88,8 +97,11 @@ impl DiskClient {
     }
 
     pub fn start_operation(&self, operation: StoreOperation) {
-        self.submit_job(&self.threads.changes, |store| {
-            Ok(Completion::Input(Input::Stored(run_operation(store, operation)?)))
+        let faults = self.faults.clone();
+        self.submit_job(&self.threads.changes, move |store| {
+            let run =
+                if faults.get_faults().slow_disk { run_slow_operation } else { run_operation };
+            Ok(Completion::Input(Input::Stored(run(store, operation)?)))
         });
     }
 
@@ -148,6 +160,21 @@ fn load_version(
         Loaded::Absent => LoadResult::Absent,
         Loaded::Damaged => LoadResult::Damaged,
     })
+}
+
+/// Runs `operation` under the injected fault `slow_disk`.
+fn run_slow_operation(
+    store: &ObjectStore,
+    operation: StoreOperation,
+) -> Result<StoreResult, StoreError> {
+    if matches!(operation, StoreOperation::Sync) {
+        std::thread::sleep(SLOW_DISK_SYNC_DELAY);
+    }
+    let earlier_bytes = store.get_statistics().written_bytes;
+    let result = run_operation(store, operation)?;
+    let byte_count = store.get_statistics().written_bytes - earlier_bytes;
+    std::thread::sleep(Duration::from_secs_f64(byte_count as f64 / SLOW_DISK_BYTES_PER_SECOND));
+    Ok(result)
 }
 
 fn run_operation(

@@ -72,7 +72,7 @@ impl<'a> Session<'a> {
             commands,
             events,
             executor: executor.context("cannot start the execution threads")?,
-            disk: driver.disk.create_client(),
+            disk: driver.disk.create_client(driver.faults.clone()),
             inbound: InboundConnections::new(faults.clone()),
             outbound: OutboundLinks::new(driver.endpoint.clone(), faults),
             clock: Clock { start_time: Timestamp::now(), start_instant: Instant::now() },

@@ -4,7 +4,12 @@
 //! return values, so the production driver and the seeded simulation run the same code.
 
 pub mod coordinator;
+mod peer_error;
+mod tuning;
 pub mod worker;
+
+pub use peer_error::PeerError;
+pub use tuning::Tuning;
 
 /// Hash tables with a fixed seed, so that a simulation's seed reproduces its run.
 pub(crate) type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -36,6 +36,19 @@ pub struct ReplicaStatus {
     pub counters: CoordinatorCounters,
     /// The sum over the replica's workers.
     pub worker_counters: WorkerCounters,
+    /// Input from peers that was dropped.
+    pub peer_errors: Vec<PeerErrorCount>,
+}
+
+/// How often a replica dropped one peer's input for one reason.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct PeerErrorCount {
+    /// The sender.
+    pub peer: ReplicaId,
+    /// The reason, such as `invalid_signature`.
+    pub kind: String,
+    /// The total since the coordinator started.
+    pub count: u64,
 }
 
 macro_rules! define_counters {

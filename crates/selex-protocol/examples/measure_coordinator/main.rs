@@ -11,6 +11,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
+use selex_protocol::Tuning;
 use selex_protocol::coordinator::*;
 use selex_types::*;
 use workload::{CLUSTER, PlanService};
@@ -74,7 +75,7 @@ impl<'a> Replica<'a> {
             parameters: control.parameters,
             membership: control.membership,
             expected_worker_count: WORKER_COUNT.into(),
-            receipt_timeout: CoordinatorConfig::DEFAULT_RECEIPT_TIMEOUT,
+            tuning: Tuning::default(),
         };
         let mut coordinator = Coordinator::new(config, Arc::new(PlanService), Some(genesis), START)
             .expect("the initial state is decodable");

@@ -9,6 +9,7 @@ use selex_types::{
 };
 
 use super::{Job, JobOutput, UnverifiedRequest, VerifiedRequest};
+use crate::Tuning;
 
 /// How often the driver gives [`Input::Tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -24,12 +25,7 @@ pub struct CoordinatorConfig {
     pub membership: Membership,
     /// Buckets are assigned once this many workers have joined, or after a grace period.
     pub expected_worker_count: usize,
-    /// The shortest wait for an executor's receipt. It grows with the cluster's observed latency.
-    pub receipt_timeout: Duration,
-}
-
-impl CoordinatorConfig {
-    pub const DEFAULT_RECEIPT_TIMEOUT: Duration = Duration::from_millis(80);
+    pub tuning: Tuning,
 }
 
 /// One client connection. The driver never reuses an identifier.

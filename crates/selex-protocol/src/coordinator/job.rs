@@ -8,9 +8,9 @@ use selex_types::{
     StableCheckpoint, encode,
 };
 
-use super::history::Segment;
-use super::log::StoredRequest;
+use super::checkpointer::Segment;
 use super::state::Cut;
+use super::tracker::StoredRequest;
 
 /// What a checkpoint needs of the requests since the previous one. Each is added once its outcome
 /// is believed, while it is probably still in the CPU's cache.
@@ -49,7 +49,7 @@ impl Interval {
 
 /// For each bucket, a snapshot's entries that are newer than an earlier stable checkpoint.
 #[derive(Debug)]
-pub(super) struct Changes {
+pub(crate) struct Changes {
     pub after: Sequence,
     pub buckets: Vec<Vec<ObjectEntry>>,
 }
@@ -68,20 +68,24 @@ impl Changes {
 
 /// A checkpoint from peers, ready to replace the replica's state.
 #[derive(Debug)]
-pub(super) struct Adoption {
+pub(crate) struct Adoption {
     pub checkpoint: StableCheckpoint,
     pub changes: Arc<Changes>,
     pub client_tables: Vec<ClientTable>,
 }
 
+/// The snapshot that follows `previous`, and the history between them.
+#[derive(Debug)]
+pub(super) struct BuiltSnapshot {
+    pub previous: Arc<Snapshot>,
+    pub snapshot: Arc<Snapshot>,
+    pub changes: Arc<Changes>,
+    pub segment: Segment,
+}
+
 #[derive(Debug)]
 pub(super) enum Output {
-    Built {
-        previous: Arc<Snapshot>,
-        snapshot: Arc<Snapshot>,
-        changes: Arc<Changes>,
-        segment: Segment,
-    },
+    Built(BuiltSnapshot),
     /// An error means that a certified checkpoint is in a format that this release cannot read.
     Assembled(Result<Adoption, String>),
     Dropped,
@@ -122,7 +126,12 @@ impl Job {
                 cut.client_tables.iter().map(|(index, table)| (*index, encode(table))),
             );
             let changes = Changes::find(&snapshot, stable_sequence);
-            Output::Built { previous, snapshot: Arc::new(snapshot), changes, segment }
+            Output::Built(BuiltSnapshot {
+                previous,
+                snapshot: Arc::new(snapshot),
+                changes,
+                segment,
+            })
         }))
     }
 

@@ -1,115 +1,82 @@
 //! The coordinator: everything a replica does with digests, and nothing with object bytes.
 //!
-//! Each sub-protocol is one module, which adds its handlers to [`Coordinator`]:
+//! [`Coordinator`] only routes. Each sub-protocol is a component with private state:
 //!
-//! | Step | Handlers | State |
-//! |---|---|---|
-//! | Accept and propose requests | `requests`, `admission` | `pool` |
-//! | Apply final blocks | `planning`, `ordering` | `state`, `log` |
-//! | Execute | `execution`, `directory` | `workers` |
-//! | Certify outcomes | `certification`, `escalation` | `tally` |
-//! | Judge peers | `reporting` | `health`, `peers` |
-//! | Checkpoint | `checkpoint`, `holding`, `retention` | `round`, `holdings`, `history` |
-//! | Catch up | `sync` | `transfer` |
+//! | Component | Job |
+//! |---|---|
+//! | `admission` | Pools requests, proposes blocks and judges proposals |
+//! | `tracker` | Executes and certifies ordered requests, and starts substitutes |
+//! | `checkpointer` | Builds checkpoints and votes on them |
+//! | `replicator` | Keeps checkpointed versions on this replica's disks |
+//! | `state_sync` | Downloads a checkpoint from peers |
+//! | `detector` | Suspects peers, and reports them for demotion |
+//! | `announcer` | Sends heartbeats and the directory of workers |
+//!
+//! A component reads the shared `Context`, and writes actions and events to the `Outbox`. It never
+//! calls another component, so a test needs only those two values.
 
 mod admission;
-mod certification;
-mod checkpoint;
-mod directory;
-mod escalation;
-mod execution;
-mod health;
-mod history;
-mod holding;
-mod holdings;
+mod announcer;
+mod checkpointer;
+mod context;
+mod detector;
 mod interface;
 mod job;
-mod log;
-mod ordering;
 mod outbox;
 mod peers;
-mod planning;
-mod pool;
 mod prefetching;
 mod query;
-mod reporting;
-mod requests;
-mod retention;
-mod round;
-mod sequence_set;
+mod replicator;
+mod routing;
 mod state;
-mod sync;
-mod tally;
-mod transfer;
-mod verification;
+mod state_sync;
+mod tracker;
 mod workers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
-    Block, ControlState, CoordinatorCounters, DecodeError, Directory, Height, PeerMessage, Quorums,
-    ReplicaId, ReplicaSet, Report, Sequence, Signed, Snapshot, StableCheckpoint, Timestamp,
+    Block, ControlState, DecodeError, Height, Sequence, Snapshot, StableCheckpoint, Timestamp,
 };
 
-pub use admission::LOADED_BLOCK_INTERVAL;
+use admission::{Admission, PlannedRequest};
+pub use admission::{
+    DecodedBlock, InvalidRequest, LOADED_BLOCK_INTERVAL, UnverifiedRequest, VerifiedRequest,
+    are_requests_signed, verify_requests,
+};
+use announcer::Announcer;
+use checkpointer::Checkpointer;
+use context::Context;
+use detector::{FailureDetector, Observation};
 pub use interface::*;
 pub use job::{Job, JobOutput};
-pub use planning::DecodedBlock;
-pub use verification::*;
+use outbox::{Event, Outbox};
+use replicator::Replicator;
+use state::ReplicatedState;
+use state_sync::StateSync;
+use tracker::{RequestLog, RequestTracker};
 
 /// The local clock advances by at most this much between two inputs, so that a pause of this
 /// replica does not look like a timeout of all the others.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(30);
-/// With more open requests, their timers are checked less often. Otherwise the checks of a backlog
-/// would take the time that is needed to drain it.
-const SCANNED_REQUESTS_PER_TICK: usize = 1024;
 
+/// The state machine of one replica's coordinator.
 pub struct Coordinator {
-    /// Its membership is kept current.
-    config: CoordinatorConfig,
-    quorums: Quorums,
-    service: Arc<dyn Service>,
-    outbox: outbox::Outbox,
-    counters: CoordinatorCounters,
-
-    started_at: Timestamp,
-    wall_time: Timestamp,
-    /// Monotonic. All local timers use it.
-    clock: Timestamp,
-    /// `false` from an empty disk until a checkpoint is adopted; `state` is a placeholder.
-    has_state: bool,
-    is_voting: bool,
-    /// The last applied block was recent.
-    is_caught_up: bool,
-    not_ready_at: Timestamp,
-
-    pool: pool::Pool,
-    reports: BTreeMap<(ReplicaId, ReplicaId), Signed<Report>>,
-    pacing: admission::Pacing,
-    planned_blocks: planning::BlockCache,
+    context: Context,
+    outbox: Outbox,
     /// The applied blocks after the stable checkpoint, to apply again after an adoption.
     blocks: VecDeque<Block>,
-    state: state::ReplicatedState,
-    log: log::RequestLog,
-    /// How many open requests the next check of their timers may visit.
-    scan_allowance: usize,
 
-    peers: peers::Peers,
-    health: health::Health,
-    repairing: ReplicaSet,
-    next_heartbeat_at: Timestamp,
-    next_announcement_at: Timestamp,
-    workers: workers::Workers,
-    /// What the workers were last told.
-    directory: Option<Box<Directory>>,
-
-    checkpoints: checkpoint::Checkpoints,
-    holdings: holdings::Holdings,
-    retention: retention::Retention,
-    sync: sync::StateSync,
+    admission: Admission,
+    tracker: RequestTracker,
+    checkpointer: Checkpointer,
+    replicator: Replicator,
+    state_sync: StateSync,
+    detector: FailureDetector,
+    announcer: Announcer,
 }
 
 impl Coordinator {
@@ -121,69 +88,69 @@ impl Coordinator {
         stable: Option<StableCheckpoint>,
         now: Timestamp,
     ) -> Result<Self, DecodeError> {
-        let quorums = config.membership.quorums();
         let has_state = stable.is_some();
         let stable = stable.unwrap_or_else(|| {
             let control = ControlState::new(config.parameters.clone(), config.membership.clone());
             StableCheckpoint::from_genesis(Snapshot::create_genesis(control, Sequence(0), [], []))
         });
+        let state = ReplicatedState::decode(stable.snapshot.clone())?;
+        let context = Context { has_state, ..Context::new(config, state, now) };
         let mut coordinator = Self {
-            quorums,
-            service,
-            outbox: outbox::Outbox::new(quorums.all().without(config.replica)),
-            counters: CoordinatorCounters::default(),
-            started_at: now,
-            wall_time: now,
-            clock: now,
-            has_state,
-            is_voting: false,
-            is_caught_up: false,
-            not_ready_at: now,
-            pool: pool::Pool::default(),
-            reports: BTreeMap::new(),
-            pacing: admission::Pacing::default(),
-            planned_blocks: planning::BlockCache::default(),
+            outbox: Outbox::new(context.get_peer_ids()),
             blocks: VecDeque::new(),
-            state: state::ReplicatedState::decode(stable.snapshot.clone())?,
-            log: log::RequestLog::new(stable.snapshot.position().sequence, quorums.replica_count),
-            scan_allowance: 0,
-            peers: peers::Peers::new(quorums),
-            health: health::Health::new(config.replica, quorums, config.receipt_timeout, now),
-            repairing: ReplicaSet::EMPTY,
-            next_heartbeat_at: now,
-            next_announcement_at: now,
-            workers: workers::Workers::default(),
-            directory: None,
-            holdings: holdings::Holdings::new(config.parameters.bucket_count),
-            retention: retention::Retention::new(stable.snapshot.clone()),
-            checkpoints: checkpoint::Checkpoints::new(stable),
-            sync: sync::StateSync::default(),
-            config,
+            admission: Admission::new(service),
+            tracker: RequestTracker::new(&context),
+            checkpointer: Checkpointer::new(stable),
+            replicator: Replicator::new(&context),
+            state_sync: StateSync::default(),
+            detector: FailureDetector::new(&context),
+            announcer: Announcer::default(),
+            context,
         };
         coordinator.update_membership();
-        let demoted = coordinator.state.control.get_demoted();
+        let demoted = coordinator.context.state.control.get_demoted();
         coordinator.outbox.send_to_agreement(AgreementCommand::AvoidLeaders(demoted));
         coordinator.queue_repairs();
         Ok(coordinator)
     }
 
+    /// Handles one input. [`Self::drain_actions`] returns its effects.
     pub fn handle_input(&mut self, now: Timestamp, input: Input) {
         self.advance_clock(now);
+        let Self { context, outbox, admission, .. } = self;
         match input {
             Input::Tick => self.handle_tick(),
-            Input::Submit(submissions) => self.handle_submissions(submissions),
+            Input::Submit(submissions) => {
+                admission.handle_submissions(context, outbox, submissions)
+            }
             Input::Poll { connection, id, request_digest } => {
-                self.handle_poll(connection, id, request_digest);
+                admission.handle_poll(context, outbox, connection, id, request_digest);
             }
             Input::Peer { sender, message } => self.handle_peer_message(sender, message),
-            Input::Block(block) => self.handle_block(now, block),
-            Input::Voting(is_voting) => self.is_voting = is_voting,
+            Input::Block(block) => self.handle_block(block),
+            Input::Voting(is_voting) => context.is_voting = is_voting,
             Input::WorkerJoined(info) => self.handle_worker_joined(info),
             Input::WorkerLeft(worker) => self.handle_worker_left(worker),
             Input::WorkerEvents(events) => self.handle_worker_events(events),
             Input::JobFinished(output) => self.handle_job_output(output),
             Input::CheckpointSaved(_) => self.handle_checkpoint_saved(),
         }
+        self.route_events();
+    }
+
+    /// Returns the submitted requests whose signatures must be checked. One that is pooled or was
+    /// ordered needs no second check, and counts as a poll.
+    pub fn filter_new_requests(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        requests: Vec<UnverifiedRequest>,
+    ) -> Vec<UnverifiedRequest> {
+        self.advance_clock(now);
+        let Self { context, outbox, admission, .. } = self;
+        let new_requests = admission.filter_new_requests(context, outbox, connection, requests);
+        self.route_events();
+        new_requests
     }
 
     /// Returns the effects of the calls since the last drain, in the order to carry them out.
@@ -191,53 +158,49 @@ impl Coordinator {
         self.outbox.drain()
     }
 
+    /// Returns the height of the last applied block.
     pub fn get_applied_height(&self) -> Height {
-        self.state.position.height
-    }
-
-    fn is_ready(&self) -> bool {
-        self.is_voting && self.is_caught_up
+        self.context.state.position.height
     }
 
     fn advance_clock(&mut self, now: Timestamp) {
-        self.clock = self.clock + now.duration_since(self.wall_time).min(MAX_CLOCK_STEP);
-        self.wall_time = now;
+        let context = &mut self.context;
+        context.now = context.now + now.duration_since(context.wall_time).min(MAX_CLOCK_STEP);
+        context.wall_time = now;
     }
 
     fn handle_tick(&mut self) {
-        self.peers.refill_budgets();
-        self.health.update_suspicion(self.state.control.get_demoted(), self.clock);
-        self.send_announcements();
-        self.scan_allowance += SCANNED_REQUESTS_PER_TICK;
-        if self.scan_allowance >= self.log.open.len() {
-            self.scan_allowance = 0;
-            self.check_open_requests();
-        }
-        self.report_peers();
+        self.context.peers.refill_budgets();
+        self.detector.update_suspicion(&self.context);
+        self.route_events();
+        self.assign_buckets_if_due();
+        self.announcer.send_announcements(&self.context, &mut self.outbox);
+        let window_cost_us = self.admission.get_window_cost_us(&self.context);
+        self.tracker.handle_tick(&self.context, &mut self.outbox, window_cost_us);
+        self.route_events();
+        self.detector.report_peers(&self.context, &mut self.outbox);
         self.advance_checkpoints();
-        self.start_repairs();
-        self.advance_sync();
-        self.update_pacing();
-        if self.pool.len() > 0 {
+        self.replicator.start_repairs(&self.context, &mut self.outbox);
+        self.state_sync.request_certificates(&self.context, &mut self.outbox);
+        self.advance_transfer();
+        self.admission.update_pacing(&self.context, &mut self.outbox, self.tracker.get_log());
+        if self.admission.count_pooled_requests() > 0 {
             self.outbox.notify_work();
         }
     }
 
-    fn handle_peer_message(&mut self, sender: ReplicaId, message: PeerMessage) {
-        if !self.outbox.peers.contains(sender) {
-            return;
-        }
-        match message {
-            PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, heartbeat),
-            PeerMessage::Receipts(receipts) => self.handle_receipts(sender, receipts),
-            PeerMessage::ReceiptQuery(sequences) => self.handle_receipt_query(sender, sequences),
-            PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote),
-            PeerMessage::Report(report) => self.handle_report(sender, report),
-            PeerMessage::Announcement { membership, workers } => {
-                self.handle_announcement(sender, membership, workers);
+    /// Delivers the components' events, and publishes the failure detector's conclusions.
+    fn route_events(&mut self) {
+        while let Some(event) = self.outbox.pop_event() {
+            match event {
+                Event::Observed(peer, observation) => {
+                    self.detector.record_observation(peer, observation, self.context.now);
+                }
+                Event::Subscribed { sequence, connection, has_polled } => {
+                    self.tracker.add_subscriber(&mut self.outbox, sequence, connection, has_polled);
+                }
             }
-            PeerMessage::SyncRequest(request) => self.handle_sync_request(sender, request),
-            PeerMessage::SyncResponse(response) => self.handle_sync_response(sender, response),
         }
+        self.context.suspicion = self.detector.get_suspicion();
     }
 }

@@ -1,17 +1,33 @@
-//! Collects the coordinator's actions, and batches its receipts.
+//! Collects what components produce: actions for the driver, events for each other, and counts.
+
+use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
-    PeerMessage, Receipt, ReplicaId, ReplicaSet, ServerMessage, WorkerCommand, WorkerId,
-    get_encoded_length,
+    CoordinatorCounters, PeerErrorCount, PeerMessage, Receipt, ReplicaId, ReplicaSet, Sequence,
+    ServerMessage, WorkerCommand, WorkerId, get_encoded_length,
 };
 
-use super::{Action, AgreementCommand, ConnectionId};
+use super::{Action, AgreementCommand, ConnectionId, Observation};
+use crate::PeerError;
 
 const MAX_RECEIPT_BATCH_BYTES: usize = 1 << 20;
 
-pub(super) struct Outbox {
+/// What one component tells another. The coordinator routes it before the input's handling ends.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Event {
+    /// For the failure detector.
+    Observed(ReplicaId, Observation),
+    /// For the request tracker: `connection` waits for the reply to an ordered request.
+    Subscribed { sequence: Sequence, connection: ConnectionId, has_polled: bool },
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub counters: CoordinatorCounters,
+    peer_error_counts: BTreeMap<(ReplicaId, &'static str), u64>,
+    events: VecDeque<Event>,
     /// Every replica but this one.
-    pub peers: ReplicaSet,
+    peers: ReplicaSet,
     actions: Vec<Action>,
     receipts: Vec<Receipt>,
     /// Peers that wait for a receipt that may still be queued.
@@ -21,8 +37,33 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(peers: ReplicaSet) -> Self {
-        let (actions, receipts) = (Vec::new(), Vec::new());
-        Self { peers, actions, receipts, waiting_peers: ReplicaSet::EMPTY, has_work: false }
+        Self { peers, ..Self::default() }
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    /// Tells the failure detector what a component has seen of `peer`.
+    pub fn observe(&mut self, peer: ReplicaId, observation: Observation) {
+        self.emit(Event::Observed(peer, observation));
+    }
+
+    pub fn pop_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Counts input from `sender` that is dropped because of `error`.
+    pub fn reject_input(&mut self, sender: ReplicaId, error: PeerError) {
+        tracing::debug!(%sender, %error, "rejected a peer's input");
+        *self.peer_error_counts.entry((sender, error.into())).or_default() += 1;
+    }
+
+    pub fn list_peer_errors(&self) -> Vec<PeerErrorCount> {
+        let counts = self.peer_error_counts.iter();
+        counts
+            .map(|(&(peer, kind), &count)| PeerErrorCount { peer, kind: kind.into(), count })
+            .collect()
     }
 
     pub fn push(&mut self, action: Action) {

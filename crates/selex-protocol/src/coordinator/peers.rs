@@ -1,32 +1,26 @@
-//! What each peer has announced, the receipts that it sent early, and its budget of work.
-
-use std::collections::BTreeMap;
+//! What each peer has announced, and its budget of work.
 
 use selex_types::limits::{MAX_TEXT_BYTES, MAX_WORKER_COUNT};
 use selex_types::{
-    Heartbeat, Height, Membership, Quorums, Receipt, ReplicaId, Sequence, WorkerInfo,
-    get_encoded_length,
+    Heartbeat, Height, Membership, Quorums, ReplicaId, WorkerInfo, get_encoded_length,
 };
+
+use crate::PeerError;
 
 /// A peer's queries and signatures are charged in bytes of response, against this much per tick.
 const BUDGET_BYTES_PER_TICK: usize = 1 << 20;
 const MAX_BUDGET_BYTES: usize = 8 << 20;
-pub(super) const SIGNATURE_COST_BYTES: usize = 128 << 10;
-const MAX_EARLY_RECEIPT_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 struct Peer {
     heartbeat: Heartbeat,
     membership: Option<Membership>,
     workers: Vec<WorkerInfo>,
-    /// Receipts for requests whose blocks have not been applied here.
-    early_receipts: BTreeMap<Sequence, Receipt>,
-    early_receipt_bytes: usize,
     spent_bytes: usize,
 }
 
 /// One entry per replica. This replica's own entry has its workers and nothing else.
-pub(super) struct Peers {
+pub(crate) struct Peers {
     quorums: Quorums,
     peers: Vec<Peer>,
     vouched_height: Height,
@@ -96,34 +90,14 @@ impl Peers {
         vouchers.count() >= self.quorums.weak()
     }
 
-    /// Keeps a receipt until its block is applied. A dropped one is asked for later.
-    pub fn buffer_receipt(&mut self, sender: ReplicaId, receipt: Receipt) {
-        let peer = &mut self.peers[sender.index()];
-        let byte_count = get_buffered_bytes(&receipt);
-        if peer.early_receipt_bytes + byte_count <= MAX_EARLY_RECEIPT_BYTES {
-            let replaced = peer.early_receipts.insert(receipt.sequence, receipt);
-            peer.early_receipt_bytes += byte_count;
-            peer.early_receipt_bytes -= replaced.as_ref().map_or(0, get_buffered_bytes);
-        }
-    }
-
-    /// Removes and returns the sender's oldest buffered receipt if it is at or before `last`.
-    pub fn pop_receipt(&mut self, sender: ReplicaId, last: Sequence) -> Option<Receipt> {
-        let peer = &mut self.peers[sender.index()];
-        let receipt =
-            peer.early_receipts.first_entry().filter(|entry| *entry.key() <= last)?.remove();
-        peer.early_receipt_bytes -= get_buffered_bytes(&receipt);
-        Some(receipt)
-    }
-
-    /// Returns whether the peer's budget allows work worth `byte_count`, and charges it if so.
-    pub fn charge_budget(&mut self, peer: ReplicaId, byte_count: usize) -> bool {
+    /// Charges the peer's budget for work worth `byte_count`, unless the budget is used up.
+    pub fn charge_budget(&mut self, peer: ReplicaId, byte_count: usize) -> Result<(), PeerError> {
         let spent_bytes = &mut self.peers[peer.index()].spent_bytes;
-        let is_allowed = *spent_bytes < MAX_BUDGET_BYTES;
-        if is_allowed {
-            *spent_bytes += byte_count;
+        if *spent_bytes >= MAX_BUDGET_BYTES {
+            return Err(PeerError::OverBudget);
         }
-        is_allowed
+        *spent_bytes += byte_count;
+        Ok(())
     }
 
     pub fn refill_budgets(&mut self) {
@@ -131,8 +105,4 @@ impl Peers {
             peer.spent_bytes = peer.spent_bytes.saturating_sub(BUDGET_BYTES_PER_TICK);
         }
     }
-}
-
-fn get_buffered_bytes(receipt: &Receipt) -> usize {
-    size_of::<Receipt>() + get_encoded_length(receipt)
 }

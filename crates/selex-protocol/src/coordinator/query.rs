@@ -13,21 +13,26 @@ impl Coordinator {
         query: Query,
     ) -> QueryResponse {
         self.advance_clock(now);
-        let administrator_keys = self.state.registry.get_administrator_keys();
+        let administrator_keys = self.context.state.registry.get_administrator_keys();
         let is_administrator = key.is_some_and(|key| administrator_keys.contains(&key));
         match query {
             Query::Status => QueryResponse::Status(Box::new(self.get_status())),
-            Query::Membership => QueryResponse::Membership(self.config.membership.clone()),
+            Query::Membership => QueryResponse::Membership(self.context.config.membership.clone()),
             _ if !is_administrator => QueryResponse::Unauthorized,
-            Query::Sync(request) => QueryResponse::Sync(self.serve_sync(None, request)),
+            Query::Sync(request) => QueryResponse::Sync(self.replicator.serve_sync(
+                &self.context,
+                self.checkpointer.get_stable(),
+                None,
+                request,
+            )),
             Query::LeaseObjects(height) => QueryResponse::LeaseObjects {
-                is_granted: self.retention.lease_objects(height, self.clock),
+                is_granted: self.replicator.lease_objects(height, self.context.now),
             },
             Query::Clock => QueryResponse::Clock(now),
-            Query::Workers => QueryResponse::Workers(self.workers.list_infos()),
+            Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
             Query::History { first } => {
                 let (history, last) =
-                    (&self.retention.history, self.state.base.position().sequence);
+                    (self.checkpointer.get_history(), self.context.state.base.position().sequence);
                 let oldest_retained = history.get_oldest_sequence().unwrap_or(last.next());
                 QueryResponse::History {
                     oldest_retained,
@@ -38,32 +43,33 @@ impl Coordinator {
     }
 
     pub fn get_status(&self) -> ReplicaStatus {
-        let (applied, stable) = (self.state.position, self.state.base.position());
-        let demoted = self.quorums.all().iter().filter_map(|replica| {
-            Some((replica, self.state.control.standings[replica.index()].demotion?))
+        let (applied, stable) = (self.context.state.position, self.context.state.base.position());
+        let demoted = self.context.quorums.all().iter().filter_map(|replica| {
+            Some((replica, self.context.state.control.standings[replica.index()].demotion?))
         });
         ReplicaStatus {
-            replica: self.config.replica,
-            started_at: self.started_at,
-            epoch: self.config.membership.epoch,
-            is_voting: self.is_voting,
-            is_ready: self.is_ready(),
+            replica: self.context.config.replica,
+            started_at: self.context.started_at,
+            epoch: self.context.config.membership.epoch,
+            is_voting: self.context.is_voting,
+            is_ready: self.context.is_ready(),
             applied_height: applied.height,
             applied_sequence: applied.sequence,
             stable_height: stable.height,
             stable_sequence: stable.sequence,
-            stable_root: self.state.base.root(),
+            stable_root: self.context.state.base.root(),
             stable_time: stable.time,
             demoted: demoted.collect(),
-            suspected: self.health.get_suspected(),
-            incomplete_bucket_count: self.count_incomplete_buckets() as u32,
-            repairing: self.repairing,
-            stored_request_count: self.log.len() as u64,
-            uncertified_request_count: self.log.uncertified_count,
-            pooled_request_count: self.pool.len() as u64,
-            worker_count: self.workers.len() as u16,
-            counters: self.counters,
-            worker_counters: self.workers.sum_counters(),
+            suspected: self.context.suspicion.suspected,
+            incomplete_bucket_count: self.replicator.count_incomplete_buckets(&self.context) as u32,
+            repairing: self.replicator.get_repairing(),
+            stored_request_count: self.tracker.get_log().len() as u64,
+            uncertified_request_count: self.tracker.get_log().uncertified_count,
+            pooled_request_count: self.admission.count_pooled_requests() as u64,
+            worker_count: self.context.workers.len() as u16,
+            counters: self.outbox.counters,
+            peer_errors: self.outbox.list_peer_errors(),
+            worker_counters: self.context.workers.sum_counters(),
         }
     }
 }

@@ -1,29 +1,16 @@
-//! This replica's live workers: which owns each bucket, and which gets a task.
+//! This replica's live workers, and which of them owns each bucket.
 
 use std::collections::BTreeMap;
 
 use selex_types::{BucketId, Placement, WorkerCounters, WorkerId, WorkerInfo, find_bucket_owner};
 
-/// A task leaves its bucket's owner when that has this much more work pending per thread than the
-/// least loaded worker. Slower machines thus shed work without moving data on disk. Pending work
-/// includes tasks in transit, and a spill costs a whole fetch, so lower values add network load.
-const READ_SPILL_THRESHOLD_US: u64 = 23_000;
-const WRITE_SPILL_THRESHOLD_US: u64 = 28_000;
-
 struct Worker {
     info: WorkerInfo,
-    pending_cost_us: u64,
     counters: WorkerCounters,
 }
 
-impl Worker {
-    fn get_wait_us(&self) -> u64 {
-        self.pending_cost_us / u64::from(self.info.thread_count.max(1))
-    }
-}
-
 #[derive(Default)]
-pub(super) struct Workers {
+pub(crate) struct Workers {
     workers: BTreeMap<WorkerId, Worker>,
     /// Empty until buckets are assigned, and while there are no workers.
     owners: Vec<WorkerId>,
@@ -43,8 +30,16 @@ impl Workers {
         self.workers.keys().copied()
     }
 
+    pub fn get_info(&self, worker: WorkerId) -> Option<&WorkerInfo> {
+        Some(&self.workers.get(&worker)?.info)
+    }
+
+    pub fn iter_infos(&self) -> impl Iterator<Item = &WorkerInfo> {
+        self.workers.values().map(|worker| &worker.info)
+    }
+
     pub fn list_infos(&self) -> Vec<WorkerInfo> {
-        self.workers.values().map(|worker| worker.info.clone()).collect()
+        self.iter_infos().cloned().collect()
     }
 
     pub fn count_threads(&self) -> u64 {
@@ -53,7 +48,7 @@ impl Workers {
 
     pub fn insert(&mut self, info: WorkerInfo) {
         let counters = WorkerCounters::default();
-        self.workers.insert(info.id, Worker { info, pending_cost_us: 0, counters });
+        self.workers.insert(info.id, Worker { info, counters });
     }
 
     pub fn remove(&mut self, worker: WorkerId) {
@@ -79,26 +74,6 @@ impl Workers {
         let has_moved =
             |bucket: &BucketId| previous.get(bucket.index()) != self.owners.get(bucket.index());
         placement.iter_buckets().filter(has_moved).collect()
-    }
-
-    pub fn choose_worker(&self, bucket: BucketId, is_write: bool) -> Option<WorkerId> {
-        let owner = self.workers.get(&self.get_owner(bucket)?)?;
-        let threshold_us =
-            if is_write { WRITE_SPILL_THRESHOLD_US } else { READ_SPILL_THRESHOLD_US };
-        if owner.get_wait_us() <= threshold_us {
-            return Some(owner.info.id);
-        }
-        let idlest = self.workers.values().min_by_key(|worker| worker.get_wait_us())?;
-        let is_overloaded = owner.get_wait_us() > idlest.get_wait_us() + threshold_us;
-        Some(if is_overloaded { idlest.info.id } else { owner.info.id })
-    }
-
-    pub fn add_load(&mut self, worker: WorkerId, cost_us: u64) {
-        self.workers.entry(worker).and_modify(|worker| worker.pending_cost_us += cost_us);
-    }
-
-    pub fn remove_load(&mut self, worker: WorkerId, cost_us: u64) {
-        self.workers.entry(worker).and_modify(|worker| worker.pending_cost_us -= cost_us);
     }
 
     pub fn set_counters(&mut self, worker: WorkerId, counters: WorkerCounters) {

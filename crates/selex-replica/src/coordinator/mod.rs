@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use selex_config::{ClusterConfig, ProcessId, ReplicaSettings};
+use selex_protocol::Tuning;
 use selex_protocol::coordinator::{Coordinator, CoordinatorConfig};
 use selex_service::ServiceFactory;
 use selex_store::{CheckpointStore, StoreError};
@@ -117,7 +118,10 @@ fn create_coordinator_config(process: &Process, settings: &ReplicaSettings) -> C
         parameters: process.cluster.parameters.clone(),
         membership: process.cluster.membership.clone(),
         expected_worker_count: settings.list_worker_ids().len(),
-        receipt_timeout: Duration::from_millis(settings.receipt_timeout_ms.into()),
+        tuning: Tuning {
+            min_receipt_timeout: Duration::from_millis(settings.receipt_timeout_ms.into()),
+            ..Tuning::default()
+        },
     }
 }
 

@@ -1,9 +1,10 @@
 //! A process's readiness and metrics at one moment.
 
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use selex_types::{ReplicaSet, ReplicaStatus, Timestamp, WorkerCounters};
+use selex_types::{PeerErrorCount, ReplicaSet, ReplicaStatus, Timestamp, WorkerCounters};
 
 /// A metric's name, description and value.
 type Sample = (&'static str, &'static str, u64);
@@ -14,13 +15,20 @@ pub(crate) struct Report {
     gauges: Vec<Sample>,
     counters: Vec<Sample>,
     worker_counters: WorkerCounters,
+    peer_errors: Vec<PeerErrorCount>,
 }
 
 impl Report {
     /// `failure` is why the worker is not connected to its coordinator.
     pub fn for_worker(failure: Option<String>, worker_counters: WorkerCounters) -> Self {
         let unready_reasons = failure.into_iter().collect();
-        Self { unready_reasons, gauges: Vec::new(), counters: Vec::new(), worker_counters }
+        Self {
+            unready_reasons,
+            gauges: Vec::new(),
+            counters: Vec::new(),
+            worker_counters,
+            peer_errors: Vec::new(),
+        }
     }
 
     pub fn for_coordinator(
@@ -41,7 +49,13 @@ impl Report {
             ("agreement_sync_count", "Durable writes of the agreement log.", agreement.sync_count),
         ]);
         let unready_reasons = list_unready_reasons(status, connected_peers.len());
-        Self { unready_reasons, gauges, counters, worker_counters: status.worker_counters }
+        Self {
+            unready_reasons,
+            gauges,
+            counters,
+            worker_counters: status.worker_counters,
+            peer_errors: status.peer_errors.clone(),
+        }
     }
 
     pub fn encode_metrics(&self) -> String {
@@ -54,6 +68,12 @@ impl Report {
             registry.register(name, help.trim_end_matches('.'), ConstGauge::new(value));
         }
         register_counters(registry, &self.counters);
+        let peer_errors = Family::<_, Counter>::default();
+        for PeerErrorCount { peer, kind, count } in &self.peer_errors {
+            let labels = [("peer", peer.to_string()), ("kind", kind.clone())];
+            peer_errors.get_or_create(&labels).inc_by(*count);
+        }
+        registry.register("peer_error", "Input from peers that was dropped", peer_errors);
         let worker_registry = registry.sub_registry_with_prefix("worker");
         register_counters(worker_registry, &self.worker_counters.list_counters());
         let mut text = String::new();

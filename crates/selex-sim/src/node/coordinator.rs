@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use selex_protocol::Tuning;
 use selex_protocol::coordinator::{Action, Coordinator, CoordinatorConfig, Input, TICK_INTERVAL};
 use selex_types::{PeerMessage, ServerMessage, StableCheckpoint, Timestamp, WorkerCommand};
 
@@ -28,7 +29,7 @@ impl Cluster {
             parameters: self.oracle.get_stable_snapshot().control().parameters.clone(),
             membership: state.disks.membership.clone(),
             expected_worker_count: state.disks.stores.len(),
-            receipt_timeout: CoordinatorConfig::DEFAULT_RECEIPT_TIMEOUT,
+            tuning: Tuning::default(),
         };
         let checkpoint = state.disks.checkpoint.clone();
         let participant = Participant::new(checkpoint.as_ref());

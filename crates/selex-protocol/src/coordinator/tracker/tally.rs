@@ -11,7 +11,7 @@ struct Claim {
 }
 
 #[derive(Default)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     /// The believed claim, if any, is first.
     claims: SmallVec<[Claim; 1]>,
     senders: ReplicaSet,
@@ -21,7 +21,7 @@ pub(super) struct Tally {
 
 /// This replica's own execution and f + 1 receipts, or two of its own executions, disagree.
 #[derive(Debug)]
-pub(super) struct Contradiction;
+pub(crate) struct Contradiction;
 
 impl Tally {
     /// Returns the tally of an outcome that the order alone decides.

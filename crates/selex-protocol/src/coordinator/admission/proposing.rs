@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_COST_US};
-use selex_types::{Block, Digest, ExecutionMode, ObjectId, Plan, ReplicaId, Sequence, Timestamp};
+use selex_types::{
+    Block, Digest, ExecutionMode, ObjectId, Plan, ReplicaId, Report, Sequence, Signed, Timestamp,
+};
 
 use super::planning::{DecodedBlock, PlannedBlock};
 use super::pool::Visit;
-use super::state::demotion::is_report_effective;
-use super::{AgreementCommand, BlockVerdict, Coordinator, PlannedRequest, UnverifiedRequest};
+use super::{Admission, PlannedRequest, UnverifiedRequest};
 use crate::HashMap;
+use crate::coordinator::state::demotion::is_report_effective;
+use crate::coordinator::{AgreementCommand, BlockVerdict, Context, Outbox, RequestLog};
 
 /// The uncertified work that keeps every executor busy, apart from the time that ordering takes.
 const BASE_WINDOW: Duration = Duration::from_millis(60);
@@ -104,27 +107,38 @@ impl Backlog {
     }
 }
 
-impl Coordinator {
+impl Admission {
     /// Returns the payload of a block that follows `ancestors`, the blocks not yet applied.
-    pub fn propose(&mut self, now: Timestamp, ancestors: &[Block]) -> Bytes {
-        self.advance_clock(now);
-        if !self.has_state {
+    pub fn propose<'a>(
+        &mut self,
+        context: &Context,
+        log: &RequestLog,
+        reports: impl Iterator<Item = &'a Signed<Report>>,
+        ancestors: &[Block],
+    ) -> Bytes {
+        if !context.has_state {
             return Bytes::new();
         }
-        let ancestors = self.plan_ancestors(ancestors);
-        let block = self.fill_block(&ancestors);
+        let ancestors = self.plan_ancestors(context, ancestors);
+        let block = self.fill_block(context, log, reports, &ancestors);
         self.planned_blocks.encode_block(block)
     }
 
-    fn fill_block(&mut self, ancestors: &[std::sync::Arc<PlannedBlock>]) -> PlannedBlock {
+    fn fill_block<'a>(
+        &mut self,
+        context: &Context,
+        log: &RequestLog,
+        reports: impl Iterator<Item = &'a Signed<Report>>,
+        ancestors: &[std::sync::Arc<PlannedBlock>],
+    ) -> PlannedBlock {
         let mut payload = PlannedBlock::default();
-        let time = self.state.position.time;
-        let reports = self.reports.values().filter(|report| {
-            is_report_effective(&self.state.control, &report.body, time)
+        let time = context.state.position.time;
+        let reports = reports.filter(|report| {
+            is_report_effective(&context.state.control, &report.body, time)
                 && !ancestors.iter().any(|ancestor| ancestor.reports.contains(report))
         });
         // Each reporter has its own share, so that faulty ones cannot crowd out the others.
-        let mut report_counts = vec![0; self.quorums.replica_count];
+        let mut report_counts = vec![0; context.quorums.replica_count];
         let reports = reports.filter(|report| {
             let count = &mut report_counts[report.body.reporter.index()];
             *count += 1;
@@ -132,16 +146,16 @@ impl Coordinator {
         });
         payload.reports.extend(reports.cloned());
 
-        let (window_cost_us, window_us) = (self.get_window_cost_us(), self.get_window_us());
-        let max_request_count = self.count_admissible_requests(ancestors);
+        let (window_cost_us, window_us) = (self.get_window_cost_us(context), self.get_window_us());
+        let max_request_count = self.count_admissible_requests(log, ancestors);
         if self.pool.len() == 0
             || max_request_count == 0
-            || self.is_log_full(1)
-            || self.log.uncertified_cost_us > window_cost_us
+            || self.is_log_full(context, log, 1)
+            || log.uncertified_cost_us > window_cost_us
         {
             return payload;
         }
-        let mut backlog = self.compute_backlog(ancestors);
+        let mut backlog = self.compute_backlog(context, log, ancestors);
         let proposed: HashMap<Digest, ()> = (ancestors.iter())
             .flat_map(|ancestor| ancestor.requests.iter().map(|request| (request.digest, ())))
             .collect();
@@ -158,7 +172,7 @@ impl Coordinator {
                 return Visit::Stop;
             }
             if backlog.get_start_us(&request.plan) > window_us {
-                if self.clock.duration_since(pooled.arrived_at) > RESERVATION_AGE {
+                if context.now.duration_since(pooled.arrived_at) > RESERVATION_AGE {
                     let reserved = request.plan.iter_writes().filter(|object| !object.is_shared());
                     backlog.finish_us.extend(reserved.map(|object| (object, window_us + 1)));
                 }
@@ -170,32 +184,36 @@ impl Coordinator {
             Visit::Included
         });
         if !payload.requests.is_empty() {
-            payload.load_corrections_us = self.compute_load_corrections();
+            payload.load_corrections_us = self.compute_load_corrections(context, log);
         }
         payload
     }
 
     /// Returns how many requests fit into the window, in a block that follows `ancestors`.
-    fn count_admissible_requests(&self, ancestors: &[std::sync::Arc<PlannedBlock>]) -> usize {
+    fn count_admissible_requests(
+        &self,
+        log: &RequestLog,
+        ancestors: &[std::sync::Arc<PlannedBlock>],
+    ) -> usize {
         let execution_delay =
             Duration::from_micros(COUNT_WINDOW_COST_FACTOR * self.pacing.mean_cost_us);
         let duration_ms =
             (COUNT_WINDOW + self.pacing.ordering_delay + execution_delay).as_millis() as u64;
         let window_count = MIN_WINDOW_REQUEST_COUNT + self.pacing.request_rate * duration_ms / 1000;
         let proposed_count: usize = ancestors.iter().map(|block| block.requests.len()).sum();
-        let used_count = self.log.uncertified_count + proposed_count as u64;
+        let used_count = log.uncertified_count + proposed_count as u64;
         (window_count.saturating_sub(used_count) as usize).min(MAX_PROPOSED_REQUEST_COUNT)
     }
 
     /// Compares the work that each replica has not finished with the selector's account of it.
-    fn compute_load_corrections(&self) -> Vec<i32> {
+    fn compute_load_corrections(&self, context: &Context, log: &RequestLog) -> Vec<i32> {
         let compute_error_us = |replica: ReplicaId| {
-            let assigned_us = self.state.control.standings[replica.index()].excess_load_us;
-            self.log.get_expected_cost_us(replica) as i64 - assigned_us as i64
+            let assigned_us = context.state.control.standings[replica.index()].excess_load_us;
+            log.get_expected_cost_us(replica) as i64 - assigned_us as i64
         };
         // This replica's own receipts arrive sooner than the others', so they do not compare.
-        let unreliable = self.state.control.get_demoted().union(self.health.get_suspected());
-        let observed = self.outbox.peers.difference(unreliable);
+        let unreliable = context.state.control.get_demoted().union(context.suspicion.suspected);
+        let observed = context.get_peer_ids().difference(unreliable);
         let total_us: i64 = observed.iter().map(compute_error_us).sum();
         let mean_us = total_us / observed.len().max(1) as i64;
         let compute_correction = |replica: ReplicaId| {
@@ -203,18 +221,18 @@ impl Coordinator {
                 if observed.contains(replica) { compute_error_us(replica) - mean_us } else { 0 };
             (error_us / CORRECTION_DAMPING) as i32
         };
-        self.quorums.all().iter().map(compute_correction).collect()
+        context.quorums.all().iter().map(compute_correction).collect()
     }
 
     /// Decides whether to vote for `block`, which follows `ancestors`.
     pub fn check_block(
         &mut self,
-        now: Timestamp,
+        context: &Context,
+        log: &RequestLog,
         block: &DecodedBlock,
         ancestors: &[Block],
     ) -> BlockVerdict {
-        self.advance_clock(now);
-        let planned = match self.plan_decoded_block(block) {
+        let planned = match self.plan_decoded_block(context, block) {
             Ok(planned) => planned,
             Err(reason) => return BlockVerdict::Invalid(reason),
         };
@@ -230,7 +248,7 @@ impl Coordinator {
             ));
         }
         // Without state, the replica has no backlog of its own, and the other voters bound the block.
-        if self.has_state && !self.has_capacity_for(&planned, ancestors) {
+        if context.has_state && !self.has_capacity_for(context, log, &planned, ancestors) {
             return BlockVerdict::Abstain;
         }
         let unverified =
@@ -239,23 +257,23 @@ impl Coordinator {
     }
 
     /// Returns the cost of the uncertified work at which a proposer stops.
-    pub(super) fn get_window_cost_us(&self) -> u64 {
-        self.compute_capacity_us(self.get_window_us())
+    pub fn get_window_cost_us(&self, context: &Context) -> u64 {
+        self.compute_capacity_us(context, self.get_window_us())
     }
 
-    pub(super) fn get_max_report_count(&self) -> usize {
-        MAX_REPORTS_PER_REPORTER * self.quorums.replica_count
+    pub(super) fn get_max_report_count(&self, context: &Context) -> usize {
+        MAX_REPORTS_PER_REPORTER * context.quorums.replica_count
     }
 
     /// Adapts the block interval to the load of the past period.
-    pub(super) fn update_pacing(&mut self) {
-        let backlog_us = self.log.uncertified_cost_us;
+    pub fn update_pacing(&mut self, context: &Context, outbox: &mut Outbox, log: &RequestLog) {
+        let backlog_us = log.uncertified_cost_us;
         self.pacing.period_min_backlog_us = self.pacing.period_min_backlog_us.min(backlog_us);
-        let elapsed = self.clock.duration_since(self.pacing.period_start);
+        let elapsed = context.now.duration_since(self.pacing.period_start);
         if elapsed < PACING_PERIOD {
             return;
         }
-        let capacity_us = self.compute_capacity_us(elapsed.as_micros() as u64).max(1);
+        let capacity_us = self.compute_capacity_us(context, elapsed.as_micros() as u64).max(1);
         let utilization_percent = 100 * self.pacing.period_cost_us / capacity_us;
         let step = BLOCK_INTERVALS.iter().rfind(|(percent, _)| utilization_percent >= *percent);
         let (_, min_interval) = *step.expect("the first step is for no utilization");
@@ -270,13 +288,13 @@ impl Coordinator {
                 .clamp(min_interval, MAX_BLOCK_INTERVAL)
         };
         if block_interval != self.pacing.block_interval {
-            self.outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));
+            outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));
         }
-        let ordered_count = self.counters.ordered_request_count - self.pacing.period_start_count;
+        let ordered_count = outbox.counters.ordered_request_count - self.pacing.period_start_count;
         self.pacing = Pacing {
-            period_start: self.clock,
+            period_start: context.now,
             period_cost_us: 0,
-            period_start_count: self.counters.ordered_request_count,
+            period_start_count: outbox.counters.ordered_request_count,
             request_rate: (ordered_count as f64 / elapsed.as_secs_f64()) as u64,
             mean_cost_us: self.pacing.period_cost_us / ordered_count.max(1),
             period_min_backlog_us: u64::MAX,
@@ -291,26 +309,33 @@ impl Coordinator {
     }
 
     /// Returns the cost of the requests that the cluster can execute in `duration_us`.
-    fn compute_capacity_us(&self, duration_us: u64) -> u64 {
-        let replica_cost_us = duration_us * self.peers.get_median_thread_count();
-        if self.config.parameters.execution == ExecutionMode::Full {
+    fn compute_capacity_us(&self, context: &Context, duration_us: u64) -> u64 {
+        let replica_cost_us = duration_us * context.peers.get_median_thread_count();
+        if context.config.parameters.execution == ExecutionMode::Full {
             return replica_cost_us;
         }
-        let active_count = self.quorums.replica_count - self.state.control.get_demoted().len();
-        replica_cost_us * active_count as u64 / self.quorums.weak() as u64
+        let active_count =
+            context.quorums.replica_count - context.state.control.get_demoted().len();
+        replica_cost_us * active_count as u64 / context.quorums.weak() as u64
     }
 
-    fn is_log_full(&self, tolerance: u64) -> bool {
-        let max_cost_us = self.compute_capacity_us(MAX_STORED_WORK.as_micros() as u64);
-        self.log.stored_cost_us > max_cost_us * tolerance
-            || self.log.stored_bytes > MAX_STORED_BYTES * tolerance as usize
+    fn is_log_full(&self, context: &Context, log: &RequestLog, tolerance: u64) -> bool {
+        let max_cost_us = self.compute_capacity_us(context, MAX_STORED_WORK.as_micros() as u64);
+        log.stored_cost_us > max_cost_us * tolerance
+            || log.stored_bytes > MAX_STORED_BYTES * tolerance as usize
     }
 
-    fn has_capacity_for(&mut self, block: &PlannedBlock, ancestors: &[Block]) -> bool {
-        let ancestors = self.plan_ancestors(ancestors);
+    fn has_capacity_for(
+        &mut self,
+        context: &Context,
+        log: &RequestLog,
+        block: &PlannedBlock,
+        ancestors: &[Block],
+    ) -> bool {
+        let ancestors = self.plan_ancestors(context, ancestors);
         let slack_us = 2 * u64::from(MAX_REQUEST_COST_US);
-        let max_cost_us = VOTER_TOLERANCE * self.get_window_cost_us() + slack_us;
-        if self.log.uncertified_cost_us > max_cost_us {
+        let max_cost_us = VOTER_TOLERANCE * self.get_window_cost_us(context) + slack_us;
+        if log.uncertified_cost_us > max_cost_us {
             return false;
         }
         let mut backlog = Backlog::default();
@@ -318,28 +343,32 @@ impl Coordinator {
         // block, and not to the backlog.
         let blocks = ancestors.iter().map(AsRef::as_ref).chain([block]);
         let accesses = blocks.flat_map(|block| &block.requests).flat_map(|r| &r.plan.accesses);
-        let inputs = accesses.filter_map(|access| self.state.find_recent_version(access.object));
-        let oldest_open = self.log.open.first().unwrap_or(Sequence(u64::MAX));
-        let is_uncertified =
-            |version| version >= oldest_open && !self.log[version].tally.is_certified();
-        for producer in self.log.find_producers(inputs, is_uncertified) {
-            backlog.add_request(&self.log[producer].request);
+        let inputs = accesses.filter_map(|access| context.state.find_recent_version(access.object));
+        let oldest_open = log.find_oldest_open().unwrap_or(Sequence(u64::MAX));
+        let is_uncertified = |version| version >= oldest_open && !log[version].tally.is_certified();
+        for producer in log.find_producers(inputs, is_uncertified) {
+            backlog.add_request(&log[producer].request);
         }
-        backlog.cost_us = self.log.uncertified_cost_us;
+        backlog.cost_us = log.uncertified_cost_us;
         ancestors.iter().for_each(|ancestor| backlog.add_block(ancestor));
         backlog.longest_chain_us = 0;
         backlog.add_block(block);
         backlog.cost_us <= max_cost_us
             && backlog.longest_chain_us <= VOTER_TOLERANCE * self.get_window_us() + slack_us
-            && !self.is_log_full(2)
+            && !self.is_log_full(context, log, 2)
     }
 
     /// Returns the unfinished work of the log and of `ancestors`.
-    fn compute_backlog(&self, ancestors: &[std::sync::Arc<PlannedBlock>]) -> Backlog {
+    fn compute_backlog(
+        &self,
+        context: &Context,
+        log: &RequestLog,
+        ancestors: &[std::sync::Arc<PlannedBlock>],
+    ) -> Backlog {
         // In full mode f + 1 replicas certify a request, but this one must still execute it.
-        let is_full = self.config.parameters.execution == ExecutionMode::Full;
+        let is_full = context.config.parameters.execution == ExecutionMode::Full;
         let mut backlog = Backlog::default();
-        for stored in self.log.iter_open() {
+        for stored in log.iter_open() {
             if !stored.tally.is_certified() || (is_full && stored.is_running()) {
                 backlog.add_request(&stored.request);
             }

@@ -37,7 +37,7 @@ const POOL_BURST_COST_US: u64 = 1_500_000;
 
 /// The connections that wait for one request's reply, each with whether it has polled.
 #[derive(Default)]
-pub(super) struct Subscribers(pub SmallVec<[(ConnectionId, bool); 1]>);
+pub(crate) struct Subscribers(pub SmallVec<[(ConnectionId, bool); 1]>);
 
 impl Subscribers {
     pub fn add(&mut self, connection: ConnectionId, has_polled: bool) {

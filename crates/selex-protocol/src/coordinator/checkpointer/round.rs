@@ -9,16 +9,24 @@ use selex_types::{
     Snapshot, Timestamp,
 };
 
-use super::job::Changes;
+use crate::coordinator::job::Changes;
 
 const MAX_VOTES_PER_VOTER: usize = 16;
 const MIN_SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Distinguishes a round from an earlier one at the same height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct RoundId(pub u64);
+pub(crate) struct RoundId(pub u64);
 
-pub(super) struct Round {
+/// This replica has a bucket's changes at a round's checkpoint on disk.
+pub(crate) struct Claim {
+    pub round: RoundId,
+    pub bucket: BucketId,
+    /// It also has the bucket's older versions.
+    pub holds_all: bool,
+}
+
+pub(crate) struct Round {
     pub id: RoundId,
     pub snapshot: Arc<Snapshot>,
     pub changes: Arc<Changes>,
@@ -41,6 +49,14 @@ impl Round {
         self.vote.height
     }
 
+    pub fn claim_bucket(&mut self, bucket: BucketId, holds_all: bool) {
+        self.vote.holds_changes.insert(bucket);
+        if holds_all {
+            self.vote.holds_all.insert(bucket);
+        }
+        self.has_unsent_claims = true;
+    }
+
     /// Returns when round `number` of substitution for missing holders is due. The rounds slow down
     /// with this replica's own writes, or slow disks would get more to write the slower they are.
     pub fn get_substitution_time(&self, number: u32) -> Timestamp {
@@ -51,7 +67,7 @@ impl Round {
 
 /// Each replica's latest verified votes, one per height. They are kept in order of arrival, so that
 /// votes for false heights do not displace the voter's later ones.
-pub(super) struct Votes(Vec<VecDeque<Signed<CheckpointVote>>>);
+pub(crate) struct Votes(Vec<VecDeque<Signed<CheckpointVote>>>);
 
 impl Votes {
     pub fn new(replica_count: usize) -> Self {

@@ -10,7 +10,7 @@ use selex_types::{
     SyncRequest, Timestamp,
 };
 
-use super::outbox::Outbox;
+use crate::coordinator::Outbox;
 
 const MAX_DOWNLOADS_PER_PEER: usize = 32;
 const MAX_BYTES_IN_FLIGHT_PER_PEER: u64 = 2 << 20;
@@ -21,7 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const WRONG_BYTES_DELAY: Duration = Duration::from_secs(10);
 
 /// A manifest that matches a verified certificate.
-pub(super) struct Target {
+pub(crate) struct Target {
     pub certificate: Certificate,
     pub manifest: Manifest,
 }

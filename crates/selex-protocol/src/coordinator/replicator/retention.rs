@@ -10,10 +10,9 @@ use selex_types::{
     StableCheckpoint, SyncRequest, SyncResponse, Timestamp, WorkerCommand, WorkerId,
 };
 
-use super::history::History;
-use super::job::Changes;
-use super::log::StoredRequest;
-use super::{Action, AgreementCommand, Coordinator, Job};
+use super::Replicator;
+use crate::coordinator::job::Changes;
+use crate::coordinator::{AgreementCommand, Context, Outbox};
 
 /// Blocks are kept for this many stable checkpoints, so that a peer that has just synced one of
 /// them can go on from it.
@@ -27,8 +26,6 @@ const MAX_OBJECT_LEASE_COUNT: usize = 1024;
 /// Object leases end early when this many superseded versions wait for deletion.
 const MAX_UNPRUNED_ENTRY_COUNT: usize = 16 << 20;
 const MAX_VERSIONS_PER_COMMAND: usize = 65_536;
-/// A tick frees one of this many discarded chunks of the log, rounded up.
-const FREEING_DIVISOR: usize = 32;
 
 struct SnapshotLease {
     /// `None` is an administrator.
@@ -38,9 +35,6 @@ struct SnapshotLease {
 }
 
 pub(super) struct Retention {
-    pub history: History,
-    /// Parts of the log that a stable checkpoint covers, and that are not yet freed.
-    pub discarded_chunks: Vec<Vec<StoredRequest>>,
     /// The stable checkpoint before the present one, or the present one after a start or a sync.
     previous: Arc<Snapshot>,
     stable_heights: VecDeque<Height>,
@@ -55,8 +49,6 @@ pub(super) struct Retention {
 impl Retention {
     pub fn new(stable: Arc<Snapshot>) -> Self {
         Self {
-            history: History::default(),
-            discarded_chunks: Vec::new(),
             stable_heights: VecDeque::new(),
             snapshot_leases: Vec::new(),
             object_leases: BTreeMap::new(),
@@ -113,14 +105,15 @@ impl Retention {
     }
 }
 
-impl Coordinator {
+impl Replicator {
     /// Answers a peer, or an administrator if `asker` is `None`.
-    pub(super) fn serve_sync(
+    pub fn serve_sync(
         &mut self,
+        context: &Context,
+        stable: &StableCheckpoint,
         asker: Option<ReplicaId>,
         request: SyncRequest,
     ) -> SyncResponse {
-        let stable = &self.checkpoints.stable;
         let SyncRequest::Chunk(id @ ChunkId { height, partition, offset }) = request else {
             let manifest = Box::new(stable.snapshot.manifest().clone());
             return SyncResponse::Checkpoint {
@@ -138,27 +131,29 @@ impl Coordinator {
             let partition = snapshot.partitions().get(partition as usize)?;
             let rest = partition.get(usize::try_from(offset).ok()?..)?;
             let chunk = partition.slice_ref(&rest[..rest.len().min(SYNC_CHUNK_BYTES)]);
-            self.retention.lease_snapshot(asker, snapshot, self.clock);
+            self.retention.lease_snapshot(asker, snapshot, context.now);
             Some(chunk)
         });
         SyncResponse::Chunk { id, bytes }
     }
 
     /// Tells the workers and agreement about the present stable checkpoint, which is on disk.
-    pub(super) fn handle_new_stable_checkpoint(
+    pub fn handle_new_stable_checkpoint(
         &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
         previous: StableCheckpoint,
         changes: Arc<Changes>,
     ) {
-        let position = self.state.base.position();
-        for (worker, versions) in self.group_by_holder(&changes) {
+        let position = context.state.base.position();
+        for (worker, versions) in self.group_by_holder(context, &changes) {
             // The command goes out even without changes, for its sequence.
             let mut chunks: Vec<_> =
                 versions.chunks(MAX_VERSIONS_PER_COMMAND).map(<[_]>::to_vec).collect();
             chunks.resize(chunks.len().max(1), Vec::new());
             for changes in chunks {
                 let command = WorkerCommand::Stabilize { sequence: position.sequence, changes };
-                self.outbox.send_to_worker(worker, command);
+                outbox.send_to_worker(worker, command);
             }
         }
         let retention = &mut self.retention;
@@ -168,59 +163,62 @@ impl Coordinator {
         if retention.stable_heights.len() > RETAINED_BLOCK_INTERVALS
             && let Some(height) = retention.stable_heights.pop_front()
         {
-            self.outbox.send_to_agreement(AgreementCommand::Prune(height));
+            outbox.send_to_agreement(AgreementCommand::Prune(height));
         }
-        self.prune_versions(previous.certificate.height);
-        self.sync.handle_progress(position.height);
-        self.queue_repairs();
-    }
-
-    /// Frees a few chunks. All at once would take a core from execution for tens of milliseconds.
-    pub(super) fn free_discarded_chunks(&mut self) {
-        let chunks = &mut self.retention.discarded_chunks;
-        let freed = chunks.split_off(chunks.len() - chunks.len().div_ceil(FREEING_DIVISOR));
-        if !freed.is_empty() {
-            self.outbox.push(Action::RunJob(Job::drop_value(freed)));
-        }
+        self.prune_versions(context, outbox, previous.certificate.height);
     }
 
     /// Deletes the versions that checkpoints up to `height` superseded, unless they are leased.
-    fn prune_versions(&mut self, height: Height) {
-        self.retention.expire_leases(self.clock);
+    fn prune_versions(&mut self, context: &Context, outbox: &mut Outbox, height: Height) {
+        self.retention.expire_leases(context.now);
         let last = self.retention.object_leases.keys().copied().fold(height, Height::min);
         while let Some((position, changes)) =
             self.retention.unpruned.pop_front_if(|(position, _)| position.height <= last)
         {
             self.retention.pruned = position;
-            for (worker, versions) in self.group_by_holder(&changes) {
-                self.send_prune_commands(worker, &versions);
+            for (worker, versions) in self.group_by_holder(context, &changes) {
+                self.send_prune_commands(outbox, worker, &versions);
             }
         }
     }
 
     /// Repeats the deletions in `bucket` that its owner may have missed while it was not running.
-    pub(super) fn prune_bucket(&mut self, bucket: BucketId) {
-        let Some(owner) = self.workers.get_owner(bucket) else { return };
+    pub(super) fn prune_bucket(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        bucket: BucketId,
+    ) {
+        let Some(owner) = context.workers.get_owner(bucket) else { return };
         let versions = Sequence(1)..=self.retention.pruned.sequence;
-        let entries = self.state.base.iter_bucket(bucket);
+        let entries = context.state.base.iter_bucket(bucket);
         let keys: Vec<_> = entries
             .filter(|entry| versions.contains(&entry.version))
             .map(|entry| entry.key())
             .collect();
-        self.send_prune_commands(owner, &keys);
+        self.send_prune_commands(outbox, owner, &keys);
     }
 
-    fn send_prune_commands(&mut self, worker: WorkerId, keys: &[ObjectVersion]) {
+    fn send_prune_commands(
+        &mut self,
+        outbox: &mut Outbox,
+        worker: WorkerId,
+        keys: &[ObjectVersion],
+    ) {
         for chunk in keys.chunks(MAX_VERSIONS_PER_COMMAND) {
-            self.outbox.send_to_worker(worker, WorkerCommand::Prune(chunk.to_vec()));
+            outbox.send_to_worker(worker, WorkerCommand::Prune(chunk.to_vec()));
         }
     }
 
     /// Returns, for every worker, the changed versions of the buckets that it may have on disk.
-    fn group_by_holder(&self, changes: &Changes) -> BTreeMap<WorkerId, Vec<ObjectVersion>> {
+    fn group_by_holder(
+        &self,
+        context: &Context,
+        changes: &Changes,
+    ) -> BTreeMap<WorkerId, Vec<ObjectVersion>> {
         let mut versions: BTreeMap<_, _> =
-            self.workers.iter_ids().map(|worker| (worker, Vec::new())).collect();
-        for (bucket, entries) in self.state.placement.iter_buckets().zip(&changes.buckets) {
+            context.workers.iter_ids().map(|worker| (worker, Vec::new())).collect();
+        for (bucket, entries) in context.state.placement.iter_buckets().zip(&changes.buckets) {
             for worker in self.holdings.iter_holders(bucket) {
                 versions.entry(worker).or_default().extend(entries.iter().map(|entry| entry.key()));
             }

@@ -1,33 +1,46 @@
-//! Receipts: believing an outcome, certifying it, and answering peers that lack it.
+//! Receipts: believing an outcome and certifying it.
 
 use selex_types::limits::MAX_TEXT_BYTES;
 use selex_types::{
     Answer, Failure, FaultKind, Outcome, Plan, Receipt, ReplicaId, ReplicaSet, Sequence,
-    ServerMessage, WorkerId, get_encoded_length,
+    ServerMessage, WorkerId,
 };
 
+use super::RequestTracker;
 use super::log::{Execution, Purpose};
-use super::{Action, Coordinator};
+use crate::PeerError;
+use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::{Action, Context, Observation, Outbox};
 
-/// What answering a query for one receipt costs the asker's budget, beyond the receipt's size.
-const QUERY_OVERHEAD_BYTES: usize = 128;
-
-impl Coordinator {
-    pub(super) fn handle_receipts(&mut self, sender: ReplicaId, receipts: Vec<Receipt>) {
-        self.handle_in_groups(
+impl RequestTracker {
+    pub fn handle_receipts(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ReplicaId,
+        receipts: Vec<Receipt>,
+    ) {
+        handle_in_groups(
+            self,
             receipts,
             |this, group| {
                 this.prefetch_tallies(
                     group.iter().map(|receipt| (receipt.sequence, &receipt.outcome)),
                 )
             },
-            |this, receipt| this.handle_receipt(sender, receipt),
+            |this, receipt| this.handle_receipt(context, outbox, sender, receipt),
         );
     }
 
-    fn handle_receipt(&mut self, sender: ReplicaId, receipt: Receipt) {
-        if receipt.sequence > self.state.position.sequence {
-            return self.peers.buffer_receipt(sender, receipt);
+    fn handle_receipt(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ReplicaId,
+        receipt: Receipt,
+    ) {
+        if receipt.sequence > context.state.position.sequence {
+            return self.early_receipts.insert(sender, receipt);
         }
         let Some(stored) = self.log.get(receipt.sequence) else { return };
         if stored.assignment.executors.is_empty() {
@@ -36,39 +49,34 @@ impl Coordinator {
         if receipt.request_digest != stored.request.digest
             || !is_outcome_possible(&stored.request.plan, &receipt.outcome)
         {
-            return self.record_wrong_receipts(ReplicaSet::single(sender));
+            outbox.reject_input(sender, PeerError::ImpossibleReceipt(receipt.sequence));
+            return self.record_wrong_receipts(outbox, ReplicaSet::single(sender));
         }
-        self.count_receipt(receipt.sequence, sender, receipt.worker, receipt.outcome);
+        self.count_receipt(
+            context,
+            outbox,
+            receipt.sequence,
+            sender,
+            receipt.worker,
+            receipt.outcome,
+        );
     }
 
     /// Counts the receipts that arrived before their requests' blocks.
-    pub(super) fn apply_early_receipts(&mut self) {
-        for peer in self.outbox.peers.iter() {
-            let pop_receipt = || self.peers.pop_receipt(peer, self.state.position.sequence);
+    pub fn apply_early_receipts(&mut self, context: &Context, outbox: &mut Outbox) {
+        for peer in context.get_peer_ids().iter() {
+            let pop_receipt =
+                || self.early_receipts.pop_oldest(peer, context.state.position.sequence);
             let receipts = std::iter::from_fn(pop_receipt).collect();
-            self.handle_receipts(peer, receipts);
+            self.handle_receipts(context, outbox, peer, receipts);
         }
-    }
-
-    pub(super) fn handle_receipt_query(&mut self, sender: ReplicaId, sequences: Vec<Sequence>) {
-        let mut receipts = Vec::new();
-        for sequence in sequences {
-            let receipt = match self.log.get(sequence) {
-                Some(stored) => stored.create_receipt(),
-                None => self.retention.history.create_receipt(sequence),
-            };
-            let byte_count = QUERY_OVERHEAD_BYTES + receipt.as_ref().map_or(0, get_encoded_length);
-            if !self.peers.charge_budget(sender, byte_count) {
-                break;
-            }
-            receipts.extend(receipt);
-        }
-        self.outbox.send_receipts(ReplicaSet::single(sender), receipts, true);
     }
 
     /// Counts a peer's receipt or this replica's own execution.
     pub(super) fn count_receipt(
         &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
         sequence: Sequence,
         sender: ReplicaId,
         worker: Option<WorkerId>,
@@ -78,9 +86,9 @@ impl Coordinator {
         let tally = &mut stored.tally;
         let (was_believed, was_certified) = (tally.get_believed().is_some(), tally.is_certified());
         let known_wrong_senders = tally.find_wrong_senders();
-        let is_own = sender == self.config.replica;
-        if tally.add_receipt(sender, worker, outcome, is_own, self.quorums.weak()).is_err() {
-            return self.outbox.push(Action::Halt(format!(
+        let is_own = sender == context.config.replica;
+        if tally.add_receipt(sender, worker, outcome, is_own, context.quorums.weak()).is_err() {
+            return outbox.push(Action::Halt(format!(
                 "this replica's outcome of request {sequence} contradicts that of f + 1 replicas; \
                  the service is not deterministic, or this machine is faulty"
             )));
@@ -88,63 +96,68 @@ impl Coordinator {
         let (is_believed, is_certified) = (tally.get_believed().is_some(), tally.is_certified());
         let wrong_senders = tally.find_wrong_senders().difference(known_wrong_senders);
         let has_mismatch = tally.has_mismatch();
-        let latency = stored.timing.ready_at.map(|ready_at| self.clock.duration_since(ready_at));
+        let latency = stored.timing.ready_at.map(|ready_at| context.now.duration_since(ready_at));
         if worker.is_some()
             && !self.log.remove_expected(sequence, ReplicaSet::single(sender)).is_empty()
         {
-            self.health.record_delivery(sender, sequence, latency);
+            outbox.observe(sender, Observation::Delivery { sequence, latency });
         }
 
-        self.record_wrong_receipts(wrong_senders);
+        self.record_wrong_receipts(outbox, wrong_senders);
         if is_believed && !was_believed {
-            self.handle_belief(sequence);
+            self.handle_belief(context, outbox, sequence);
         }
         if is_certified && !was_certified {
-            self.handle_certification(sequence);
+            self.handle_certification(context, outbox, sequence);
         }
         let stored = &self.log[sequence];
         if !is_certified && has_mismatch && !stored.timing.is_late {
-            self.escalate_request(sequence, 0);
+            self.escalate_request(context, outbox, sequence, 0);
         } else if is_certified && stored.timing.expected.is_empty() && !stored.is_running() {
             self.log.open.remove(&sequence);
         }
     }
 
     /// Completes the session's result and replies, once the outcome is first believed.
-    pub(super) fn handle_belief(&mut self, sequence: Sequence) {
+    pub(super) fn handle_belief(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) {
         let stored = &mut self.log[sequence];
         let outcome = stored.tally.get_believed().expect("the outcome is believed");
         let result = stored.result_slot.0.get_or_init(|| outcome.result.clone());
         let executors = stored.assignment.executors;
         let is_replier = executors.is_empty()
-            || executors.contains(self.config.replica)
+            || executors.contains(context.config.replica)
             || stored.execution != Execution::NotStarted
             || !executors.difference(stored.tally.get_senders()).is_empty();
         for (connection, has_polled) in std::mem::take(&mut stored.subscribers.0) {
             if is_replier || has_polled {
                 let answer = Answer::Ordered { sequence, result: result.clone() };
                 let reply = ServerMessage::Reply { request_digest: stored.request.digest, answer };
-                self.outbox.send_to_client(connection, reply);
+                outbox.send_to_client(connection, reply);
             }
         }
-        self.resolve_waiting_workers(sequence);
+        self.resolve_waiting_workers(context, outbox, sequence);
     }
 
-    fn handle_certification(&mut self, sequence: Sequence) {
+    fn handle_certification(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
         self.log.record_certification(sequence);
         let stored = &self.log[sequence];
-        let wait = self.clock.duration_since(stored.timing.ordered_at);
-        self.counters.certified_request_count += 1;
-        self.counters.certification_wait_us += wait.as_micros() as u64;
+        let wait = context.now.duration_since(stored.timing.ordered_at);
+        outbox.counters.certified_request_count += 1;
+        outbox.counters.certification_wait_us += wait.as_micros() as u64;
         if matches!(stored.execution, Execution::Running(_, Purpose::Substitute)) {
-            self.cancel_execution(sequence);
+            self.cancel_execution(context, outbox, sequence);
         }
     }
 
-    fn record_wrong_receipts(&mut self, senders: ReplicaSet) {
+    fn record_wrong_receipts(&mut self, outbox: &mut Outbox, senders: ReplicaSet) {
         for sender in senders.iter() {
-            self.counters.wrong_receipt_count += 1;
-            self.health.record_fault(sender, FaultKind::WrongOutcome, self.clock);
+            outbox.counters.wrong_receipt_count += 1;
+            outbox.observe(sender, Observation::Fault(FaultKind::WrongOutcome));
         }
     }
 }

@@ -12,12 +12,10 @@ use selex_types::{
     Sequence, Timestamp, WorkerId,
 };
 
-use super::PlannedRequest;
-use super::pool::Subscribers;
 use super::sequence_set::SequenceSet;
-use super::state::Assignment;
 use super::tally::Tally;
-use super::verification::Charge;
+use crate::coordinator::admission::{Charge, PlannedRequest, Subscribers};
+use crate::coordinator::state::Assignment;
 
 const CHUNK_LENGTH: usize = 256;
 
@@ -37,7 +35,7 @@ pub(super) enum Execution {
     Finished(WorkerId),
 }
 
-pub(super) struct StoredRequest {
+pub(crate) struct StoredRequest {
     pub sequence: Sequence,
     pub block_time: Timestamp,
     pub caller: Caller,
@@ -46,15 +44,15 @@ pub(super) struct StoredRequest {
     pub charge: Charge,
     /// It has no executors if the order alone decided the outcome.
     pub assignment: Assignment,
-    pub result_slot: ResultSlot,
+    pub(super) result_slot: ResultSlot,
     pub tally: Tally,
-    pub execution: Execution,
-    pub subscribers: Subscribers,
+    pub(super) execution: Execution,
+    pub(super) subscribers: Subscribers,
     /// Local workers with a task that needs an output of this request.
-    pub waiting_workers: Vec<(WorkerId, ObjectId)>,
+    pub(super) waiting_workers: Vec<(WorkerId, ObjectId)>,
     /// Executors of later requests that need this one certified.
-    pub waiting_peers: ReplicaSet,
-    pub timing: Timing,
+    pub(super) waiting_peers: ReplicaSet,
+    pub(super) timing: Timing,
 }
 
 /// The progress of a request on the coordinator's local clock.
@@ -115,7 +113,7 @@ impl StoredRequest {
     }
 }
 
-pub(super) struct RequestLog {
+pub(crate) struct RequestLog {
     first: Sequence,
     len: usize,
     /// Each but the last has `CHUNK_LENGTH` requests.
@@ -123,7 +121,7 @@ pub(super) struct RequestLog {
     /// How many requests of the first chunk precede `first`.
     discarded_count: usize,
     /// Requests that are uncertified, or whose executors' receipts are still expected.
-    pub open: SequenceSet,
+    pub(super) open: SequenceSet,
     pub uncertified_count: u64,
     pub uncertified_cost_us: u64,
     pub stored_cost_us: u64,
@@ -157,7 +155,7 @@ impl RequestLog {
         self.chunks.get(index / CHUNK_LENGTH)?.get(index % CHUNK_LENGTH)
     }
 
-    pub fn get_mut(&mut self, sequence: Sequence) -> Option<&mut StoredRequest> {
+    pub(super) fn get_mut(&mut self, sequence: Sequence) -> Option<&mut StoredRequest> {
         let index = self.get_index(sequence)?;
         self.chunks.get_mut(index / CHUNK_LENGTH)?.get_mut(index % CHUNK_LENGTH)
     }
@@ -170,11 +168,15 @@ impl RequestLog {
         self.chunks.iter().flatten().skip(self.discarded_count)
     }
 
+    pub fn find_oldest_open(&self) -> Option<Sequence> {
+        self.open.first()
+    }
+
     pub fn iter_open(&self) -> impl Iterator<Item = &StoredRequest> {
         self.open.iter().map(|sequence| &self[sequence])
     }
 
-    pub fn push(&mut self, stored: StoredRequest) {
+    pub(super) fn push(&mut self, stored: StoredRequest) {
         assert_eq!(stored.sequence.0, self.first.0 + self.len() as u64, "the log has no gaps");
         self.stored_cost_us += u64::from(stored.charge.cost_us);
         self.stored_bytes += stored.charge.byte_count as usize;
@@ -198,7 +200,11 @@ impl RequestLog {
     }
 
     /// Stops expecting the receipts of `executors`, and returns those that were still expected.
-    pub fn remove_expected(&mut self, sequence: Sequence, executors: ReplicaSet) -> ReplicaSet {
+    pub(super) fn remove_expected(
+        &mut self,
+        sequence: Sequence,
+        executors: ReplicaSet,
+    ) -> ReplicaSet {
         let stored = &mut self[sequence];
         let removed = stored.timing.expected.intersection(executors);
         stored.timing.expected = stored.timing.expected.difference(removed);
@@ -207,13 +213,13 @@ impl RequestLog {
         removed
     }
 
-    pub fn record_certification(&mut self, sequence: Sequence) {
+    pub(super) fn record_certification(&mut self, sequence: Sequence) {
         self.uncertified_count -= 1;
         self.uncertified_cost_us -= self[sequence].get_charged_cost_us();
     }
 
     /// Removes the requests through `last`, and returns the chunks that are no longer needed.
-    pub fn discard_through(&mut self, last: Sequence) -> Vec<Vec<StoredRequest>> {
+    pub(super) fn discard_through(&mut self, last: Sequence) -> Vec<Vec<StoredRequest>> {
         while let Some(sequence) = self.open.first().filter(|&sequence| sequence <= last) {
             if !self[sequence].tally.is_certified() {
                 self.record_certification(sequence);

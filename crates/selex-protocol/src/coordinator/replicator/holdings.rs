@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{BucketId, Height, HoldJobId, Sequence, WorkerId};
 
-use super::round::RoundId;
+use crate::coordinator::checkpointer::RoundId;
 
 /// The entries at the checkpoint `through` whose versions are newer than `after`.
 #[derive(Clone, Copy, Debug)]

@@ -2,32 +2,37 @@
 
 use std::sync::Arc;
 
-use selex_types::{Answer, Digest, Refusal, RequestId, ServerMessage, Timestamp};
+use selex_types::{Answer, Digest, Refusal, RequestId, ServerMessage};
 
 use super::pool::Subscribers;
-use super::state::session::{Disposition, classify_request, find_request};
-use super::{ConnectionId, Coordinator, PlannedRequest, UnverifiedRequest, VerifiedRequest};
+use super::{Admission, PlannedRequest, UnverifiedRequest, VerifiedRequest};
+use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::state::session::{Disposition, classify_request, find_request};
+use crate::coordinator::{ConnectionId, Context, Event, Outbox};
 
-impl Coordinator {
+impl Admission {
     /// Returns the submitted requests whose signatures must be checked. One that is pooled or was
     /// ordered needs no second check, and counts as a poll.
     pub fn filter_new_requests(
         &mut self,
-        now: Timestamp,
+        context: &Context,
+        outbox: &mut Outbox,
         connection: ConnectionId,
         requests: Vec<UnverifiedRequest>,
     ) -> Vec<UnverifiedRequest> {
-        self.advance_clock(now);
         let mut new_requests = Vec::with_capacity(requests.len());
-        self.handle_in_groups(
+        handle_in_groups(
+            self,
             requests,
-            |this, group| _ = this.prefetch_sessions(group.iter().map(|request| &*request.0)),
+            |this, group| {
+                _ = this.prefetch_sessions(context, group.iter().map(|request| &*request.0))
+            },
             |this, request| {
                 let (id, digest) = (request.0.request.body.id, request.0.digest);
                 if this.pool.contains(digest)
-                    || matches!(this.find_request(id, digest), Disposition::Duplicate(..))
+                    || matches!(this.find_request(context, id, digest), Disposition::Duplicate(..))
                 {
-                    return this.handle_poll(connection, id, digest);
+                    return this.handle_poll(context, outbox, connection, id, digest);
                 }
                 new_requests.push(request);
             },
@@ -35,93 +40,125 @@ impl Coordinator {
         new_requests
     }
 
-    pub(super) fn handle_submissions(&mut self, submissions: Vec<(ConnectionId, VerifiedRequest)>) {
-        self.handle_in_groups(
+    pub fn handle_submissions(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        submissions: Vec<(ConnectionId, VerifiedRequest)>,
+    ) {
+        handle_in_groups(
+            self,
             submissions,
-            |this, group| _ = this.prefetch_clients(group.iter().map(|(_, request)| &*request.0)),
-            |this, (connection, request)| this.handle_submission(connection, request.0),
+            |this, group| {
+                _ = this.prefetch_clients(context, group.iter().map(|(_, request)| &*request.0))
+            },
+            |this, (connection, request)| {
+                this.handle_submission(context, outbox, connection, request.0)
+            },
         );
     }
 
-    fn handle_submission(&mut self, connection: ConnectionId, request: Arc<PlannedRequest>) {
+    fn handle_submission(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        request: Arc<PlannedRequest>,
+    ) {
         let digest = request.digest;
         if let Some(pooled) = self.pool.get_mut(digest) {
             return pooled.subscribers.add(connection, false);
         }
-        let registry = &self.state.registry;
+        let registry = &context.state.registry;
         let record = registry.get(request.request.body.id.client);
         // Before the first block, the order has no time.
-        let time = self.state.position.time.max(self.wall_time);
+        let time = context.state.position.time.max(context.wall_time);
         let disposition = match (classify_request(record, &request, time), record) {
             (Disposition::New, Some(record)) => {
                 let (weight, client_count) = (record.profile.weight, registry.get_client_count());
-                if let Some(pooled) = self.pool.insert(request, weight, client_count, self.clock) {
+                if let Some(pooled) = self.pool.insert(request, weight, client_count, context.now) {
                     pooled.subscribers.add(connection, false);
-                    return self.outbox.notify_work();
+                    return outbox.notify_work();
                 }
                 Disposition::Refused(Refusal::Overloaded)
             }
             (disposition, _) => disposition,
         };
-        self.answer_when_ready(connection, false, digest, &disposition);
+        self.answer_when_ready(context, outbox, connection, false, digest, &disposition);
     }
 
-    pub(super) fn handle_poll(&mut self, connection: ConnectionId, id: RequestId, digest: Digest) {
+    pub fn handle_poll(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        id: RequestId,
+        digest: Digest,
+    ) {
         match self.pool.get_mut(digest) {
             Some(pooled) => pooled.subscribers.add(connection, true),
-            None => {
-                self.answer_when_ready(connection, true, digest, &self.find_request(id, digest))
-            }
+            None => self.answer_when_ready(
+                context,
+                outbox,
+                connection,
+                true,
+                digest,
+                &self.find_request(context, id, digest),
+            ),
         }
     }
 
     /// Answers the subscribers of a request that left the pool without a sequence number.
-    pub(super) fn answer_subscribers(
+    pub fn answer_subscribers(
         &mut self,
+        outbox: &mut Outbox,
         digest: Digest,
         subscribers: Subscribers,
         disposition: Disposition,
     ) {
         for (connection, has_polled) in subscribers.0 {
-            self.answer_connection(connection, has_polled, digest, &disposition);
+            self.answer_connection(outbox, connection, has_polled, digest, &disposition);
         }
     }
 
     /// Removes the pooled requests that an adopted checkpoint has settled.
-    pub(super) fn purge_pool(&mut self) {
+    pub fn purge_pool(&mut self, context: &Context, outbox: &mut Outbox) {
         let dispositions = self.pool.iter().map(|pooled| {
             let request = &pooled.request;
-            (request.digest, self.find_request(request.request.body.id, request.digest))
+            (request.digest, self.find_request(context, request.request.body.id, request.digest))
         });
         let settled: Vec<_> = dispositions
             .filter(|(_, disposition)| !matches!(disposition, Disposition::New))
             .collect();
         for (digest, disposition) in settled {
             if let Some(pooled) = self.pool.remove(digest) {
-                self.answer_subscribers(digest, pooled.subscribers, disposition);
+                self.answer_subscribers(outbox, digest, pooled.subscribers, disposition);
             }
         }
     }
 
-    fn find_request(&self, id: RequestId, digest: Digest) -> Disposition {
-        let record = self.state.registry.get(id.client);
+    fn find_request(&self, context: &Context, id: RequestId, digest: Digest) -> Disposition {
+        let record = context.state.registry.get(id.client);
         record.map_or(Disposition::New, |record| find_request(record, id, digest))
     }
 
     fn answer_when_ready(
         &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
         connection: ConnectionId,
         has_polled: bool,
         digest: Digest,
         disposition: &Disposition,
     ) {
         let not_ready = Disposition::Refused(Refusal::NotReady);
-        let disposition = if self.is_ready() { disposition } else { &not_ready };
-        self.answer_connection(connection, has_polled, digest, disposition);
+        let disposition = if context.is_ready() { disposition } else { &not_ready };
+        self.answer_connection(outbox, connection, has_polled, digest, disposition);
     }
 
     fn answer_connection(
         &mut self,
+        outbox: &mut Outbox,
         connection: ConnectionId,
         has_polled: bool,
         request_digest: Digest,
@@ -132,7 +169,8 @@ impl Coordinator {
                 ServerMessage::Refusal { request_digest, reason: Refusal::UnknownRequest }
             }
             Disposition::Refused(reason) => {
-                self.counters.refused_request_count += u64::from(*reason != Refusal::Unauthorized);
+                outbox.counters.refused_request_count +=
+                    u64::from(*reason != Refusal::Unauthorized);
                 ServerMessage::Refusal { request_digest, reason: *reason }
             }
             Disposition::Answered(answer) => {
@@ -140,7 +178,7 @@ impl Coordinator {
             }
             &Disposition::Duplicate(sequence, ref slot) => {
                 let Some(result) = slot.0.get().cloned() else {
-                    return self.log[sequence].subscribers.add(connection, has_polled);
+                    return outbox.emit(Event::Subscribed { sequence, connection, has_polled });
                 };
                 ServerMessage::Reply {
                     request_digest,
@@ -148,6 +186,6 @@ impl Coordinator {
                 }
             }
         };
-        self.outbox.send_to_client(connection, message);
+        outbox.send_to_client(connection, message);
     }
 }

@@ -1,55 +1,18 @@
 //! Gives tasks to this replica's workers, and tells them where the inputs are.
 
 use selex_types::{
-    Command, ExecutionMode, FaultKind, Location, ObjectVersion, Outcome, Sequence, Task, TaskInput,
-    WorkerCommand, WorkerEvent, WorkerId,
+    Command, ExecutionMode, Location, ObjectVersion, Outcome, Sequence, Task, TaskInput,
+    WorkerCommand, WorkerId,
 };
 use smallvec::{SmallVec, smallvec};
 
-use super::Coordinator;
+use super::RequestTracker;
 use super::log::{Execution, Purpose};
+use crate::coordinator::{Context, Outbox};
 
-impl Coordinator {
-    pub(super) fn handle_worker_events(&mut self, events: Vec<(WorkerId, WorkerEvent)>) {
-        self.handle_in_groups(
-            events,
-            |this, group| {
-                this.prefetch_tallies(group.iter().filter_map(|(_, event)| match event {
-                    WorkerEvent::Executed { sequence, outcome, .. } => Some((*sequence, outcome)),
-                    _ => None,
-                }))
-            },
-            |this, (worker, event)| this.handle_worker_event(worker, event),
-        );
-    }
-
-    fn handle_worker_event(&mut self, worker: WorkerId, event: WorkerEvent) {
-        if !self.workers.contains(worker) {
-            return;
-        }
-        match event {
-            WorkerEvent::Executed { sequence, outcome, cpu_us } => {
-                self.handle_executed(worker, sequence, outcome, cpu_us);
-            }
-            WorkerEvent::Unavailable(key) => {
-                if self.log.get(key.version).is_some_and(|producer| !producer.is_running()) {
-                    self.start_execution(key.version, Purpose::Replay, Some(worker));
-                }
-            }
-            WorkerEvent::Held(jobs) => self.handle_held(&jobs),
-            WorkerEvent::Damaged(object) => {
-                tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
-                self.holdings.invalidate_bucket(self.state.placement.get_bucket(object));
-            }
-            WorkerEvent::WrongBytes(peer) => {
-                self.health.record_fault(peer, FaultKind::WrongBytes, self.clock);
-            }
-            WorkerEvent::Counters(counters) => self.workers.set_counters(worker, counters),
-        }
-    }
-
+impl RequestTracker {
     /// Moves the tasks of a worker that has left to the remaining ones.
-    pub(super) fn reassign_tasks(&mut self, departed: WorkerId) {
+    pub fn reassign_tasks(&mut self, context: &Context, outbox: &mut Outbox, departed: WorkerId) {
         let tasks: Vec<_> = (self.log.iter())
             .filter_map(|stored| match stored.execution {
                 Execution::Running(worker, purpose) if worker == departed => {
@@ -59,9 +22,9 @@ impl Coordinator {
             })
             .collect();
         for (sequence, purpose) in tasks {
-            self.end_execution(sequence, Execution::NotStarted);
+            self.end_execution(context, outbox, sequence, Execution::NotStarted);
             if !self.log[sequence].tally.is_certified() {
-                self.start_execution(sequence, purpose, None);
+                self.start_execution(context, outbox, sequence, purpose, None);
             }
         }
     }
@@ -70,6 +33,8 @@ impl Coordinator {
     /// workers nothing starts, and escalation tries again.
     pub(super) fn start_execution(
         &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
         sequence: Sequence,
         purpose: Purpose,
         worker: Option<WorkerId>,
@@ -77,10 +42,12 @@ impl Coordinator {
         let stored = &self.log[sequence];
         let is_write = stored.request.plan.iter_writes().next().is_some();
         let bucket = stored.assignment.primary_bucket;
-        let Some(worker) = worker.or_else(|| self.workers.choose_worker(bucket, is_write)) else {
+        let Some(worker) =
+            worker.or_else(|| self.loads.choose_worker(&context.workers, bucket, is_write))
+        else {
             return;
         };
-        if self.config.parameters.execution == ExecutionMode::Replay {
+        if context.config.parameters.execution == ExecutionMode::Replay {
             let inputs = stored.iter_inputs().map(|input| input.version);
             let is_unexecuted = |version| {
                 self.log
@@ -88,47 +55,65 @@ impl Coordinator {
                     .is_some_and(|producer| producer.execution == Execution::NotStarted)
             };
             for producer in self.log.find_producers(inputs, is_unexecuted) {
-                self.dispatch_task(producer, Purpose::Replay, worker);
+                self.dispatch_task(context, outbox, producer, Purpose::Replay, worker);
             }
         }
-        self.dispatch_task(sequence, purpose, worker);
+        self.dispatch_task(context, outbox, sequence, purpose, worker);
     }
 
-    pub(super) fn cancel_execution(&mut self, sequence: Sequence) {
+    pub(super) fn cancel_execution(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) {
         let Execution::Running(worker, _) = self.log[sequence].execution else { return };
-        for recipient in self.list_task_recipients(sequence, worker) {
-            self.outbox.send_to_worker(recipient, WorkerCommand::Cancel(sequence));
+        for recipient in self.list_task_recipients(context, sequence, worker) {
+            outbox.send_to_worker(recipient, WorkerCommand::Cancel(sequence));
         }
-        self.end_execution(sequence, Execution::NotStarted);
+        self.end_execution(context, outbox, sequence, Execution::NotStarted);
     }
 
-    pub(super) fn end_execution(&mut self, sequence: Sequence, next: Execution) {
+    pub(super) fn end_execution(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        next: Execution,
+    ) {
         let stored = &mut self.log[sequence];
         if let Execution::Running(worker, _) = std::mem::replace(&mut stored.execution, next) {
-            self.workers.remove_load(worker, stored.get_charged_cost_us());
+            self.loads.remove_load(worker, stored.get_charged_cost_us());
         }
-        self.resolve_waiting_workers(sequence);
+        self.resolve_waiting_workers(context, outbox, sequence);
     }
 
     /// Gives the waiting workers the locations of a request's outputs, once they are believed. A
     /// worker that is itself executing the request waits for that instead of fetching.
-    pub(super) fn resolve_waiting_workers(&mut self, version: Sequence) {
+    pub(super) fn resolve_waiting_workers(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        version: Sequence,
+    ) {
         let producer = &mut self.log[version];
         if producer.waiting_workers.is_empty() || producer.tally.get_believed().is_none() {
             return;
         }
         for (worker, object) in std::mem::take(&mut producer.waiting_workers) {
             let key = ObjectVersion { object, version };
-            if let Some(location) = self.locate_or_wait(key, worker)
-                && self.workers.contains(worker)
+            if let Some(location) = self.locate_or_wait(context, key, worker)
+                && context.workers.contains(worker)
             {
-                self.outbox.send_to_worker(worker, WorkerCommand::Resolve { key, location });
+                outbox.send_to_worker(worker, WorkerCommand::Resolve { key, location });
             }
         }
     }
 
-    fn handle_executed(
+    pub fn handle_executed(
         &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
         worker: WorkerId,
         sequence: Sequence,
         outcome: Outcome,
@@ -137,58 +122,82 @@ impl Coordinator {
         let stored =
             self.log.get(sequence).filter(|stored| !stored.assignment.executors.is_empty());
         if !stored.is_some_and(|stored| stored.assignment.is_shared_write) {
-            self.counters.execution_count += 1;
-            self.counters.execution_cpu_us += u64::from(cpu_us);
+            outbox.counters.execution_count += 1;
+            outbox.counters.execution_cpu_us += u64::from(cpu_us);
         }
         let Some(stored) = stored else { return };
         let is_first = !matches!(stored.execution, Execution::Finished(_));
-        self.count_receipt(sequence, self.config.replica, Some(worker), outcome);
-        self.end_execution(sequence, Execution::Finished(worker));
+        self.count_receipt(
+            context,
+            outbox,
+            sequence,
+            context.config.replica,
+            Some(worker),
+            outcome,
+        );
+        self.end_execution(context, outbox, sequence, Execution::Finished(worker));
         let stored = &self.log[sequence];
         if is_first && let Some(receipt) = stored.create_receipt() {
-            self.outbox.broadcast_receipt(receipt);
-            self.outbox.flush_peers(stored.waiting_peers);
+            outbox.broadcast_receipt(receipt);
+            outbox.flush_peers(stored.waiting_peers);
         }
     }
 
-    fn dispatch_task(&mut self, sequence: Sequence, purpose: Purpose, worker: WorkerId) {
+    fn dispatch_task(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        purpose: Purpose,
+        worker: WorkerId,
+    ) {
         let stored = &mut self.log[sequence];
         let (request, time, caller) = (stored.request.clone(), stored.block_time, stored.caller);
         let Command::Service(payload) = &request.request.body.command else { return };
         stored.execution = Execution::Running(worker, purpose);
-        self.workers.add_load(worker, request.get_charged_cost_us());
-        self.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
-        self.counters.replayed_request_count += u64::from(purpose == Purpose::Replay);
-        for recipient in self.list_task_recipients(sequence, worker) {
+        self.loads.add_load(worker, request.get_charged_cost_us());
+        outbox.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
+        outbox.counters.replayed_request_count += u64::from(purpose == Purpose::Replay);
+        for recipient in self.list_task_recipients(context, sequence, worker) {
             let inputs = request.plan.accesses.iter().enumerate().map(|(index, access)| {
                 let Some(version) = self.log[sequence].assignment.inputs[index] else {
                     return TaskInput::Absent;
                 };
                 let key = ObjectVersion { object: access.object, version };
-                TaskInput::Version { version, location: self.locate_or_wait(key, recipient) }
+                TaskInput::Version {
+                    version,
+                    location: self.locate_or_wait(context, key, recipient),
+                }
             });
             let (payload, plan, inputs) = (payload.clone(), request.plan.clone(), inputs.collect());
             let task = Task { sequence, time, caller, payload, plan, inputs };
-            self.outbox.send_to_worker(recipient, WorkerCommand::Execute(task));
+            outbox.send_to_worker(recipient, WorkerCommand::Execute(task));
         }
     }
 
     /// Every worker reads the shared objects, so each executes their writes.
     fn list_task_recipients(
         &self,
+        context: &Context,
         sequence: Sequence,
         worker: WorkerId,
     ) -> SmallVec<[WorkerId; 1]> {
         if self.log[sequence].assignment.is_shared_write {
-            return self.workers.iter_ids().collect();
+            return context.workers.iter_ids().collect();
         }
         smallvec![worker]
     }
 
     /// Returns where `worker` can get a version, or registers it to be told later.
-    fn locate_or_wait(&mut self, key: ObjectVersion, worker: WorkerId) -> Option<Location> {
+    fn locate_or_wait(
+        &mut self,
+        context: &Context,
+        key: ObjectVersion,
+        worker: WorkerId,
+    ) -> Option<Location> {
         let Some(producer) = self.log.get_mut(key.version) else {
-            let entry = self.state.base.find_object(key.object).filter(|entry| entry.key() == key);
+            let entry =
+                context.state.base.find_object(key.object).filter(|entry| entry.key() == key);
             let entry = entry.expect("an input that precedes the log is in the stable checkpoint");
             return Some(Location { digest: entry.digest, producers: Vec::new() });
         };
@@ -199,5 +208,31 @@ impl Coordinator {
             producer.waiting_workers.push((worker, key.object));
         }
         location
+    }
+
+    /// Executes the request that wrote `version` again, for a worker that cannot fetch its output.
+    pub fn rebuild_version(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        worker: WorkerId,
+        version: Sequence,
+    ) {
+        if self.log.get(version).is_some_and(|producer| !producer.is_running()) {
+            self.start_execution(context, outbox, version, Purpose::Replay, Some(worker));
+        }
+    }
+
+    /// Cancels the running executions of the requests through `last`.
+    pub(super) fn cancel_through(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        last: Sequence,
+    ) {
+        let covered = self.log.iter().take_while(|stored| stored.sequence <= last);
+        let running: Vec<_> =
+            covered.filter(|stored| stored.is_running()).map(|stored| stored.sequence).collect();
+        running.into_iter().for_each(|sequence| self.cancel_execution(context, outbox, sequence));
     }
 }

@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use selex_types::{BucketId, ExecutionMode, PeerMessage, ReplicaSet, Sequence};
+use selex_types::{ExecutionMode, PeerMessage, ReplicaSet, Sequence};
 
-use super::Coordinator;
+use super::RequestTracker;
 use super::log::{Execution, Purpose};
+use crate::coordinator::{Context, Observation, Outbox};
 
 /// How many admission windows of uncertified work count as the head of the queue.
 const HEAD_WINDOW_COUNT: u64 = 2;
@@ -27,11 +28,16 @@ const MAX_QUERY_LENGTH: usize = 8192;
 /// the answers would deepen the overload that delayed the receipts.
 const MAX_OVERDUE_QUERY_LENGTH: usize = 96;
 
-impl Coordinator {
+impl RequestTracker {
     /// Checks the timers of the oldest open requests.
-    pub(super) fn check_open_requests(&mut self) {
-        let mut head_cost_us = HEAD_WINDOW_COUNT * self.get_window_cost_us();
-        let mut budget_us = SUBSTITUTE_BUDGET_US * self.workers.count_threads();
+    pub(super) fn check_open_requests(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        window_cost_us: u64,
+    ) {
+        let mut head_cost_us = HEAD_WINDOW_COUNT * window_cost_us;
+        let mut budget_us = SUBSTITUTE_BUDGET_US * context.workers.count_threads();
         let head = self.log.iter_open().take_while(|stored| {
             let is_in_head = head_cost_us > 0;
             if !stored.tally.is_certified() {
@@ -43,23 +49,28 @@ impl Coordinator {
         let mut queries = Vec::new();
         let mut is_behind = false;
         for sequence in head {
-            let timeouts = self.count_timeouts(sequence);
+            let timeouts = self.count_timeouts(context, sequence);
             if timeouts > 0 {
-                self.record_overdue_executors(sequence);
+                self.record_overdue_executors(context, outbox, sequence);
             }
             if self.log[sequence].tally.is_certified() {
                 // An executor keeps certified requests, so that its peers can judge it. Once one is
                 // overdue it cancels them all, or each later receipt would be just too late as well.
-                is_behind |= timeouts > 0 && self.is_cancellable(sequence);
-                self.close_request(sequence, is_behind);
+                is_behind |= timeouts > 0 && self.is_cancellable(context, sequence);
+                self.close_request(context, outbox, sequence, is_behind);
                 continue;
             }
             let is_late = self.log[sequence].timing.is_late;
             let max_length = if is_late { MAX_QUERY_LENGTH } else { MAX_OVERDUE_QUERY_LENGTH };
-            if queries.len() < max_length && self.begin_query(sequence, timeouts) {
+            if queries.len() < max_length && self.begin_query(context, sequence, timeouts) {
                 queries.push(sequence);
             }
-            self.advance_request(sequence, if budget_us > 0 { timeouts } else { 0 });
+            self.advance_request(
+                context,
+                outbox,
+                sequence,
+                if budget_us > 0 { timeouts } else { 0 },
+            );
             let stored = &self.log[sequence];
             if timeouts > 0
                 && matches!(stored.execution, Execution::Running(_, Purpose::Substitute))
@@ -68,74 +79,79 @@ impl Coordinator {
             }
         }
         if !queries.is_empty() {
-            self.outbox.broadcast(PeerMessage::ReceiptQuery(queries), true);
+            outbox.broadcast(PeerMessage::ReceiptQuery(queries), true);
         }
     }
 
     /// Executes the request if this replica is a substitute in `round`. In round 0 only suspected
     /// and contradicted executors are replaced. Each later round follows one more timeout.
-    pub(super) fn escalate_request(&mut self, sequence: Sequence, round: u32) {
+    pub(super) fn escalate_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        round: u32,
+    ) {
         let stored = &self.log[sequence];
         if stored.execution != Execution::NotStarted {
             return;
         }
-        let (executors, suspected) = (stored.assignment.executors, self.health.get_suspected());
+        let (executors, suspected) = (stored.assignment.executors, context.suspicion.suspected);
         let unavailable = stored.tally.get_senders().union(suspected);
         let pending =
             if round == 0 { executors.difference(unavailable) } else { ReplicaSet::EMPTY };
         let expected_count = stored.tally.count_reliable_receipts(suspected) + pending.len();
-        let missing_count = self.quorums.weak().saturating_sub(expected_count);
-        let candidates = self.quorums.all().difference(executors.union(unavailable));
+        let missing_count = context.quorums.weak().saturating_sub(expected_count);
+        let candidates = context.quorums.all().difference(executors.union(unavailable));
         let (bucket, count) =
             (stored.assignment.primary_bucket, missing_count * round.max(1) as usize);
-        if round >= LAST_ROUND || self.is_substitute(bucket, candidates, count) {
-            self.start_execution(sequence, Purpose::Substitute, None);
+        if round >= LAST_ROUND || context.is_substitute(bucket, candidates, count) {
+            self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
         }
     }
 
-    /// Returns whether this replica is among the first `count` of `candidates` in a bucket's ranking.
-    pub(super) fn is_substitute(
-        &self,
-        bucket: BucketId,
-        candidates: ReplicaSet,
-        count: usize,
-    ) -> bool {
-        let ranking = self.state.placement.rank_replicas(bucket, self.state.control.get_demoted());
-        let mut substitutes = ranking.filter(|&replica| candidates.contains(replica)).take(count);
-        substitutes.any(|replica| replica == self.config.replica)
-    }
-
     /// Returns how many timeouts have passed since the request became ready.
-    fn count_timeouts(&mut self, sequence: Sequence) -> u32 {
+    fn count_timeouts(&mut self, context: &Context, sequence: Sequence) -> u32 {
         let stored = &self.log[sequence];
         let Some(ready_at) = stored.timing.ready_at else {
             if stored.tally.is_certified() || self.log.are_inputs_certified(stored) {
-                self.log[sequence].timing.ready_at = Some(self.clock);
+                self.log[sequence].timing.ready_at = Some(context.now);
             }
             return 0;
         };
         let cost = Duration::from_micros(stored.get_charged_cost_us());
-        let timeout = self.health.get_receipt_timeout() + 2 * cost + stored.timing.queue_time;
-        self.clock.duration_since(ready_at).div_duration_f32(timeout) as u32
+        let timeout = context.suspicion.receipt_timeout + 2 * cost + stored.timing.queue_time;
+        context.now.duration_since(ready_at).div_duration_f32(timeout) as u32
     }
 
-    fn record_overdue_executors(&mut self, sequence: Sequence) {
-        for executor in self.log.remove_expected(sequence, self.quorums.all()).iter() {
-            self.health.record_miss(executor, sequence, self.clock);
+    fn record_overdue_executors(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) {
+        for executor in self.log.remove_expected(sequence, context.quorums.all()).iter() {
+            outbox.observe(executor, Observation::Miss(sequence));
         }
     }
 
-    fn is_cancellable(&self, sequence: Sequence) -> bool {
+    fn is_cancellable(&self, context: &Context, sequence: Sequence) -> bool {
         let stored = &self.log[sequence];
-        self.config.parameters.execution == ExecutionMode::Selective
+        context.config.parameters.execution == ExecutionMode::Selective
             && !stored.assignment.is_shared_write
             && matches!(stored.execution, Execution::Running(_, Purpose::Assigned))
     }
 
     /// Stops tracking a certified request once nothing more is expected of it.
-    fn close_request(&mut self, sequence: Sequence, is_behind: bool) {
-        if is_behind && self.is_cancellable(sequence) {
-            self.cancel_execution(sequence);
+    fn close_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        is_behind: bool,
+    ) {
+        if is_behind && self.is_cancellable(context, sequence) {
+            self.cancel_execution(context, outbox, sequence);
         }
         let stored = &self.log[sequence];
         if stored.timing.expected.is_empty() && !stored.is_running() {
@@ -144,39 +160,45 @@ impl Coordinator {
     }
 
     /// Returns whether to ask the peers now for their receipts of an uncertified request.
-    fn begin_query(&mut self, sequence: Sequence, timeouts: u32) -> bool {
+    fn begin_query(&mut self, context: &Context, sequence: Sequence, timeouts: u32) -> bool {
         let stored = &mut self.log[sequence];
         let missing = stored.assignment.executors.difference(stored.tally.get_senders());
         let is_stuck = stored.timing.is_late
             || timeouts > 0
-            || self.clock > stored.timing.ordered_at + MAX_QUERY_DELAY
-            || missing.difference(self.health.get_suspected()).is_empty();
+            || context.now > stored.timing.ordered_at + MAX_QUERY_DELAY
+            || missing.difference(context.suspicion.suspected).is_empty();
         let timing = &mut stored.timing;
-        let interval = self.health.get_receipt_timeout() / 4 * (1 + timeouts.min(LAST_ROUND));
-        if !is_stuck || self.clock < timing.last_queried_at + interval.min(MAX_QUERY_DELAY) {
+        let interval = context.suspicion.receipt_timeout / 4 * (1 + timeouts.min(LAST_ROUND));
+        if !is_stuck || context.now < timing.last_queried_at + interval.min(MAX_QUERY_DELAY) {
             return false;
         }
-        timing.first_queried_at.get_or_insert(self.clock);
-        timing.last_queried_at = self.clock;
+        timing.first_queried_at.get_or_insert(context.now);
+        timing.last_queried_at = context.now;
         true
     }
 
     /// Starts an uncertified request here if this replica is an executor or a substitute.
-    fn advance_request(&mut self, sequence: Sequence, round: u32) {
+    fn advance_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        round: u32,
+    ) {
         let stored = &self.log[sequence];
         let timing = &stored.timing;
         let has_waited =
-            timing.first_queried_at.is_some_and(|at| at + CATCH_UP_DELAY <= self.clock);
+            timing.first_queried_at.is_some_and(|at| at + CATCH_UP_DELAY <= context.now);
         if stored.execution != Execution::NotStarted || (timing.is_late && !has_waited) {
             return;
         }
-        if stored.assignment.executors.contains(self.config.replica) {
-            self.start_execution(sequence, Purpose::Assigned, None);
+        if stored.assignment.executors.contains(context.config.replica) {
+            self.start_execution(context, outbox, sequence, Purpose::Assigned, None);
         } else if round > 0
             || stored.tally.has_mismatch()
-            || !self.health.get_suspected().is_empty()
+            || !context.suspicion.suspected.is_empty()
         {
-            self.escalate_request(sequence, round);
+            self.escalate_request(context, outbox, sequence, round);
         }
     }
 }

@@ -14,7 +14,7 @@ const MAX_HISTORY_BYTES: usize = 128 << 20;
 
 /// The encoded records between two checkpoints.
 #[derive(Debug)]
-pub(super) struct Segment {
+pub(crate) struct Segment {
     first: Sequence,
     bytes: Vec<u8>,
     /// Where each record starts, then where the last one ends.
@@ -62,7 +62,7 @@ impl Segment {
 
 /// Consecutive segments, each with the time of its checkpoint.
 #[derive(Default)]
-pub(super) struct History {
+pub(crate) struct History {
     segments: VecDeque<(Timestamp, Segment)>,
     byte_count: usize,
 }

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::{Block, BlockPayload, Digest, Report, Request, Signed};
 
-use super::prefetching::GROUP_LENGTH;
-use super::{Coordinator, PlannedRequest};
+use super::{Admission, PlannedRequest};
+use crate::coordinator::Context;
+use crate::coordinator::prefetching::GROUP_LENGTH;
 
 const MAX_CACHED_BLOCK_COUNT: usize = 16;
 
@@ -38,7 +39,7 @@ impl DecodedBlock {
 
 /// A well-formed block payload.
 #[derive(Clone, Default)]
-pub(super) struct PlannedBlock {
+pub(crate) struct PlannedBlock {
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<Arc<PlannedRequest>>,
     pub load_corrections_us: Vec<i32>,
@@ -75,35 +76,44 @@ impl BlockCache {
     }
 }
 
-impl Coordinator {
+impl Admission {
     /// Returns the plan of a final block, and forgets it.
-    pub(super) fn take_planned_block(&mut self, block: &Block) -> PlannedBlock {
+    pub fn take_planned_block(&mut self, context: &Context, block: &Block) -> PlannedBlock {
         // A quorum has checked a final block. If it is malformed anyway, it is so on every replica.
-        let planned = self.plan_block(block).unwrap_or_default();
+        let planned = self.plan_block(context, block).unwrap_or_default();
         self.planned_blocks.0.retain(|(_, cached)| !Arc::ptr_eq(cached, &planned));
         Arc::unwrap_or_clone(planned)
     }
 
-    pub(super) fn plan_ancestors(&mut self, ancestors: &[Block]) -> Vec<Arc<PlannedBlock>> {
-        let applied_height = self.state.position.height;
+    pub(super) fn plan_ancestors(
+        &mut self,
+        context: &Context,
+        ancestors: &[Block],
+    ) -> Vec<Arc<PlannedBlock>> {
+        let applied_height = context.state.position.height;
         let unapplied = ancestors.iter().filter(|ancestor| ancestor.height > applied_height);
-        unapplied.filter_map(|ancestor| self.plan_block(ancestor).ok()).collect()
+        unapplied.filter_map(|ancestor| self.plan_block(context, ancestor).ok()).collect()
     }
 
-    fn plan_block(&mut self, block: &Block) -> Result<Arc<PlannedBlock>, String> {
+    fn plan_block(
+        &mut self,
+        context: &Context,
+        block: &Block,
+    ) -> Result<Arc<PlannedBlock>, String> {
         let cached = self.planned_blocks.find_block(&block.payload);
-        cached.map_or_else(|| self.plan_decoded_block(&DecodedBlock::new(block)), Ok)
+        cached.map_or_else(|| self.plan_decoded_block(context, &DecodedBlock::new(block)), Ok)
     }
 
     pub(super) fn plan_decoded_block(
         &mut self,
+        context: &Context,
         block: &DecodedBlock,
     ) -> Result<Arc<PlannedBlock>, String> {
         if let Some(planned) = self.planned_blocks.find_block(&block.payload) {
             return Ok(planned);
         }
         let (entries, digests) = block.contents.as_ref()?;
-        let (count, limit) = (entries.reports.len(), self.get_max_report_count());
+        let (count, limit) = (entries.reports.len(), self.get_max_report_count(context));
         if count > limit {
             return Err(format!("the block has {count} reports; the limit is {limit}"));
         }

@@ -1,0 +1,73 @@
+//! Prefetches what handling a group of requests reads.
+
+use selex_types::{Digest, Session, prefetch};
+use smallvec::SmallVec;
+
+use super::{Admission, PlannedRequest};
+use crate::coordinator::prefetching::GROUP_LENGTH;
+pub(super) use crate::coordinator::prefetching::Group;
+use crate::coordinator::{Context, RequestLog};
+
+impl Admission {
+    /// Prefetches `requests`, and what classifying them reads. Returns their sessions.
+    pub(super) fn prefetch_sessions<'a>(
+        &self,
+        context: &'a Context,
+        requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
+    ) -> Group<&'a Session> {
+        requests.clone().for_each(prefetch);
+        let find_record = |request: &PlannedRequest| {
+            let id = request.request.body.id;
+            Some((context.state.registry.get(id.client)?, id.session))
+        };
+        let records: Group<_> = requests.filter_map(find_record).collect();
+        records.iter().for_each(|&(record, _)| prefetch(record));
+        records.iter().for_each(|(record, _)| record.sessions.prefetch_ends());
+        let sessions = records.iter().filter_map(|&(record, session)| record.sessions.get(session));
+        sessions.inspect(|session| session.replies.prefetch_ends()).collect()
+    }
+
+    /// Prefetches what adding `requests` to the pool or removing them reads, and returns their
+    /// sessions.
+    pub(super) fn prefetch_clients<'a>(
+        &self,
+        context: &'a Context,
+        requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
+    ) -> Group<&'a Session> {
+        let sessions = self.prefetch_sessions(context, requests.clone());
+        requests.for_each(|request| self.pool.prefetch_usage(request.request.body.id.client));
+        sessions
+    }
+
+    /// Prefetches the pooled requests that have `digests`, and their plans.
+    pub(super) fn prefetch_pooled_requests(&self, digests: &[Digest]) {
+        self.pool.prefetch_entries(digests.iter().copied());
+        let pooled = digests.iter().filter_map(|&digest| self.pool.get(digest));
+        let requests: Group<_> = pooled.map(|pooled| pooled.request.as_ref()).collect();
+        requests.iter().for_each(|&request| prefetch(request));
+        requests.iter().for_each(|request| prefetch(&request.plan.accesses[..]));
+    }
+
+    /// Prefetches what applying `requests` reads.
+    pub fn prefetch_inputs<'a>(
+        &self,
+        context: &'a Context,
+        log: &RequestLog,
+        requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
+    ) {
+        let sessions = self.prefetch_clients(context, requests.clone());
+        requests.clone().for_each(|request| prefetch(&request.plan.accesses[..]));
+        // Acknowledging a reply updates its reference count.
+        let oldest_replies = sessions.iter().filter_map(|session| session.replies.iter().next());
+        oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));
+        self.pool.prefetch_entries(requests.clone().map(|request| request.digest));
+        let accesses = requests.flat_map(|request| &request.plan.accesses);
+        let objects = accesses.map(|access| access.object).filter(|object| !object.is_shared());
+        let objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();
+        objects.iter().for_each(|&object| context.state.placement.prefetch_maintainers(object));
+        context.state.base.prefetch_objects(&objects);
+        let versions =
+            objects.iter().filter_map(|&object| context.state.find_recent_version(object));
+        versions.filter_map(|version| log.get(version)).for_each(prefetch);
+    }
+}

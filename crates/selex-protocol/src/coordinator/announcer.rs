@@ -1,0 +1,79 @@
+//! Heartbeats and announcements for the peers, and the directory for the workers.
+
+use std::time::Duration;
+
+use selex_types::{Directory, Heartbeat, PeerMessage, Timestamp, WorkerCommand};
+
+use super::{Context, Outbox};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Announcer {
+    next_heartbeat_at: Timestamp,
+    next_announcement_at: Timestamp,
+    /// What the workers were last told.
+    directory: Option<Box<Directory>>,
+}
+
+impl Announcer {
+    /// Repeats the announcement soon, for a peer that may have missed it.
+    pub fn schedule_announcement(&mut self, context: &Context) {
+        self.next_announcement_at = self.next_announcement_at.min(context.now + HEARTBEAT_INTERVAL);
+    }
+
+    /// Tells the workers now, and the peers at the next tick, that this replica's workers changed.
+    pub fn announce_workers(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.next_announcement_at = context.now;
+        self.directory = None;
+        self.publish_directory(context, outbox);
+    }
+
+    /// Sends the periodic messages to peers, and any change of the directory to the workers.
+    pub fn send_announcements(&mut self, context: &Context, outbox: &mut Outbox) {
+        if context.now >= self.next_heartbeat_at {
+            self.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
+            let heartbeat = Heartbeat {
+                applied_height: context.state.position.height,
+                stable_height: context.state.base.position().height,
+                is_ready: context.is_ready() && context.workers.has_owners(),
+            };
+            outbox.broadcast(PeerMessage::Heartbeat(heartbeat), false);
+            self.publish_directory(context, outbox);
+        }
+        if context.now >= self.next_announcement_at {
+            self.next_announcement_at = context.now + ANNOUNCEMENT_INTERVAL;
+            let (membership, workers) =
+                (context.config.membership.clone(), context.workers.list_infos());
+            outbox.broadcast(PeerMessage::Announcement { membership, workers }, false);
+        }
+    }
+
+    fn publish_directory(&mut self, context: &Context, outbox: &mut Outbox) {
+        let (demoted, suspected) =
+            (context.state.control.get_demoted(), context.suspicion.suspected);
+        let administrator_keys = context.state.registry.get_administrator_keys();
+        let is_current = self.directory.as_ref().is_some_and(|directory| {
+            (directory.demoted, directory.suspected) == (demoted, suspected)
+                && directory.membership.epoch == context.config.membership.epoch
+                && directory.administrator_keys == administrator_keys
+                && directory.workers.iter().eq(context.peers.iter_workers())
+        });
+        if is_current {
+            return;
+        }
+        let directory = Box::new(Directory {
+            parameters: context.config.parameters.clone(),
+            membership: context.config.membership.clone(),
+            workers: context.peers.iter_workers().cloned().collect(),
+            administrator_keys: administrator_keys.to_vec(),
+            demoted,
+            suspected,
+        });
+        for worker in context.workers.iter_ids() {
+            outbox.send_to_worker(worker, WorkerCommand::Directory(directory.clone()));
+        }
+        self.directory = Some(directory);
+    }
+}

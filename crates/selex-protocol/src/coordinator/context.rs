@@ -1,0 +1,64 @@
+//! What every component may read. Only the [`Coordinator`](super::Coordinator) changes it.
+
+use selex_types::{BucketId, Quorums, ReplicaSet, Timestamp};
+
+use super::CoordinatorConfig;
+use super::detector::Suspicion;
+use super::peers::Peers;
+use super::state::ReplicatedState;
+use super::workers::Workers;
+
+pub(crate) struct Context {
+    /// Its membership is kept current.
+    pub config: CoordinatorConfig,
+    pub quorums: Quorums,
+    pub started_at: Timestamp,
+    pub wall_time: Timestamp,
+    /// Monotonic. All local timers use it.
+    pub now: Timestamp,
+    /// `false` from an empty disk until a checkpoint is adopted; `state` is a placeholder.
+    pub has_state: bool,
+    pub is_voting: bool,
+    /// The last applied block was recent.
+    pub is_caught_up: bool,
+    pub state: ReplicatedState,
+    pub peers: Peers,
+    pub workers: Workers,
+    pub suspicion: Suspicion,
+}
+
+impl Context {
+    pub fn new(config: CoordinatorConfig, state: ReplicatedState, now: Timestamp) -> Self {
+        let quorums = config.membership.quorums();
+        Self {
+            config,
+            quorums,
+            started_at: now,
+            wall_time: now,
+            now,
+            has_state: true,
+            is_voting: false,
+            is_caught_up: false,
+            state,
+            peers: Peers::new(quorums),
+            workers: Workers::default(),
+            suspicion: Suspicion::default(),
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_voting && self.is_caught_up
+    }
+
+    /// Returns every replica but this one.
+    pub fn get_peer_ids(&self) -> ReplicaSet {
+        self.quorums.all().without(self.config.replica)
+    }
+
+    /// Returns whether this replica is among the first `count` of `candidates` in a bucket's ranking.
+    pub fn is_substitute(&self, bucket: BucketId, candidates: ReplicaSet, count: usize) -> bool {
+        let ranking = self.state.placement.rank_replicas(bucket, self.state.control.get_demoted());
+        let mut substitutes = ranking.filter(|&replica| candidates.contains(replica)).take(count);
+        substitutes.any(|replica| replica == self.config.replica)
+    }
+}

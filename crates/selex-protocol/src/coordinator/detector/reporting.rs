@@ -1,0 +1,53 @@
+//! Turns local judgements into signed reports, and pools all replicas' reports for ordering.
+
+use std::time::Duration;
+
+use selex_types::{PeerMessage, Report, Signed};
+
+use super::FailureDetector;
+use crate::coordinator::state::demotion::{is_expired, is_report_effective};
+use crate::coordinator::{Context, Outbox};
+
+/// A replica reports nothing until it has been ready this long, since its peers may be starting too.
+const STARTUP_GRACE: Duration = Duration::from_secs(3);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+impl FailureDetector {
+    /// Reports each faulty peer that is not demoted, and endorses each recovered one that is.
+    pub fn report_peers(&mut self, context: &Context, outbox: &mut Outbox) {
+        let time = context.state.position.time;
+        self.reports.retain(|_, report| !is_expired(report.body.time, time));
+        if !context.is_ready() {
+            self.not_ready_at = context.now;
+        }
+        if context.now < self.not_ready_at + STARTUP_GRACE {
+            return;
+        }
+        let reporter = context.config.replica;
+        for subject in context.get_peer_ids().iter() {
+            let fault = self.health.find_fault(subject, context.now);
+            if fault.is_some_and(|kind| self.health.is_sign_of_overload(kind, context.now)) {
+                continue;
+            }
+            let report = Report { reporter, subject, fault, time };
+            let is_repeated = self.reports.get(&(reporter, subject)).is_some_and(|previous| {
+                previous.body.fault.is_some() == fault.is_some()
+                    && time < previous.body.time + REPORT_INTERVAL
+            });
+            if !is_repeated
+                && is_report_effective(&context.state.control, &report, time)
+                && (fault.is_some() || self.health.has_recovered(subject, context.now))
+            {
+                let report = context.config.key.sign(context.config.cluster, report);
+                outbox.broadcast(PeerMessage::Report(report.clone()), true);
+                self.pool_report(outbox, report);
+            }
+        }
+    }
+
+    /// Keeps a report whose signature is verified, for a proposal.
+    pub fn pool_report(&mut self, outbox: &mut Outbox, report: Signed<Report>) {
+        self.reports.insert((report.body.reporter, report.body.subject), report);
+        outbox.notify_work();
+    }
+}

@@ -1,0 +1,155 @@
+//! Proposed and final blocks, and the changes of membership and demotion that they order.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use selex_types::{Block, Membership, ReplicaSet, Timestamp};
+
+use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::{
+    Action, AgreementCommand, BlockVerdict, Coordinator, DecodedBlock, Observation, PlannedRequest,
+};
+
+/// A block is late if it arrives this long after its time, or this far behind f + 1 peers.
+const MAX_BLOCK_AGE: Duration = Duration::from_secs(2);
+const MAX_HEIGHT_LAG: u64 = 32;
+
+impl Coordinator {
+    /// Returns the payload of a block that follows `ancestors`, the blocks not yet applied.
+    pub fn propose(&mut self, now: Timestamp, ancestors: &[Block]) -> Bytes {
+        self.advance_clock(now);
+        let (log, reports) = (self.tracker.get_log(), self.detector.iter_reports());
+        self.admission.propose(&self.context, log, reports, ancestors)
+    }
+
+    /// Decides whether to vote for `block`, which follows `ancestors`.
+    pub fn check_block(
+        &mut self,
+        now: Timestamp,
+        block: &DecodedBlock,
+        ancestors: &[Block],
+    ) -> BlockVerdict {
+        self.advance_clock(now);
+        self.admission.check_block(&self.context, self.tracker.get_log(), block, ancestors)
+    }
+
+    /// Returns the membership of the next block to apply, and any later one that is ordered.
+    pub fn list_memberships(&self) -> Vec<Membership> {
+        let control = &self.context.state.control;
+        std::iter::once(&control.membership).chain(&control.next_membership).cloned().collect()
+    }
+
+    pub(crate) fn handle_block(&mut self, block: Block) {
+        let context = &self.context;
+        if !context.has_state || block.height != context.state.position.height.next() {
+            return;
+        }
+        let delay = context.wall_time.duration_since(block.time);
+        let is_late = delay > MAX_BLOCK_AGE
+            || block.height.0 + MAX_HEIGHT_LAG < context.peers.get_vouched_height().0;
+        let stored_cost_us = self.tracker.get_log().stored_cost_us;
+        self.apply_block(block, is_late);
+        if !is_late {
+            self.admission
+                .record_block(delay, self.tracker.get_log().stored_cost_us - stored_cost_us);
+        }
+    }
+
+    pub(super) fn apply_block(&mut self, block: Block, is_late: bool) {
+        let planned = self.admission.take_planned_block(&self.context, &block);
+        self.context.is_caught_up = !is_late;
+        let state = &mut self.context.state;
+        let demoted = state.control.get_demoted();
+        let had_next_membership = state.control.next_membership.is_some();
+        state.begin_block(&block);
+        for report in &planned.reports {
+            state.apply_report(self.context.config.cluster, report);
+        }
+        let cost_us = planned.requests.iter().map(|request| u64::from(request.plan.cost_us)).sum();
+        state.correct_loads(&planned.load_corrections_us, cost_us);
+        self.handle_demotion_changes(demoted);
+        handle_in_groups(
+            self,
+            planned.requests,
+            |this, group| {
+                let requests = group.iter().map(Arc::as_ref);
+                this.admission.prefetch_inputs(&this.context, this.tracker.get_log(), requests);
+            },
+            |this, request| this.apply_request(request, is_late),
+        );
+        let state = &mut self.context.state;
+        if !had_next_membership && let Some(next) = state.control.next_membership.clone() {
+            self.outbox.send_to_agreement(AgreementCommand::ScheduleMembership(next));
+        }
+        if let Some(cut) = state.end_block() {
+            self.checkpointer.push_cut(cut);
+        }
+        self.update_membership();
+        self.blocks.push_back(block);
+        self.route_events();
+        self.tracker.apply_early_receipts(&self.context, &mut self.outbox);
+    }
+
+    fn apply_request(&mut self, request: Arc<PlannedRequest>, is_late: bool) {
+        let Self { context, outbox, admission, tracker, .. } = self;
+        let subscribers = admission.remove_request(request.digest);
+        match context.state.apply_request(&request) {
+            Ok(ordered) => {
+                tracker.store_request(context, outbox, request, ordered, subscribers, is_late)
+            }
+            Err(disposition) => {
+                admission.answer_subscribers(outbox, request.digest, subscribers, disposition)
+            }
+        }
+    }
+
+    /// Reacts to the difference between the demoted set and `previous`.
+    pub(super) fn handle_demotion_changes(&mut self, previous: ReplicaSet) {
+        let control = &self.context.state.control;
+        let demoted = control.get_demoted();
+        if demoted == previous {
+            return;
+        }
+        for replica in demoted.difference(previous).iter() {
+            let reason = control.standings[replica.index()].demotion;
+            tracing::warn!(%replica, ?reason, "a replica is demoted");
+            self.outbox.counters.demotion_count += 1;
+        }
+        for replica in previous.difference(demoted).iter() {
+            tracing::info!(%replica, "a replica is restored");
+            self.outbox.observe(replica, Observation::Returned);
+        }
+        self.outbox.send_to_agreement(AgreementCommand::AvoidLeaders(demoted));
+        self.route_events();
+    }
+
+    /// Adopts the replicated state's membership if it is the newest known.
+    pub(crate) fn update_membership(&mut self) {
+        let membership = &self.context.state.control.membership;
+        if membership.epoch > self.context.config.membership.epoch {
+            self.adopt_membership(membership.clone());
+        }
+    }
+
+    /// Switches links and signature checks to a newer membership.
+    pub(super) fn adopt_membership(&mut self, membership: Membership) {
+        for peer in self.context.get_peer_ids().iter() {
+            if membership.get_member(peer) != self.context.config.membership.get_member(peer) {
+                self.context.peers.forget_peer(peer);
+                self.tracker.forget_peer(peer);
+                self.checkpointer.forget_voter(peer);
+                self.outbox.observe(peer, Observation::Returned);
+            }
+        }
+        let config = &mut self.context.config;
+        let (replica, epoch) = (config.replica, membership.epoch);
+        config.membership = membership.clone();
+        self.outbox.push(Action::SetMembership(membership));
+        if config.membership.find_replica(config.key.public_key()) != Some(replica) {
+            self.outbox.push(Action::Halt(format!(
+                "replica {replica} was replaced in epoch {epoch}; this key is no longer a member"
+            )));
+        }
+    }
+}

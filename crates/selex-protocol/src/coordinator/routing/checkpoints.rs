@@ -1,0 +1,157 @@
+//! Moves checkpoints between the checkpointer, the replicator and state sync.
+
+use std::sync::Arc;
+
+use selex_types::{HoldJobId, ReplicaId, StableCheckpoint, SyncResponse};
+
+use crate::PeerError;
+use crate::coordinator::checkpointer::Save;
+use crate::coordinator::job::{Adoption, Changes, Output};
+use crate::coordinator::{Action, AgreementCommand, Coordinator, JobOutput, ReplicatedState};
+
+impl Coordinator {
+    pub(crate) fn advance_checkpoints(&mut self) {
+        let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
+        checkpointer.build_next_snapshot(context, outbox, tracker.get_log());
+        checkpointer.send_due_votes(context, outbox);
+        if let Some((round, votes)) = checkpointer.begin_substitution(context) {
+            replicator.substitute_holders(context, outbox, tracker.get_log(), round, votes);
+        }
+        self.save_next_checkpoint();
+    }
+
+    pub(crate) fn advance_transfer(&mut self) {
+        let local = self.checkpointer.get_latest_snapshot();
+        self.state_sync.advance_transfer(&self.context, &mut self.outbox, local);
+    }
+
+    pub(crate) fn queue_repairs(&mut self) {
+        self.route_events();
+        self.replicator.queue_repairs(&self.context, self.detector.find_refilling(&self.context));
+    }
+
+    pub(crate) fn handle_job_output(&mut self, output: JobOutput) {
+        let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
+        match output.0 {
+            Output::Built(built) => {
+                if let Some(round) = checkpointer.begin_round(context, built) {
+                    replicator.hold_own_buckets(context, outbox, tracker.get_log(), round);
+                    self.advance_checkpoints();
+                }
+            }
+            Output::Assembled(Ok(adoption)) => {
+                self.state_sync.finish_assembly(adoption);
+                self.save_next_checkpoint();
+            }
+            Output::Assembled(Err(reason)) => {
+                outbox.push(Action::Halt(format!("cannot adopt the peers' checkpoint: {reason}")));
+            }
+            Output::Dropped => {}
+        }
+    }
+
+    pub(crate) fn handle_checkpoint_saved(&mut self) {
+        match self.checkpointer.finish_save() {
+            Some(Save::Own(checkpoint, changes)) => self.stabilize_checkpoint(checkpoint, changes),
+            Some(Save::Adopted(adoption)) => self.adopt_checkpoint(adoption),
+            None => {}
+        }
+        self.save_next_checkpoint();
+    }
+
+    pub(super) fn handle_held(&mut self, jobs: &[HoldJobId]) {
+        let Self { context, outbox, checkpointer, replicator, .. } = self;
+        for claim in jobs.iter().filter_map(|&id| replicator.finish_job(id)) {
+            checkpointer.record_claim(claim);
+        }
+        replicator.start_repairs(context, outbox);
+        checkpointer.send_due_votes(context, outbox);
+    }
+
+    pub(super) fn handle_sync_response(
+        &mut self,
+        sender: ReplicaId,
+        response: SyncResponse,
+    ) -> Result<(), PeerError> {
+        let Self { context, outbox, checkpointer, state_sync, tracker, .. } = self;
+        match response {
+            SyncResponse::Checkpoint { certificate, manifest } => {
+                if let Some(target) =
+                    state_sync.verify_checkpoint(context, sender, certificate, *manifest)?
+                    && let Some(target) =
+                        checkpointer.absorb_certificate(context, tracker.get_log(), target)
+                {
+                    state_sync.set_candidate(target);
+                }
+            }
+            SyncResponse::Chunk { id, bytes } => {
+                state_sync.handle_chunk(context, outbox, sender, id, bytes)
+            }
+        }
+        self.advance_transfer();
+        Ok(())
+    }
+
+    fn save_next_checkpoint(&mut self) {
+        if !self.checkpointer.is_saving() {
+            self.checkpointer
+                .save_next_checkpoint(&mut self.outbox, self.state_sync.take_adoption());
+        }
+    }
+
+    /// Discards what a checkpoint that this replica built and saved makes unnecessary.
+    fn stabilize_checkpoint(&mut self, checkpoint: StableCheckpoint, changes: Arc<Changes>) {
+        let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
+        let (snapshot, position) = (checkpoint.snapshot.clone(), checkpoint.snapshot.position());
+        let (previous, previous_round) = checkpointer.stabilize(checkpoint);
+        if let Some(round) = previous_round {
+            replicator.review_holders(context, outbox, &round, checkpointer.get_votes());
+        }
+        tracker.discard_through(context, outbox, position.sequence);
+        context.state.advance_base(snapshot);
+        outbox.counters.stable_checkpoint_count += 1;
+        self.blocks.retain(|block| block.height > position.height);
+        self.announce_stable_checkpoint(previous, changes);
+    }
+
+    /// Replaces the replica's state with a checkpoint from peers, which is now on disk.
+    fn adopt_checkpoint(&mut self, adoption: Adoption) {
+        let Self { context, outbox, checkpointer, tracker, .. } = self;
+        let Adoption { checkpoint, changes, client_tables } = adoption;
+        let (position, demoted) =
+            (checkpoint.snapshot.position(), context.state.control.get_demoted());
+        tracing::info!(height = %position.height, "adopting the peers' stable checkpoint");
+        tracker.reset(context, outbox, position.sequence);
+        let is_skipping = !context.has_state || context.state.position.height < position.height;
+        context.state = ReplicatedState::new(checkpoint.snapshot.clone(), client_tables);
+        context.has_state = true;
+        checkpointer.reset(checkpoint.clone());
+        outbox.counters.state_sync_count += 1;
+
+        self.update_membership();
+        if is_skipping {
+            self.context.is_caught_up = false;
+            let memberships = self.list_memberships();
+            self.outbox.send_to_agreement(AgreementCommand::SkipTo { position, memberships });
+        }
+        self.handle_demotion_changes(demoted);
+        self.announce_stable_checkpoint(checkpoint, changes);
+        self.admission.purge_pool(&self.context, &mut self.outbox);
+        for block in std::mem::take(&mut self.blocks) {
+            if block.height > position.height {
+                self.apply_block(block, true);
+            }
+        }
+    }
+
+    fn announce_stable_checkpoint(&mut self, previous: StableCheckpoint, changes: Arc<Changes>) {
+        self.replicator.handle_new_stable_checkpoint(
+            &self.context,
+            &mut self.outbox,
+            previous,
+            changes,
+        );
+        self.state_sync.handle_progress(self.checkpointer.get_stable_height());
+        self.queue_repairs();
+    }
+}

@@ -1,0 +1,6 @@
+//! The coordinator's handlers, by source of input. They call components and keep no state.
+
+mod blocks;
+mod checkpoints;
+mod peers;
+mod workers;

@@ -1,0 +1,146 @@
+//! Messages from other coordinators. Their senders' budgets and signatures are checked here.
+
+use selex_types::{
+    CheckpointVote, Heartbeat, PeerMessage, ReplicaId, ReplicaSet, Report, Sequence, Signed,
+    SyncRequest, get_encoded_length,
+};
+
+use crate::PeerError;
+use crate::coordinator::{Coordinator, Observation};
+
+/// What each kind of work costs a peer's budget, beyond the size of the response.
+const RECEIPT_QUERY_COST_BYTES: usize = 128;
+const SYNC_REQUEST_COST_BYTES: usize = 1024;
+const SIGNATURE_COST_BYTES: usize = 128 << 10;
+
+impl Coordinator {
+    pub(crate) fn handle_peer_message(&mut self, sender: ReplicaId, message: PeerMessage) {
+        if self.context.get_peer_ids().contains(sender)
+            && let Err(error) = self.route_peer_message(sender, message)
+        {
+            self.outbox.reject_input(sender, error);
+        }
+    }
+
+    fn route_peer_message(
+        &mut self,
+        sender: ReplicaId,
+        message: PeerMessage,
+    ) -> Result<(), PeerError> {
+        let Self { context, outbox, tracker, .. } = self;
+        match message {
+            PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, heartbeat),
+            PeerMessage::Receipts(receipts) => {
+                tracker.handle_receipts(context, outbox, sender, receipts)
+            }
+            PeerMessage::ReceiptQuery(sequences) => self.handle_receipt_query(sender, sequences)?,
+            PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote)?,
+            PeerMessage::Report(report) => self.handle_report(sender, report)?,
+            PeerMessage::Announcement { membership, workers } => {
+                context.peers.set_workers(sender, workers);
+                if membership.epoch > context.config.membership.epoch
+                    && context.peers.vouch_for_membership(sender, &membership)
+                {
+                    self.adopt_membership(membership);
+                }
+            }
+            PeerMessage::SyncRequest(request) => self.handle_sync_request(sender, request)?,
+            PeerMessage::SyncResponse(response) => self.handle_sync_response(sender, response)?,
+        }
+        Ok(())
+    }
+
+    fn handle_heartbeat(&mut self, sender: ReplicaId, heartbeat: Heartbeat) {
+        // A peer that is starting, or that was silent, may have missed the last announcement.
+        if !self.detector.is_responsive(sender, self.context.now) || !heartbeat.is_ready {
+            self.announcer.schedule_announcement(&self.context);
+        }
+        self.context.peers.set_heartbeat(sender, heartbeat);
+        if heartbeat.is_ready {
+            self.outbox.observe(sender, Observation::Ready);
+        }
+    }
+
+    /// Sends the receipts that this replica has, as far as the sender's budget allows.
+    fn handle_receipt_query(
+        &mut self,
+        sender: ReplicaId,
+        sequences: Vec<Sequence>,
+    ) -> Result<(), PeerError> {
+        let mut receipts = Vec::new();
+        let result = sequences.into_iter().try_for_each(|sequence| {
+            let receipt = match self.tracker.get_log().get(sequence) {
+                Some(stored) => stored.create_receipt(),
+                None => self.checkpointer.get_history().create_receipt(sequence),
+            };
+            let byte_count =
+                RECEIPT_QUERY_COST_BYTES + receipt.as_ref().map_or(0, get_encoded_length);
+            self.context.peers.charge_budget(sender, byte_count)?;
+            receipts.extend(receipt);
+            Ok(())
+        });
+        self.outbox.send_receipts(ReplicaSet::single(sender), receipts, true);
+        result
+    }
+
+    fn handle_checkpoint_vote(
+        &mut self,
+        sender: ReplicaId,
+        vote: Signed<CheckpointVote>,
+    ) -> Result<(), PeerError> {
+        if vote.body.height < self.checkpointer.get_stable_height() {
+            return Ok(());
+        }
+        let max_bytes = 256 + usize::from(self.context.config.parameters.bucket_count) / 4;
+        PeerError::check_limit("the length of a vote", get_encoded_length(&vote), max_bytes)?;
+        self.verify_author(sender, vote.body.voter, &vote)?;
+        self.checkpointer.count_vote(&self.context, vote);
+        Ok(())
+    }
+
+    fn handle_report(
+        &mut self,
+        sender: ReplicaId,
+        report: Signed<Report>,
+    ) -> Result<(), PeerError> {
+        if !self.context.quorums.all().contains(report.body.subject) {
+            return Err(PeerError::UnknownReplica(report.body.subject));
+        }
+        self.verify_author(sender, report.body.reporter, &report)?;
+        self.detector.pool_report(&mut self.outbox, report);
+        Ok(())
+    }
+
+    fn handle_sync_request(
+        &mut self,
+        sender: ReplicaId,
+        request: SyncRequest,
+    ) -> Result<(), PeerError> {
+        let Self { context, outbox, checkpointer, replicator, .. } = self;
+        if context.has_state {
+            context.peers.charge_budget(sender, SYNC_REQUEST_COST_BYTES)?;
+            let response =
+                replicator.serve_sync(context, checkpointer.get_stable(), Some(sender), request);
+            // The response is built, so it is sent even if the budget has just run out.
+            _ = context.peers.charge_budget(sender, get_encoded_length(&response));
+            outbox.send_to_peer(sender, PeerMessage::SyncResponse(response));
+        }
+        Ok(())
+    }
+
+    /// Checks that `sender` is the author that `message` names, and has signed it.
+    fn verify_author<T: selex_types::Signable>(
+        &mut self,
+        sender: ReplicaId,
+        named: ReplicaId,
+        message: &Signed<T>,
+    ) -> Result<(), PeerError> {
+        if named != sender {
+            return Err(PeerError::WrongAuthor { named });
+        }
+        self.context.peers.charge_budget(sender, SIGNATURE_COST_BYTES)?;
+        let config = &self.context.config;
+        let key = config.membership.members[sender.index()].key;
+        message.is_signed_by(config.cluster, key).then_some(()).ok_or(PeerError::InvalidSignature)
+    }
+}

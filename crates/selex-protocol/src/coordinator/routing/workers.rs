@@ -1,0 +1,91 @@
+//! This replica's workers: their joining, leaving and events.
+
+use selex_types::{FaultKind, WorkerEvent, WorkerId, WorkerInfo};
+
+use crate::PeerError;
+use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::{Coordinator, Observation};
+
+impl Coordinator {
+    pub(crate) fn handle_worker_joined(&mut self, info: WorkerInfo) {
+        let worker = info.id;
+        self.handle_worker_left(worker);
+        self.context.workers.insert(info);
+        self.replicator.add_worker(worker);
+        self.handle_worker_change();
+    }
+
+    pub(crate) fn handle_worker_left(&mut self, worker: WorkerId) {
+        if self.context.workers.contains(worker) {
+            self.context.workers.remove(worker);
+            self.replicator.remove_worker(worker);
+            self.handle_worker_change();
+            self.tracker.reassign_tasks(&self.context, &mut self.outbox, worker);
+        }
+    }
+
+    pub(crate) fn handle_worker_events(&mut self, events: Vec<(WorkerId, WorkerEvent)>) {
+        handle_in_groups(
+            self,
+            events,
+            |this, group| {
+                this.tracker.prefetch_tallies(group.iter().filter_map(|(_, event)| match event {
+                    WorkerEvent::Executed { sequence, outcome, .. } => Some((*sequence, outcome)),
+                    _ => None,
+                }))
+            },
+            |this, (worker, event)| this.handle_worker_event(worker, event),
+        );
+    }
+
+    /// Assigns the buckets once the wait for the expected workers has ended.
+    pub(crate) fn assign_buckets_if_due(&mut self) {
+        let workers = &self.context.workers;
+        if !workers.has_owners() && workers.len() > 0 && self.can_assign_buckets() {
+            self.handle_worker_change();
+        }
+    }
+
+    fn handle_worker_event(&mut self, worker: WorkerId, event: WorkerEvent) {
+        let Self { context, outbox, tracker, replicator, .. } = self;
+        if !context.workers.contains(worker) {
+            return;
+        }
+        match event {
+            WorkerEvent::Executed { sequence, outcome, cpu_us } => {
+                tracker.handle_executed(context, outbox, worker, sequence, outcome, cpu_us);
+            }
+            WorkerEvent::Unavailable(key) => {
+                tracker.rebuild_version(context, outbox, worker, key.version)
+            }
+            WorkerEvent::Held(jobs) => self.handle_held(&jobs),
+            WorkerEvent::Damaged(object) => {
+                tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
+                replicator.invalidate_bucket(context.state.placement.get_bucket(object));
+            }
+            WorkerEvent::WrongBytes(peer) => {
+                outbox.reject_input(peer, PeerError::WrongBytes);
+                outbox.observe(peer, Observation::Fault(FaultKind::WrongBytes));
+            }
+            WorkerEvent::Counters(counters) => context.workers.set_counters(worker, counters),
+        }
+    }
+
+    fn can_assign_buckets(&self) -> bool {
+        let context = &self.context;
+        context.workers.has_owners()
+            || context.workers.len() >= context.config.expected_worker_count
+            || context.now > context.started_at + context.config.tuning.worker_grace
+    }
+
+    fn handle_worker_change(&mut self) {
+        if self.can_assign_buckets() {
+            for bucket in self.context.workers.assign_buckets(&self.context.state.placement) {
+                self.replicator.invalidate_bucket(bucket);
+            }
+        }
+        let context = &mut self.context;
+        context.peers.set_workers(context.config.replica, context.workers.list_infos());
+        self.announcer.announce_workers(context, &mut self.outbox);
+    }
+}

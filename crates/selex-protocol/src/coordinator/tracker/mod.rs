@@ -1,0 +1,110 @@
+//! Follows each ordered request until a stable checkpoint covers it.
+//!
+//! It gives tasks to this replica's workers, counts receipts, replies to clients, and makes
+//! substitutes execute what stays uncertified. Other components read its [`RequestLog`].
+
+mod certification;
+mod early_receipts;
+mod escalation;
+mod execution;
+mod loads;
+mod log;
+mod prefetching;
+mod sequence_set;
+mod tally;
+mod tracking;
+
+use selex_types::{Answer, ReplicaId, Sequence, ServerMessage};
+
+use super::{Action, ConnectionId, Context, Job, Outbox};
+use early_receipts::EarlyReceipts;
+pub(super) use log::{RequestLog, StoredRequest};
+pub(super) use prefetching::prefetch_history;
+
+/// With more open requests, their timers are checked less often. Otherwise the checks of a backlog
+/// would take the time that is needed to drain it.
+const SCANNED_REQUESTS_PER_TICK: usize = 1024;
+/// A tick frees one of this many discarded chunks of the log, rounded up.
+const FREEING_DIVISOR: usize = 32;
+
+pub(super) struct RequestTracker {
+    log: RequestLog,
+    early_receipts: EarlyReceipts,
+    loads: loads::WorkerLoads,
+    /// How many open requests the next check of their timers may visit.
+    scan_allowance: usize,
+    /// Parts of the log that a stable checkpoint covers, and that are not yet freed.
+    discarded_chunks: Vec<Vec<StoredRequest>>,
+}
+
+impl RequestTracker {
+    pub fn new(context: &Context) -> Self {
+        let replica_count = context.quorums.replica_count;
+        Self {
+            log: RequestLog::new(context.state.position.sequence, replica_count),
+            early_receipts: EarlyReceipts::new(replica_count),
+            loads: loads::WorkerLoads::default(),
+            scan_allowance: 0,
+            discarded_chunks: Vec::new(),
+        }
+    }
+
+    pub fn get_log(&self) -> &RequestLog {
+        &self.log
+    }
+
+    /// Checks timers. `window_cost_us` is the uncertified work at which a proposer stops.
+    pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox, window_cost_us: u64) {
+        self.scan_allowance += SCANNED_REQUESTS_PER_TICK;
+        if self.scan_allowance >= self.log.open.len() {
+            self.scan_allowance = 0;
+            self.check_open_requests(context, outbox, window_cost_us);
+        }
+        self.free_discarded_chunks(outbox);
+    }
+
+    /// Replies to `connection` once the request at `sequence` has a result.
+    pub fn add_subscriber(
+        &mut self,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        connection: ConnectionId,
+        has_polled: bool,
+    ) {
+        let stored = &mut self.log[sequence];
+        let Some(result) = stored.result_slot.0.get().cloned() else {
+            return stored.subscribers.add(connection, has_polled);
+        };
+        let (request_digest, answer) =
+            (stored.request.digest, Answer::Ordered { sequence, result });
+        outbox.send_to_client(connection, ServerMessage::Reply { request_digest, answer });
+    }
+
+    /// Drops the buffered receipts of a replica that was replaced.
+    pub fn forget_peer(&mut self, peer: ReplicaId) {
+        self.early_receipts.forget_peer(peer);
+    }
+
+    /// Removes the requests through `last`, which a stable checkpoint covers.
+    pub fn discard_through(&mut self, context: &Context, outbox: &mut Outbox, last: Sequence) {
+        // Later tasks must not wait for an execution that the workers are about to drop.
+        self.cancel_through(context, outbox, last);
+        self.discarded_chunks.extend(self.log.discard_through(last));
+    }
+
+    /// Drops all requests, and continues after the checkpoint at `stable_sequence`.
+    pub fn reset(&mut self, context: &Context, outbox: &mut Outbox, stable_sequence: Sequence) {
+        self.cancel_through(context, outbox, Sequence(u64::MAX));
+        let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
+        outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));
+    }
+
+    /// Frees a few chunks. All at once would take a core from execution for tens of milliseconds.
+    fn free_discarded_chunks(&mut self, outbox: &mut Outbox) {
+        let chunks = &mut self.discarded_chunks;
+        let freed = chunks.split_off(chunks.len() - chunks.len().div_ceil(FREEING_DIVISOR));
+        if !freed.is_empty() {
+            outbox.push(Action::RunJob(Job::drop_value(freed)));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Prefetches what handling a group of outcomes reads.
+
+use selex_types::{Command, Outcome, Sequence, prefetch};
+
+use super::{RequestLog, RequestTracker};
+use crate::coordinator::prefetching::GROUP_LENGTH;
+
+impl RequestTracker {
+    /// Prefetches outcomes, and what counting each for its request reads.
+    pub fn prefetch_tallies<'a>(
+        &self,
+        outcomes: impl Iterator<Item = (Sequence, &'a Outcome)> + Clone,
+    ) {
+        let requests = outcomes.clone().filter_map(|(sequence, _)| self.log.get(sequence));
+        requests.clone().for_each(prefetch);
+        outcomes.for_each(|(_, outcome)| prefetch_outcome(outcome));
+        for stored in requests.clone() {
+            prefetch(&stored.request.digest);
+            prefetch(&stored.request.plan);
+            prefetch(stored.result_slot.0.as_ref());
+            stored.tally.get_first_outcome().inspect(|outcome| prefetch_outcome(outcome));
+        }
+        requests.for_each(|stored| prefetch(&stored.request.plan.accesses[..]));
+    }
+}
+
+/// Prefetches what the history records of a group of requests from `first` on consist of.
+pub(crate) fn prefetch_history(log: &RequestLog, first: Sequence) {
+    let requests = (first.0..).take(GROUP_LENGTH).map_while(|sequence| log.get(Sequence(sequence)));
+    requests.clone().for_each(prefetch);
+    for stored in requests.clone() {
+        prefetch(stored.request.as_ref());
+        stored.tally.get_first_outcome().inspect(|outcome| prefetch_outcome(outcome));
+    }
+    for stored in requests {
+        prefetch(&stored.request.plan.accesses[..]);
+        if let Command::Service(payload) = &stored.request.request.body.command {
+            prefetch(&payload[..]);
+        }
+    }
+}
+
+fn prefetch_outcome(outcome: &Outcome) {
+    prefetch(outcome.result.as_deref().unwrap_or_default());
+    prefetch(&outcome.write_digests[..]);
+}

@@ -1,0 +1,107 @@
+//! Adds ordered requests to the log, and starts this replica's part in them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use selex_types::{BucketId, Outcome, ReplicaSet, Sequence};
+
+use super::RequestTracker;
+use super::log::{Execution, Purpose, StoredRequest, Timing};
+use super::tally::Tally;
+use crate::coordinator::admission::{PlannedRequest, Subscribers};
+use crate::coordinator::state::{Assignment, Inputs, OrderedRequest};
+use crate::coordinator::{Context, Outbox};
+
+impl RequestTracker {
+    pub fn store_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        request: Arc<PlannedRequest>,
+        ordered: OrderedRequest,
+        subscribers: Subscribers,
+        is_late: bool,
+    ) {
+        let OrderedRequest { sequence, caller, result_slot, decision } = ordered;
+        let (assignment, tally) = match decision {
+            Ok(assignment) => (assignment, Tally::default()),
+            Err(result) => {
+                let assignment = Assignment {
+                    inputs: Inputs::new(),
+                    primary_bucket: BucketId::SHARED,
+                    executors: ReplicaSet::EMPTY,
+                    is_shared_write: false,
+                    is_cross_object: false,
+                };
+                (assignment, Tally::from_order(Outcome { result, write_digests: Vec::new() }))
+            }
+        };
+        outbox.counters.ordered_request_count += 1;
+        outbox.counters.cross_object_request_count += u64::from(assignment.is_cross_object);
+        outbox.counters.shared_write_count += u64::from(assignment.is_shared_write);
+        let executors = assignment.executors;
+        // Only f + 1 executors leave no receipt to spare, so only then is each one expected.
+        let is_each_expected = !is_late && executors.len() == context.quorums.weak();
+        let expected = if is_each_expected { executors } else { ReplicaSet::EMPTY };
+        let queued_us = (expected.difference(context.suspicion.suspected).iter())
+            .map(|executor| self.log.get_expected_cost_us(executor));
+        let queue_time = Duration::from_micros(
+            queued_us.max().unwrap_or(0) / context.peers.get_median_thread_count(),
+        );
+        self.log.push(StoredRequest {
+            sequence,
+            block_time: context.state.position.time,
+            caller,
+            charge: request.get_charge(),
+            request,
+            assignment,
+            result_slot,
+            tally,
+            execution: Execution::NotStarted,
+            subscribers,
+            waiting_workers: Vec::new(),
+            waiting_peers: ReplicaSet::EMPTY,
+            timing: Timing {
+                is_late,
+                ordered_at: context.now,
+                queue_time,
+                expected,
+                ..Timing::default()
+            },
+        });
+        if executors.is_empty() {
+            self.handle_belief(context, outbox, sequence);
+        } else if !is_late {
+            self.begin_request(context, outbox, sequence);
+        }
+    }
+
+    /// Starts this replica's part in a request that has just been ordered.
+    fn begin_request(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
+        let stored = &self.log[sequence];
+        let executors = stored.assignment.executors;
+        if self.log.are_inputs_certified(stored) {
+            self.log[sequence].timing.ready_at = Some(context.now);
+        } else {
+            self.register_waiting_peers(sequence);
+        }
+        if executors.contains(context.config.replica) {
+            self.start_execution(context, outbox, sequence, Purpose::Assigned, None);
+        } else if !executors.intersection(context.suspicion.suspected).is_empty() {
+            self.escalate_request(context, outbox, sequence, 0);
+        }
+    }
+
+    /// Makes sure that the executors of a request get this replica's receipts for its inputs early.
+    fn register_waiting_peers(&mut self, sequence: Sequence) {
+        let executors = self.log[sequence].assignment.executors;
+        for index in 0..self.log[sequence].assignment.inputs.len() {
+            let version = self.log[sequence].assignment.inputs[index];
+            let Some(producer) = version.and_then(|version| self.log.get_mut(version)) else {
+                continue;
+            };
+            let waiting_peers = executors.difference(producer.assignment.executors);
+            producer.waiting_peers = producer.waiting_peers.union(waiting_peers);
+        }
+    }
+}

@@ -67,7 +67,7 @@ impl Cluster {
         let (directory, temporary_directory) = match source {
             ClusterSource::Existing(path) => (ClusterDirectory::new(path), None),
             ClusterSource::Temporary(options) => {
-                selex_config::check_replica_count(options.replica_count)
+                selex_types::check_replica_count(options.replica_count)
                     .map_err(anyhow::Error::msg)?;
                 workload.list_faults(options.replica_count)?;
                 let topology = options.create_topology(&assign_cores(options.replica_count)?)?;

@@ -1,13 +1,11 @@
 //! The public cluster file.
 
-use std::collections::BTreeSet;
-
-use selex_types::limits::{MAX_BUCKET_COUNT, MAX_REPLICA_COUNT};
+use selex_types::limits::MAX_BUCKET_COUNT;
 use selex_types::{ClusterId, ExecutionMode, Member, Membership, Parameters, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
-use crate::file::{ConfigFile, check_address, check_range};
+use crate::file::{ConfigFile, check_range};
 
 /// The contents of `cluster.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,35 +51,6 @@ impl ConfigFile for ClusterConfig {
 
 impl ConfigFile for Membership {
     fn validate(&self) -> Result<(), String> {
-        check_replica_count(self.members.len())?;
-        let mut keys = BTreeSet::new();
-        let mut addresses = BTreeSet::new();
-        for member in &self.members {
-            check_member(member)?;
-            if !keys.insert(member.key) {
-                return Err(format!("two members have the key {}", member.key));
-            }
-            for address in [&member.peer_address, &member.client_address] {
-                if !addresses.insert(address) {
-                    return Err(format!("the address {address} is used twice"));
-                }
-            }
-        }
-        Ok(())
+        Membership::validate(self)
     }
-}
-
-pub fn check_member(member: &Member) -> Result<(), String> {
-    check_address("peer_address", &member.peer_address)?;
-    check_address("client_address", &member.client_address)
-}
-
-pub fn check_replica_count(replica_count: usize) -> Result<(), String> {
-    if replica_count % 3 == 1 && (4..=MAX_REPLICA_COUNT).contains(&replica_count) {
-        return Ok(());
-    }
-    Err(format!(
-        "the replica count is {replica_count}; expected 3f + 1 with f of at least 1 \
-         (4, 7, 10, ... {MAX_REPLICA_COUNT})"
-    ))
 }

@@ -102,17 +102,6 @@ fn replace_file(path: &Path, text: &str, mode: u32, durability: Durability) -> i
     Ok(())
 }
 
-/// Checks that `address` has the form `host:port`.
-pub(crate) fn check_address(key: &str, address: &str) -> Result<(), String> {
-    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
-    });
-    if is_valid && address.len() <= selex_types::limits::MAX_TEXT_BYTES {
-        return Ok(());
-    }
-    Err(format!("{key} is {address:?}; expected host:port with a port from 1 to 65535"))
-}
-
 pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
     key: &str,
     value: T,

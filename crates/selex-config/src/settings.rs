@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
+use selex_types::check_address;
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{PublicKey, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
-use crate::file::{ConfigFile, check_address, check_range};
+use crate::file::{ConfigFile, check_range};
 
 /// The worker that runs inside its coordinator's process, under the replica's key.
 pub const EMBEDDED_WORKER: WorkerId = WorkerId(0);

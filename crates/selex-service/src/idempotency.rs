@@ -40,7 +40,7 @@ pub fn add_key_table(plan: &mut Plan, client: ClientId, key: Digest) -> Result<(
     Ok(())
 }
 
-/// Returns the result that `key` has in `object`, or else that of `execute`, which it then retains.
+/// Repeats the result that `key` has in `object`, or else returns and retains that of `execute`.
 /// After an error, the caller discards the writes of `execute`, but not those to `object`.
 pub(crate) fn execute_once(
     object: &mut ObjectView,
@@ -56,7 +56,7 @@ pub(crate) fn execute_once(
         if first_fingerprint != fingerprint {
             return Err(Failure::IdempotencyKeyConflict { sequence });
         }
-        return result;
+        return Err(Failure::Repeated { sequence, reply: result? });
     }
     let evidence: Evidence = (fingerprint, context.sequence, convert_result(execute()));
     let value = encode(&evidence);

@@ -35,6 +35,12 @@ pub trait Service: Send + Sync + 'static {
         objects: &mut [ObjectView],
     ) -> Result<Vec<u8>, String>;
 
+    /// Refuses a request that `caller` may not send whatever the state, before it costs an
+    /// execution. This only saves work: a faulty leader can skip it, so `execute` must check too.
+    fn authorize(&self, _caller: Caller, _payload: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Returns the newest version of the logic that this build implements. It must implement all
     /// older ones too, and select one by [`Context::logic_version`]. A payload's plan is the same
     /// in every build that accepts the payload.

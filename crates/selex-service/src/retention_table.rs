@@ -43,15 +43,24 @@ impl RetentionTable {
     /// Returns the value of `key`, unless it is absent or has expired by `now`.
     pub fn find_value(object: &ObjectView, key: Digest, now: Timestamp) -> Option<Vec<u8>> {
         let key = truncate_key(key);
-        let mut entries = iter_entries(object, find_leaf(object, key).page_index, now);
+        let mut entries = iter_leaf(object, find_leaf(object, key).page_index, now);
         entries.find(|entry| entry.starts_with(&key)).map(|entry| entry[HEADER_BYTES..].to_vec())
     }
 
-    /// Iterates over the values that have not expired by `now`, in no useful order.
-    pub fn iter_values(object: &ObjectView, now: Timestamp) -> impl Iterator<Item = &[u8]> {
+    /// Iterates over the entries that have not expired by `now`, in no useful order. Each is a key
+    /// that finds it, the last time at which it is retained, and its value. Inserting them with the
+    /// retention that remains until that time copies a table.
+    pub fn iter_entries(
+        object: &ObjectView,
+        now: Timestamp,
+    ) -> impl Iterator<Item = (Digest, Timestamp, &[u8])> {
         let leaves = usize::from(has_root(object))..object.len().div_ceil(PAGE_BYTES);
-        let entries = leaves.flat_map(move |page_index| iter_entries(object, page_index, now));
-        entries.map(|entry| &entry[HEADER_BYTES..])
+        leaves.flat_map(move |page_index| iter_leaf(object, page_index, now)).map(|entry| {
+            let mut key = Digest::ZERO;
+            key.0[..KEY_BYTES].copy_from_slice(&entry[..KEY_BYTES]);
+            let retained_until = u64::from(get_expiry(entry)) * MICROSECONDS_PER_MINUTE - 1;
+            (key, Timestamp(retained_until), &entry[HEADER_BYTES..])
+        })
     }
 
     /// Inserts or replaces the value of `key`, and retains it for at least `retention` from `now`.
@@ -72,7 +81,7 @@ impl RetentionTable {
         let expiry = convert_to_minutes(now + retention).saturating_add(1).to_le_bytes();
         let entry = [&key[..], &expiry, &(value.len() as u16).to_le_bytes(), value].concat();
         let leaf = find_leaf(object, key);
-        let others = iter_entries(object, leaf.page_index, now);
+        let others = iter_leaf(object, leaf.page_index, now);
         let mut entries: Vec<&[u8]> = others.filter(|other| !other.starts_with(&key)).collect();
         entries.insert(entries.partition_point(|other| other[..KEY_BYTES] < key[..]), &entry);
         let bytes = entries.concat();
@@ -127,23 +136,25 @@ fn find_leaf(object: &ObjectView, key: Key) -> Leaf {
     Leaf { root_index, page_index }
 }
 
+fn get_expiry(entry: &[u8]) -> u32 {
+    u32::from_le_bytes(*entry[KEY_BYTES..].first_chunk().expect("an entry has a header"))
+}
+
 /// Iterates over the encoded entries of a leaf that have not expired by `now`.
-fn iter_entries(
+fn iter_leaf(
     object: &ObjectView,
     page_index: usize,
     now: Timestamp,
 ) -> impl Iterator<Item = &[u8]> {
     let mut remaining = if object.is_empty() { &[] } else { object.get_page(page_index) };
     let entries = std::iter::from_fn(move || {
-        let &[.., a, b, c, d, low, high] = remaining.first_chunk::<HEADER_BYTES>()?;
-        let entry =
-            remaining.split_off(..HEADER_BYTES + usize::from(u16::from_le_bytes([low, high])))?;
-        Some((u32::from_le_bytes([a, b, c, d]), entry))
+        let &[.., low, high] = remaining.first_chunk::<HEADER_BYTES>()?;
+        remaining.split_off(..HEADER_BYTES + usize::from(u16::from_le_bytes([low, high])))
     });
     let minute = convert_to_minutes(now);
     entries
-        .take_while(|&(expiry, _)| expiry != 0)
-        .filter_map(move |(expiry, entry)| (expiry > minute).then_some(entry))
+        .take_while(|entry| get_expiry(entry) != 0)
+        .filter(move |entry| get_expiry(entry) > minute)
 }
 
 /// Returns the offset nearest to the middle at which the prefix changes and both parts fit a page.

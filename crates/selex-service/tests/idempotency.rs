@@ -83,10 +83,9 @@ fn repeated_key_gets_the_first_result_until_it_expires() {
         let results = [server.call(create_key(1), b"a"), server.call(create_key(2), b"fail")];
         assert_eq!(results, [Ok(vec![1].into()), Err(Failure::Service("failed at 2".into()))]);
         server.context.time = server.context.time + IDEMPOTENCY_KEY_RETENTION;
-        assert_eq!(
-            [server.call(create_key(1), b"a"), server.call(create_key(2), b"fail")],
-            results
-        );
+        let repeated = Failure::Repeated { sequence: Sequence(1), reply: vec![1].into() };
+        assert_eq!(server.call(create_key(1), b"a"), Err(repeated));
+        assert_eq!(server.call(create_key(2), b"fail"), results[1]);
         let conflict = Failure::IdempotencyKeyConflict { sequence: Sequence(1) };
         assert_eq!(server.call(create_key(1), b"b"), Err(conflict));
         assert_eq!(server.count_appended_bytes(), 1);
@@ -110,7 +109,7 @@ fn key_past_the_quota_is_refused_without_an_effect() {
     let count = (0..).take_while(|&number| server.call(create_key(number), b"a").is_ok()).count();
     let result = server.call(create_key(count as u32), b"a");
     assert_eq!(result, Err(Failure::IdempotencyKeyQuotaExceeded));
-    assert_eq!(server.call(create_key(0), b"a").unwrap()[0], 1);
+    assert!(matches!(server.call(create_key(0), b"a"), Err(Failure::Repeated { .. })));
     assert_eq!(server.count_appended_bytes(), count);
 }
 

@@ -1,6 +1,6 @@
 //! A retention table keeps every entry until its expiry, and refuses what does not fit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_service::limits::MAX_OBJECT_BYTES;
@@ -39,9 +39,20 @@ fn table_agrees_with_a_map_while_entries_are_replaced_and_expire() {
         model.insert(key, (value, now + RETENTION));
     }
     let live_count = model.values().filter(|(_, expiry)| now <= *expiry).count();
-    assert!(
-        (live_count..live_count + 60).contains(&RetentionTable::iter_values(&view, now).count())
-    );
+    let mut copy = create_view(Object::default());
+    for (key, retained_until, value) in RetentionTable::iter_entries(&view, now) {
+        RetentionTable::insert_value(
+            &mut copy,
+            key,
+            value,
+            now,
+            retained_until.duration_since(now),
+        )
+        .unwrap();
+    }
+    let list_entries = |view| BTreeSet::from_iter(RetentionTable::iter_entries(view, now));
+    assert!((live_count..live_count + 60).contains(&list_entries(&view).len()));
+    assert!(list_entries(&copy) == list_entries(&view));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FaultKind, Membership, Placement, ReplicaId, ReplicaSet, Timestamp};
+use crate::{FaultKind, Membership, Placement, ReplicaId, ReplicaSet, Rules, Timestamp};
 
 #[derive(
     Clone,
@@ -59,7 +59,8 @@ impl Parameters {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Its encoding depends on the state version, so [`crate::Manifest`] has it.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ControlState {
     pub parameters: Parameters,
     pub membership: Membership,
@@ -67,6 +68,7 @@ pub struct ControlState {
     pub next_membership: Option<Membership>,
     /// One entry per replica.
     pub standings: Vec<Standing>,
+    pub rules: Rules,
 }
 
 /// The replicated view of one replica's health and load.
@@ -86,7 +88,7 @@ pub struct Standing {
 impl ControlState {
     pub fn new(parameters: Parameters, membership: Membership) -> Self {
         let standings = vec![Standing::default(); membership.members.len()];
-        Self { parameters, membership, next_membership: None, standings }
+        Self { parameters, membership, next_membership: None, standings, rules: Rules::default() }
     }
 
     pub fn get_demoted(&self) -> ReplicaSet {

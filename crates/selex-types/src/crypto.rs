@@ -3,6 +3,7 @@
 //! Signatures follow ZIP 215, under which single and batch verification accept the same set.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use rand_core::{OsRng, RngCore};
 use serde::{Deserialize, Serialize};
@@ -72,6 +73,20 @@ impl Digest {
     /// Hashes the encoding of `value`. `domain` separates the digests of different types.
     pub fn of_value(domain: &str, value: &impl BorshSerialize) -> Self {
         Self::of_bytes(&encode(&(domain, value)))
+    }
+}
+
+impl PublicKey {
+    /// Checks that only the holder of a private key can sign for this one. ZIP 215 also accepts
+    /// points of small order, for which anyone can.
+    pub fn validate(self) -> Result<(), String> {
+        let point = CompressedEdwardsY(self.0).decompress();
+        if point.is_some_and(|point| point.is_torsion_free() && !point.is_small_order()) {
+            return Ok(());
+        }
+        Err(format!(
+            "{self} is not a public key that `selex keygen` can make; check it for typing errors"
+        ))
     }
 }
 

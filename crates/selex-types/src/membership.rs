@@ -1,8 +1,11 @@
 //! The replicas of a cluster.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_REPLICA_COUNT, MAX_TEXT_BYTES};
 use crate::{Height, PublicKey, ReplicaId, ReplicaSet};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -40,9 +43,52 @@ impl Membership {
         pairs.filter(|(_, (own, other))| own.key == other.key).map(|(replica, _)| replica).collect()
     }
 
+    /// Checks what every configuration file and every ordered membership must satisfy.
+    pub fn validate(&self) -> Result<(), String> {
+        check_replica_count(self.members.len())?;
+        let (mut keys, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+        for Member { key, peer_address, client_address } in &self.members {
+            key.validate()?;
+            if !keys.insert(key) {
+                return Err(format!("two members have the key {key}"));
+            }
+            for (field, address) in
+                [("peer_address", peer_address), ("client_address", client_address)]
+            {
+                check_address(field, address)?;
+                if !addresses.insert(address) {
+                    return Err(format!("the address {address} is used twice"));
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn quorums(&self) -> Quorums {
         Quorums { replica_count: self.members.len() }
     }
+}
+
+/// Checks that `replica_count` is 3f + 1, and within the limit.
+pub fn check_replica_count(replica_count: usize) -> Result<(), String> {
+    if replica_count % 3 == 1 && (4..=MAX_REPLICA_COUNT).contains(&replica_count) {
+        return Ok(());
+    }
+    Err(format!(
+        "the replica count is {replica_count}; expected 3f + 1 with f of at least 1 \
+         (4, 7, 10, ... {MAX_REPLICA_COUNT})"
+    ))
+}
+
+/// Checks that `address`, the value of `key`, has the form `host:port`.
+pub fn check_address(key: &str, address: &str) -> Result<(), String> {
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
+    });
+    if is_valid && address.len() <= MAX_TEXT_BYTES {
+        return Ok(());
+    }
+    Err(format!("{key} is {address:?}; expected host:port with a port from 1 to 65535"))
 }
 
 /// The thresholds of a cluster of n = 3f + 1 replicas.

@@ -17,6 +17,10 @@ pub enum Failure {
     ObjectQuotaExceeded { quota: u64 },
     #[error("administrative command refused: {0}")]
     Admin(String),
+    /// An earlier request with the same idempotency key and payload took effect at `sequence`. A
+    /// client reports this as that request's acceptance.
+    #[error("the request repeats the one at sequence {sequence}")]
+    Repeated { sequence: Sequence, reply: Bytes },
     /// The client used the request's idempotency key with another payload.
     #[error("the idempotency key was used for another operation, at sequence {sequence}")]
     IdempotencyKeyConflict { sequence: Sequence },

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    ClientId, ClientProfile, Digest, Member, ObjectId, PublicKey, ReplicaId, RequestNumber,
-    SessionId, Signable, Signed, Timestamp,
+    ClientId, ClientProfile, Digest, LogicVersion, Member, ObjectId, PublicKey, ReplicaId,
+    RequestNumber, SessionId, Signable, Signed, Timestamp,
 };
 
 /// A request with its client's signature.
@@ -148,7 +148,7 @@ pub enum Command {
     Acknowledge,
 }
 
-/// A change to the registry or the membership. It needs [`ClientProfile::is_administrator`].
+/// A change to the registry, the membership or the rules. It needs [`ClientProfile::is_administrator`].
 /// On success the reply is empty.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AdminCommand {
@@ -164,9 +164,26 @@ pub enum AdminCommand {
         client: ClientId,
         key: PublicKey,
     },
+    /// Refused while f other replicas are demoted, because the new member starts as a faulty one.
     ReplaceReplica {
         replica: ReplicaId,
         member: Member,
+    },
+    /// Like [`Self::ReplaceReplica`], however many replicas are demoted.
+    ForceReplaceReplica {
+        replica: ReplicaId,
+        member: Member,
+    },
+    /// Changes the given fields of a client's profile.
+    UpdateClient {
+        client: ClientId,
+        roles: Option<u32>,
+        weight: Option<u16>,
+        object_quota: Option<u64>,
+    },
+    /// Executes all later requests under this version. Only replicas that implement it vote for it.
+    SetLogicVersion {
+        version: LogicVersion,
     },
 }
 

@@ -12,15 +12,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::limits::STATE_VERSION;
 use crate::object_table::{TableIndex, iter_merged_tables};
 use crate::{
-    BucketId, ClientId, ClientRecord, ControlState, DecodeError, Digest, Height, ObjectEntry,
-    ObjectId, Sequence, Timestamp, create_object_table, decode, encode, get_bucket,
-    merge_object_tables, prefetch,
+    BucketId, ClientId, ClientRecord, ControlState, DecodeError, Digest, Height, Manifest,
+    ObjectEntry, ObjectId, PartitionInfo, Position, Sequence, Timestamp, create_object_table,
+    decode, encode, get_bucket, merge_object_tables, prefetch,
 };
 
 pub const CLIENT_PARTITION_COUNT: usize = 256;
@@ -38,53 +36,8 @@ pub fn get_bucket_partitions(bucket: BucketId) -> [usize; 2] {
     [2 * bucket.index(), 2 * bucket.index() + 1]
 }
 
-/// A checkpoint's position in the order: the end of one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Position {
-    pub height: Height,
-    pub block_digest: Digest,
-    pub time: Timestamp,
-    /// The last request that the checkpoint covers.
-    pub sequence: Sequence,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PartitionInfo {
-    pub digest: Digest,
-    pub byte_count: u64,
-}
-
-impl PartitionInfo {
-    pub fn compute(partition: &[u8]) -> Self {
-        Self { digest: Digest::compute_sha256(&[partition]), byte_count: partition.len() as u64 }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Manifest {
-    pub state_version: u16,
-    pub position: Position,
-    /// The running hash of every [`crate::HistoryRecord`] up to `position`.
-    pub history_digest: Digest,
-    pub control: ControlState,
-    pub partitions: Vec<PartitionInfo>,
-}
-
-impl Manifest {
-    pub fn compute_root(&self) -> Digest {
-        Digest::of_value("selex checkpoint", self)
-    }
-
-    /// Returns how many partitions are object tables. They precede the client tables.
-    pub fn count_object_tables(&self) -> usize {
-        2 * usize::from(self.control.parameters.bucket_count)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
-    #[error("the state has format version {0}; this release reads version {STATE_VERSION}")]
-    UnsupportedVersion(u16),
     #[error("the snapshot has {actual} partitions; expected {expected}")]
     PartitionCount { expected: usize, actual: usize },
     #[error("partition {index} does not match its digest in the manifest")]
@@ -119,7 +72,6 @@ impl Snapshot {
         let partitions: Vec<Bytes> =
             object_partitions.chain(client_tables.iter().map(encode)).collect();
         let manifest = Manifest {
-            state_version: STATE_VERSION,
             position: Position {
                 height: Height(0),
                 block_digest: Digest::ZERO,
@@ -135,9 +87,6 @@ impl Snapshot {
 
     /// Checks `partitions` against `manifest`. The caller compares the root with a trusted one.
     pub fn from_parts(manifest: Manifest, partitions: Vec<Bytes>) -> Result<Self, SnapshotError> {
-        if manifest.state_version != STATE_VERSION {
-            return Err(SnapshotError::UnsupportedVersion(manifest.state_version));
-        }
         let expected = manifest.count_object_tables() + CLIENT_PARTITION_COUNT;
         for actual in [manifest.partitions.len(), partitions.len()] {
             if actual != expected {

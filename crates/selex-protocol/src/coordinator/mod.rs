@@ -56,6 +56,7 @@ pub use job::{Job, JobOutput};
 use outbox::{Event, Outbox};
 use replicator::Replicator;
 use state::ReplicatedState;
+pub use state::{Registry, apply_admin_command};
 use state_sync::StateSync;
 use tracker::{RequestLog, RequestTracker};
 

@@ -7,10 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use selex_config::{
     AuthorizedWorker, ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId, ReplicaSettings,
-    WorkerSettings, check_replica_count, read_toml,
+    WorkerSettings, read_toml,
 };
 use selex_types::limits::MAX_WORKER_COUNT;
-use selex_types::{Height, Member, Membership, PublicKey, ReplicaId, SecretKey, WorkerId};
+use selex_types::{
+    Height, Member, Membership, PublicKey, ReplicaId, SecretKey, WorkerId, check_replica_count,
+};
 use serde::Deserialize;
 
 use super::allocate_ports;

@@ -6,9 +6,10 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use selex_types::limits::STATE_VERSION;
 use selex_types::{
-    BucketId, ControlState, Digest, ExecutionMode, ObjectEntry, ObjectId, Parameters, Sequence,
-    Snapshot, create_object_table, extend_history_digest, get_bucket, get_bucket_partitions,
-    iter_object_table, merge_object_tables,
+    BucketId, ControlState, Digest, ExecutionMode, LogicVersion, Manifest, ObjectEntry, ObjectId,
+    Parameters, Rules, Sequence, Snapshot, create_object_table, decode, encode,
+    extend_history_digest, get_bucket, get_bucket_partitions, iter_object_table,
+    merge_object_tables,
 };
 
 use crate::{create_config, create_membership};
@@ -76,14 +77,30 @@ fn every_checkpoint_rewrites_a_small_part_of_the_tables() {
     }
 }
 
-/// A release with other roots must refuse the stores, backups, archives and peers of this one. If
-/// this test fails, increase `STATE_VERSION`, `WIRE_VERSION` and the versions of those files.
+/// Stored certificates sign these roots. If this test fails, add a state version instead.
 #[test]
 fn root_and_history_digest_change_only_with_the_state_version() {
     let (snapshot, _) = write_objects(&create_populated_snapshot(2000), (0..200).map(|id| 7 * id));
-    let digest = extend_history_digest(snapshot.root(), b"record");
+    let mut manifest = snapshot.manifest().clone();
+    manifest.control.rules = Rules::UNVERSIONED;
+    assert_eq!(decode(&encode(&manifest)).as_ref(), Ok(&manifest));
+    let digest = extend_history_digest(manifest.compute_root(), b"record");
     let expected = "ca02b620a1f2262c7df31cdab2715966d7dfa454151fc5c7b86d769c4be2a024";
-    assert_eq!((STATE_VERSION, digest.to_string().as_str()), (2, expected));
+    assert_eq!((manifest.get_state_version(), digest.to_string().as_str()), (2, expected));
+}
+
+#[test]
+fn manifest_of_an_unknown_version_or_without_a_logic_version_is_refused() {
+    let mut manifest = create_snapshot([]).manifest().clone();
+    manifest.control.rules.logic_version = LogicVersion(0x7777_7777);
+    let bytes = encode(&manifest).to_vec();
+    assert_eq!(decode(&bytes), Ok(manifest));
+    let offset = bytes.windows(4).position(|window| window == [0x77; 4]).unwrap();
+    let unversioned = [&bytes[..offset], &[0; 4], &bytes[offset + 4..]].concat();
+    let newer = [&(STATE_VERSION + 1).to_le_bytes(), &bytes[2..]].concat();
+    for (bytes, expected) in [(unversioned, "no logic version"), (newer, "format version 4")] {
+        assert!(decode::<Manifest>(&bytes).unwrap_err().cause.contains(expected));
+    }
 }
 
 proptest! {

@@ -3,6 +3,7 @@
 //! Nothing in this module may depend on local timing, on outcomes, or on which checkpoint the
 //! replica started from: a difference would change the checkpoint root.
 
+mod administration;
 pub(super) mod demotion;
 mod registry;
 mod selector;
@@ -14,19 +15,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_types::{
     AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
-    ObjectId, Placement, Plan, Position, Report, RequestResult, ResultSlot, Sequence, Signed,
-    Snapshot, Timestamp,
+    LogicVersion, ObjectId, Placement, Plan, Position, Report, RequestResult, ResultSlot, Sequence,
+    Signed, Snapshot, Timestamp,
 };
 
 use super::PlannedRequest;
 use crate::HashMap;
-pub(super) use registry::Registry;
+pub use administration::apply_admin_command;
+pub use registry::Registry;
 use selector::Balancer;
 pub(super) use selector::{Assignment, Inputs};
 use session::Disposition;
-
-/// A checkpoint is cut early after this many bytes of blocks.
-const CHECKPOINT_INTERVAL_BYTES: usize = 32 << 20;
 
 pub(super) struct ReplicatedState {
     /// The last applied block and request.
@@ -38,7 +37,7 @@ pub(super) struct ReplicatedState {
     pub base: Arc<Snapshot>,
     versions: HashMap<ObjectId, Sequence>,
     last_cut_time: Timestamp,
-    bytes_since_cut: usize,
+    bytes_since_cut: u64,
     balancer: Balancer,
 }
 
@@ -89,7 +88,7 @@ impl ReplicatedState {
     pub fn begin_block(&mut self, block: &Block) {
         let (height, block_digest, time) = (block.height, block.digest, block.time);
         self.position = Position { height, block_digest, time, sequence: self.position.sequence };
-        self.bytes_since_cut += block.payload.len();
+        self.bytes_since_cut += block.payload.len() as u64;
     }
 
     pub fn apply_report(&mut self, cluster: ClusterId, report: &Signed<Report>) {
@@ -124,17 +123,35 @@ impl ReplicatedState {
         let result_slot = session::record_request(record, request, sequence, time)?;
         let caller = Caller { client, roles: record.profile.roles };
         self.position.sequence = sequence;
+        if !request.request.body.is_legacy_format() {
+            self.upgrade_rules();
+        }
         let decision = match &request.request.body.command {
             Command::Service(_) => self.assign_request(caller, &request.plan).map_err(Err),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {
                 let height = self.position.height;
-                let result =
-                    self.registry.apply_command(&mut self.control, height, client, command);
+                let result = apply_admin_command(
+                    &mut self.registry,
+                    &mut self.control,
+                    height,
+                    client,
+                    command,
+                );
                 Err(result.map(|()| Bytes::new()).map_err(Failure::Admin))
             }
         };
         Ok(OrderedRequest { sequence, caller, result_slot, decision })
+    }
+
+    /// Leaves the rules of release 0.1 behind, at the first request that is newer than it.
+    fn upgrade_rules(&mut self) {
+        if self.control.rules.logic_version == LogicVersion::UNVERSIONED {
+            self.control.rules.logic_version = LogicVersion::INITIAL;
+            // Replicas stopped at different checkpoints, so each balanced a different part of the
+            // old requests by the old selector. Only these counters can differ.
+            self.control.standings.iter_mut().for_each(|standing| standing.excess_load_us = 0);
+        }
     }
 
     /// Returns a cut if a checkpoint lies at the end of this block.
@@ -146,7 +163,7 @@ impl ReplicatedState {
         }
         let interval = Duration::from_millis(self.control.parameters.checkpoint_interval_ms.into());
         if self.position.time < self.last_cut_time + interval
-            && self.bytes_since_cut < CHECKPOINT_INTERVAL_BYTES
+            && self.bytes_since_cut < self.control.rules.checkpoint_interval_bytes
         {
             return None;
         }

@@ -1,0 +1,150 @@
+//! Validates and applies administrative commands.
+//!
+//! This is the only place that validates them. A command is final before it gets here, so whatever
+//! is wrong with it must become its outcome, and a command that fails changes nothing.
+
+use selex_types::limits::{
+    MAX_CLIENT_COUNT, MAX_CLIENT_WEIGHT, MAX_TEXT_BYTES, MEMBERSHIP_ACTIVATION_DELAY,
+};
+use selex_types::{
+    AdminCommand, ClientId, ClientProfile, ClientRecord, ControlState, Height, LogicVersion,
+    Member, PublicKey, ReplicaId,
+};
+
+use super::Registry;
+
+/// Applies a command that `caller` sent and the block at `height` ordered, or returns why not.
+pub fn apply_admin_command(
+    registry: &mut Registry,
+    control: &mut ControlState,
+    height: Height,
+    caller: ClientId,
+    command: &AdminCommand,
+) -> Result<(), String> {
+    if !registry.get(caller).is_some_and(|record| record.profile.is_administrator) {
+        return Err(format!("client {caller} is not an administrator"));
+    }
+    // A command of release 0.1 keeps the outcome that it had without these two checks.
+    let is_unversioned = control.rules.logic_version == LogicVersion::UNVERSIONED;
+    let check_key = |key: PublicKey| if is_unversioned { Ok(()) } else { key.validate() };
+    match *command {
+        AdminCommand::AddClient { client, ref profile } => {
+            check_key(profile.key)?;
+            add_client(registry, client, profile)?;
+        }
+        AdminCommand::RevokeClient { client } if client == caller => {
+            return Err("an administrator cannot revoke itself; use another one".into());
+        }
+        AdminCommand::RevokeClient { client } => {
+            require_client(registry, client)?.is_revoked = true
+        }
+        AdminCommand::RekeyClient { client, key } => {
+            check_key(key)?;
+            let record = require_client(registry, client)?;
+            record.profile.key = key;
+            record.is_revoked = false;
+        }
+        AdminCommand::UpdateClient { client, roles, weight, object_quota } => {
+            weight.map_or(Ok(()), check_weight)?;
+            let profile = &mut require_client(registry, client)?.profile;
+            profile.roles = roles.unwrap_or(profile.roles);
+            profile.weight = weight.unwrap_or(profile.weight);
+            profile.object_quota = object_quota.unwrap_or(profile.object_quota);
+        }
+        AdminCommand::ReplaceReplica { replica, ref member } => {
+            if !is_unversioned {
+                check_fault_tolerance(control, replica)?;
+            }
+            schedule_replacement(control, height, replica, member)?;
+        }
+        AdminCommand::ForceReplaceReplica { replica, ref member } => {
+            schedule_replacement(control, height, replica, member)?;
+        }
+        AdminCommand::SetLogicVersion { version } => {
+            let current = control.rules.logic_version;
+            if version < current {
+                return Err(format!(
+                    "logic version {current} is in force, and version {version} may not understand \
+                     what it wrote; release the earlier rules as a newer version"
+                ));
+            }
+            control.rules.logic_version = version;
+        }
+    }
+    registry.index_administrators();
+    Ok(())
+}
+
+fn require_client(registry: &mut Registry, client: ClientId) -> Result<&mut ClientRecord, String> {
+    registry.get_mut(client).ok_or_else(|| format!("client {client} is not registered"))
+}
+
+fn add_client(
+    registry: &mut Registry,
+    client: ClientId,
+    profile: &ClientProfile,
+) -> Result<(), String> {
+    if registry.get(client).is_some() {
+        return Err(format!("client {client} is already registered"));
+    }
+    if registry.get_client_count() >= MAX_CLIENT_COUNT {
+        return Err(format!("the registry has its limit of {MAX_CLIENT_COUNT} clients"));
+    }
+    check_weight(profile.weight)?;
+    let byte_count = profile.name.len();
+    if byte_count > MAX_TEXT_BYTES {
+        return Err(format!("the name has {byte_count} bytes; the limit is {MAX_TEXT_BYTES}"));
+    }
+    registry.insert(client, ClientRecord::new(profile.clone()));
+    Ok(())
+}
+
+fn check_weight(weight: u16) -> Result<(), String> {
+    if !(1..=MAX_CLIENT_WEIGHT).contains(&weight) {
+        return Err(format!("weight {weight} is not from 1 to {MAX_CLIENT_WEIGHT}"));
+    }
+    Ok(())
+}
+
+/// A new member has no state, so it counts as faulty until it is repaired.
+fn check_fault_tolerance(control: &ControlState, replica: ReplicaId) -> Result<(), String> {
+    let quorums = control.membership.quorums();
+    let others: Vec<u8> = control
+        .get_demoted()
+        .iter()
+        .filter(|&other| other != replica)
+        .map(|other| other.0)
+        .collect();
+    if others.len() >= quorums.max_faults() {
+        return Err(format!(
+            "replicas {others:?} are faulty, so replacing replica {replica} would exceed the \
+             tolerated faults; repair or replace those first, or force the replacement"
+        ));
+    }
+    Ok(())
+}
+
+fn schedule_replacement(
+    control: &mut ControlState,
+    height: Height,
+    replica: ReplicaId,
+    member: &Member,
+) -> Result<(), String> {
+    if let Some(next) = &control.next_membership {
+        return Err(format!("an earlier replacement takes effect at height {}", next.first_height));
+    }
+    if let Some(owner) = control.membership.find_replica(member.key) {
+        return Err(format!("key {} already belongs to replica {owner}", member.key));
+    }
+    let mut next = control.membership.clone();
+    let slot = next.members.get_mut(replica.index());
+    *slot.ok_or_else(|| format!("the cluster has no replica {replica}"))? = member.clone();
+    next.validate()?;
+    next.epoch += 1;
+    next.first_height = Height(height.0 + MEMBERSHIP_ACTIVATION_DELAY);
+    control.next_membership = Some(next);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests;

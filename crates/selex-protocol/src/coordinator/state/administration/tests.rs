@@ -1,0 +1,167 @@
+use bytes::Bytes;
+use proptest::prelude::*;
+use selex_types::{
+    CLIENT_PARTITION_COUNT, ClientTable, ExecutionMode, FaultKind, Membership, Parameters,
+    SecretKey, encode,
+};
+
+use super::*;
+
+const ADMINISTRATOR: ClientId = ClientId(0);
+/// The identity, a point of order 4, and an encoding of no point.
+const INVALID_KEYS: [PublicKey; 3] = [create_raw_key(1), create_raw_key(0), create_raw_key(2)];
+
+const fn create_raw_key(first_byte: u8) -> PublicKey {
+    let mut bytes = [0; 32];
+    bytes[0] = first_byte;
+    PublicKey(bytes)
+}
+
+fn create_key(seed: u8) -> PublicKey {
+    SecretKey::from_seed([seed; 32]).public_key()
+}
+
+fn create_member(seed: u8) -> Member {
+    let [peer_address, client_address] = [1, 2].map(|port| format!("host-{seed}:{port}"));
+    Member { key: create_key(seed), peer_address, client_address }
+}
+
+fn create_profile(key: PublicKey, is_administrator: bool, weight: u16) -> ClientProfile {
+    ClientProfile {
+        name: "client".into(),
+        key,
+        roles: 0,
+        is_administrator,
+        weight,
+        object_quota: 0,
+    }
+}
+
+struct State {
+    registry: Registry,
+    control: ControlState,
+}
+
+impl State {
+    fn new() -> Self {
+        let mut registry = Registry::new(vec![ClientTable::new(); CLIENT_PARTITION_COUNT]);
+        registry.insert(ADMINISTRATOR, ClientRecord::new(create_profile(create_key(100), true, 1)));
+        registry.index_administrators();
+        let members = (0..4).map(create_member).collect();
+        let membership = Membership { epoch: 0, first_height: Height(1), members };
+        let parameters = Parameters::new(ExecutionMode::Selective, 0, Bytes::new());
+        Self { registry, control: ControlState::new(parameters, membership) }
+    }
+
+    fn apply_command(&mut self, caller: ClientId, command: &AdminCommand) -> Result<(), String> {
+        apply_admin_command(&mut self.registry, &mut self.control, Height(1), caller, command)
+    }
+
+    fn assert_refused(&mut self, command: AdminCommand, expected_message: &str) {
+        let message = self.apply_command(ADMINISTRATOR, &command).unwrap_err();
+        assert!(message.contains(expected_message), "{message}");
+    }
+
+    fn copy_contents(&self) -> (Bytes, ControlState) {
+        (encode(&Vec::from_iter(self.registry.iter())), self.control.clone())
+    }
+}
+
+#[test]
+fn replacement_with_an_unusable_key_or_address_is_refused() {
+    let (mut state, replica, member) = (State::new(), ReplicaId(1), create_member(9));
+    let with_address = |address: &str| Member { peer_address: address.into(), ..member.clone() };
+    let cases = INVALID_KEYS.map(|key| (Member { key, ..member.clone() }, "not a public key"));
+    let address_cases =
+        [(with_address("host-3:2"), "used twice"), (with_address("host"), "expected host:port")];
+    for (member, expected_message) in cases.into_iter().chain(address_cases) {
+        state.assert_refused(
+            AdminCommand::ForceReplaceReplica { replica, member },
+            expected_message,
+        );
+    }
+}
+
+#[test]
+fn replacement_beyond_the_tolerated_faults_must_be_forced() {
+    let replace = |replica| AdminCommand::ReplaceReplica { replica, member: create_member(9) };
+    let force =
+        AdminCommand::ForceReplaceReplica { replica: ReplicaId(1), member: create_member(9) };
+    for command in [replace(ReplicaId(2)), force] {
+        let mut state = State::new();
+        state.control.standings[2].demotion = Some(FaultKind::Silent);
+        state.assert_refused(replace(ReplicaId(1)), "replicas [2] are faulty");
+        assert_eq!(state.apply_command(ADMINISTRATOR, &command), Ok(()));
+    }
+}
+
+#[test]
+fn logic_version_never_decreases() {
+    let set_version = |version| AdminCommand::SetLogicVersion { version: LogicVersion(version) };
+    let mut state = State::new();
+    assert_eq!(state.apply_command(ADMINISTRATOR, &set_version(3)), Ok(()));
+    state.assert_refused(set_version(2), "version 3 is in force");
+    assert_eq!(state.control.rules.logic_version, LogicVersion(3));
+}
+
+fn generate_command() -> impl Strategy<Value = AdminCommand> {
+    let key = prop_oneof![
+        4 => (0..12u8).prop_map(create_key),
+        1 => prop::sample::select(&INVALID_KEYS[..]),
+        1 => any::<[u8; 32]>().prop_map(PublicKey),
+    ];
+    let address = || prop_oneof![4 => "host-[0-9]:[0-3]", 1 => ".{0,600}"];
+    let weight = prop_oneof![0..3u16, any::<u16>()];
+    let fields = (0..7, 0..4u32, key, address(), address(), weight, any::<(bool, u8, u32)>());
+    fields.prop_map(
+        |(kind, client, key, peer_address, client_address, weight, (flag, slot, number))| {
+            let (client, replica) =
+                (ClientId(client), ReplicaId(if flag { slot % 5 } else { slot }));
+            let profile =
+                ClientProfile { name: peer_address.clone(), ..create_profile(key, flag, weight) };
+            let member = Member { key, peer_address, client_address };
+            let (roles, object_quota) = (Some(number), flag.then_some(u64::MAX));
+            match kind {
+                0 => AdminCommand::AddClient { client, profile },
+                1 => AdminCommand::RevokeClient { client },
+                2 => AdminCommand::RekeyClient { client, key },
+                3 => AdminCommand::ReplaceReplica { replica, member },
+                4 => AdminCommand::ForceReplaceReplica { replica, member },
+                5 => {
+                    AdminCommand::UpdateClient { client, roles, weight: Some(weight), object_quota }
+                }
+                _ => AdminCommand::SetLogicVersion { version: LogicVersion(number % 4) },
+            }
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(selex_testing::create_config())]
+
+    #[test]
+    fn any_commands_leave_a_usable_cluster(
+        commands in prop::collection::vec((0..2u32, generate_command()), 0..40),
+    ) {
+        let mut state = State::new();
+        for (caller, command) in commands {
+            // The sessions refuse a revoked client's requests before they are commands.
+            if state.registry.get(ClientId(caller)).is_some_and(|record| record.is_revoked) {
+                continue;
+            }
+            let before = state.copy_contents();
+            if state.apply_command(ClientId(caller), &command).is_err() {
+                prop_assert_eq!(state.copy_contents(), before);
+            }
+            if let Some(next) = state.control.next_membership.take() {
+                prop_assert_eq!(next.validate(), Ok(()));
+                state.control.membership = next;
+            }
+            prop_assert!(state.control.rules.logic_version >= LogicVersion::INITIAL);
+            prop_assert!(!state.registry.get_administrator_keys().is_empty());
+            for (_, record) in state.registry.iter() {
+                prop_assert!(record.profile.key.validate().is_ok() && record.profile.weight > 0);
+            }
+        }
+    }
+}

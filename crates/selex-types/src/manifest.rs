@@ -1,0 +1,102 @@
+//! The summary of a checkpoint that its root covers, and its encoding in each state version.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::{OLDEST_STATE_VERSION, STATE_VERSION};
+use crate::{ControlState, Digest, Height, LogicVersion, Rules, Sequence, Timestamp};
+
+/// A checkpoint's position in the order: the end of one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    pub height: Height,
+    pub block_digest: Digest,
+    pub time: Timestamp,
+    /// The last request that the checkpoint covers.
+    pub sequence: Sequence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartitionInfo {
+    pub digest: Digest,
+    pub byte_count: u64,
+}
+
+impl PartitionInfo {
+    pub fn compute(partition: &[u8]) -> Self {
+        Self { digest: Digest::compute_sha256(&[partition]), byte_count: partition.len() as u64 }
+    }
+}
+
+/// Its digest is a checkpoint's root.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Manifest {
+    pub position: Position,
+    /// The running hash of every [`crate::HistoryRecord`] up to `position`.
+    pub history_digest: Digest,
+    pub control: ControlState,
+    pub partitions: Vec<PartitionInfo>,
+}
+
+impl Manifest {
+    /// Returns the version of the manifest's encoding. A state keeps that of release 0.1 until it
+    /// applies a newer request, so its root and the signatures on it stay valid.
+    pub fn get_state_version(&self) -> u16 {
+        match self.control.rules.logic_version {
+            LogicVersion::UNVERSIONED => OLDEST_STATE_VERSION,
+            _ => STATE_VERSION,
+        }
+    }
+
+    pub fn compute_root(&self) -> Digest {
+        Digest::of_value("selex checkpoint", self)
+    }
+
+    /// Returns how many partitions are object tables. They precede the client tables.
+    pub fn count_object_tables(&self) -> usize {
+        2 * usize::from(self.control.parameters.bucket_count)
+    }
+}
+
+impl BorshSerialize for Manifest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let ControlState { parameters, membership, next_membership, standings, rules } =
+            &self.control;
+        let version = self.get_state_version();
+        (version, self.position, self.history_digest).serialize(writer)?;
+        (parameters, membership, next_membership, standings).serialize(writer)?;
+        if version > OLDEST_STATE_VERSION {
+            rules.serialize(writer)?;
+        }
+        self.partitions.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Manifest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let version = u16::deserialize_reader(reader)?;
+        if !(OLDEST_STATE_VERSION..=STATE_VERSION).contains(&version) {
+            return Err(io::Error::other(format!(
+                "the state has format version {version}; this release reads versions \
+                 {OLDEST_STATE_VERSION} to {STATE_VERSION}"
+            )));
+        }
+        let (position, history_digest, parameters, membership, next_membership, standings) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let rules = match version {
+            OLDEST_STATE_VERSION => Rules::UNVERSIONED,
+            _ => Rules::deserialize_reader(reader)?,
+        };
+        let control = ControlState { parameters, membership, next_membership, standings, rules };
+        let partitions = Vec::deserialize_reader(reader)?;
+        let manifest = Self { position, history_digest, control, partitions };
+        // Otherwise two encodings with different rules would have one root.
+        if manifest.get_state_version() != version {
+            return Err(io::Error::other(format!(
+                "a state of version {version} has no logic version"
+            )));
+        }
+        Ok(manifest)
+    }
+}

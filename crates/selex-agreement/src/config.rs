@@ -67,8 +67,6 @@ pub struct Timeouts {
     pub slow_leader: Duration,
     /// How long ordering must make no progress before a restarted replica votes in the view that it found.
     pub rejoin: Duration,
-    /// The largest accepted difference between a block's time and the local clock.
-    pub max_clock_skew: Duration,
 }
 
 impl Default for Timeouts {
@@ -79,7 +77,6 @@ impl Default for Timeouts {
             idle_block_interval: Duration::from_millis(200),
             slow_leader: Duration::from_millis(8),
             rejoin: Duration::from_secs(1),
-            max_clock_skew: Duration::from_secs(2),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::rngs::StdRng;
-use selex_types::Timestamp;
+use selex_types::WallTime;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -18,7 +18,7 @@ use crate::{Application, Config, Error, Handle, Network, Status, Verdict};
 pub struct Agreement {
     node: Node,
     disk: Box<dyn Disk>,
-    read_wall_clock: Box<dyn Fn() -> Timestamp + Send>,
+    read_wall_clock: Box<dyn Fn() -> WallTime + Send>,
     mailbox: Arc<Mailbox>,
     status: watch::Sender<Status>,
 }
@@ -41,14 +41,14 @@ impl Agreement {
     /// Opens and replays the log. It blocks on the disk.
     pub fn open(config: Config) -> Result<Self, Error> {
         let disk = FileDisk::open(&config.directory)?;
-        Self::recover(config, Box::new(disk), rand::make_rng(), Box::new(Timestamp::now))
+        Self::recover(config, Box::new(disk), rand::make_rng(), Box::new(WallTime::now))
     }
 
     pub(crate) fn recover(
         config: Config,
         mut disk: Box<dyn Disk>,
         random: StdRng,
-        read_wall_clock: Box<dyn Fn() -> Timestamp + Send>,
+        read_wall_clock: Box<dyn Fn() -> WallTime + Send>,
     ) -> Result<Self, Error> {
         let node = Node::recover(config, disk.as_mut(), random, Instant::now().into_std())?;
         let status = watch::Sender::new(node.get_status());

@@ -68,6 +68,7 @@ mod tests {
                 Message::BlockRequest { digest: Digest::ZERO, block_count: 2 },
                 Message::BlockResponse { digest: Digest::ZERO, blocks: vec![create_block(); 2] },
                 Message::Probe { nonce: 3 },
+                Message::ClockRequest { token: 4 },
                 Message::Summary { nonce: Some(3), origin: create_origin() },
             ] {
                 check_wire_frame(&mutation.apply_to(&encode_frame(Header::default(), &[message])));

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use selex_types::{Height, Membership, ReplicaId, ReplicaSet};
 use tokio::sync::watch;
 
-use crate::BlockId;
 use crate::mailbox::Mailbox;
+use crate::{BlockClockReading, BlockId};
 
 /// Feeds and controls agreement. No method blocks.
 #[derive(Clone)]
@@ -30,6 +30,10 @@ pub struct Status {
     pub needs_checkpoint: bool,
     /// The replicas that are skipped as leaders.
     pub skipped_leaders: ReplicaSet,
+    /// Absent until this replica has read the clocks of a quorum.
+    pub block_clock: Option<BlockClockReading>,
+    /// Frames that were malformed, invalid or over their sender's rate limit.
+    pub rejected_frame_count: u64,
     /// The view timeout, with its backoff.
     pub view_timeout: Duration,
     /// Views that this replica timed out since it started.

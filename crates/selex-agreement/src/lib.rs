@@ -8,6 +8,7 @@
 //! blocks in the same order, and each block is on the disks of a quorum before it is final.
 
 mod block;
+mod block_clock;
 mod block_store;
 mod chain;
 mod config;
@@ -31,6 +32,7 @@ mod rejoin;
 mod tests;
 mod wire;
 
+pub use block_clock::{BlockClockReading, MAX_BLOCK_TIME_LAG, MAX_BLOCK_TIME_LEAD};
 pub use config::{BlockId, Config, Timeouts};
 pub use driver::Agreement;
 pub use error::Error;

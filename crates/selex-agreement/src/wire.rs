@@ -12,6 +12,7 @@ use selex_types::{Digest, ReplicaSet};
 
 use crate::BlockId;
 use crate::block::BlockBody;
+use crate::block_clock::ClockResponse;
 
 const MAX_FRAME_MESSAGE_COUNT: usize = 8;
 /// Exceeds the size of a certificate of the largest membership.
@@ -81,6 +82,11 @@ pub enum Message {
         nonce: Option<u64>,
         origin: Origin,
     },
+    /// Asks for the time of the recipient's block clock.
+    ClockRequest {
+        token: u64,
+    },
+    ClockResponse(ClockResponse),
 }
 
 pub fn encode_frame(header: Header, messages: &[Message]) -> Bytes {
@@ -124,7 +130,11 @@ impl Message {
                     byte_count < SYNC_CHUNK_BYTES && last.is_within_limits()
                 })
             }
-            Self::BlockRequest { .. } | Self::Probe { .. } | Self::Summary { .. } => true,
+            Self::BlockRequest { .. }
+            | Self::Probe { .. }
+            | Self::Summary { .. }
+            | Self::ClockRequest { .. }
+            | Self::ClockResponse(_) => true,
         }
     }
 }

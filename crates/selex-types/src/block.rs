@@ -10,7 +10,7 @@ use crate::{DecodeError, Digest, Height, ReplicaId, Request, Signable, Signed, T
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     pub height: Height,
-    /// Strictly increasing, and near the clock of each correct voter.
+    /// Strictly increasing, and near the block clock of each correct voter.
     pub time: Timestamp,
     pub digest: Digest,
     pub payload: Bytes,

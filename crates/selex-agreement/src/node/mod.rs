@@ -14,11 +14,12 @@ use bytes::Bytes;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use selex_types::{Block, Height, ReplicaSet, Timestamp};
+use selex_types::{Block, Height, ReplicaSet, Timestamp, WallTime};
 
 use self::proposing::Proposal;
-use self::receiving::PeerLimits;
+use self::receiving::{PeerError, PeerLimits};
 use self::voting::Verification;
+use crate::block_clock::BlockClock;
 use crate::chain::Chain;
 use crate::engine::{CertifyRequest, Engine, Event, Input};
 use crate::epochs::Epochs;
@@ -52,7 +53,8 @@ pub struct Node {
     config: Config,
     random: StdRng,
     now: Instant,
-    wall_time: Timestamp,
+    wall_time: WallTime,
+    block_clock: BlockClock,
     /// All slots but this replica's.
     peers: ReplicaSet,
     log: Log,
@@ -73,6 +75,7 @@ pub struct Node {
     fetches: Vec<Fetch>,
     /// Indexed by slot.
     peer_limits: Vec<PeerLimits>,
+    rejected_frame_count: u64,
     /// The last header that all peers were sent, and when.
     announcement: (Header, Instant),
     equivocator: Option<Equivocator>,
@@ -94,7 +97,8 @@ impl Node {
         let (log, blocks) = Log::recover(disk, owner, config.start.height, log_random)?;
         let mut node = Self {
             now,
-            wall_time: Timestamp(0),
+            wall_time: WallTime(0),
+            block_clock: BlockClock::new(quorums, random.random(), now),
             peers: quorums.all().without(config.replica),
             log,
             chain: Chain::new(config.start, blocks),
@@ -111,6 +115,7 @@ impl Node {
             fetcher: Fetcher::default(),
             fetches: Vec::new(),
             peer_limits: vec![PeerLimits::new(now); quorums.replica_count],
+            rejected_frame_count: 0,
             announcement: (Header::default(), now),
             equivocator: None,
             actions: Vec::new(),
@@ -123,7 +128,7 @@ impl Node {
         Ok(node)
     }
 
-    pub fn set_time(&mut self, now: Instant, wall_time: Timestamp) {
+    pub fn set_time(&mut self, now: Instant, wall_time: WallTime) {
         (self.now, self.wall_time) = (now, wall_time);
     }
 
@@ -168,6 +173,7 @@ impl Node {
         }
         self.inputs = inputs;
         // Only now, so that a replica that was paused does not act on a view that is long over.
+        self.poll_block_clock();
         self.poll_rejoin();
         self.poll_timeout();
         self.run_until_stalled()?;
@@ -219,7 +225,9 @@ impl Node {
             Event::Propose(request) => self.proposal = Some(Proposal::new(request)),
             Event::Verify(request) => self.start_verification(request),
             Event::Certify(request) => self.certifications.push(request),
-            Event::Misbehaved(replica) => self.ban_peer(replica),
+            Event::Misbehaved(replica) => {
+                self.reject_frame(replica, PeerError::InvalidEngineMessage)
+            }
         }
     }
 
@@ -256,6 +264,17 @@ impl Node {
         Ok(())
     }
 
+    fn poll_block_clock(&mut self) {
+        self.block_clock.observe_block(self.chain.get_delivered().time, self.now);
+        if let Some(token) = self.block_clock.poll_round(self.now, self.wall_time) {
+            self.send_messages(
+                self.peers,
+                vec![Message::ClockRequest { token }],
+                Urgency::Immediate,
+            );
+        }
+    }
+
     fn poll_rejoin(&mut self) {
         if let Some(engine) = &self.engine {
             let (observed, finalized) =
@@ -289,7 +308,9 @@ impl Node {
 
     /// Guards everything that can make the engine sign.
     fn may_sign(&self) -> bool {
-        self.rejoin.is_complete() && self.engine.as_ref().is_some_and(Engine::is_member)
+        self.rejoin.is_complete()
+            && self.block_clock.is_synchronized()
+            && self.engine.as_ref().is_some_and(Engine::is_member)
     }
 
     /// Returns when to call [`Self::process_inputs`] again if there is no input.
@@ -297,6 +318,7 @@ impl Node {
         let deadlines = [
             self.engine.as_ref().and_then(Engine::get_deadline),
             Some(self.pacemaker.get_deadline()),
+            Some(self.block_clock.get_deadline()),
             self.rejoin.get_deadline(),
             self.fetcher.get_deadline(),
             self.get_proposal_deadline(),
@@ -322,6 +344,8 @@ impl Node {
             finalized_height: self.chain.get_finalized_height(),
             needs_checkpoint,
             skipped_leaders: self.pacemaker.suspicion.compute_skipped(header),
+            block_clock: self.block_clock.get_reading(self.now),
+            rejected_frame_count: self.rejected_frame_count,
             view_timeout: self.pacemaker.get_timeout(),
             timeout_count: self.pacemaker.get_timeout_count(),
             sync_count: self.log.get_durable_write(),

@@ -12,6 +12,7 @@ use selex_types::{Digest, Height, Timestamp};
 use super::{Action, Node};
 use crate::Urgency;
 use crate::block::BlockBody;
+use crate::block_clock::MIN_BLOCK_TIME_STEP;
 use crate::engine::ProposeRequest;
 use crate::wire::Message;
 
@@ -61,7 +62,8 @@ impl Node {
         if (self.pacemaker.take_work() || is_due || !is_drained)
             && let Some(proposal) = &mut self.proposal
         {
-            let time = self.wall_time.max(Timestamp(ancestry.tip.time.0.saturating_add(1)));
+            let time =
+                self.block_clock.get_time(self.now).max(ancestry.tip.time + MIN_BLOCK_TIME_STEP);
             proposal.build = Some(Build { height, time, started_at: self.now });
             proposal.is_drained = true;
             self.actions.push(Action::Propose { height, time, ancestors: ancestry.blocks });

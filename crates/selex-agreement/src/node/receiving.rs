@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use selex_types::{ReplicaId, ReplicaSet};
+use selex_types::{RateLimiter, ReplicaId, ReplicaSet};
 
 use super::Node;
 use crate::Urgency;
@@ -14,57 +14,80 @@ use crate::wire::{self, Channel, Header, Message, Position};
 /// How long a peer is ignored after an invalid or conflicting message. It is short, because a
 /// correct replica that lost its disk can conflict with itself, and a quorum may need it.
 const BAN_DURATION: Duration = Duration::from_secs(1);
-/// Responses to one peer are limited to 100 MB/s, and each counts as at least 50 KB.
-const RESPONSE_COST_PER_BYTE: Duration = Duration::from_nanos(10);
+/// Frames from one peer, and responses to it, are each limited to 100 MB/s.
+const COST_PER_BYTE: Duration = Duration::from_nanos(10);
+/// Allows 5,000 frames per second. A correct replica sends three per view.
+const MIN_FRAME_COST: Duration = Duration::from_micros(200);
+/// Covers a full mailbox, so that a replica that resumes after a pause loses no further frame.
+const FRAME_BURST: Duration = Duration::from_secs(1);
 const MIN_RESPONSE_COST: Duration = Duration::from_micros(500);
 const RESPONSE_BURST: Duration = Duration::from_millis(50);
+
+/// Why a peer's frame was rejected.
+#[derive(Debug, thiserror::Error)]
+pub enum PeerError {
+    #[error("the frame is malformed: {0}")]
+    Malformed(#[from] std::io::Error),
+    #[error("a block response is not the requested chain")]
+    WrongBlock,
+    #[error("a vote or certificate is invalid, or conflicts with an earlier one")]
+    InvalidEngineMessage,
+    #[error("the sender exceeds its rate limit")]
+    RateLimited,
+}
 
 #[derive(Clone)]
 pub struct PeerLimits {
     banned_until: Instant,
-    /// When the rate limit has covered the cost of the responses so far.
-    busy_until: Instant,
+    frames: RateLimiter<Instant>,
+    responses: RateLimiter<Instant>,
 }
 
 impl PeerLimits {
     pub fn new(now: Instant) -> Self {
-        Self { banned_until: now, busy_until: now }
+        let [frames, responses] = [FRAME_BURST, RESPONSE_BURST].map(RateLimiter::new);
+        Self { banned_until: now, frames, responses }
     }
 
     /// Returns whether the peer may have another response, and charges the minimum for it.
     fn admit_request(&mut self, now: Instant) -> bool {
-        let is_admitted = self.busy_until <= now + RESPONSE_BURST;
-        if is_admitted {
-            self.busy_until = self.busy_until.max(now) + MIN_RESPONSE_COST;
-        }
-        is_admitted
+        self.responses.try_charge(now, MIN_RESPONSE_COST)
     }
 }
 
 impl Node {
     pub fn handle_frame(&mut self, sender: ReplicaId, frame: &[u8]) {
-        if !self.peers.contains(sender) || self.is_banned(sender) {
-            return;
-        }
-        let (header, messages) = match wire::decode_frame(frame) {
-            Ok(decoded) => decoded,
-            Err(error) => {
-                tracing::warn!(%sender, %error, "malformed agreement frame");
-                return self.ban_peer(sender);
-            }
-        };
-        self.pacemaker.suspicion.record_header(sender, header, self.now);
-        let is_summary = matches!(messages.last(), Some(Message::Summary { .. }));
-        let needs_summary = header.is_abandoning || header.position == Position::default();
-        if needs_summary && !is_summary && header.position < self.create_header().position {
-            self.send_summary(sender, None);
-        }
-        for message in messages {
-            self.handle_message(sender, header, message);
+        if self.peers.contains(sender)
+            && !self.is_banned(sender)
+            && let Err(error) = self.process_frame(sender, frame)
+        {
+            self.reject_frame(sender, error);
         }
     }
 
-    fn handle_message(&mut self, sender: ReplicaId, header: Header, message: Message) {
+    fn process_frame(&mut self, sender: ReplicaId, frame: &[u8]) -> Result<(), PeerError> {
+        let cost = MIN_FRAME_COST + COST_PER_BYTE * frame.len() as u32;
+        if !self.peer_limits[sender.index()].frames.try_charge(self.now, cost) {
+            return Err(PeerError::RateLimited);
+        }
+        let (header, messages) = wire::decode_frame(frame)?;
+        self.pacemaker.suspicion.record_header(sender, header, self.now);
+        // A response never causes a summary, so that two replicas cannot keep answering each other.
+        let is_response =
+            matches!(messages.last(), Some(Message::Summary { .. } | Message::ClockResponse(_)));
+        let needs_summary = header.is_abandoning || header.position == Position::default();
+        if needs_summary && !is_response && header.position < self.create_header().position {
+            self.send_summary(sender, None);
+        }
+        messages.into_iter().try_for_each(|message| self.handle_message(sender, header, message))
+    }
+
+    fn handle_message(
+        &mut self,
+        sender: ReplicaId,
+        header: Header,
+        message: Message,
+    ) -> Result<(), PeerError> {
         match message {
             Message::Engine { epoch, channel, bytes } => {
                 self.inputs.push(Input::new(sender, epoch, channel, bytes));
@@ -81,7 +104,7 @@ impl Node {
                 for block in blocks {
                     let parent = block.parent;
                     if self.chain.add_block(sender, block) != expected {
-                        return self.ban_peer(sender);
+                        return Err(PeerError::WrongBlock);
                     }
                     expected = parent;
                 }
@@ -93,7 +116,17 @@ impl Node {
                     self.rejoin.handle_answer(sender, nonce, header.position);
                 }
             }
+            Message::ClockRequest { token } => {
+                if self.peer_limits[sender.index()].admit_request(self.now) {
+                    let response = self.block_clock.create_response(token, self.now);
+                    self.send_reply(sender, vec![Message::ClockResponse(response)]);
+                }
+            }
+            Message::ClockResponse(response) => {
+                self.block_clock.handle_response(sender, response, self.now);
+            }
         }
+        Ok(())
     }
 
     /// Returns whether the engine took `input`.
@@ -109,9 +142,14 @@ impl Node {
         engine.queue_input(input)
     }
 
-    pub(super) fn ban_peer(&mut self, peer: ReplicaId) {
-        self.peer_limits[peer.index()].banned_until = self.now + BAN_DURATION;
-        self.pacemaker.suspicion.penalize_replica(peer, self.now);
+    /// Bans the sender unless it only exceeded its rate, as a correct one can while it serves blocks.
+    pub(super) fn reject_frame(&mut self, sender: ReplicaId, error: PeerError) {
+        self.rejected_frame_count += 1;
+        tracing::warn!(%sender, %error, "rejected an agreement frame");
+        if !matches!(error, PeerError::RateLimited) {
+            self.peer_limits[sender.index()].banned_until = self.now + BAN_DURATION;
+            self.pacemaker.suspicion.penalize_replica(sender, self.now);
+        }
     }
 
     fn is_banned(&self, peer: ReplicaId) -> bool {
@@ -123,7 +161,7 @@ impl Node {
         if limits.admit_request(self.now) {
             let blocks = fetcher::collect_response(&self.chain.store, fetch);
             let byte_count: usize = blocks.iter().map(BlockBody::get_memory_bytes).sum();
-            limits.busy_until += RESPONSE_COST_PER_BYTE * byte_count as u32;
+            limits.responses.charge_cost(self.now, COST_PER_BYTE * byte_count as u32);
             self.send_reply(peer, vec![Message::BlockResponse { digest: fetch.digest, blocks }]);
         }
     }

@@ -7,6 +7,7 @@ use selex_types::{Digest, Height};
 
 use super::{Action, Node};
 use crate::block::BlockBody;
+use crate::block_clock::{MAX_BLOCK_TIME_LAG, MAX_BLOCK_TIME_LEAD, MIN_BLOCK_TIME_STEP};
 use crate::chain::Ancestry;
 use crate::engine::VerifyRequest;
 use crate::fetcher::Fetch;
@@ -99,11 +100,10 @@ impl Node {
         {
             return Verdict::Invalid;
         }
-        let skew = self.config.timeouts.max_clock_skew;
-        // The smallest possible time is accepted, so that a clock that steps back stops nothing.
-        let is_too_late = block.time > self.wall_time + skew && block.time.0 - parent.time.0 > 1;
-        if is_too_late || block.time + skew < self.wall_time {
-            tracing::warn!(%block.time, %self.wall_time, "a block's time is far from the clock");
+        let clock_time = self.block_clock.get_time(self.now);
+        let latest = (clock_time + MAX_BLOCK_TIME_LEAD).max(parent.time + MIN_BLOCK_TIME_STEP);
+        if !(clock_time - MAX_BLOCK_TIME_LAG..=latest).contains(&block.time) {
+            tracing::warn!(%block.time, %clock_time, "a block's time is far from the block clock");
             return Verdict::Abstain;
         }
         Verdict::Valid
@@ -130,9 +130,13 @@ impl Node {
         true
     }
 
-    /// Returns the path to `tip`, or arranges to fetch what is absent.
+    /// Returns the path to `tip`, or arranges to fetch what is absent. A quorum or this replica must
+    /// have accepted `tip`.
     pub(super) fn find_ancestry(&mut self, tip: Digest) -> Option<Ancestry> {
-        self.chain.get_ancestry(tip).map_err(|fetch| self.fetches.extend(fetch)).ok()
+        let ancestry =
+            self.chain.get_ancestry(tip).map_err(|fetch| self.fetches.extend(fetch)).ok()?;
+        self.block_clock.observe_block(ancestry.tip.time, self.now);
+        Some(ancestry)
     }
 
     pub(super) fn is_past_epoch(&self, height: Height) -> bool {

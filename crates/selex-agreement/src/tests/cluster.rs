@@ -8,7 +8,9 @@ use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use selex_types::limits::MEMBERSHIP_ACTIVATION_DELAY;
-use selex_types::{ClusterId, Digest, Height, Member, Membership, ReplicaId, SecretKey, Timestamp};
+use selex_types::{
+    ClusterId, Digest, Height, Member, Membership, ReplicaId, SecretKey, Timestamp, WallTime,
+};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -20,6 +22,7 @@ use super::network::{Endpoint, Links, Port, SharedLinks};
 use crate::{Agreement, BlockId, Config, Error, Handle, Status, Timeouts};
 
 const GENESIS: BlockId = BlockId { height: Height(0), digest: Digest::ZERO, time: Timestamp(0) };
+const START_TIME: WallTime = WallTime(1_800_000_000_000_000);
 const TICK: Duration = millis(2);
 
 pub struct Cluster {
@@ -38,7 +41,7 @@ pub struct Instance {
     pub disk: MemoryDisk,
     /// The stable checkpoint on this instance's disk.
     pub checkpoint: BlockId,
-    pub clock_offset: Duration,
+    clock_offset_ms: Arc<Mutex<i64>>,
     pub task: Option<JoinHandle<Result<(), Error>>>,
     key: SecretKey,
     is_paused: watch::Sender<bool>,
@@ -85,7 +88,7 @@ impl Cluster {
         self.instances.push(Instance {
             disk: MemoryDisk::default(),
             checkpoint: GENESIS,
-            clock_offset: Duration::ZERO,
+            clock_offset_ms: Arc::default(),
             task: None,
             key: create_key(key_number),
             is_paused: watch::Sender::new(false),
@@ -105,8 +108,11 @@ impl Cluster {
         self.crash_instance(index);
         let config = self.create_config(index, memberships);
         let (instance, mut links) = (&mut self.instances[index], self.links.lock());
-        let (started_at, clock_offset) = (self.started_at, instance.clock_offset);
-        let clock = Box::new(move || Timestamp(0) + started_at.elapsed() + clock_offset);
+        let (started_at, offset_ms) = (self.started_at, instance.clock_offset_ms.clone());
+        let clock = Box::new(move || {
+            WallTime(START_TIME.0.strict_add_signed(*offset_ms.lock() * 1000))
+                + started_at.elapsed()
+        });
         let random = StdRng::from_rng(&mut links.random);
         let disk = Box::new(instance.disk.clone());
         let agreement = Agreement::recover(config, disk, random, clock).unwrap();
@@ -151,6 +157,22 @@ impl Cluster {
 
     pub fn set_paused(&self, index: usize, is_paused: bool) {
         self.instances[index].is_paused.send_replace(is_paused);
+    }
+
+    /// Steps the system clock of an instance.
+    pub fn set_clock_offset(&self, index: usize, offset_ms: i64) {
+        *self.instances[index].clock_offset_ms.lock() = offset_ms;
+    }
+
+    /// Returns the time of the highest delivered block.
+    pub fn get_block_time(&self) -> Timestamp {
+        self.world.lock().order.values().next_back().unwrap().0.time
+    }
+
+    /// Returns how far that time is ahead of a correct system clock.
+    pub fn get_block_time_error_ms(&self) -> i64 {
+        let wall_time = START_TIME + self.started_at.elapsed();
+        (self.get_block_time().0 as i64 - wall_time.0 as i64) / 1000
     }
 
     pub fn set_behavior(&self, index: usize, behavior: Behavior) {

@@ -3,6 +3,7 @@
 //! replica signs conflicting votes.
 
 mod application;
+mod clocks;
 mod cluster;
 pub mod disk;
 mod leaders;

@@ -40,6 +40,8 @@ pub struct Endpoint {
     /// Applies to what this instance sends.
     pub delay: Duration,
     pub rewrite: Option<Rewrite>,
+    /// Applies to what this instance receives.
+    pub rewrite_received: Option<Rewrite>,
     /// Exempts this instance from the check for conflicting votes.
     pub is_faulty: bool,
     pub vote_count: usize,
@@ -78,15 +80,12 @@ impl Links {
 }
 
 impl Network for Port {
-    fn send(&self, recipients: ReplicaSet, mut frame: Bytes, _urgency: Urgency) {
+    fn send(&self, recipients: ReplicaSet, frame: Bytes, _urgency: Urgency) {
         let links = &mut *self.links.lock();
-        let (mut header, mut messages) = wire::decode_frame(&frame).unwrap();
+        let (_, messages) = wire::decode_frame(&frame).unwrap();
         messages.iter().for_each(|message| links.monitor_vote(self.instance, message));
         let sender = &links.endpoints[self.instance];
-        if let Some(rewrite) = &sender.rewrite {
-            rewrite(&mut header, &mut messages);
-            frame = wire::encode_frame(header, &messages);
-        }
+        let frame = rewrite_frame(frame, &sender.rewrite);
         for (instance, endpoint) in links.endpoints.iter().enumerate() {
             if recipients.contains(endpoint.slot)
                 && endpoint.side == sender.side
@@ -96,10 +95,18 @@ impl Network for Port {
                 let create_link = || spawn_link(self.links.clone(), sender.slot, instance);
                 let queue =
                     links.queues.entry((self.instance, instance)).or_insert_with(create_link);
-                queue.send((Instant::now() + sender.delay + jitter, frame.clone())).unwrap();
+                let frame = rewrite_frame(frame.clone(), &endpoint.rewrite_received);
+                queue.send((Instant::now() + sender.delay + jitter, frame)).unwrap();
             }
         }
     }
+}
+
+fn rewrite_frame(frame: Bytes, rewrite: &Option<Rewrite>) -> Bytes {
+    let Some(rewrite) = rewrite else { return frame };
+    let (mut header, mut messages) = wire::decode_frame(&frame).unwrap();
+    rewrite(&mut header, &mut messages);
+    wire::encode_frame(header, &messages)
 }
 
 /// Delivers frames in order, each no earlier than its arrival time.

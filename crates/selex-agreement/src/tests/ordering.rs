@@ -144,12 +144,14 @@ async fn randomly_damaged_frames_of_one_replica_harm_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn blocks_of_a_leader_with_a_wrong_clock_are_not_ordered() {
+async fn flood_of_well_formed_frames_is_dropped_beyond_the_rate_limit() {
     let mut cluster = Cluster::start(4, 1).await;
-    cluster.instances[2].clock_offset = millis(3_600_000);
-    cluster.restart_instance(2);
-    assert!(cluster.measure_max_latency(millis(4000)).await < millis(200));
-    assert!(cluster.get_status(0).skipped_leaders.contains(ReplicaId(2)));
-    let (_, &(last, _)) = cluster.world.lock().order.last_key_value().unwrap();
-    assert!(last.time.0 < 10_000_000);
+    let frame = crate::wire::encode_frame(Default::default(), &[]);
+    for _ in 0..100 {
+        (0..500).for_each(|_| cluster.get_handle(0).receive_message(ReplicaId(3), frame.clone()));
+        cluster.run_for(millis(10)).await;
+    }
+    assert!(cluster.get_status(0).rejected_frame_count > 35_000);
+    assert!(cluster.world.lock().latencies.iter().rev().take(500).all(|&wait| wait < millis(200)));
+    assert_eq!(cluster.get_status(1).rejected_frame_count, 0);
 }

@@ -6,13 +6,14 @@
 use std::mem::discriminant;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use selex_agreement::{Agreement, Application, BlockId, Config, Handle, Status, Timeouts, Verdict};
 use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, Input};
-use selex_types::{Block, Height, Membership, Position, Timestamp};
+use selex_types::{Block, Height, Membership, Position, Timestamp, WallTime};
 use tokio::sync::oneshot;
 
 use super::events::{AgreementCall, ControlEvent, EventSender};
@@ -59,6 +60,15 @@ impl AgreementLink {
 
     pub fn get_status(&self) -> Status {
         self.handle.get().map(Handle::get_status).unwrap_or_default()
+    }
+
+    /// Reads the block clock, or the system clock until agreement has synchronized it.
+    pub fn read_block_clock(&self) -> Timestamp {
+        let reading = self.get_status().block_clock;
+        reading.map_or_else(
+            || Timestamp(WallTime::now().0),
+            |reading| reading.get_time(Instant::now()),
+        )
     }
 
     pub fn start_agreement(

@@ -56,6 +56,7 @@ impl Driver {
         outputs: Outputs,
     ) -> Self {
         Self {
+            now: outputs.agreement.read_block_clock(),
             coordinator,
             inbox,
             verifier,
@@ -64,7 +65,6 @@ impl Driver {
             outputs,
             timer: create_timer(TICK_INTERVAL),
             tick_count: 0,
-            now: Timestamp::now(),
             is_voting: false,
         }
     }
@@ -84,7 +84,7 @@ impl Driver {
     /// Runs a round, or returns `Pending` if there is no event. The tick comes after messages, so
     /// that no timeout fires while its answer is queued.
     fn poll_round(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
-        self.now = Timestamp::now();
+        self.now = self.outputs.agreement.read_block_clock();
         let mut event_count = self.poll_workers(context)? + self.poll_peers(context);
         event_count += self.poll_clients(context) + self.poll_control(context)?;
         if self.timer.poll_tick(context).is_ready() {
@@ -269,7 +269,7 @@ impl Driver {
         }
         for (query_id, query) in batch.queries {
             // The answer to `Query::Clock` must not predate the query.
-            self.now = Timestamp::now();
+            self.now = self.outputs.agreement.read_block_clock();
             let mut response = self.coordinator.answer_query(self.now, key, query);
             if let QueryResponse::Status(status) = &mut response {
                 self.outputs.add_io_counters(&mut status.counters);

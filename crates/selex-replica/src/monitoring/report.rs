@@ -46,6 +46,11 @@ impl Report {
         let mut counters = status.counters.list_counters();
         counters.extend([
             ("agreement_timeout_count", "Views that timed out.", agreement.timeout_count),
+            (
+                "agreement_rejected_frame_count",
+                "Frames that were invalid or over a rate limit.",
+                agreement.rejected_frame_count,
+            ),
             ("agreement_sync_count", "Durable writes of the agreement log.", agreement.sync_count),
         ]);
         let unready_reasons = list_unready_reasons(status, connected_peers.len());

@@ -1,0 +1,210 @@
+//! The clock from which leaders take block times, and against which voters check them.
+//!
+//! It is the monotonic clock plus an offset, so a step of a system clock does not move it. In each
+//! round a replica reads its peers' block clocks, and changes its offset in two ways:
+//!
+//! - It discards the f lowest and the f highest readings, and moves to the midpoint of the others.
+//!   That halves the spread of the correct clocks, and never leaves their range.
+//! - It moves toward its system clock by at most 2% of the elapsed time.
+//!
+//! A reading is an interval as wide as its round trip, and counts as the point in it that is nearest
+//! to the local clock. So delays and pauses cannot bias the clocks.
+//!
+//! A replica that starts takes the time of the running replicas. When the whole cluster starts, it
+//! takes the median of the system clocks, so that the outage counts toward every deadline.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_types::{Quorums, ReplicaId, Timestamp, WallTime};
+
+/// How far a block's time may be ahead of a voter's block clock. The clocks do not follow such a
+/// block, so leaders cannot accumulate this.
+pub const MAX_BLOCK_TIME_LEAD: Duration = Duration::from_millis(100);
+/// How far a block's time may be behind a voter's block clock.
+pub const MAX_BLOCK_TIME_LAG: Duration = Duration::from_secs(2);
+/// How much later than its parent a block must be.
+pub const MIN_BLOCK_TIME_STEP: Duration = Duration::from_micros(1);
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// Applies at the start, and after a correction of more than `MAX_SETTLED_CORRECTION_US`.
+const SHORT_ROUND_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SETTLED_CORRECTION_US: i128 = 20_000;
+/// The clock gains or loses at most the elapsed time divided by this, to follow the system clock.
+const SLEW_DIVISOR: i128 = 50;
+
+/// A reading of a replica's block clock, which later readings can be computed from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockClockReading {
+    time: Timestamp,
+    read_at: Instant,
+}
+
+impl BlockClockReading {
+    /// Returns the block time at `now`.
+    pub fn get_time(self, now: Instant) -> Timestamp {
+        self.time + now.saturating_duration_since(self.read_at)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockResponse {
+    /// From the request.
+    pub token: u64,
+    pub time: Timestamp,
+    /// If false, `time` is only the sender's system clock.
+    pub is_synchronized: bool,
+}
+
+pub struct BlockClock {
+    quorums: Quorums,
+    started_at: Instant,
+    /// The block time at `started_at`. It is wide enough for any arithmetic on peers' values.
+    offset_us: i128,
+    /// The block clock of some correct replica has reached this time.
+    minimum: Timestamp,
+    is_synchronized: bool,
+    /// Random, so that a response to an earlier process has an implausible round trip.
+    token_base: u64,
+    readings: BTreeMap<ReplicaId, PeerReading>,
+    round_started_at: Instant,
+    round_interval: Duration,
+}
+
+/// The range of a peer's `offset_us`, relative to this replica's monotonic clock.
+struct PeerReading {
+    min_offset_us: i128,
+    max_offset_us: i128,
+    is_synchronized: bool,
+}
+
+impl BlockClock {
+    pub fn new(quorums: Quorums, token_base: u64, now: Instant) -> Self {
+        Self {
+            quorums,
+            started_at: now,
+            offset_us: 0,
+            minimum: Timestamp(0),
+            is_synchronized: false,
+            token_base,
+            readings: BTreeMap::new(),
+            round_started_at: now,
+            round_interval: Duration::ZERO,
+        }
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.is_synchronized
+    }
+
+    pub fn get_time(&self, now: Instant) -> Timestamp {
+        let time_us = self.offset_us + i128::from(self.get_elapsed_us(now));
+        Timestamp(time_us.clamp(0, u64::MAX.into()) as u64).max(self.minimum)
+    }
+
+    pub fn get_reading(&self, now: Instant) -> Option<BlockClockReading> {
+        self.is_synchronized.then(|| BlockClockReading { time: self.get_time(now), read_at: now })
+    }
+
+    fn get_elapsed_us(&self, now: Instant) -> u64 {
+        (now - self.started_at).as_micros() as u64
+    }
+
+    /// Returns the offset at which the clock reads `time_us` at `now`.
+    fn compute_offset_us(&self, time_us: u64, now: Instant) -> i128 {
+        i128::from(time_us) - i128::from(self.get_elapsed_us(now))
+    }
+
+    /// Records the time of a block that a quorum has voted for.
+    pub fn observe_block(&mut self, time: Timestamp, now: Instant) {
+        self.minimum = self.minimum.max(time - MAX_BLOCK_TIME_LEAD);
+        self.offset_us = self.offset_us.max(self.compute_offset_us(self.minimum.0, now));
+    }
+
+    pub fn create_response(&self, token: u64, now: Instant) -> ClockResponse {
+        ClockResponse { token, time: self.get_time(now), is_synchronized: self.is_synchronized }
+    }
+
+    pub fn handle_response(&mut self, sender: ReplicaId, response: ClockResponse, now: Instant) {
+        let ClockResponse { token, time, is_synchronized } = response;
+        let round_trip_us = self.create_token(now).wrapping_sub(token);
+        if round_trip_us <= self.get_elapsed_us(now) && (is_synchronized || !self.is_synchronized) {
+            let min_offset_us = self.compute_offset_us(time.0, now);
+            let max_offset_us = min_offset_us + i128::from(round_trip_us);
+            let reading = PeerReading { min_offset_us, max_offset_us, is_synchronized };
+            self.readings.insert(sender, reading);
+        }
+    }
+
+    fn create_token(&self, now: Instant) -> u64 {
+        self.token_base.wrapping_add(self.get_elapsed_us(now))
+    }
+
+    /// Ends the round if it is due, and returns the token of the next one's requests.
+    pub fn poll_round(&mut self, now: Instant, wall_time: WallTime) -> Option<u64> {
+        if now < self.get_deadline() {
+            return None;
+        }
+        let wall_offset_us = self.compute_offset_us(wall_time.0, now);
+        self.round_interval = SHORT_ROUND_INTERVAL;
+        if self.is_synchronized {
+            let correction_us = self.compute_midpoint_us() - self.offset_us;
+            self.offset_us += correction_us;
+            let max_slew_us = (now - self.round_started_at).as_micros() as i128 / SLEW_DIVISOR;
+            self.offset_us += (wall_offset_us - self.offset_us).clamp(-max_slew_us, max_slew_us);
+            if correction_us.abs() <= MAX_SETTLED_CORRECTION_US {
+                self.round_interval = ROUND_INTERVAL;
+            }
+        } else {
+            self.offset_us = wall_offset_us.max(self.compute_offset_us(self.minimum.0, now));
+            if let Some(offset_us) = self.select_initial_offset_us() {
+                (self.offset_us, self.is_synchronized) = (offset_us, true);
+            }
+        }
+        if self.is_synchronized {
+            self.readings.clear();
+        }
+        self.observe_block(self.minimum, now);
+        self.round_started_at = now;
+        Some(self.create_token(now))
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.round_started_at + self.round_interval
+    }
+
+    /// Lists, in ascending order, `own_count` times the local offset and the selected readings.
+    fn list_offsets_us(
+        &self,
+        own_count: usize,
+        is_selected: impl Fn(&PeerReading) -> bool,
+    ) -> Vec<i128> {
+        let readings = self.readings.values().filter(|reading| is_selected(reading));
+        let mut offsets_us: Vec<_> = readings
+            .map(|reading| self.offset_us.clamp(reading.min_offset_us, reading.max_offset_us))
+            .chain(std::iter::repeat_n(self.offset_us, own_count))
+            .collect();
+        offsets_us.sort_unstable();
+        offsets_us
+    }
+
+    /// A peer without a reading counts as equal to this replica.
+    fn compute_midpoint_us(&self) -> i128 {
+        let (replica_count, max_faults) = (self.quorums.replica_count, self.quorums.max_faults());
+        let offsets_us = self.list_offsets_us(replica_count - self.readings.len(), |_| true);
+        offsets_us[max_faults].midpoint(offsets_us[replica_count - 1 - max_faults])
+    }
+
+    /// Prefers f + 1 running replicas that agree, since every system clock may be wrong.
+    fn select_initial_offset_us(&self) -> Option<i128> {
+        let running = self.list_offsets_us(0, |reading| reading.is_synchronized);
+        let max_spread_us = MAX_BLOCK_TIME_LEAD.as_micros() as i128;
+        let agreeing = running
+            .windows(self.quorums.weak())
+            .find(|window| window[window.len() - 1] - window[0] <= max_spread_us);
+        let all = self.list_offsets_us(1, |_| true);
+        let offsets_us = agreeing.unwrap_or(&all);
+        (all.len() >= self.quorums.strong()).then(|| offsets_us[offsets_us.len() / 2])
+    }
+}

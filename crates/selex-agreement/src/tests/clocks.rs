@@ -1,0 +1,116 @@
+//! Block time under wrong clocks and lying replicas.
+
+use std::time::Duration;
+
+use selex_types::Timestamp;
+
+use super::cluster::Cluster;
+use super::millis;
+use crate::block_clock::MAX_BLOCK_TIME_LEAD;
+use crate::wire::Message;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Runs for `duration` without a slow request, while block time advances at the real rate.
+async fn check_steady_block_time(cluster: &mut Cluster, duration: Duration) {
+    let start = cluster.get_block_time();
+    assert!(cluster.measure_max_latency(duration).await < millis(100));
+    let rate = cluster.get_block_time().duration_since(start).div_duration_f64(duration);
+    assert!((0.95..1.06).contains(&rate), "block time advanced at a rate of {rate}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_of_any_clocks_neither_delays_ordering_nor_moves_block_time() {
+    let mut cluster = Cluster::start(4, 1).await;
+    for (replica_count, offset_ms) in
+        [(4, 8 * HOUR_MS), (4, 0), (4, -600_000), (2, HOUR_MS), (4, 0), (1, -5000)]
+    {
+        (0..replica_count).for_each(|index| cluster.set_clock_offset(index, offset_ms));
+        check_steady_block_time(&mut cluster, millis(2000)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_starts_with_a_wrong_clock_votes_and_leads() {
+    for offset_ms in [-5000, HOUR_MS] {
+        let mut cluster = Cluster::start(4, 1).await;
+        cluster.set_clock_offset(2, offset_ms);
+        cluster.restart_instance(2);
+        cluster.wait_for_recovery(millis(2000)).await;
+        cluster.crash_instance(3);
+        cluster.run_for(millis(1500)).await;
+        check_steady_block_time(&mut cluster, millis(4000)).await;
+        assert!(cluster.get_block_time_error_ms().abs() < 150);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn block_time_slews_to_the_system_clocks() {
+    let mut cluster = Cluster::start(4, 1).await;
+    (0..4).for_each(|index| cluster.set_clock_offset(index, 200));
+    cluster.run_for(millis(11_000)).await;
+    assert!((160..=200).contains(&cluster.get_block_time_error_ms()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_of_half_the_replicas_under_wrong_clocks_keeps_block_time() {
+    let mut cluster = Cluster::start(4, 1).await;
+    (0..4).for_each(|index| cluster.set_clock_offset(index, 8 * HOUR_MS));
+    (0..2).for_each(|index| cluster.restart_instance(index));
+    cluster.wait_for_recovery(millis(3000)).await;
+    assert!(cluster.get_block_time_error_ms().abs() < 150);
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_all_replicas_counts_as_elapsed_block_time() {
+    let mut cluster = Cluster::start(4, 1).await;
+    (0..4).for_each(|index| cluster.set_paused(index, true));
+    cluster.run_for(millis(5000)).await;
+    (0..4).for_each(|index| cluster.set_paused(index, false));
+    cluster.run_for(millis(2000)).await;
+    assert!(cluster.get_block_time_error_ms().abs() < 50);
+    (0..4).for_each(|index| cluster.crash_instance(index));
+    cluster.run_for(millis(5000)).await;
+    cluster.set_clock_offset(0, HOUR_MS);
+    (0..4).for_each(|index| cluster.restart_instance(index));
+    cluster.wait_for_recovery(millis(3000)).await;
+    assert!(cluster.get_block_time_error_ms().abs() < 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn block_time_advances_after_all_replicas_restart_with_earlier_clocks() {
+    let mut cluster = Cluster::start(4, 1).await;
+    for offset_ms in [8 * HOUR_MS, 0] {
+        (0..4).for_each(|index| cluster.crash_instance(index));
+        (0..4).for_each(|index| cluster.set_clock_offset(index, offset_ms));
+        (0..4).for_each(|index| cluster.restart_instance(index));
+        cluster.wait_for_recovery(millis(3000)).await;
+        cluster.run_for(millis(500)).await;
+        check_steady_block_time(&mut cluster, millis(2000)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lying_replica_cannot_advance_block_time_by_more_than_the_lead() {
+    for lead in [MAX_BLOCK_TIME_LEAD - millis(5), millis(1000), Duration::MAX] {
+        let mut cluster = Cluster::start(4, 1).await;
+        // Every peer tells replica 0 a later time, so its own block clock is wrong.
+        cluster.update_endpoint(0, |endpoint| {
+            endpoint.rewrite_received = Some(Box::new(move |_, messages| {
+                for message in messages {
+                    if let Message::ClockResponse(response) = message {
+                        response.time = (response.time + lead).min(Timestamp(u64::MAX - 1));
+                    }
+                }
+            }));
+        });
+        let mut max_error_ms = 0;
+        for _ in 0..200 {
+            cluster.run_for(millis(20)).await;
+            max_error_ms = max_error_ms.max(cluster.get_block_time_error_ms());
+        }
+        assert!(max_error_ms <= 100, "block time was {max_error_ms} ms ahead");
+        assert_eq!(max_error_ms > 50, lead < MAX_BLOCK_TIME_LEAD);
+        assert!(cluster.measure_max_latency(millis(2000)).await < millis(200));
+    }
+}

@@ -1,0 +1,59 @@
+//! The rate limiter of all components.
+
+use std::ops::Add;
+use std::time::Duration;
+
+use crate::LocalTime;
+
+/// A token bucket, kept as the time until which earlier costs are being paid off.
+///
+/// The caller states each cost as the time that it takes at the permitted rate: at 1,000 messages
+/// per second, a message costs 1 ms. `T` is any monotonic time.
+#[derive(Clone, Copy, Debug)]
+pub struct RateLimiter<T = LocalTime> {
+    burst: Duration,
+    paid_until: Option<T>,
+}
+
+impl<T: Copy + Ord + Add<Duration, Output = T>> RateLimiter<T> {
+    /// Creates a limiter that admits work while at most `burst` of cost is outstanding.
+    pub const fn new(burst: Duration) -> Self {
+        Self { burst, paid_until: None }
+    }
+
+    /// Charges `cost` and returns true, unless the limit is reached. A cost above the burst is
+    /// admitted too, and delays later work.
+    pub fn try_charge(&mut self, now: T, cost: Duration) -> bool {
+        let is_admitted = self.has_capacity(now);
+        if is_admitted {
+            self.charge_cost(now, cost);
+        }
+        is_admitted
+    }
+
+    /// Returns whether [`Self::try_charge`] would succeed.
+    pub fn has_capacity(&self, now: T) -> bool {
+        self.paid_until.is_none_or(|paid_until| paid_until <= now + self.burst)
+    }
+
+    /// Charges `cost` regardless of the limit, for work whose size is known only afterwards.
+    pub fn charge_cost(&mut self, now: T, cost: Duration) {
+        self.paid_until = Some(self.paid_until.map_or(now, |time| time.max(now)) + cost);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limiter_admits_its_burst_and_then_its_rate() {
+        let cost = Duration::from_millis(1);
+        let mut limiter = RateLimiter::new(cost * 9);
+        let mut count_admitted = |time_ms| {
+            let now = LocalTime(0) + cost * time_ms;
+            (0..100).filter(|_| limiter.try_charge(now, cost)).count()
+        };
+        assert_eq!([0, 0, 3, 1000].map(&mut count_admitted), [10, 0, 3, 10]);
+    }
+}

@@ -32,7 +32,12 @@ impl Backoff {
     }
 
     pub fn get_timeout(&self) -> Duration {
-        self.backoff.max(self.typical_view_duration * VIEW_DURATION_FACTOR).min(self.maximum)
+        self.backoff.max(self.get_base_timeout())
+    }
+
+    /// Returns the timeout without its backoff.
+    pub fn get_base_timeout(&self) -> Duration {
+        self.minimum.max(self.typical_view_duration * VIEW_DURATION_FACTOR).min(self.maximum)
     }
 
     /// One timeout is attributed to the leader. A second in a row doubles the timeout.

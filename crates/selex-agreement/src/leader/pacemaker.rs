@@ -282,9 +282,10 @@ impl Pacemaker {
         retry_at.unwrap_or_else(|| self.get_view_deadline())
     }
 
-    /// Returns the time between repetitions of a message that may have been lost.
+    /// Returns the time between repetitions of a message that may have been lost. It has no
+    /// backoff: losses cause timeouts, and longer timeouts must not delay the repair of losses.
     pub fn get_retry_interval(&self) -> Duration {
-        self.get_timeout() / 2
+        self.backoff.get_base_timeout() / 2
     }
 
     pub fn get_timeout(&self) -> Duration {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use selex_types::{
     Answer, ClusterId, Digest, FetchMessage, PeerMessage, QueryResponse, ReplicaId, SecretKey,
-    ServerMessage, Timestamp,
+    ServerMessage, WallTime,
 };
 
 use crate::corruption::{
@@ -29,7 +29,7 @@ pub struct Delivery<T> {
 pub struct FaultContext {
     pub faults: Faults,
     pub sender: ReplicaId,
-    pub now: Timestamp,
+    pub now: WallTime,
 }
 
 #[derive(Clone, Copy)]
@@ -174,7 +174,7 @@ mod tests {
     }
 
     fn rewrite_reply(faults: Faults, sender: u8, connection: u64) -> Option<ServerMessage> {
-        let context = FaultContext { faults, sender: ReplicaId(sender), now: Timestamp(0) };
+        let context = FaultContext { faults, sender: ReplicaId(sender), now: WallTime(0) };
         Some(context.rewrite_client_message(connection, create_reply())?.message)
     }
 

@@ -22,7 +22,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const REPLICA_COUNT: usize = 10;
 const WORKER_COUNT: u16 = 16;
 const LEADER: ReplicaId = ReplicaId(0);
-const START: Timestamp = Timestamp(1_000_000_000);
+
 const STEP: Duration = Duration::from_millis(2);
 const REQUESTS_PER_STEP: usize = 80;
 const STEP_COUNT: usize = 5000;
@@ -77,13 +77,14 @@ impl<'a> Replica<'a> {
             expected_worker_count: WORKER_COUNT.into(),
             tuning: Tuning::default(),
         };
-        let mut coordinator = Coordinator::new(config, Arc::new(PlanService), Some(genesis), START)
-            .expect("the initial state is decodable");
-        coordinator.handle_input(START, Input::Voting(true));
+        let mut coordinator =
+            Coordinator::new(config, Arc::new(PlanService), Some(genesis), get_time(0))
+                .expect("the initial state is decodable");
+        coordinator.handle_input(get_time(0), Input::Voting(true));
         for id in (0..WORKER_COUNT).map(WorkerId) {
             let (key, address) = (key.public_key(), String::new());
             let info = WorkerInfo { id, key, address, thread_count: 8 };
-            coordinator.handle_input(START, Input::WorkerJoined(info));
+            coordinator.handle_input(get_time(0), Input::WorkerJoined(info));
         }
         let (worker_events, jobs, cpu_time) = Default::default();
         Self { id, coordinator, network, worker_events, jobs, cpu_time }
@@ -140,7 +141,7 @@ impl<'a> Replica<'a> {
         requests: Vec<VerifiedRequest>,
         proposal: Option<&DecodedBlock>,
     ) -> Vec<Action> {
-        let (coordinator, now) = (&mut self.coordinator, START + STEP * step as u32);
+        let (coordinator, now) = (&mut self.coordinator, get_time(step as u32));
         inputs.into_iter().for_each(|input| coordinator.handle_input(now, input));
         let submissions = requests.into_iter().map(|request| (ConnectionId(1), request));
         coordinator.handle_input(now, Input::Submit(submissions.collect()));
@@ -149,7 +150,7 @@ impl<'a> Replica<'a> {
             0 if self.id == LEADER => {
                 let height = coordinator.get_applied_height().next();
                 let payload = coordinator.propose(now, &[]);
-                let block = Block { height, time: now, digest: Digest::ZERO, payload };
+                let block = Block { height, time: now.block, digest: Digest::ZERO, payload };
                 *self.network.latest_block.lock().unwrap() = Some(block);
             }
             3 => self.coordinator.handle_input(now, Input::Block(self.get_block())),
@@ -218,4 +219,9 @@ fn verify_on_other_thread(requests: &[Request]) -> Vec<VerifiedRequest> {
 
 fn get_thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+fn get_time(step: u32) -> Now {
+    let local = LocalTime(1_000_000_000) + STEP * step;
+    Now { local, block: Timestamp(local.0) }
 }

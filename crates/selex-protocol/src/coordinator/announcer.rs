@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{Directory, Heartbeat, PeerMessage, Timestamp, WorkerCommand};
+use selex_types::{Directory, Heartbeat, LocalTime, PeerMessage, WorkerCommand};
 
 use super::{Context, Outbox};
 
@@ -11,8 +11,8 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Announcer {
-    next_heartbeat_at: Timestamp,
-    next_announcement_at: Timestamp,
+    next_heartbeat_at: LocalTime,
+    next_announcement_at: LocalTime,
     /// What the workers were last told.
     directory: Option<Box<Directory>>,
 }

@@ -1,6 +1,6 @@
 //! What every component may read. Only the [`Coordinator`](super::Coordinator) changes it.
 
-use selex_types::{BucketId, Quorums, ReplicaSet, Timestamp};
+use selex_types::{BucketId, LocalTime, Now, Quorums, ReplicaSet, Timestamp};
 
 use super::CoordinatorConfig;
 use super::detector::Suspicion;
@@ -12,10 +12,11 @@ pub(crate) struct Context {
     /// Its membership is kept current.
     pub config: CoordinatorConfig,
     pub quorums: Quorums,
-    pub started_at: Timestamp,
-    pub wall_time: Timestamp,
-    /// Monotonic. All local timers use it.
-    pub now: Timestamp,
+    pub started_at: Now,
+    /// An estimate of the time that a block proposed now would have. See [`Now::block`].
+    pub block_clock: Timestamp,
+    /// Monotonic, and without this replica's pauses. All local timers use it.
+    pub now: LocalTime,
     /// `false` from an empty disk until a checkpoint is adopted; `state` is a placeholder.
     pub has_state: bool,
     pub is_voting: bool,
@@ -28,14 +29,14 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(config: CoordinatorConfig, state: ReplicatedState, now: Timestamp) -> Self {
+    pub fn new(config: CoordinatorConfig, state: ReplicatedState, now: Now) -> Self {
         let quorums = config.membership.quorums();
         Self {
             config,
             quorums,
             started_at: now,
-            wall_time: now,
-            now,
+            block_clock: now.block,
+            now: now.local,
             has_state: true,
             is_voting: false,
             is_caught_up: false,

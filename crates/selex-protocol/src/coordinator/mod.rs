@@ -39,7 +39,7 @@ use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
-    Block, ControlState, DecodeError, Height, Sequence, Snapshot, StableCheckpoint, Timestamp,
+    Block, ControlState, DecodeError, Height, LocalTime, Now, Sequence, Snapshot, StableCheckpoint,
 };
 
 use admission::{Admission, PlannedRequest};
@@ -68,6 +68,7 @@ const MAX_CLOCK_STEP: Duration = Duration::from_millis(30);
 pub struct Coordinator {
     context: Context,
     outbox: Outbox,
+    last_input_at: LocalTime,
     /// The applied blocks after the stable checkpoint, to apply again after an adoption.
     blocks: VecDeque<Block>,
 
@@ -87,7 +88,7 @@ impl Coordinator {
         config: CoordinatorConfig,
         service: Arc<dyn Service>,
         stable: Option<StableCheckpoint>,
-        now: Timestamp,
+        now: Now,
     ) -> Result<Self, DecodeError> {
         let has_state = stable.is_some();
         let stable = stable.unwrap_or_else(|| {
@@ -98,6 +99,7 @@ impl Coordinator {
         let context = Context { has_state, ..Context::new(config, state, now) };
         let mut coordinator = Self {
             outbox: Outbox::new(context.get_peer_ids()),
+            last_input_at: now.local,
             blocks: VecDeque::new(),
             admission: Admission::new(service),
             tracker: RequestTracker::new(&context),
@@ -116,7 +118,7 @@ impl Coordinator {
     }
 
     /// Handles one input. [`Self::drain_actions`] returns its effects.
-    pub fn handle_input(&mut self, now: Timestamp, input: Input) {
+    pub fn handle_input(&mut self, now: Now, input: Input) {
         self.advance_clock(now);
         let Self { context, outbox, admission, .. } = self;
         match input {
@@ -143,7 +145,7 @@ impl Coordinator {
     /// ordered needs no second check, and counts as a poll.
     pub fn filter_new_requests(
         &mut self,
-        now: Timestamp,
+        now: Now,
         connection: ConnectionId,
         requests: Vec<UnverifiedRequest>,
     ) -> Vec<UnverifiedRequest> {
@@ -164,10 +166,12 @@ impl Coordinator {
         self.context.state.position.height
     }
 
-    fn advance_clock(&mut self, now: Timestamp) {
+    fn advance_clock(&mut self, now: Now) {
         let context = &mut self.context;
-        context.now = context.now + now.duration_since(context.wall_time).min(MAX_CLOCK_STEP);
-        context.wall_time = now;
+        context.now =
+            context.now + now.local.duration_since(self.last_input_at).min(MAX_CLOCK_STEP);
+        context.block_clock = now.block;
+        self.last_input_at = now.local;
     }
 
     fn handle_tick(&mut self) {

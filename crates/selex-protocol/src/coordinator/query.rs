@@ -1,6 +1,6 @@
 //! Questions that one replica answers by itself.
 
-use selex_types::{PublicKey, Query, QueryResponse, ReplicaStatus, Timestamp};
+use selex_types::{Now, PublicKey, Query, QueryResponse, ReplicaStatus};
 
 use super::Coordinator;
 
@@ -8,7 +8,7 @@ impl Coordinator {
     /// Answers a query from a connection that authenticated with `key`, if any.
     pub fn answer_query(
         &mut self,
-        now: Timestamp,
+        now: Now,
         key: Option<PublicKey>,
         query: Query,
     ) -> QueryResponse {
@@ -28,7 +28,7 @@ impl Coordinator {
             Query::LeaseObjects(height) => QueryResponse::LeaseObjects {
                 is_granted: self.replicator.lease_objects(height, self.context.now),
             },
-            Query::Clock => QueryResponse::Clock(now),
+            Query::Clock => QueryResponse::Clock(now.block),
             Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
             Query::History { first } => {
                 let (history, last) =
@@ -49,7 +49,7 @@ impl Coordinator {
         });
         ReplicaStatus {
             replica: self.context.config.replica,
-            started_at: self.context.started_at,
+            started_at: self.context.started_at.block,
             epoch: self.context.config.membership.epoch,
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    Digest, Directory, FetchMessage, Object, ObjectDelta, ObjectVersion, Sequence, Timestamp,
+    Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectVersion, Sequence,
     WorkerAddress, WorkerEvent,
 };
 
@@ -62,8 +62,8 @@ struct Acquisition {
     /// Lower identifiers belong to an earlier acquisition of the version, with another base.
     first_fetch_id: u64,
     stage: Stage,
-    stage_deadline: Option<Timestamp>,
-    report_deadline: Option<Timestamp>,
+    stage_deadline: Option<LocalTime>,
+    report_deadline: Option<LocalTime>,
     /// The sources of this round.
     asked: Vec<WorkerAddress>,
     timeout_count: u32,
@@ -71,7 +71,7 @@ struct Acquisition {
 }
 
 impl Acquisition {
-    fn get_deadline(&self) -> Option<Timestamp> {
+    fn get_deadline(&self) -> Option<LocalTime> {
         self.stage_deadline.into_iter().chain(self.report_deadline).min()
     }
 
@@ -87,14 +87,14 @@ impl Acquisition {
 struct SentRequest {
     key: ObjectVersion,
     source: WorkerAddress,
-    sent_at: Timestamp,
+    sent_at: LocalTime,
     is_repair: bool,
 }
 
 pub struct Acquirer {
     sources: Sources,
     acquisitions: HashMap<ObjectVersion, Acquisition>,
-    deadlines: BTreeSet<(Timestamp, ObjectVersion)>,
+    deadlines: BTreeSet<(LocalTime, ObjectVersion)>,
     /// Unanswered requests by identifier, and so by age. They outlive their acquisitions, because
     /// late responses are what raises the timeout.
     requests: BTreeMap<u64, SentRequest>,
@@ -125,7 +125,7 @@ impl Acquirer {
         self.mean_bytes
     }
 
-    pub fn get_deadline(&self) -> Option<Timestamp> {
+    pub fn get_deadline(&self) -> Option<LocalTime> {
         self.deadlines.first().map(|&(deadline, _)| deadline)
     }
 
@@ -356,7 +356,7 @@ impl Acquirer {
         fetch_id
     }
 
-    fn fail_round(&mut self, now: Timestamp, key: ObjectVersion, acquisition: &mut Acquisition) {
+    fn fail_round(&mut self, now: LocalTime, key: ObjectVersion, acquisition: &mut Acquisition) {
         let backoff = double_duration(MIN_BACKOFF, acquisition.failed_round_count, MAX_BACKOFF);
         acquisition.failed_round_count = acquisition.failed_round_count.saturating_add(1);
         acquisition.asked.clear();

@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, HoldJob, HoldJobId, Object, ObjectEntry, ObjectId, ObjectVersion, Sequence,
-    Timestamp, WorkerAddress, get_bucket,
+    BucketId, HoldJob, HoldJobId, LocalTime, Object, ObjectEntry, ObjectId, ObjectVersion,
+    Sequence, WorkerAddress, get_bucket,
 };
 
 use super::acquisition::Acquirer;
@@ -70,7 +70,7 @@ struct Lane {
     missing: VecDeque<Entry>,
     acquiring_count: usize,
     /// The rate limit lets the next entry start at this time.
-    next_start: Timestamp,
+    next_start: LocalTime,
     is_rate_limited: bool,
 }
 
@@ -124,7 +124,7 @@ impl Holder {
         self.obsolescence.bucket_count = bucket_count;
     }
 
-    pub fn get_deadline(&self) -> Option<Timestamp> {
+    pub fn get_deadline(&self) -> Option<LocalTime> {
         let limited = self.lanes.iter().filter(|lane| lane.is_rate_limited);
         let starts = limited.map(|lane| lane.next_start + REPAIR_BURST_INTERVAL);
         starts.chain(self.store.get_deadline()).min()
@@ -265,7 +265,7 @@ impl Holder {
 
     fn pop_startable_entry(
         &mut self,
-        now: Timestamp,
+        now: LocalTime,
         kind: LaneKind,
         mean_bytes: usize,
     ) -> Option<Entry> {
@@ -279,10 +279,10 @@ impl Holder {
         (can_start && !lane.is_rate_limited).then(|| lane.missing.pop_front())?
     }
 
-    fn charge_repair(&mut self, now: Timestamp, byte_count: usize) {
+    fn charge_repair(&mut self, now: LocalTime, byte_count: usize) {
         let lane = &mut self.lanes[LaneKind::Repair as usize];
         let credit_us = 4 * REPAIR_BURST_INTERVAL.as_micros() as u64;
-        let start = lane.next_start.max(Timestamp(now.0.saturating_sub(credit_us)));
+        let start = lane.next_start.max(LocalTime(now.0.saturating_sub(credit_us)));
         let duration_us = byte_count as u64 * 1_000_000 / self.repair_bytes_per_second;
         lane.next_start = start + Duration::from_micros(duration_us);
     }
@@ -298,7 +298,7 @@ impl Holder {
         true
     }
 
-    fn finish_obsolete_acquisitions(&mut self, now: Timestamp) {
+    fn finish_obsolete_acquisitions(&mut self, now: LocalTime) {
         let mut obsolete = Vec::new();
         self.acquiring.retain(|_, entries| {
             obsolete.extend(entries.extract_if(.., |entry| self.obsolescence.includes(entry)));
@@ -326,7 +326,7 @@ impl Holder {
         taken
     }
 
-    fn finish_entry(&mut self, now: Timestamp, number: JobNumber) {
+    fn finish_entry(&mut self, now: LocalTime, number: JobNumber) {
         let job = self.jobs.get_mut(&number).expect("an unfinished entry has a job");
         job.remaining_entry_count -= 1;
         if job.remaining_entry_count > 0 {

@@ -24,7 +24,7 @@ mod store_queue;
 mod tests;
 
 use selex_types::{
-    FetchMessage, Object, ObjectVersion, Timestamp, WorkerCommand, WorkerCounters, WorkerEvent,
+    FetchMessage, LocalTime, Object, ObjectVersion, WorkerCommand, WorkerCounters, WorkerEvent,
 };
 
 use acquisition::{Acquirer, Progress};
@@ -47,7 +47,7 @@ pub struct Worker {
 
 /// What every part of the worker uses.
 struct Context {
-    now: Timestamp,
+    now: LocalTime,
     memory: Memory,
     outbox: Outbox,
 }
@@ -60,11 +60,11 @@ impl Worker {
             holder: Holder::new(config.repair_bytes_per_second),
             server: Server::default(),
             acquirer: Acquirer::new(config.address),
-            context: Context { now: Timestamp(0), memory, outbox: Outbox::default() },
+            context: Context { now: LocalTime(0), memory, outbox: Outbox::default() },
         }
     }
 
-    pub fn handle(&mut self, now: Timestamp, input: Input) {
+    pub fn handle(&mut self, now: LocalTime, input: Input) {
         self.context.now = now;
         let context = &mut self.context;
         match input {
@@ -80,7 +80,7 @@ impl Worker {
     }
 
     /// Handles the timeouts up to `now`, starts the work that can start, and appends all actions.
-    pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+    pub fn poll_actions(&mut self, now: LocalTime, actions: &mut Vec<Action>) {
         self.context.now = now;
         self.acquirer.handle_timeouts(&mut self.context);
         loop {
@@ -95,7 +95,7 @@ impl Worker {
     }
 
     /// Returns when to call [`Worker::poll_actions`] if no input arrives first.
-    pub fn get_deadline(&self) -> Option<Timestamp> {
+    pub fn get_deadline(&self) -> Option<LocalTime> {
         self.acquirer.get_deadline().into_iter().chain(self.holder.get_deadline()).min()
     }
 

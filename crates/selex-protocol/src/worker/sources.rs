@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use selex_types::limits::MAX_REPLICA_COUNT;
 use selex_types::{
-    BucketId, Directory, ObjectVersion, Placement, ReplicaId, ReplicaSet, Timestamp, WorkerAddress,
+    BucketId, Directory, LocalTime, ObjectVersion, Placement, ReplicaId, ReplicaSet, WorkerAddress,
     WorkerId, find_bucket_owner,
 };
 
@@ -48,7 +48,7 @@ pub struct Sources {
     own_address: WorkerAddress,
     cluster: Option<(Directory, Placement)>,
     bucket_owners: HashMap<(ReplicaId, BucketId), Option<WorkerId>>,
-    penalized_until: [Timestamp; MAX_REPLICA_COUNT],
+    penalized_until: [LocalTime; MAX_REPLICA_COUNT],
     /// Indexed by whether the fetch is for repair.
     estimators: [TimeoutEstimator; 2],
 }
@@ -59,7 +59,7 @@ impl Sources {
             own_address,
             cluster: None,
             bucket_owners: HashMap::default(),
-            penalized_until: [Timestamp(0); MAX_REPLICA_COUNT],
+            penalized_until: [LocalTime(0); MAX_REPLICA_COUNT],
             estimators: [MIN_FOREGROUND_TIMEOUT, MIN_REPAIR_TIMEOUT].map(TimeoutEstimator::new),
         }
     }
@@ -81,7 +81,7 @@ impl Sources {
     /// Returns the best source for `key` that is not in `asked`.
     pub fn find_source(
         &mut self,
-        now: Timestamp,
+        now: LocalTime,
         key: ObjectVersion,
         producers: &[WorkerAddress],
         asked: &[WorkerAddress],
@@ -149,7 +149,7 @@ impl Sources {
     }
 
     /// Asks `replica` last until `until`.
-    pub fn penalize_replica(&mut self, replica: ReplicaId, until: Timestamp) {
+    pub fn penalize_replica(&mut self, replica: ReplicaId, until: LocalTime) {
         if let Some(penalized_until) = self.penalized_until.get_mut(replica.index()) {
             *penalized_until = until.max(*penalized_until);
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use selex_types::{HoldJobId, Object, ObjectEntry, ObjectVersion, Timestamp, WorkerEvent};
+use selex_types::{HoldJobId, LocalTime, Object, ObjectEntry, ObjectVersion, WorkerEvent};
 
 use super::{Action, Context, StoreOperation, StoreResult};
 
@@ -29,7 +29,7 @@ pub struct StoreQueue<T> {
     unsynced_bytes: usize,
     /// Jobs that wait only for a sync that has not started.
     unsynced_jobs: Vec<HoldJobId>,
-    sync_deadline: Option<Timestamp>,
+    sync_deadline: Option<LocalTime>,
     is_syncing: bool,
 }
 
@@ -52,7 +52,7 @@ impl<T> StoreQueue<T> {
         self.unwritten_bytes
     }
 
-    pub fn get_deadline(&self) -> Option<Timestamp> {
+    pub fn get_deadline(&self) -> Option<LocalTime> {
         self.sync_deadline.filter(|_| !self.is_syncing)
     }
 
@@ -76,7 +76,7 @@ impl<T> StoreQueue<T> {
 
     /// Reports `job` as held after a sync that follows all writes so far. Versions that were
     /// already present need that too: their writes may not be durable yet.
-    pub fn report_after_sync(&mut self, job: HoldJobId, deadline: Timestamp) {
+    pub fn report_after_sync(&mut self, job: HoldJobId, deadline: LocalTime) {
         self.unsynced_jobs.push(job);
         self.schedule_sync(deadline);
     }
@@ -118,7 +118,7 @@ impl<T> StoreQueue<T> {
     }
 
     /// Starts a sync by `deadline`, or as soon after it as the running one has finished.
-    pub fn schedule_sync(&mut self, deadline: Timestamp) {
+    pub fn schedule_sync(&mut self, deadline: LocalTime) {
         self.sync_deadline = Some(self.sync_deadline.map_or(deadline, |other| other.min(deadline)));
     }
 

@@ -6,14 +6,15 @@
 use std::mem::discriminant;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use selex_agreement::{Agreement, Application, BlockId, Config, Handle, Status, Timeouts, Verdict};
+use selex_agreement::{
+    Agreement, Application, BlockClockReading, BlockId, Config, Handle, Status, Timeouts, Verdict,
+};
 use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, Input};
-use selex_types::{Block, Height, Membership, Position, Timestamp, WallTime};
+use selex_types::{Block, Height, LocalTime, Membership, Now, Position, Timestamp, WallTime};
 use tokio::sync::oneshot;
 
 use super::events::{AgreementCall, ControlEvent, EventSender};
@@ -62,13 +63,8 @@ impl AgreementLink {
         self.handle.get().map(Handle::get_status).unwrap_or_default()
     }
 
-    /// Reads the block clock, or the system clock until agreement has synchronized it.
-    pub fn read_block_clock(&self) -> Timestamp {
-        let reading = self.get_status().block_clock;
-        reading.map_or_else(
-            || Timestamp(WallTime::now().0),
-            |reading| reading.get_time(Instant::now()),
-        )
+    pub fn read_clocks(&self) -> Now {
+        read_clocks(self.get_status().block_clock)
     }
 
     pub fn start_agreement(
@@ -151,6 +147,13 @@ impl AgreementLink {
             handle.set_equivocating(is_equivocating);
         }
     }
+}
+
+/// The system clock stands in for the block clock until agreement has synchronized that.
+pub(super) fn read_clocks(block_clock: Option<BlockClockReading>) -> Now {
+    let local = LocalTime::now();
+    let block = block_clock.map(|reading| reading.get_time(local.to_instant()));
+    Now { local, block: block.unwrap_or_else(|| Timestamp(WallTime::now().0)) }
 }
 
 fn get_block_id(position: Position) -> BlockId {

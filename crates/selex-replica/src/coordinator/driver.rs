@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 
 use futures::StreamExt;
 use selex_protocol::coordinator::{Coordinator, Input, TICK_INTERVAL};
-use selex_types::{QueryResponse, ServerMessage, Timestamp};
+use selex_types::{Now, QueryResponse, ServerMessage};
 use tokio::time::Interval;
 
 use super::clients::ClientPermit;
@@ -44,7 +44,7 @@ pub(super) struct Driver {
     timer: Interval,
     tick_count: u64,
     /// When the current round began.
-    now: Timestamp,
+    now: Now,
     is_voting: bool,
 }
 
@@ -56,7 +56,7 @@ impl Driver {
         outputs: Outputs,
     ) -> Self {
         Self {
-            now: outputs.agreement.read_block_clock(),
+            now: outputs.agreement.read_clocks(),
             coordinator,
             inbox,
             verifier,
@@ -84,7 +84,7 @@ impl Driver {
     /// Runs a round, or returns `Pending` if there is no event. The tick comes after messages, so
     /// that no timeout fires while its answer is queued.
     fn poll_round(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
-        self.now = self.outputs.agreement.read_block_clock();
+        self.now = self.outputs.agreement.read_clocks();
         let mut event_count = self.poll_workers(context)? + self.poll_peers(context);
         event_count += self.poll_clients(context) + self.poll_control(context)?;
         if self.timer.poll_tick(context).is_ready() {
@@ -269,7 +269,7 @@ impl Driver {
         }
         for (query_id, query) in batch.queries {
             // The answer to `Query::Clock` must not predate the query.
-            self.now = self.outputs.agreement.read_block_clock();
+            self.now = self.outputs.agreement.read_clocks();
             let mut response = self.coordinator.answer_query(self.now, key, query);
             if let QueryResponse::Status(status) = &mut response {
                 self.outputs.add_io_counters(&mut status.counters);

@@ -26,7 +26,7 @@ use selex_protocol::coordinator::{Coordinator, CoordinatorConfig};
 use selex_service::ServiceFactory;
 use selex_store::{CheckpointStore, StoreError};
 use selex_transport::{Endpoint, Listener, Mesh};
-use selex_types::{StableCheckpoint, Timestamp};
+use selex_types::StableCheckpoint;
 
 use crate::ReplicaArguments;
 use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY};
@@ -83,7 +83,8 @@ async fn start_driver(
         .map_err(anyhow::Error::msg)
         .context("the service's settings in cluster.toml are invalid")?;
     let config = create_coordinator_config(&process, &settings);
-    let coordinator = Coordinator::new(config, service.clone(), stable, Timestamp::now())?;
+    let coordinator =
+        Coordinator::new(config, service.clone(), stable, agreement::read_clocks(None))?;
 
     let (events, inbox) = events::create_queues();
     let mut tasks = CriticalTasks::new();

@@ -8,7 +8,7 @@ use selex_agreement::{Network, Urgency};
 use selex_faults::{Delivery, FaultContext};
 use selex_transport::{Limits, Listener, Mesh, MeshReceiver, Priority, Purpose};
 use selex_types::limits::{MAX_PEER_MESSAGE_BYTES, MAX_REPLICA_COUNT};
-use selex_types::{PeerMessage, ReplicaId, ReplicaSet, Timestamp, decode, encode};
+use selex_types::{PeerMessage, ReplicaId, ReplicaSet, WallTime, decode, encode};
 use tokio::sync::Semaphore;
 
 use super::agreement::HandleSlot;
@@ -41,7 +41,7 @@ impl PeerLinks {
     /// Returns `None` while no fault is injected.
     pub fn get_fault_context(&self) -> Option<FaultContext> {
         let (faults, sender) = (self.process.faults.get_faults(), self.process.id.replica);
-        (!faults.is_empty()).then(|| FaultContext { faults, sender, now: Timestamp::now() })
+        (!faults.is_empty()).then(|| FaultContext { faults, sender, now: WallTime::now() })
     }
 
     pub fn send_message(&self, recipients: ReplicaSet, message: PeerMessage, is_urgent: bool) {

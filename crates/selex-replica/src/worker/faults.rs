@@ -2,7 +2,7 @@
 
 use selex_faults::{Delivery, FaultContext, FaultSwitch};
 use selex_transport::{FrameSender, Priority};
-use selex_types::{FetchMessage, ReplicaId, Timestamp, encode};
+use selex_types::{FetchMessage, ReplicaId, WallTime, encode};
 
 #[derive(Clone)]
 pub struct FaultInjector {
@@ -34,7 +34,7 @@ impl FaultInjector {
         if faults.is_empty() {
             return send(link, message);
         }
-        let context = FaultContext { faults, sender: self.replica, now: Timestamp::now() };
+        let context = FaultContext { faults, sender: self.replica, now: WallTime::now() };
         match context.rewrite_fetch_message(recipient, message) {
             Some(Delivery { message, delay }) if delay.is_zero() => send(link, message),
             Some(Delivery { message, delay }) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use futures::FutureExt;
 use selex_protocol::worker::{Action, Input, Peer, Worker};
-use selex_types::{Timestamp, WorkerCommand, WorkerEvent};
+use selex_types::{LocalTime, WorkerCommand, WorkerEvent};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
 
@@ -24,22 +24,6 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// After this many inputs from one source, the other tasks of the runtime get a turn.
 const MAX_INPUT_COUNT_PER_STEP: usize = 32;
 
-/// Timestamps that never decrease, whatever happens to the system clock.
-struct Clock {
-    start_time: Timestamp,
-    start_instant: Instant,
-}
-
-impl Clock {
-    fn get_time(&self) -> Timestamp {
-        self.start_time + self.start_instant.elapsed()
-    }
-
-    fn get_instant(&self, time: Timestamp) -> Instant {
-        self.start_instant + time.duration_since(self.start_time)
-    }
-}
-
 pub struct Session<'a> {
     driver: &'a mut WorkerDriver,
     worker: Worker,
@@ -49,7 +33,6 @@ pub struct Session<'a> {
     disk: DiskClient,
     inbound: InboundConnections,
     outbound: OutboundLinks,
-    clock: Clock,
     timer: Pin<Box<Sleep>>,
     maintenance_timer: Interval,
     inputs: Vec<Input>,
@@ -75,7 +58,6 @@ impl<'a> Session<'a> {
             disk: driver.disk.create_client(driver.faults.clone()),
             inbound: InboundConnections::new(faults.clone()),
             outbound: OutboundLinks::new(driver.endpoint.clone(), faults),
-            clock: Clock { start_time: Timestamp::now(), start_instant: Instant::now() },
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             maintenance_timer,
             inputs: Vec::new(),
@@ -90,7 +72,7 @@ impl<'a> Session<'a> {
             return Poll::Ready(Ok(()));
         }
         self.receive_inputs(context)?;
-        let now = self.clock.get_time();
+        let now = LocalTime::now();
         for input in self.inputs.drain(..) {
             self.worker.handle(now, input);
         }
@@ -170,7 +152,7 @@ impl<'a> Session<'a> {
     }
 
     fn arm_timer(&mut self, context: &mut Context) {
-        let deadline = self.worker.get_deadline().map(|deadline| self.clock.get_instant(deadline));
+        let deadline = self.worker.get_deadline().map(|deadline| deadline.to_instant().into());
         // Without a deadline the timer moves past the next maintenance, so it never fires.
         let deadline = deadline.unwrap_or_else(|| Instant::now() + 2 * MAINTENANCE_INTERVAL);
         if self.timer.deadline() != deadline {

@@ -9,7 +9,7 @@ use super::{Behavior, Rewritten, Sender};
 use crate::genesis::CLUSTER;
 
 fn create_context(faults: Faults, sender: &Sender) -> FaultContext {
-    FaultContext { faults, sender: sender.replica, now: sender.now }
+    FaultContext { faults, sender: sender.replica, now: selex_types::WallTime(sender.now.0) }
 }
 
 impl Behavior for Faults {

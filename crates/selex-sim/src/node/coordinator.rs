@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use selex_protocol::Tuning;
 use selex_protocol::coordinator::{Action, Coordinator, CoordinatorConfig, Input, TICK_INTERVAL};
-use selex_types::{PeerMessage, ServerMessage, StableCheckpoint, Timestamp, WorkerCommand};
+use selex_types::{Now, PeerMessage, ServerMessage, StableCheckpoint, WorkerCommand};
 
 use super::{NodeEvent, NodeId, Process};
 use crate::Cluster;
@@ -20,7 +20,7 @@ impl Cluster {
     /// Starts the coordinator and the workers of a stopped node from its disks.
     pub(crate) fn start_node(&mut self, node: NodeId) {
         let id = self.create_process_id();
-        let now = self.get_clock(node);
+        let now = self.read_clocks(node);
         let state = &mut self.nodes[node];
         let config = CoordinatorConfig {
             cluster: CLUSTER,
@@ -69,9 +69,9 @@ impl Cluster {
     pub(crate) fn call_coordinator<T>(
         &mut self,
         node: NodeId,
-        call: impl FnOnce(&mut Coordinator, Timestamp) -> T,
+        call: impl FnOnce(&mut Coordinator, Now) -> T,
     ) -> Option<T> {
-        let now = self.get_clock(node);
+        let now = self.read_clocks(node);
         let coordinator = &mut self.nodes[node].process.as_mut()?.coordinator;
         let result = call(coordinator, now);
         for action in coordinator.drain_actions() {

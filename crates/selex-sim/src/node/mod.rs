@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use selex_protocol::coordinator::{Coordinator, Input, Job};
 use selex_types::{
-    Membership, ObjectVersion, Placement, PublicKey, ReplicaId, ReplicaSet, ReplicaStatus,
-    SecretKey, StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
+    LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey, ReplicaId, ReplicaSet,
+    ReplicaStatus, SecretKey, StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
 };
 
 pub(crate) use self::disk::Disks;
@@ -186,6 +186,10 @@ impl Cluster {
 
     pub(crate) fn get_clock(&self, node: NodeId) -> Timestamp {
         self.now() + self.nodes[node].clock_skew
+    }
+
+    pub(crate) fn read_clocks(&self, node: NodeId) -> Now {
+        Now { local: LocalTime(self.now().0), block: self.get_clock(node) }
     }
 
     /// Does nothing if the node is stopped.

@@ -7,7 +7,7 @@ use rand::Rng;
 use selex_protocol::coordinator;
 use selex_protocol::worker::{Action, Execution, Input, LoadId, Peer, Worker, WorkerConfig};
 use selex_types::{
-    FetchMessage, ObjectVersion, Timestamp, WorkerAddress, WorkerCommand, WorkerCounters,
+    FetchMessage, LocalTime, ObjectVersion, WorkerAddress, WorkerCommand, WorkerCounters,
     WorkerEvent, WorkerId,
 };
 
@@ -39,7 +39,7 @@ pub(crate) struct WorkerProcess {
     has_joined: bool,
     pub(super) machine: Machine,
     /// The earliest scheduled [`WorkerStep::Timeout`], on the node's clock.
-    timeout: Option<Timestamp>,
+    timeout: Option<LocalTime>,
     /// The version that each unanswered fetch request names.
     fetch_keys: BTreeMap<u64, ObjectVersion>,
 }
@@ -135,7 +135,7 @@ impl Cluster {
         }
         let _span = tracing::info_span!("worker", id = worker.0).entered();
         let input = self.complete_step(node, worker, step);
-        let now = self.get_clock(node);
+        let now = self.read_clocks(node).local;
         let process = self.get_worker(node, worker);
         if let Some(input) = input {
             process.worker.handle(now, input);

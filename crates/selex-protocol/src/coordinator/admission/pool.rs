@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use selex_types::{ClientId, Digest, ObjectId, Timestamp, prefetch};
+use selex_types::{ClientId, Digest, LocalTime, ObjectId, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -59,7 +59,7 @@ type Lane = (ClientId, Option<ObjectId>);
 pub(super) struct PooledRequest {
     pub request: Arc<PlannedRequest>,
     pub subscribers: Subscribers,
-    pub arrived_at: Timestamp,
+    pub arrived_at: LocalTime,
     tag: Tag,
     /// The request's cost divided by its client's weight.
     virtual_duration: u64,
@@ -144,7 +144,7 @@ impl Pool {
         request: Arc<PlannedRequest>,
         weight: u16,
         client_count: usize,
-        now: Timestamp,
+        now: LocalTime,
     ) -> Option<&mut PooledRequest> {
         let (client, digest) = (request.request.body.id.client, request.digest);
         let usage = self.clients.entry(client).or_default();
@@ -307,7 +307,7 @@ mod tests {
         for number in 0..3000 {
             let (client, object) = (random.random_range(0..3), random.random_range(0..3));
             let request = create_request(ClientId(client), number, ObjectId(object));
-            let pooled = pool.insert(request, 1, 3, Timestamp(0)).unwrap();
+            let pooled = pool.insert(request, 1, 3, LocalTime(0)).unwrap();
             expected.insert(pooled.tag, (pooled.digest, get_lane(&pooled.request)));
             while let Some(&tag) = expected.keys().nth(random.random_range(0..200)) {
                 pool.remove(expected.remove(&tag).unwrap().0).unwrap();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_COST_US};
 use selex_types::{
-    Block, Digest, ExecutionMode, ObjectId, Plan, ReplicaId, Report, Sequence, Signed, Timestamp,
+    Block, Digest, ExecutionMode, LocalTime, ObjectId, Plan, ReplicaId, Report, Sequence, Signed,
 };
 
 use super::planning::{DecodedBlock, PlannedBlock};
@@ -59,7 +59,7 @@ const PACING_PERIOD: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Pacing {
     ordering_delay: Duration,
-    period_start: Timestamp,
+    period_start: LocalTime,
     period_cost_us: u64,
     /// The counter of ordered requests at `period_start`.
     period_start_count: u64,

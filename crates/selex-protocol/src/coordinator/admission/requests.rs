@@ -72,7 +72,7 @@ impl Admission {
         let registry = &context.state.registry;
         let record = registry.get(request.request.body.id.client);
         // Before the first block, the order has no time.
-        let time = context.state.position.time.max(context.wall_time);
+        let time = context.state.position.time.max(context.block_clock);
         let disposition = match (classify_request(record, &request, time), record) {
             (Disposition::New, Some(record)) => {
                 let (weight, client_count) = (record.profile.weight, registry.get_client_count());

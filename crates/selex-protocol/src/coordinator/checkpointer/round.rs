@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, BucketSet, Certificate, CheckpointVote, Height, ReplicaId, ReplicaSet, Signed,
-    Snapshot, Timestamp,
+    BucketId, BucketSet, Certificate, CheckpointVote, Height, LocalTime, ReplicaId, ReplicaSet,
+    Signed, Snapshot,
 };
 
 use crate::coordinator::job::Changes;
@@ -30,16 +30,16 @@ pub(crate) struct Round {
     pub id: RoundId,
     pub snapshot: Arc<Snapshot>,
     pub changes: Arc<Changes>,
-    pub built_at: Timestamp,
+    pub built_at: LocalTime,
     /// When this replica's own writes ended. The peers' writes take about as long.
-    pub written_at: Timestamp,
+    pub written_at: LocalTime,
     /// Buckets whose changes this replica holds or is getting.
     pub requested: BucketSet,
     pub open_job_count: usize,
     /// This replica's vote as it stands.
     pub vote: CheckpointVote,
     pub has_unsent_claims: bool,
-    pub voted_at: Timestamp,
+    pub voted_at: LocalTime,
     pub substitution_count: u32,
     pub certificate: Option<Certificate>,
 }
@@ -59,7 +59,7 @@ impl Round {
 
     /// Returns when round `number` of substitution for missing holders is due. The rounds slow down
     /// with this replica's own writes, or slow disks would get more to write the slower they are.
-    pub fn get_substitution_time(&self, number: u32) -> Timestamp {
+    pub fn get_substitution_time(&self, number: u32) -> LocalTime {
         let write_time = self.written_at.duration_since(self.built_at);
         self.written_at + MIN_SUBSTITUTION_INTERVAL.max(write_time / 2) * number
     }

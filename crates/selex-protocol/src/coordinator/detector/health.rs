@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use selex_types::{FaultKind, Quorums, ReplicaId, ReplicaSet, Sequence, Timestamp};
+use selex_types::{FaultKind, LocalTime, Quorums, ReplicaId, ReplicaSet, Sequence};
 
 /// Late receipts within one slot count once, so that a single stall is not a fault.
 const MISS_SLOT: Duration = Duration::from_millis(100);
@@ -43,22 +43,22 @@ struct PeerHealth {
     latency: Duration,
     /// The decaying count of slots with a late receipt.
     miss_score: f32,
-    last_miss_slot: Timestamp,
+    last_miss_slot: LocalTime,
     /// The peer is stalled while its newest overdue request is newer than its newest timely one.
     newest_missed: Sequence,
     newest_delivered: Sequence,
-    suspected_until: Timestamp,
-    probation_until: Timestamp,
-    fault: Option<(FaultKind, Timestamp)>,
+    suspected_until: LocalTime,
+    probation_until: LocalTime,
+    fault: Option<(FaultKind, LocalTime)>,
     /// When the peer last said that it was ready.
-    last_ready_at: Timestamp,
+    last_ready_at: LocalTime,
     missed_vote_count: u32,
     incomplete_bucket_count: usize,
-    refill_progress_at: Timestamp,
+    refill_progress_at: LocalTime,
 }
 
 impl PeerHealth {
-    fn is_stalled(&self, now: Timestamp) -> bool {
+    fn is_stalled(&self, now: LocalTime) -> bool {
         self.newest_missed > self.newest_delivered && now < self.last_miss_slot + FAULT_MEMORY
     }
 }
@@ -71,7 +71,7 @@ pub(super) struct Health {
     min_receipt_timeout: Duration,
     receipt_timeout: Duration,
     median_miss_score: f32,
-    updated_at: Timestamp,
+    updated_at: LocalTime,
 }
 
 impl Health {
@@ -79,7 +79,7 @@ impl Health {
         replica: ReplicaId,
         quorums: Quorums,
         receipt_timeout: Duration,
-        now: Timestamp,
+        now: LocalTime,
     ) -> Self {
         let peer = PeerHealth { last_ready_at: now, ..PeerHealth::default() };
         Self {
@@ -103,7 +103,7 @@ impl Health {
         self.receipt_timeout
     }
 
-    pub fn record_ready(&mut self, peer: ReplicaId, now: Timestamp) {
+    pub fn record_ready(&mut self, peer: ReplicaId, now: LocalTime) {
         self.peers[peer.index()].last_ready_at = now;
     }
 
@@ -129,7 +129,7 @@ impl Health {
     }
 
     /// Records that an executor's receipt is overdue.
-    pub fn record_miss(&mut self, executor: ReplicaId, sequence: Sequence, now: Timestamp) {
+    pub fn record_miss(&mut self, executor: ReplicaId, sequence: Sequence, now: LocalTime) {
         self.record_latency(executor, self.receipt_timeout);
         let peer = &mut self.peers[executor.index()];
         peer.newest_missed = peer.newest_missed.max(sequence);
@@ -147,7 +147,7 @@ impl Health {
         }
     }
 
-    pub fn record_fault(&mut self, peer: ReplicaId, kind: FaultKind, now: Timestamp) {
+    pub fn record_fault(&mut self, peer: ReplicaId, kind: FaultKind, now: LocalTime) {
         if let Some(health) = self.peers.get_mut(peer.index()) {
             health.fault = Some((kind, now));
             // Probation would add a substitute to each of its requests, and so deepen the overload.
@@ -164,7 +164,7 @@ impl Health {
     }
 
     /// Records how many of its buckets a peer's checkpoint vote lacks: 0 if it did not vote.
-    pub fn record_incomplete_buckets(&mut self, peer: ReplicaId, count: usize, now: Timestamp) {
+    pub fn record_incomplete_buckets(&mut self, peer: ReplicaId, count: usize, now: LocalTime) {
         let health = &mut self.peers[peer.index()];
         if std::mem::replace(&mut health.incomplete_bucket_count, count) != count {
             health.refill_progress_at = now;
@@ -172,13 +172,13 @@ impl Health {
     }
 
     /// Returns whether `peer` lacks buckets and is making progress in repairing them.
-    pub fn is_refilling(&self, peer: ReplicaId, now: Timestamp) -> bool {
+    pub fn is_refilling(&self, peer: ReplicaId, now: LocalTime) -> bool {
         let health = &self.peers[peer.index()];
         health.incomplete_bucket_count > 0
             && now < health.refill_progress_at + REFILL_PROGRESS_TIMEOUT
     }
 
-    pub fn begin_probation(&mut self, peer: ReplicaId, now: Timestamp) {
+    pub fn begin_probation(&mut self, peer: ReplicaId, now: LocalTime) {
         let health = &mut self.peers[peer.index()];
         (health.suspected_until, health.probation_until) = (now + FAULT_MEMORY, now + FAULT_MEMORY);
         if peer != self.replica && self.suspected.len() < self.quorums.max_faults() {
@@ -187,7 +187,7 @@ impl Health {
     }
 
     /// Returns the fault that this replica sees in `peer`, if any.
-    pub fn find_fault(&self, peer: ReplicaId, now: Timestamp) -> Option<FaultKind> {
+    pub fn find_fault(&self, peer: ReplicaId, now: LocalTime) -> Option<FaultKind> {
         let health = &self.peers[peer.index()];
         if now.duration_since(health.last_ready_at) > FAULTY_SILENCE.max(4 * self.receipt_timeout) {
             return Some(FaultKind::Silent);
@@ -198,7 +198,7 @@ impl Health {
     }
 
     /// Returns whether `kind` is lateness, of receipts or votes, while more than f peers look faulty.
-    pub fn is_sign_of_overload(&self, kind: FaultKind, now: Timestamp) -> bool {
+    pub fn is_sign_of_overload(&self, kind: FaultKind, now: LocalTime) -> bool {
         let peers = self.quorums.all().without(self.replica).iter();
         let faulty = peers.filter(|&peer| self.find_fault(peer, now).is_some());
         matches!(kind, FaultKind::LateReceipts | FaultKind::MissingCheckpointVotes)
@@ -207,19 +207,19 @@ impl Health {
 
     /// Returns whether a demoted `peer` can take its share of the requests again. One that is
     /// refilling has no capacity for it, and would be demoted again at once (journal/scaling.md).
-    pub fn has_recovered(&self, peer: ReplicaId, now: Timestamp) -> bool {
+    pub fn has_recovered(&self, peer: ReplicaId, now: LocalTime) -> bool {
         self.is_responsive(peer, now)
             && self.peers[peer.index()].missed_vote_count == 0
             && !self.is_refilling(peer, now)
     }
 
-    pub fn is_responsive(&self, peer: ReplicaId, now: Timestamp) -> bool {
+    pub fn is_responsive(&self, peer: ReplicaId, now: LocalTime) -> bool {
         now.duration_since(self.peers[peer.index()].last_ready_at)
             < SUSPICIOUS_SILENCE.max(self.receipt_timeout)
     }
 
     /// Recomputes the suspected set and the timeout.
-    pub fn update_suspicion(&mut self, demoted: ReplicaSet, now: Timestamp) {
+    pub fn update_suspicion(&mut self, demoted: ReplicaSet, now: LocalTime) {
         let mut suspects: Vec<_> = (self.quorums.all().without(self.replica).iter())
             .filter_map(|peer| {
                 let health = &self.peers[peer.index()];
@@ -260,14 +260,14 @@ impl Health {
 mod tests {
     use super::*;
 
-    const START: Timestamp = Timestamp(1_000_000_000);
+    const START: LocalTime = LocalTime(1_000_000_000);
 
     fn create_health() -> Health {
         Health::new(ReplicaId(0), Quorums { replica_count: 10 }, Duration::from_millis(80), START)
     }
 
     /// Makes `late` miss one receipt and deliver a later one in each of `slot_count` slots.
-    fn run_slots(health: &mut Health, late: ReplicaSet, slot_count: u32) -> Timestamp {
+    fn run_slots(health: &mut Health, late: ReplicaSet, slot_count: u32) -> LocalTime {
         let mut now = START;
         for slot in 0..u64::from(slot_count) {
             now = now + MISS_SLOT;

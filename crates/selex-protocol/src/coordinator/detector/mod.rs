@@ -9,7 +9,7 @@ mod reporting;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{FaultKind, ReplicaId, ReplicaSet, Report, Sequence, Signed, Timestamp};
+use selex_types::{FaultKind, LocalTime, ReplicaId, ReplicaSet, Report, Sequence, Signed};
 
 use super::Context;
 use health::Health;
@@ -44,7 +44,7 @@ pub(super) struct FailureDetector {
     /// The latest report of each reporter on each subject.
     reports: BTreeMap<(ReplicaId, ReplicaId), Signed<Report>>,
     /// When this replica was last not ready.
-    not_ready_at: Timestamp,
+    not_ready_at: LocalTime,
 }
 
 impl FailureDetector {
@@ -66,7 +66,7 @@ impl FailureDetector {
         self.reports.values()
     }
 
-    pub fn is_responsive(&self, peer: ReplicaId, now: Timestamp) -> bool {
+    pub fn is_responsive(&self, peer: ReplicaId, now: LocalTime) -> bool {
         self.health.is_responsive(peer, now)
     }
 
@@ -88,7 +88,7 @@ impl FailureDetector {
         &mut self,
         peer: ReplicaId,
         observation: Observation,
-        now: Timestamp,
+        now: LocalTime,
     ) {
         let health = &mut self.health;
         match observation {

@@ -7,7 +7,7 @@ mod holding;
 mod holdings;
 mod retention;
 
-use selex_types::{BucketId, Height, ReplicaSet, Timestamp, WorkerId};
+use selex_types::{BucketId, Height, LocalTime, ReplicaSet, WorkerId};
 
 use super::Context;
 
@@ -45,7 +45,7 @@ impl Replicator {
     }
 
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
-    pub fn lease_objects(&mut self, height: Height, now: Timestamp) -> bool {
+    pub fn lease_objects(&mut self, height: Height, now: LocalTime) -> bool {
         self.retention.lease_objects(height, now)
     }
 }

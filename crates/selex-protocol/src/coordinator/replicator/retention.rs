@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    BucketId, ChunkId, Height, ObjectVersion, Position, ReplicaId, Sequence, Snapshot,
-    StableCheckpoint, SyncRequest, SyncResponse, Timestamp, WorkerCommand, WorkerId,
+    BucketId, ChunkId, Height, LocalTime, ObjectVersion, Position, ReplicaId, Sequence, Snapshot,
+    StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand, WorkerId,
 };
 
 use super::Replicator;
@@ -31,7 +31,7 @@ struct SnapshotLease {
     /// `None` is an administrator.
     lessee: Option<ReplicaId>,
     snapshot: Arc<Snapshot>,
-    expires_at: Timestamp,
+    expires_at: LocalTime,
 }
 
 pub(super) struct Retention {
@@ -39,7 +39,7 @@ pub(super) struct Retention {
     previous: Arc<Snapshot>,
     stable_heights: VecDeque<Height>,
     snapshot_leases: Vec<SnapshotLease>,
-    object_leases: BTreeMap<Height, Timestamp>,
+    object_leases: BTreeMap<Height, LocalTime>,
     /// Stable checkpoints whose superseded versions are still on disk.
     unpruned: VecDeque<(Position, Arc<Changes>)>,
     /// The versions that this checkpoint superseded may be deleted.
@@ -69,7 +69,7 @@ impl Retention {
     }
 
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
-    pub fn lease_objects(&mut self, height: Height, now: Timestamp) -> bool {
+    pub fn lease_objects(&mut self, height: Height, now: LocalTime) -> bool {
         let has_room = self.object_leases.len() < MAX_OBJECT_LEASE_COUNT
             || self.object_leases.contains_key(&height);
         let is_granted = has_room && height >= self.pruned.height;
@@ -83,7 +83,7 @@ impl Retention {
         &mut self,
         lessee: Option<ReplicaId>,
         snapshot: Arc<Snapshot>,
-        now: Timestamp,
+        now: LocalTime,
     ) {
         let leases = &mut self.snapshot_leases;
         leases.retain(|lease| lease.lessee != lessee || !Arc::ptr_eq(&lease.snapshot, &snapshot));
@@ -96,7 +96,7 @@ impl Retention {
         leases.push(SnapshotLease { lessee, snapshot, expires_at: now + SNAPSHOT_LEASE });
     }
 
-    fn expire_leases(&mut self, now: Timestamp) {
+    fn expire_leases(&mut self, now: LocalTime) {
         self.snapshot_leases.retain(|lease| lease.expires_at > now);
         let entry_count: usize =
             self.unpruned.iter().map(|(_, changes)| changes.count_entries()).sum();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_types::{Block, Membership, ReplicaSet, Timestamp};
+use selex_types::{Block, Membership, Now, ReplicaSet};
 
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::{
@@ -17,7 +17,7 @@ const MAX_HEIGHT_LAG: u64 = 32;
 
 impl Coordinator {
     /// Returns the payload of a block that follows `ancestors`, the blocks not yet applied.
-    pub fn propose(&mut self, now: Timestamp, ancestors: &[Block]) -> Bytes {
+    pub fn propose(&mut self, now: Now, ancestors: &[Block]) -> Bytes {
         self.advance_clock(now);
         let (log, reports) = (self.tracker.get_log(), self.detector.iter_reports());
         self.admission.propose(&self.context, log, reports, ancestors)
@@ -26,7 +26,7 @@ impl Coordinator {
     /// Decides whether to vote for `block`, which follows `ancestors`.
     pub fn check_block(
         &mut self,
-        now: Timestamp,
+        now: Now,
         block: &DecodedBlock,
         ancestors: &[Block],
     ) -> BlockVerdict {
@@ -45,7 +45,7 @@ impl Coordinator {
         if !context.has_state || block.height != context.state.position.height.next() {
             return;
         }
-        let delay = context.wall_time.duration_since(block.time);
+        let delay = context.block_clock.duration_since(block.time);
         let is_late = delay > MAX_BLOCK_AGE
             || block.height.0 + MAX_HEIGHT_LAG < context.peers.get_vouched_height().0;
         let stored_cost_us = self.tracker.get_log().stored_cost_us;

@@ -75,7 +75,7 @@ impl Coordinator {
         let context = &self.context;
         context.workers.has_owners()
             || context.workers.len() >= context.config.expected_worker_count
-            || context.now > context.started_at + context.config.tuning.worker_grace
+            || context.now > context.started_at.local + context.config.tuning.worker_grace
     }
 
     fn handle_worker_change(&mut self) {

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::{
-    Certificate, ChunkId, FaultKind, Height, Manifest, PeerMessage, ReplicaId, ReplicaSet,
-    Snapshot, SyncRequest, Timestamp,
+    Certificate, ChunkId, FaultKind, Height, LocalTime, Manifest, PeerMessage, ReplicaId,
+    ReplicaSet, Snapshot, SyncRequest,
 };
 
 use super::job::Adoption;
@@ -29,7 +29,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct StateSync {
     /// When the replica fell behind, last advanced while behind, or last asked.
-    waiting_since: Option<Timestamp>,
+    waiting_since: Option<LocalTime>,
     asked: ReplicaSet,
     transfer: Option<Transfer>,
     /// The newest certified checkpoint past that of the transfer.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    Certificate, ChunkId, Height, Manifest, PartitionInfo, PeerMessage, ReplicaId, ReplicaSet,
-    SyncRequest, Timestamp,
+    Certificate, ChunkId, Height, LocalTime, Manifest, PartitionInfo, PeerMessage, ReplicaId,
+    ReplicaSet, SyncRequest,
 };
 
 use crate::coordinator::Outbox;
@@ -37,13 +37,13 @@ struct Source {
     /// identifies its sender. A download that has timed out goes on, since the link may just be slow.
     downloads: BTreeMap<usize, Vec<u8>>,
     /// The downloads that have not timed out, each with the time of its latest request.
-    requested_at: BTreeMap<usize, Timestamp>,
+    requested_at: BTreeMap<usize, LocalTime>,
     timeout: Duration,
-    retry_at: Timestamp,
+    retry_at: LocalTime,
 }
 
 impl Source {
-    fn has_room(&self, infos: &[PartitionInfo], now: Timestamp) -> bool {
+    fn has_room(&self, infos: &[PartitionInfo], now: LocalTime) -> bool {
         let byte_counts = self.requested_at.keys().map(|&index| infos[index].byte_count);
         self.retry_at <= now
             && self.requested_at.len() < MAX_DOWNLOADS_PER_PEER
@@ -59,7 +59,7 @@ pub(super) struct Transfer {
     sources: BTreeMap<ReplicaId, Source>,
     /// Peers whose last response was that they do not have the checkpoint.
     pub lacking: ReplicaSet,
-    pub progressed_at: Timestamp,
+    pub progressed_at: LocalTime,
 }
 
 /// The peer sent bytes that do not match the certified manifest.
@@ -70,7 +70,7 @@ impl Transfer {
     pub fn new(
         target: Target,
         peers: ReplicaSet,
-        now: Timestamp,
+        now: LocalTime,
         find_local: impl Fn(usize, PartitionInfo) -> Option<Bytes>,
     ) -> Self {
         let infos = target.manifest.partitions.iter().enumerate();
@@ -102,7 +102,7 @@ impl Transfer {
     }
 
     /// Queues the downloads that timed out again, and spreads the queue over the usable peers.
-    pub fn request_chunks(&mut self, now: Timestamp, outbox: &mut Outbox) {
+    pub fn request_chunks(&mut self, now: LocalTime, outbox: &mut Outbox) {
         for source in self.sources.values_mut() {
             if source.requested_at.values().any(|&time| now > time + source.timeout) {
                 self.queue.extend(std::mem::take(&mut source.requested_at).into_keys());
@@ -132,7 +132,7 @@ impl Transfer {
         sender: ReplicaId,
         id: ChunkId,
         chunk: Option<Bytes>,
-        now: Timestamp,
+        now: LocalTime,
         outbox: &mut Outbox,
     ) -> Result<(), WrongChunk> {
         let index = id.partition as usize;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    Caller, Location, ObjectId, ObjectVersion, Receipt, ReplicaId, ReplicaSet, ResultSlot,
-    Sequence, Timestamp, WorkerId,
+    Caller, LocalTime, Location, ObjectId, ObjectVersion, Receipt, ReplicaId, ReplicaSet,
+    ResultSlot, Sequence, Timestamp, WorkerId,
 };
 
 use super::sequence_set::SequenceSet;
@@ -60,13 +60,13 @@ pub(crate) struct StoredRequest {
 pub(super) struct Timing {
     /// The block was old when it arrived, so the request is probably certified elsewhere.
     pub is_late: bool,
-    pub ordered_at: Timestamp,
+    pub ordered_at: LocalTime,
     /// When all inputs were certified and the request was near the head of the queue.
-    pub ready_at: Option<Timestamp>,
+    pub ready_at: Option<LocalTime>,
     /// How long the busiest executor needs for the work that was ahead of the request.
     pub queue_time: Duration,
-    pub first_queried_at: Option<Timestamp>,
-    pub last_queried_at: Timestamp,
+    pub first_queried_at: Option<LocalTime>,
+    pub last_queried_at: LocalTime,
     /// Executors that have not stated an outcome from their own execution, and are not yet overdue.
     pub expected: ReplicaSet,
 }

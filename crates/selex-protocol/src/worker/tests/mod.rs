@@ -58,7 +58,7 @@ fn create_task(sequence: u64, object: ObjectId, input: TaskInput) -> WorkerComma
     let accesses = vec![Access { object, mode: AccessMode::Create }];
     WorkerCommand::Execute(Task {
         sequence: Sequence(sequence),
-        time: Timestamp(0),
+        time: selex_types::Timestamp(0),
         caller: Caller { client: ClientId(0), roles: 0 },
         payload: Bytes::new(),
         plan: Plan { accesses, cost_us: 4000, max_reply_bytes: 0 },
@@ -77,7 +77,7 @@ struct SentRequest {
 /// The worker of replica 0, with one thread and a disk that answers at once.
 struct Harness {
     worker: Worker,
-    now: Timestamp,
+    now: LocalTime,
     disk: BTreeMap<ObjectVersion, Object>,
     /// The disk at the last sync.
     durable_disk: BTreeMap<ObjectVersion, Object>,
@@ -97,7 +97,7 @@ impl Harness {
                 cache_bytes: CACHE_BYTES,
                 repair_bytes_per_second: REPAIR_BYTES_PER_SECOND,
             }),
-            now: Timestamp(1 << 50),
+            now: LocalTime(1 << 50),
             disk: BTreeMap::new(),
             durable_disk: BTreeMap::new(),
             sync_count: 0,

@@ -19,7 +19,8 @@ impl Cluster {
         self.get_node_mut(replica).is_byzantine = true;
         self.replacement = Some(node);
         let member = create_member(node);
-        self.submit_admin(ADMINISTRATOR, AdminCommand::ReplaceReplica { replica, member });
+        // The simulation knows the real faults, and a correct replica may still be demoted.
+        self.submit_admin(ADMINISTRATOR, AdminCommand::ForceReplaceReplica { replica, member });
     }
 
     /// Runs until any ordered replacement is in effect and the new machine has started.

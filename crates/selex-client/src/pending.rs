@@ -101,7 +101,9 @@ impl Pending {
             Refusal::UnknownRequest if self.resubmitted.insert(replica) => return true,
             Refusal::UnknownRequest => {}
             Refusal::Unauthorized => drop(self.unauthorized.insert(replica)),
-            Refusal::Overloaded | Refusal::NotReady => drop(self.busy.insert(replica)),
+            Refusal::Overloaded | Refusal::NotReady | Refusal::UnsupportedLogicVersion => {
+                self.busy.insert(replica);
+            }
         }
         self.refusing.insert(replica);
         false

@@ -3,3 +3,4 @@
 pub(crate) const AGREEMENT_DIRECTORY: &str = "agreement";
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 pub(crate) const OBJECT_DIRECTORY: &str = "objects";
+pub(crate) const CRASH_LOG_FILE: &str = "crashed-requests";

@@ -10,6 +10,7 @@ use std::sync::Arc;
 pub use idempotency::add_key_table;
 pub use retention_table::{RetentionTable, TableFull};
 pub use run::{abort_request, plan_request, run_request};
+use selex_types::Task;
 pub use selex_types::limits;
 pub use selex_types::{
     Access, AccessMode, Caller, ClientId, Digest, LogicVersion, Object, ObjectId, Plan, Sequence,
@@ -75,5 +76,11 @@ impl Context {
     /// Returns the context of a request without an idempotency key, under the initial logic.
     pub fn new(sequence: Sequence, time: Timestamp, caller: Caller) -> Self {
         Self { sequence, time, caller, logic_version: LogicVersion::INITIAL, idempotency_key: None }
+    }
+
+    /// Returns the context under which an executor runs `task`.
+    pub fn from_task(task: &Task) -> Self {
+        let Task { sequence, time, caller, logic_version, idempotency_key, .. } = *task;
+        Self { sequence, time, caller, logic_version, idempotency_key }
     }
 }

@@ -64,6 +64,8 @@ pub enum Refusal {
     UnknownRequest,
     /// The client is unregistered or revoked, or the key is not its current one.
     Unauthorized,
+    /// The request needs a logic version that is not in force, or sets one that the replica lacks.
+    UnsupportedLogicVersion,
 }
 
 /// A question to one replica. Nothing is ordered, so the asker verifies or compares responses.

@@ -74,6 +74,17 @@ impl LogicVersion {
     pub const UNVERSIONED: Self = Self(0);
     /// In force in a new cluster, and from the first request after an upgrade from release 0.1.
     pub const INITIAL: Self = Self(1);
+
+    /// Returns why a build that implements versions up to `max_version` cannot run under this one.
+    pub fn check_implemented(self, max_version: Self) -> Result<(), String> {
+        if self > max_version {
+            return Err(format!(
+                "logic version {self} is in force, and this build of the service implements only \
+                 versions up to {max_version}; install a newer build"
+            ));
+        }
+        Ok(())
+    }
 }
 
 impl Sequence {

@@ -15,6 +15,8 @@ pub enum PeerMessage {
     Receipts(Vec<Receipt>),
     /// Asks for a receipt for each of these requests whose outcome the recipient believes.
     ReceiptQuery(Vec<Sequence>),
+    /// This request ended a process of the sender. 2f + 1 such messages abort it.
+    Crashed(Sequence),
     CheckpointVote(Signed<CheckpointVote>),
     Report(Signed<Report>),
     /// The sender's current membership and live workers.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, FaultKind, Height, ReplicaId, ReplicaSet, Sequence, Timestamp};
+use crate::{Digest, FaultKind, Height, LogicVersion, ReplicaId, ReplicaSet, Sequence, Timestamp};
 
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -13,6 +13,10 @@ pub struct ReplicaStatus {
     /// When this process started. Counters restart with it.
     pub started_at: Timestamp,
     pub epoch: u64,
+    /// The version of the service's logic that is in force.
+    pub logic_version: LogicVersion,
+    /// The newest version that the coordinator's build implements.
+    pub max_logic_version: LogicVersion,
     pub is_voting: bool,
     /// The replica has caught up and answers clients.
     pub is_ready: bool,
@@ -102,6 +106,8 @@ define_counters! {
         wrong_receipt_count,
         /// Requests refused because of overload or catch-up.
         refused_request_count,
+        /// Requests that crashed or hung the service in an earlier process of this replica.
+        crashed_request_count,
         /// Demotions of any replica.
         demotion_count,
         /// Checkpoints that became stable.

@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    BucketId, Caller, Digest, Membership, ObjectDelta, ObjectEntry, ObjectId, ObjectVersion,
-    Outcome, Parameters, Plan, PublicKey, ReplicaId, ReplicaSet, Sequence, Timestamp,
-    WorkerAddress, WorkerCounters, WorkerId,
+    BucketId, Caller, Digest, LogicVersion, Membership, ObjectDelta, ObjectEntry, ObjectId,
+    ObjectVersion, Outcome, Parameters, Plan, PublicKey, ReplicaId, ReplicaSet, Sequence,
+    Timestamp, WorkerAddress, WorkerCounters, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,6 +72,10 @@ pub struct Task {
     pub sequence: Sequence,
     pub time: Timestamp,
     pub caller: Caller,
+    pub logic_version: LogicVersion,
+    pub idempotency_key: Option<Digest>,
+    /// The outcome is [`crate::Failure::Aborted`], without a call of the service.
+    pub is_aborted: bool,
     pub payload: Bytes,
     pub plan: Plan,
     /// One per access of `plan`.
@@ -120,6 +124,8 @@ pub enum WorkerEvent {
     /// later execution of the version's request.
     Unavailable(ObjectVersion),
     Held(Vec<HoldJobId>),
+    /// The task is dropped, because it ended an earlier process of this worker.
+    Crashed(Sequence),
     /// A stored version of this object was damaged and has been removed.
     Damaged(ObjectId),
     /// A worker of this replica served bytes that do not match their digest.

@@ -14,6 +14,7 @@ mod gateway;
 mod init;
 mod keygen;
 mod load;
+mod logic;
 mod replace;
 mod restore;
 mod status;
@@ -53,6 +54,8 @@ pub enum Command<A: Application> {
     Client(client::Arguments),
     /// Give a replica's slot to a new machine with a new key
     Replace(replace::Arguments),
+    /// Show or change the version of the service's logic that is in force
+    Logic(logic::Arguments),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory
@@ -91,6 +94,7 @@ impl<A: Application> Command<A> {
             }
             Self::Load(arguments) => load::run_command(arguments),
             Self::Replace(arguments) => replace::run_command(arguments),
+            Self::Logic(arguments) => logic::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
             Self::Client(arguments) => client::run_command(arguments),
             Self::Backup(arguments) => backup::run_command(arguments),

@@ -16,6 +16,7 @@ use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::runtime::block_on;
 
 const MEMBER_FILE_NAME: &str = "member.toml";
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Without --as or --key-file, it calls as `administrator`.
@@ -37,6 +38,9 @@ pub struct Arguments {
     /// Separate worker processes of the new replica on this machine
     #[arg(long, default_value_t = 0, value_name = "COUNT", conflicts_with = "hosts")]
     workers: usize,
+    /// Also while f other replicas are faulty, which stops the cluster until the new one is ready
+    #[arg(long)]
+    force: bool,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -59,7 +63,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             );
         }
         let member: Member = read_toml(&member_path)?;
-        let membership = replace_member(client, &identity, replica, member, is_repeated).await?;
+        let command = if arguments.force {
+            AdminCommand::ForceReplaceReplica { replica, member: member.clone() }
+        } else {
+            check_other_replicas(client, replica).await?;
+            AdminCommand::ReplaceReplica { replica, member: member.clone() }
+        };
+        order_replacement(client, &identity, command, is_repeated).await?;
+        let membership = wait_for_member(client, replica, &member).await?;
         let (epoch, output) = (membership.epoch, arguments.output.display());
         let cluster = ClusterConfig { membership, ..cluster.clone() };
         output_directory.save_cluster(&cluster)?;
@@ -90,15 +101,26 @@ fn create_output(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Resu
     Ok(())
 }
 
-/// Orders the change, and returns the first membership in which f + 1 replicas report it.
-async fn replace_member(
+/// The state machine refuses too, but learns of a fault only once it has led to a demotion.
+async fn check_other_replicas(client: &Client, replica: ReplicaId) -> anyhow::Result<()> {
+    let status = client.get_cluster_status(STATUS_TIMEOUT).await;
+    let others = status.replicas.iter().filter(|report| report.replica != replica);
+    let faulty: Vec<u8> =
+        others.filter(|report| report.state.is_faulty()).map(|report| report.replica.0).collect();
+    ensure!(
+        faulty.len() < status.max_fault_count,
+        "replicas {faulty:?} are faulty, so replacing replica {replica} would exceed the tolerated \
+         faults; repair or replace those first, or add --force"
+    );
+    Ok(())
+}
+
+async fn order_replacement(
     client: &Client,
     identity: &Identity,
-    replica: ReplicaId,
-    member: Member,
+    command: AdminCommand,
     is_repeated: bool,
-) -> anyhow::Result<Membership> {
-    let command = AdminCommand::ReplaceReplica { replica, member: member.clone() };
+) -> anyhow::Result<()> {
     match client.call_admin(identity, command).await {
         Ok(accepted) => {
             println!("Ordered at sequence {}; waiting for the new epoch.", accepted.sequence)
@@ -108,10 +130,22 @@ async fn replace_member(
                 "Not ordered again ({cause}); waiting in case an earlier attempt was ordered."
             );
         }
+        Err(error @ CallError::Rejected(_)) => {
+            return Err(error).context("delete --output before you try again");
+        }
         Err(error) => return Err(error).context("repeat the command with the same --output"),
     }
+    Ok(())
+}
+
+/// Returns the first membership in which f + 1 replicas report `member`.
+async fn wait_for_member(
+    client: &Client,
+    replica: ReplicaId,
+    member: &Member,
+) -> anyhow::Result<Membership> {
     let mut memberships = client.watch_membership();
-    let activation = memberships.wait_for(|current| current.get_member(replica) == Some(&member));
+    let activation = memberships.wait_for(|current| current.get_member(replica) == Some(member));
     let membership = tokio::time::timeout(ACTIVATION_TIMEOUT, activation).await.with_context(|| {
         format!("no new epoch within {ACTIVATION_TIMEOUT:?}; repeat the command with the same --output")
     })?;

@@ -1,6 +1,6 @@
 //! What every component may read. Only the [`Coordinator`](super::Coordinator) changes it.
 
-use selex_types::{BucketId, LocalTime, Now, Quorums, ReplicaSet, Timestamp};
+use selex_types::{BucketId, LocalTime, LogicVersion, Now, Quorums, ReplicaSet, Timestamp};
 
 use super::CoordinatorConfig;
 use super::detector::Suspicion;
@@ -12,6 +12,8 @@ pub(crate) struct Context {
     /// Its membership is kept current.
     pub config: CoordinatorConfig,
     pub quorums: Quorums,
+    /// The newest version that this build of the service implements.
+    pub max_logic_version: LogicVersion,
     pub started_at: Now,
     /// An estimate of the time that a block proposed now would have. See [`Now::block`].
     pub block_clock: Timestamp,
@@ -29,11 +31,17 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(config: CoordinatorConfig, state: ReplicatedState, now: Now) -> Self {
+    pub fn new(
+        config: CoordinatorConfig,
+        max_logic_version: LogicVersion,
+        state: ReplicatedState,
+        now: Now,
+    ) -> Self {
         let quorums = config.membership.quorums();
         Self {
             config,
             quorums,
+            max_logic_version,
             started_at: now,
             block_clock: now.block,
             now: now.local,

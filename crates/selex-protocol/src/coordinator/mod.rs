@@ -22,6 +22,7 @@ mod context;
 mod detector;
 mod interface;
 mod job;
+mod logic_version;
 mod outbox;
 mod peers;
 mod prefetching;
@@ -96,7 +97,10 @@ impl Coordinator {
             StableCheckpoint::from_genesis(Snapshot::create_genesis(control, Sequence(0), [], []))
         });
         let state = ReplicatedState::decode(stable.snapshot.clone())?;
-        let context = Context { has_state, ..Context::new(config, state, now) };
+        let context = Context {
+            has_state,
+            ..Context::new(config, service.get_max_logic_version(), state, now)
+        };
         let mut coordinator = Self {
             outbox: Outbox::new(context.get_peer_ids()),
             last_input_at: now.local,

@@ -51,6 +51,8 @@ impl Coordinator {
             replica: self.context.config.replica,
             started_at: self.context.started_at.block,
             epoch: self.context.config.membership.epoch,
+            logic_version: self.context.state.control.rules.logic_version,
+            max_logic_version: self.context.max_logic_version,
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
             applied_height: applied.height,

@@ -1,6 +1,6 @@
 //! What a driver gives the worker, and what it does for it.
 
-use selex_service::{Context, Service, run_request};
+use selex_service::{Context, Service, abort_request, run_request};
 use selex_types::{
     BucketId, FetchMessage, Object, ObjectEntry, ObjectId, ObjectVersion, Outcome, Sequence, Task,
     WorkerAddress, WorkerCommand, WorkerEvent,
@@ -142,9 +142,13 @@ impl Execution {
     }
 
     pub fn run(&self, service: &dyn Service) -> ExecutionOutput {
-        let Task { sequence, time, caller, ref payload, ref plan, .. } = self.task;
-        let context = Context::new(sequence, time, caller);
-        let (outcome, outputs) = run_request(service, &context, payload, plan, &self.inputs);
+        let Task { sequence, ref payload, ref plan, .. } = self.task;
+        let context = Context::from_task(&self.task);
+        let (outcome, outputs) = if self.task.is_aborted {
+            abort_request(plan, &self.inputs)
+        } else {
+            run_request(service, &context, payload, plan, &self.inputs)
+        };
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
         ExecutionOutput { sequence, outcome, versions: keys.zip(outputs).collect() }
     }

@@ -21,6 +21,7 @@ use selex_service::Service;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::crash_log::{CrashLog, ExecutionGuard, Watchdog};
 use super::priority::lower_thread_priority;
 
 /// A thread announces its results late by at most this much estimated work, so that short
@@ -47,12 +48,14 @@ struct Shared {
 pub struct Executor {
     shared: Arc<Shared>,
     threads: Vec<(Thread, rtrb::Consumer<(ExecutionOutput, u32)>)>,
+    watchdogs: Vec<Watchdog>,
     event: AsyncFd<Arc<OwnedFd>>,
 }
 
 impl Executor {
     pub fn spawn(
         service: &Arc<dyn Service>,
+        crash_log: &CrashLog,
         thread_count: usize,
         use_low_priority: bool,
     ) -> io::Result<Self> {
@@ -65,11 +68,13 @@ impl Executor {
             is_stopped: AtomicBool::new(false),
         });
         let event = register_event(event)?;
-        let mut executor = Self { shared, threads: Vec::new(), event };
+        let mut executor = Self { shared, threads: Vec::new(), watchdogs: Vec::new(), event };
         for index in 0..thread_count {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
             let (shared, service) = (executor.shared.clone(), service.clone());
-            let thread = ExecutionThread { index, shared, service, outputs };
+            let (guard, watchdog) = crash_log.create_guard();
+            executor.watchdogs.push(watchdog);
+            let thread = ExecutionThread { index, shared, service, guard, outputs };
             let thread = spawn_thread(format!("execute-{index}"), use_low_priority, move || {
                 thread.run();
             })?;
@@ -85,6 +90,11 @@ impl Executor {
         {
             self.threads[index].0.unpark();
         }
+    }
+
+    /// Ends the process if an execution has hung. `elapsed` is the time between two calls.
+    pub fn check_timeouts(&mut self, elapsed: Duration) {
+        self.watchdogs.iter_mut().for_each(|watchdog| watchdog.check_timeout(elapsed));
     }
 
     /// Appends the finished executions, and has `context` woken for later ones.
@@ -117,6 +127,7 @@ struct ExecutionThread {
     index: usize,
     shared: Arc<Shared>,
     service: Arc<dyn Service>,
+    guard: ExecutionGuard,
     outputs: rtrb::Producer<(ExecutionOutput, u32)>,
 }
 
@@ -148,7 +159,7 @@ impl ExecutionThread {
 
     fn run_job(&mut self, Job { execution, is_slow }: Job) {
         let start = get_thread_cpu_time();
-        let output = execution.run(&*self.service);
+        let output = self.guard.run_task(execution.task(), || execution.run(&*self.service));
         let mut cpu_time = get_thread_cpu_time() - start;
         if is_slow {
             cpu_time *= SLOW_EXECUTION_FACTOR;

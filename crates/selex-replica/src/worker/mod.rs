@@ -3,6 +3,7 @@
 //! The state machine and all its links are one task on the ambient Tokio runtime. It talks to its
 //! coordinator through channels, whether that is in this process or behind a connection.
 
+mod crash_log;
 mod disk;
 mod executor;
 mod faults;
@@ -27,8 +28,11 @@ use selex_transport::{Endpoint, Listener};
 use selex_types::{SecretKey, WorkerAddress, WorkerCommand, WorkerEvent, WorkerInfo};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
+use crash_log::CrashLog;
 use disk::DiskThreads;
 use session::Session;
+
+use crate::layout::CRASH_LOG_FILE;
 
 pub struct WorkerOptions {
     pub cluster: ClusterConfig,
@@ -46,6 +50,7 @@ pub struct WorkerDriver {
     config: WorkerConfig,
     use_low_priority: bool,
     service: Arc<dyn Service>,
+    crash_log: CrashLog,
     faults: FaultSwitch,
     endpoint: Endpoint,
     listener: Listener,
@@ -63,6 +68,7 @@ impl WorkerDriver {
         let listen_address = settings.listen_address.as_ref().unwrap_or(&settings.address);
         let listener = Listener::bind(&endpoint, listen_address).await?;
         let bucket_count = cluster.parameters.bucket_count;
+        let crash_log_path = store_directory.with_file_name(CRASH_LOG_FILE);
         let open_store = move || ObjectStore::open(&store_directory, bucket_count);
         let store = tokio::task::spawn_blocking(open_store).await??;
         let thread_count = match settings.execution_thread_count {
@@ -88,6 +94,8 @@ impl WorkerDriver {
             },
             use_low_priority: settings.use_low_priority,
             service,
+            crash_log: CrashLog::open(&crash_log_path)
+                .with_context(|| format!("cannot open {}", crash_log_path.display()))?,
             faults,
             endpoint,
             listener,

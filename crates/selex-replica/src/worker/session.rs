@@ -46,8 +46,12 @@ impl<'a> Session<'a> {
         events: UnboundedSender<Vec<WorkerEvent>>,
     ) -> anyhow::Result<Self> {
         let faults = FaultInjector::new(driver.faults.clone(), driver.config.address.replica);
-        let executor =
-            Executor::spawn(&driver.service, driver.config.thread_count, driver.use_low_priority);
+        let executor = Executor::spawn(
+            &driver.service,
+            &driver.crash_log,
+            driver.config.thread_count,
+            driver.use_low_priority,
+        );
         let mut maintenance_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
         maintenance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
@@ -68,7 +72,7 @@ impl<'a> Session<'a> {
 
     /// Handles all that is ready. It is ready itself when the session has ended.
     pub fn poll_step(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
-        if !self.receive_commands(context) {
+        if !self.receive_commands(context)? {
             return Poll::Ready(Ok(()));
         }
         self.receive_inputs(context)?;
@@ -80,6 +84,7 @@ impl<'a> Session<'a> {
         let mut events = self.dispatch_actions(context);
         while self.maintenance_timer.poll_tick(context).is_ready() {
             self.disk.start_scrub_step();
+            self.executor.check_timeouts(MAINTENANCE_INTERVAL);
             events.push(self.create_counters_event());
         }
         if !events.is_empty() && self.events.send(events).is_err() {
@@ -90,18 +95,31 @@ impl<'a> Session<'a> {
     }
 
     /// Returns false once the coordinator is gone.
-    fn receive_commands(&mut self, context: &mut Context) -> bool {
+    fn receive_commands(&mut self, context: &mut Context) -> anyhow::Result<bool> {
         while let Poll::Ready(batch) = self.commands.poll_recv(context) {
-            let Some(batch) = batch else { return false };
+            let Some(batch) = batch else { return Ok(false) };
             for command in batch {
-                if let WorkerCommand::Directory(directory) = &command {
-                    self.inbound.set_directory(directory);
-                    self.outbound.set_directory(directory);
+                match &command {
+                    WorkerCommand::Directory(directory) => {
+                        self.inbound.set_directory(directory);
+                        self.outbound.set_directory(directory);
+                    }
+                    WorkerCommand::Execute(task) => {
+                        let max_version = self.driver.service.get_max_logic_version();
+                        task.logic_version
+                            .check_implemented(max_version)
+                            .map_err(anyhow::Error::msg)?;
+                        if !task.is_aborted && self.driver.crash_log.contains(task) {
+                            _ = self.events.send(vec![WorkerEvent::Crashed(task.sequence)]);
+                            continue;
+                        }
+                    }
+                    _ => {}
                 }
                 self.inputs.push(Input::Command(command));
             }
         }
-        true
+        Ok(true)
     }
 
     fn receive_inputs(&mut self, context: &mut Context) -> anyhow::Result<()> {

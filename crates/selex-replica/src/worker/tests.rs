@@ -70,6 +70,9 @@ impl TestWorker {
             sequence: Sequence(number),
             time: Timestamp(0),
             caller: Caller { client: ClientId(0), roles: 0 },
+            logic_version: selex_types::LogicVersion::INITIAL,
+            idempotency_key: None,
+            is_aborted: false,
             payload: Bytes::new(),
             plan: Plan {
                 accesses: vec![Access { object: ObjectId(number), mode: AccessMode::Create }],

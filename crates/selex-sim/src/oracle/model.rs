@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_service::{Context, plan_request, run_request};
+use selex_service::{Context, add_key_table, plan_request, run_request};
 use selex_types::{
     AccessMode, Digest, Object, ObjectEntry, ObjectId, Outcome, Sequence, Task, TaskInput,
 };
@@ -22,14 +22,21 @@ impl Model {
 
     /// Executes the next task on the latest versions, which must be the ones that it names.
     pub fn execute_task(&mut self, task: &Task) -> Outcome {
-        let Task { sequence, time, caller, .. } = *task;
-        let plan =
+        let (sequence, context) = (task.sequence, Context::from_task(task));
+        let mut plan =
             plan_request(&DigestService, &task.payload).expect("an ordered payload is valid");
+        if let Some(key) = context.idempotency_key {
+            add_key_table(&mut plan, context.caller.client, key).expect("an ordered key is valid");
+        }
         let mut inputs = Vec::new();
         for (access, input) in plan.accesses.iter().zip(&task.inputs) {
             let latest = self.objects.get(&access.object).and_then(|versions| versions.last());
             inputs.push(match (input, latest) {
-                (TaskInput::Absent, None) if access.mode == AccessMode::Create => Object::default(),
+                (TaskInput::Absent, None)
+                    if access.mode == AccessMode::Create || access.object.exists_implicitly() =>
+                {
+                    Object::default()
+                }
                 (TaskInput::Version { version, .. }, Some(latest)) if *version == latest.0 => {
                     latest.1.clone()
                 }
@@ -38,7 +45,6 @@ impl Model {
                 }
             });
         }
-        let context = Context::new(sequence, time, caller);
         let (outcome, outputs) =
             run_request(&DigestService, &context, &task.payload, &plan, &inputs);
         for (object, output) in plan.iter_writes().zip(outputs) {

@@ -77,12 +77,18 @@ impl BlockCache {
 }
 
 impl Admission {
-    /// Returns the plan of a final block, and forgets it.
-    pub fn take_planned_block(&mut self, context: &Context, block: &Block) -> PlannedBlock {
-        // A quorum has checked a final block. If it is malformed anyway, it is so on every replica.
-        let planned = self.plan_block(context, block).unwrap_or_default();
+    /// Returns the plan of a final block, and forgets it. f + 1 correct replicas have planned the
+    /// block, so an error means that this replica's build of the service differs from theirs.
+    pub fn take_planned_block(
+        &mut self,
+        context: &Context,
+        block: &Block,
+    ) -> Result<PlannedBlock, String> {
+        let planned = self.plan_block(context, block).map_err(|cause| {
+            format!("this build of the service cannot plan final block {}: {cause}", block.height)
+        })?;
         self.planned_blocks.0.retain(|(_, cached)| !Arc::ptr_eq(cached, &planned));
-        Arc::unwrap_or_clone(planned)
+        Ok(Arc::unwrap_or_clone(planned))
     }
 
     pub(super) fn plan_ancestors(

@@ -297,7 +297,13 @@ mod tests {
         let request = Request { body, signature: Signature([0; 64]) };
         let accesses = vec![Access { object, mode: AccessMode::Write }];
         let plan = Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 };
-        Arc::new(PlannedRequest { digest: request.compute_digest(), request, plan, byte_count: 0 })
+        Arc::new(PlannedRequest {
+            digest: request.compute_digest(),
+            request,
+            plan,
+            byte_count: 0,
+            required_logic_version: selex_types::LogicVersion::INITIAL,
+        })
     }
 
     #[test]

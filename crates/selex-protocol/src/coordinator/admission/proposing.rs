@@ -247,6 +247,9 @@ impl Admission {
                 "dependent requests take {chain_us} µs; the limit is {MAX_BLOCK_CHAIN_US}"
             ));
         }
+        if !planned.requests.iter().all(|request| context.is_logic_version_supported(request)) {
+            return BlockVerdict::Abstain;
+        }
         // Without state, the replica has no backlog of its own, and the other voters bound the block.
         if context.has_state && !self.has_capacity_for(context, log, &planned, ancestors) {
             return BlockVerdict::Abstain;

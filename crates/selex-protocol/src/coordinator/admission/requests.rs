@@ -74,6 +74,9 @@ impl Admission {
         // Before the first block, the order has no time.
         let time = context.state.position.time.max(context.block_clock);
         let disposition = match (classify_request(record, &request, time), record) {
+            (Disposition::New, _) if !context.is_logic_version_supported(&request) => {
+                Disposition::Refused(Refusal::UnsupportedLogicVersion)
+            }
             (Disposition::New, Some(record)) => {
                 let (weight, client_count) = (record.profile.weight, registry.get_client_count());
                 if let Some(pooled) = self.pool.insert(request, weight, client_count, context.now) {

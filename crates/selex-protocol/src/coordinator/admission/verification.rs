@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use selex_service::{Service, plan_request};
+use selex_service::{Service, add_key_table, plan_request};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
-    Answer, ClusterId, Command, Digest, Plan, Request, ServerMessage, get_encoded_length,
-    verify_batch,
+    Answer, ClusterId, Command, Digest, LogicVersion, Plan, Request, ServerMessage,
+    get_encoded_length, verify_batch,
 };
 
 /// What a request is charged at least, for the work of ordering it.
@@ -23,6 +23,7 @@ pub(crate) struct PlannedRequest {
     pub digest: Digest,
     pub plan: Plan,
     pub byte_count: usize,
+    pub required_logic_version: LogicVersion,
 }
 
 /// What a request counts for in the limits on work and memory.
@@ -37,11 +38,18 @@ impl PlannedRequest {
         let digest = request.compute_digest();
         let byte_count = get_encoded_length(&request);
         let (number, acknowledged) = (request.body.id.number.0, request.body.acknowledged.0);
+        let mut required_logic_version = LogicVersion::INITIAL;
         let plan = match &request.body.command {
             _ if number.checked_sub(acknowledged).is_none_or(|lead| lead >= SESSION_WINDOW) => Err(
                 format!("number {number} is not among the {SESSION_WINDOW} from {acknowledged} on"),
             ),
-            Command::Service(payload) => plan_request(service, payload),
+            Command::Service(payload) => plan_request(service, payload).and_then(|mut plan| {
+                if let Some(key) = request.body.get_idempotency_key() {
+                    add_key_table(&mut plan, request.body.id.client, key.0)?;
+                }
+                required_logic_version = service.get_required_logic_version(payload);
+                Ok(plan)
+            }),
             Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(
                 "the request has {byte_count} bytes; the limit is {MAX_CLIENT_MESSAGE_BYTES}"
             )),
@@ -50,7 +58,7 @@ impl PlannedRequest {
             }
         };
         match plan {
-            Ok(plan) => Ok(Self { request, digest, plan, byte_count }),
+            Ok(plan) => Ok(Self { request, digest, plan, byte_count, required_logic_version }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
         }
     }

@@ -57,7 +57,12 @@ impl Coordinator {
     }
 
     pub(super) fn apply_block(&mut self, block: Block, is_late: bool) {
-        let planned = self.admission.take_planned_block(&self.context, &block);
+        let planned = (self.context.check_logic_version())
+            .and_then(|()| self.admission.take_planned_block(&self.context, &block));
+        let planned = match planned {
+            Ok(planned) => planned,
+            Err(reason) => return self.outbox.push(Action::Halt(reason)),
+        };
         self.context.is_caught_up = !is_late;
         let state = &mut self.context.state;
         let demoted = state.control.get_demoted();

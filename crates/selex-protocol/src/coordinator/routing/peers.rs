@@ -34,6 +34,7 @@ impl Coordinator {
                 tracker.handle_receipts(context, outbox, sender, receipts)
             }
             PeerMessage::ReceiptQuery(sequences) => self.handle_receipt_query(sender, sequences)?,
+            PeerMessage::Crashed(sequence) => tracker.handle_peer_crash(sender, sequence),
             PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote)?,
             PeerMessage::Report(report) => self.handle_report(sender, report)?,
             PeerMessage::Announcement { membership, workers } => {

@@ -58,6 +58,7 @@ impl Coordinator {
             WorkerEvent::Unavailable(key) => {
                 tracker.rebuild_version(context, outbox, worker, key.version)
             }
+            WorkerEvent::Crashed(sequence) => tracker.handle_own_crash(context, outbox, sequence),
             WorkerEvent::Held(jobs) => self.handle_held(&jobs),
             WorkerEvent::Damaged(object) => {
                 tracing::warn!(%object, "a stored object is damaged; repairing its bucket");

@@ -166,8 +166,10 @@ impl RequestTracker {
 fn is_outcome_possible(plan: &Plan, outcome: &Outcome) -> bool {
     outcome.write_digests.len() == plan.iter_writes().count()
         && match &outcome.result {
-            Ok(reply) => reply.len() <= plan.max_reply_bytes as usize,
+            Ok(reply) | Err(Failure::Repeated { reply, .. }) => {
+                reply.len() <= plan.max_reply_bytes as usize
+            }
             Err(Failure::Service(message)) => message.len() <= MAX_TEXT_BYTES,
-            Err(_) => false,
+            Err(failure) => failure.is_from_execution(),
         }
 }

@@ -154,6 +154,11 @@ impl RequestTracker {
         let stored = &mut self.log[sequence];
         let (request, time, caller) = (stored.request.clone(), stored.block_time, stored.caller);
         let Command::Service(payload) = &request.request.body.command else { return };
+        let (logic_version, is_aborted) = (stored.logic_version, stored.is_aborted(context));
+        if !is_aborted && stored.crashed_replicas.contains(context.config.replica) {
+            return;
+        }
+        let idempotency_key = request.request.body.get_idempotency_key().map(|key| key.0);
         stored.execution = Execution::Running(worker, purpose);
         self.loads.add_load(worker, request.get_charged_cost_us());
         outbox.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
@@ -170,7 +175,17 @@ impl RequestTracker {
                 }
             });
             let (payload, plan, inputs) = (payload.clone(), request.plan.clone(), inputs.collect());
-            let task = Task { sequence, time, caller, payload, plan, inputs };
+            let task = Task {
+                sequence,
+                time,
+                caller,
+                logic_version,
+                idempotency_key,
+                is_aborted,
+                payload,
+                plan,
+                inputs,
+            };
             outbox.send_to_worker(recipient, WorkerCommand::Execute(task));
         }
     }

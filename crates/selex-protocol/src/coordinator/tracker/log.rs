@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    Caller, LocalTime, Location, ObjectId, ObjectVersion, Receipt, ReplicaId, ReplicaSet,
-    ResultSlot, Sequence, Timestamp, WorkerId,
+    Caller, LocalTime, Location, LogicVersion, ObjectId, ObjectVersion, Receipt, ReplicaId,
+    ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
 };
 
 use super::sequence_set::SequenceSet;
@@ -39,6 +39,9 @@ pub(crate) struct StoredRequest {
     pub sequence: Sequence,
     pub block_time: Timestamp,
     pub caller: Caller,
+    pub logic_version: LogicVersion,
+    /// The replicas on which the request has ended a process.
+    pub crashed_replicas: ReplicaSet,
     pub request: Arc<PlannedRequest>,
     /// A copy, so that scans of the log need not read `request`.
     pub charge: Charge,

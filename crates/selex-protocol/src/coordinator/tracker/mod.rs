@@ -4,6 +4,7 @@
 //! substitutes execute what stays uncertified. Other components read its [`RequestLog`].
 
 mod certification;
+mod crashes;
 mod early_receipts;
 mod escalation;
 mod execution;
@@ -31,6 +32,7 @@ pub(super) struct RequestTracker {
     log: RequestLog,
     early_receipts: EarlyReceipts,
     loads: loads::WorkerLoads,
+    crashes: crashes::OwnCrashes,
     /// How many open requests the next check of their timers may visit.
     scan_allowance: usize,
     /// Parts of the log that a stable checkpoint covers, and that are not yet freed.
@@ -44,6 +46,7 @@ impl RequestTracker {
             log: RequestLog::new(context.state.position.sequence, replica_count),
             early_receipts: EarlyReceipts::new(replica_count),
             loads: loads::WorkerLoads::default(),
+            crashes: crashes::OwnCrashes::default(),
             scan_allowance: 0,
             discarded_chunks: Vec::new(),
         }
@@ -60,6 +63,7 @@ impl RequestTracker {
             self.scan_allowance = 0;
             self.check_open_requests(context, outbox, window_cost_us);
         }
+        self.announce_crashes(context, outbox);
         self.free_discarded_chunks(outbox);
     }
 

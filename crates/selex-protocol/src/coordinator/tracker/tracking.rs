@@ -52,6 +52,8 @@ impl RequestTracker {
             sequence,
             block_time: context.state.position.time,
             caller,
+            crashed_replicas: ReplicaSet::EMPTY,
+            logic_version: context.state.control.rules.logic_version,
             charge: request.get_charge(),
             request,
             assignment,

@@ -1,0 +1,89 @@
+//! `selex logic`: shows or changes the version of the service's logic that is in force.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use selex_client::ClusterStatus;
+use selex_config::ADMINISTRATOR_NAME;
+use selex_types::{AdminCommand, LogicVersion};
+
+use crate::connection::{CallerArguments, ClusterArgument, Connection};
+use crate::output::print_line;
+use crate::runtime::block_on;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Print the version in force and the newest implemented one, as each replica reports them
+    Show(ClusterArgument),
+    /// Execute all later requests under a newer version. Calls as `administrator` by default
+    Set {
+        version: LogicVersion,
+        #[command(flatten)]
+        cluster: ClusterArgument,
+        #[command(flatten)]
+        caller: CallerArguments,
+        /// Also if that stops replicas whose builds lack the version
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
+    block_on(async {
+        match action {
+            Action::Show(cluster) => {
+                let connection = Connection::open(cluster.get_directory(), STATUS_TIMEOUT)?;
+                print_versions(&connection.client.get_cluster_status(STATUS_TIMEOUT).await)
+            }
+            Action::Set { version, cluster, caller, force } => {
+                let directory = cluster.get_directory();
+                let (connection, identity) = caller.connect(directory, ADMINISTRATOR_NAME)?;
+                let status = connection.client.get_cluster_status(STATUS_TIMEOUT).await;
+                check_support(&status, version, if force { status.max_fault_count } else { 0 })?;
+                let command = AdminCommand::SetLogicVersion { version };
+                let sequence = connection.client.call_admin(&identity, command).await?.sequence;
+                print_line(format_args!(
+                    "Logic version {version} is in force after sequence {sequence}."
+                ))
+            }
+        }
+    })
+}
+
+fn print_versions(status: &ClusterStatus) -> anyhow::Result<()> {
+    print_line("replica  in force  implements")?;
+    status.replicas.iter().try_for_each(|report| {
+        let [in_force, max_version] = match &report.status {
+            Some(status) => [status.logic_version, status.max_logic_version].map(|v| v.to_string()),
+            None => ["unknown"; 2].map(String::from),
+        };
+        print_line(format_args!("{:<9}{in_force:10}{max_version}", report.replica))
+    })
+}
+
+/// Fails if more than `allowed_count` replicas do not report that they implement `version`.
+fn check_support(
+    status: &ClusterStatus,
+    version: LogicVersion,
+    allowed_count: usize,
+) -> anyhow::Result<()> {
+    let lacking = status.replicas.iter().filter(|report| {
+        report.status.as_ref().is_none_or(|status| status.max_logic_version < version)
+    });
+    let lacking: Vec<u8> = lacking.map(|report| report.replica.0).collect();
+    ensure!(
+        lacking.len() <= allowed_count,
+        "replicas {lacking:?} do not report that they implement logic version {version}; upgrade \
+         them first. With --force, up to {} may lack it, and stop until they are upgraded",
+        status.max_fault_count
+    );
+    Ok(())
+}

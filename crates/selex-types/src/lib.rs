@@ -1,6 +1,7 @@
 //! The vocabulary that all selex crates share: identifiers, objects, requests, checkpoints and
 //! wire messages. Everything here is plain data with one canonical (Borsh) encoding.
 
+mod backoff;
 mod batch_verification;
 mod block;
 mod certificate;
@@ -19,6 +20,7 @@ mod object_kind;
 mod object_table;
 mod outcome;
 mod peer_message;
+mod peer_ranking;
 mod placement;
 mod prefetch;
 mod rate_limiter;
@@ -27,10 +29,12 @@ mod request;
 mod rules;
 mod snapshot;
 mod sorted_map;
+mod stage;
 mod status;
 mod time;
 mod worker_message;
 
+pub use backoff::*;
 pub use batch_verification::*;
 pub use block::*;
 pub use certificate::*;
@@ -47,6 +51,7 @@ pub use object::*;
 pub use object_table::*;
 pub use outcome::*;
 pub use peer_message::*;
+pub use peer_ranking::*;
 pub use placement::*;
 pub use prefetch::*;
 pub use rate_limiter::*;
@@ -55,6 +60,7 @@ pub use request::*;
 pub use rules::*;
 pub use snapshot::*;
 pub use sorted_map::*;
+pub use stage::*;
 pub use status::*;
 pub use time::*;
 pub use worker_message::*;

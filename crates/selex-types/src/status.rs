@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, FaultKind, Height, LogicVersion, ReplicaId, ReplicaSet, Sequence, Timestamp};
+use crate::{
+    Digest, FaultKind, Height, LogicVersion, ReplicaId, ReplicaSet, Sequence, StageHistograms,
+    Timestamp,
+};
 
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -40,6 +43,8 @@ pub struct ReplicaStatus {
     pub counters: CoordinatorCounters,
     /// The sum over the replica's workers.
     pub worker_counters: WorkerCounters,
+    /// The time that requests spent in each stage.
+    pub stages: StageHistograms,
     /// Input from peers that was dropped.
     pub peer_errors: Vec<PeerErrorCount>,
 }

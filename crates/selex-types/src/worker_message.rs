@@ -113,12 +113,25 @@ pub struct HoldJob {
     pub entries: Vec<(ObjectEntry, Vec<WorkerAddress>)>,
 }
 
+/// What a task took in its worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionUsage {
+    /// From the task's arrival until it had all inputs.
+    pub input_wait_us: u32,
+    /// From then until its end, less `cpu_us`.
+    pub queue_wait_us: u32,
+    /// The thread's CPU time.
+    pub cpu_us: u32,
+    /// The bytes that were loaded or fetched for it.
+    pub acquired_bytes: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum WorkerEvent {
     Executed {
         sequence: Sequence,
         outcome: Outcome,
-        cpu_us: u32,
+        usage: ExecutionUsage,
     },
     /// No source delivered this version. The worker keeps trying, and also takes the output of a
     /// later execution of the version's request.

@@ -180,7 +180,7 @@ impl<'a> Replica<'a> {
                     WorkerCommand::Execute(task) => WorkerEvent::Executed {
                         sequence: task.sequence,
                         outcome: workload::create_outcome(&task),
-                        cpu_us: task.plan.cost_us,
+                        usage: Default::default(),
                     },
                     WorkerCommand::Hold(job) => WorkerEvent::Held(vec![job.id]),
                     _ => return,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
     CoordinatorCounters, PeerErrorCount, PeerMessage, Receipt, ReplicaId, ReplicaSet, Sequence,
-    ServerMessage, WorkerCommand, WorkerId, get_encoded_length,
+    ServerMessage, StageHistograms, WorkerCommand, WorkerId, get_encoded_length,
 };
 
 use super::{Action, AgreementCommand, ConnectionId, Observation};
@@ -24,6 +24,7 @@ pub(crate) enum Event {
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub counters: CoordinatorCounters,
+    pub stages: StageHistograms,
     peer_error_counts: BTreeMap<(ReplicaId, &'static str), u64>,
     events: VecDeque<Event>,
     /// Every replica but this one.

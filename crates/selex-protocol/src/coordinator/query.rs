@@ -70,6 +70,7 @@ impl Coordinator {
             pooled_request_count: self.admission.count_pooled_requests() as u64,
             worker_count: self.context.workers.len() as u16,
             counters: self.outbox.counters,
+            stages: self.outbox.stages.clone(),
             peer_errors: self.outbox.list_peer_errors(),
             worker_counters: self.context.workers.sum_counters(),
         }

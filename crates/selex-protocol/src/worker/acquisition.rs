@@ -33,6 +33,8 @@ pub enum Progress {
     Verified {
         key: ObjectVersion,
         object: Object,
+        /// The bytes that were loaded or fetched.
+        byte_count: usize,
         is_repair: bool,
     },
     Unavailable(ObjectVersion),
@@ -66,6 +68,7 @@ struct Acquisition {
     report_deadline: Option<LocalTime>,
     /// The sources of this round.
     asked: Vec<WorkerAddress>,
+    byte_count: usize,
     timeout_count: u32,
     failed_round_count: u32,
 }
@@ -80,7 +83,12 @@ impl Acquisition {
         if object.digest() != self.digest {
             return Err(object);
         }
-        Ok(Progress::Verified { key, object, is_repair: self.is_repair })
+        Ok(Progress::Verified {
+            key,
+            object,
+            byte_count: self.byte_count,
+            is_repair: self.is_repair,
+        })
     }
 }
 
@@ -168,6 +176,7 @@ impl Acquirer {
             stage_deadline: None,
             report_deadline: None,
             asked: Vec::new(),
+            byte_count: 0,
             timeout_count: 0,
             failed_round_count: 0,
         };
@@ -211,6 +220,7 @@ impl Acquirer {
     ) {
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
         if let Some((version, object)) = found {
+            acquisition.byte_count += object.len();
             let object = match acquisition.verify_object(key, object) {
                 Ok(verified) => return self.finish_acquisition(verified),
                 Err(object) => object,
@@ -245,6 +255,7 @@ impl Acquirer {
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
         if let Some(delta) = delta.filter(|_| fetch_id >= acquisition.first_fetch_id) {
             let byte_count: usize = delta.pages.iter().flatten().map(|page| page.len()).sum();
+            acquisition.byte_count += byte_count;
             let object = acquisition.base.clone().unwrap_or_default().apply_delta(delta);
             if let Ok(Ok(verified)) = object.map(|object| acquisition.verify_object(key, object)) {
                 context.outbox.counters.fetch_count += 1;

@@ -111,7 +111,7 @@ impl Worker {
                 self.holder.set_bucket_count(directory.parameters.bucket_count);
                 self.acquirer.set_directory(*directory);
             }
-            WorkerCommand::Execute(task) => self.scheduler.add_task(task),
+            WorkerCommand::Execute(task) => self.scheduler.add_task(context.now, task),
             WorkerCommand::Resolve { key, location } => {
                 self.scheduler.resolve_input(key, &location)
             }
@@ -145,11 +145,11 @@ impl Worker {
 
     fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {
         let ExecutionOutput { sequence, outcome, versions } = output;
-        self.scheduler.finish_task(sequence);
-        self.context.outbox.report_event(WorkerEvent::Executed { sequence, outcome, cpu_us });
+        let usage = self.scheduler.finish_task(self.context.now, sequence, cpu_us);
+        self.context.outbox.report_event(WorkerEvent::Executed { sequence, outcome, usage });
         for (key, object) in versions {
             self.acquirer.accept_output(key, &object);
-            self.supply_version(key, &object);
+            self.supply_version(key, &object, 0);
             self.context.memory.insert_output(key, object);
         }
     }
@@ -177,8 +177,8 @@ impl Worker {
     fn handle_progress(&mut self) {
         while let Some(progress) = self.acquirer.pop_progress() {
             match progress {
-                Progress::Verified { key, object, is_repair } => {
-                    self.supply_version(key, &object);
+                Progress::Verified { key, object, byte_count, is_repair } => {
+                    self.supply_version(key, &object, byte_count);
                     // Repair touches every object once, and would evict the ones in use.
                     if !is_repair {
                         self.context.memory.insert_cached(key, object);
@@ -200,8 +200,8 @@ impl Worker {
         }
     }
 
-    fn supply_version(&mut self, key: ObjectVersion, object: &Object) {
-        self.scheduler.supply_version(key, object);
+    fn supply_version(&mut self, key: ObjectVersion, object: &Object, acquired_bytes: usize) {
+        self.scheduler.supply_version(self.context.now, key, object, acquired_bytes);
         self.holder.supply_version(&mut self.context, key, object);
     }
 

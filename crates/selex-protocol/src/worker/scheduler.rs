@@ -7,7 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use selex_types::{Location, Object, ObjectVersion, Sequence, Task, TaskInput};
+use selex_types::{
+    ExecutionUsage, LocalTime, Location, Object, ObjectVersion, Sequence, Task, TaskInput,
+};
 
 use super::acquisition::Acquirer;
 use super::{Action, Context, Execution};
@@ -37,6 +39,21 @@ struct PendingTask {
     inputs: Vec<Option<Object>>,
     /// What each missing input counts for.
     reserved_bytes_per_input: usize,
+    progress: TaskProgress,
+}
+
+/// What a task has taken so far.
+#[derive(Clone, Copy)]
+struct TaskProgress {
+    received_at: LocalTime,
+    /// When its latest input arrived.
+    ready_at: LocalTime,
+    acquired_bytes: usize,
+}
+
+struct RunningTask {
+    cost_us: u32,
+    progress: TaskProgress,
 }
 
 impl PendingTask {
@@ -89,8 +106,8 @@ pub struct Scheduler {
     missing_inputs: BTreeSet<(ObjectVersion, Sequence)>,
     /// Missing inputs that may have to be acquired now.
     inputs_to_request: Vec<(ObjectVersion, Sequence)>,
-    /// The cost of each execution that the driver has.
-    running: HashMap<Sequence, u32>,
+    /// The executions that the driver has.
+    running: HashMap<Sequence, RunningTask>,
     running_cost_us: u64,
 }
 
@@ -99,7 +116,7 @@ impl Scheduler {
         Self { thread_count: thread_count.max(1), ..Self::default() }
     }
 
-    pub fn add_task(&mut self, task: Task) {
+    pub fn add_task(&mut self, now: LocalTime, task: Task) {
         let sequence = task.sequence;
         assert_eq!(task.inputs.len(), task.plan.accesses.len(), "inputs of task {sequence}");
         if self.is_pending(sequence) {
@@ -109,7 +126,9 @@ impl Scheduler {
         let rank = Rank { is_ordinary, sequence };
         self.missing_inputs.extend(iter_input_keys(&task).map(|key| (key, sequence)));
         self.backlog.insert(rank);
-        let pending = PendingTask { task, rank, inputs: Vec::new(), reserved_bytes_per_input: 0 };
+        let progress = TaskProgress { received_at: now, ready_at: now, acquired_bytes: 0 };
+        let pending =
+            PendingTask { task, rank, inputs: Vec::new(), reserved_bytes_per_input: 0, progress };
         self.tasks.insert(sequence, pending);
     }
 
@@ -142,19 +161,43 @@ impl Scheduler {
         }
     }
 
-    pub fn finish_task(&mut self, sequence: Sequence) {
-        self.running_cost_us -= self.running.remove(&sequence).map_or(0, u64::from);
+    pub fn finish_task(
+        &mut self,
+        now: LocalTime,
+        sequence: Sequence,
+        cpu_us: u32,
+    ) -> ExecutionUsage {
+        let RunningTask { cost_us, progress } =
+            self.running.remove(&sequence).expect("a finished task was running");
+        self.running_cost_us -= u64::from(cost_us);
+        let count_us = |start, end: LocalTime| {
+            end.duration_since(start).as_micros().try_into().unwrap_or(u32::MAX)
+        };
+        ExecutionUsage {
+            input_wait_us: count_us(progress.received_at, progress.ready_at),
+            queue_wait_us: u32::saturating_sub(count_us(progress.ready_at, now), cpu_us),
+            cpu_us,
+            acquired_bytes: progress.acquired_bytes as u64,
+        }
     }
 
-    /// Gives a trusted version to the admitted tasks that wait for it.
-    pub fn supply_version(&mut self, key: ObjectVersion, object: &Object) {
+    /// Gives a trusted version to the admitted tasks that wait for it. The oldest is charged for
+    /// `acquired_bytes`.
+    pub fn supply_version(
+        &mut self,
+        now: LocalTime,
+        key: ObjectVersion,
+        object: &Object,
+        mut acquired_bytes: usize,
+    ) {
         for sequence in self.list_waiting_tasks(key) {
-            let pending = &self.tasks[&sequence];
+            let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
             let location = pending.get_location(key);
             if location.is_some_and(|location| location.digest != object.digest()) {
                 self.inputs_to_request.push((key, sequence));
             } else if pending.is_admitted() {
-                self.set_input(sequence, key, object.clone());
+                pending.progress.acquired_bytes += std::mem::take(&mut acquired_bytes);
+                self.set_input(now, sequence, key, object.clone());
             }
         }
     }
@@ -217,7 +260,7 @@ impl Scheduler {
         let digest = location.map(|location| location.digest);
         if let Some(object) = context.memory.get_version(key, digest) {
             context.outbox.counters.cache_hit_count += 1;
-            self.set_input(sequence, key, object.clone());
+            self.set_input(context.now, sequence, key, object.clone());
         } else if let Some(location) = location
             && !self.is_pending(key.version)
         {
@@ -225,12 +268,19 @@ impl Scheduler {
         }
     }
 
-    fn set_input(&mut self, sequence: Sequence, key: ObjectVersion, object: Object) {
+    fn set_input(
+        &mut self,
+        now: LocalTime,
+        sequence: Sequence,
+        key: ObjectVersion,
+        object: Object,
+    ) {
         self.missing_inputs.remove(&(key, sequence));
         let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
         let index = pending.find_input_index(key);
         self.prefetch_bytes -= pending.count_prefetch_bytes();
         pending.inputs[index] = Some(object);
+        pending.progress.ready_at = now;
         self.prefetch_bytes += pending.count_prefetch_bytes();
         if pending.inputs.iter().all(Option::is_some) {
             self.ready.insert(pending.rank);
@@ -244,10 +294,10 @@ impl Scheduler {
     }
 
     fn start_execution(&mut self, context: &mut Context, sequence: Sequence) {
-        let PendingTask { task, inputs, .. } =
+        let PendingTask { task, inputs, progress, .. } =
             self.remove_task(sequence).expect("a ready task is pending");
         let cost_us = task.plan.cost_us.max(MIN_COST_US);
-        self.running.insert(sequence, cost_us);
+        self.running.insert(sequence, RunningTask { cost_us, progress });
         self.running_cost_us += u64::from(cost_us);
         let inputs = inputs.into_iter().flatten().collect();
         context.outbox.push(Action::Execute(Execution { task, inputs }));

@@ -8,6 +8,7 @@
 //! | `PUT /faults` | replaces the injected faults; 403 without `--enable-fault-injection` |
 
 mod report;
+mod stages;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -4,7 +4,11 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use selex_types::{PeerErrorCount, ReplicaSet, ReplicaStatus, Timestamp, WorkerCounters};
+use selex_types::{
+    PeerErrorCount, ReplicaSet, ReplicaStatus, StageHistograms, Timestamp, WorkerCounters,
+};
+
+use super::stages::StageMetric;
 
 /// A metric's name, description and value.
 type Sample = (&'static str, &'static str, u64);
@@ -16,6 +20,7 @@ pub(crate) struct Report {
     counters: Vec<Sample>,
     worker_counters: WorkerCounters,
     peer_errors: Vec<PeerErrorCount>,
+    stages: Option<StageHistograms>,
 }
 
 impl Report {
@@ -28,6 +33,7 @@ impl Report {
             counters: Vec::new(),
             worker_counters,
             peer_errors: Vec::new(),
+            stages: None,
         }
     }
 
@@ -60,6 +66,7 @@ impl Report {
             counters,
             worker_counters: status.worker_counters,
             peer_errors: status.peer_errors.clone(),
+            stages: Some(status.stages.clone()),
         }
     }
 
@@ -79,6 +86,10 @@ impl Report {
             peer_errors.get_or_create(&labels).inc_by(*count);
         }
         registry.register("peer_error", "Input from peers that was dropped", peer_errors);
+        if let Some(stages) = self.stages.clone() {
+            let help = "Time that requests spent in each stage";
+            registry.register("request_stage_seconds", help, StageMetric(stages));
+        }
         let worker_registry = registry.sub_registry_with_prefix("worker");
         register_counters(worker_registry, &self.worker_counters.list_counters());
         let mut text = String::new();

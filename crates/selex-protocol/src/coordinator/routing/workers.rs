@@ -52,8 +52,8 @@ impl Coordinator {
             return;
         }
         match event {
-            WorkerEvent::Executed { sequence, outcome, cpu_us } => {
-                tracker.handle_executed(context, outbox, worker, sequence, outcome, cpu_us);
+            WorkerEvent::Executed { sequence, outcome, usage } => {
+                tracker.handle_executed(context, outbox, worker, sequence, outcome, usage);
             }
             WorkerEvent::Unavailable(key) => {
                 tracker.rebuild_version(context, outbox, worker, key.version)

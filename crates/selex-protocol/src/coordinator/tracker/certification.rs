@@ -3,7 +3,7 @@
 use selex_types::limits::MAX_TEXT_BYTES;
 use selex_types::{
     Answer, Failure, FaultKind, Outcome, Plan, Receipt, ReplicaId, ReplicaSet, Sequence,
-    ServerMessage, WorkerId,
+    ServerMessage, Stage, WorkerId,
 };
 
 use super::RequestTracker;
@@ -147,6 +147,9 @@ impl RequestTracker {
         self.log.record_certification(sequence);
         let stored = &self.log[sequence];
         let wait = context.now.duration_since(stored.timing.ordered_at);
+        if let Some(executed_at) = stored.timing.executed_at {
+            outbox.stages.record_duration(Stage::Reply, context.now.duration_since(executed_at));
+        }
         outbox.counters.certified_request_count += 1;
         outbox.counters.certification_wait_us += wait.as_micros() as u64;
         if matches!(stored.execution, Execution::Running(_, Purpose::Substitute)) {

@@ -1,8 +1,10 @@
 //! Gives tasks to this replica's workers, and tells them where the inputs are.
 
+use std::time::Duration;
+
 use selex_types::{
-    Command, ExecutionMode, Location, ObjectVersion, Outcome, Sequence, Task, TaskInput,
-    WorkerCommand, WorkerId,
+    Command, ExecutionMode, ExecutionUsage, Location, ObjectVersion, Outcome, Sequence, Stage,
+    Task, TaskInput, WorkerCommand, WorkerId,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -117,16 +119,18 @@ impl RequestTracker {
         worker: WorkerId,
         sequence: Sequence,
         outcome: Outcome,
-        cpu_us: u32,
+        usage: ExecutionUsage,
     ) {
         let stored =
             self.log.get(sequence).filter(|stored| !stored.assignment.executors.is_empty());
         if !stored.is_some_and(|stored| stored.assignment.is_shared_write) {
             outbox.counters.execution_count += 1;
-            outbox.counters.execution_cpu_us += u64::from(cpu_us);
+            outbox.counters.execution_cpu_us += u64::from(usage.cpu_us);
         }
         let Some(stored) = stored else { return };
         let is_first = !matches!(stored.execution, Execution::Finished(_));
+        record_stages(outbox, context.now.duration_since(stored.timing.dispatched_at), usage);
+        self.log[sequence].timing.executed_at.get_or_insert(context.now);
         self.count_receipt(
             context,
             outbox,
@@ -160,6 +164,7 @@ impl RequestTracker {
         }
         let idempotency_key = request.request.body.get_idempotency_key().map(|key| key.0);
         stored.execution = Execution::Running(worker, purpose);
+        stored.timing.dispatched_at = context.now;
         self.loads.add_load(worker, request.get_charged_cost_us());
         outbox.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
         outbox.counters.replayed_request_count += u64::from(purpose == Purpose::Replay);
@@ -250,4 +255,18 @@ impl RequestTracker {
             covered.filter(|stored| stored.is_running()).map(|stored| stored.sequence).collect();
         running.into_iter().for_each(|sequence| self.cancel_execution(context, outbox, sequence));
     }
+}
+
+/// Records the stages of a task whose outcome arrived `elapsed` after its dispatch.
+fn record_stages(outbox: &mut Outbox, mut elapsed: Duration, usage: ExecutionUsage) {
+    for (stage, duration_us) in [
+        (Stage::Inputs, usage.input_wait_us),
+        (Stage::Queue, usage.queue_wait_us),
+        (Stage::Execution, usage.cpu_us),
+    ] {
+        let duration = Duration::from_micros(duration_us.into());
+        outbox.stages.record_duration(stage, duration);
+        elapsed = elapsed.saturating_sub(duration);
+    }
+    outbox.stages.record_duration(Stage::Dispatch, elapsed);
 }

@@ -64,6 +64,9 @@ pub(super) struct Timing {
     /// The block was old when it arrived, so the request is probably certified elsewhere.
     pub is_late: bool,
     pub ordered_at: LocalTime,
+    pub dispatched_at: LocalTime,
+    /// When this replica had its own outcome.
+    pub executed_at: Option<LocalTime>,
     /// When all inputs were certified and the request was near the head of the queue.
     pub ready_at: Option<LocalTime>,
     /// How long the busiest executor needs for the work that was ahead of the request.

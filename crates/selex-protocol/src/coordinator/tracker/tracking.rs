@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::{BucketId, Outcome, ReplicaSet, Sequence};
+use selex_types::{BucketId, Outcome, ReplicaSet, Sequence, Stage};
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose, StoredRequest, Timing};
@@ -36,6 +36,10 @@ impl RequestTracker {
                 (assignment, Tally::from_order(Outcome { result, write_digests: Vec::new() }))
             }
         };
+        let agreement_time = context.block_clock.duration_since(context.state.position.time);
+        if !is_late {
+            outbox.stages.record_duration(Stage::Agreement, agreement_time);
+        }
         outbox.counters.ordered_request_count += 1;
         outbox.counters.cross_object_request_count += u64::from(assignment.is_cross_object);
         outbox.counters.shared_write_count += u64::from(assignment.is_shared_write);

@@ -31,8 +31,12 @@ impl RunClock {
         timestamp.0.saturating_sub(self.start_time.0)
     }
 
+    pub fn convert_to_timestamp(&self, time_us: u64) -> Timestamp {
+        self.start_time + Duration::from_micros(time_us)
+    }
+
     /// Returns how long it is until `time_us` after the start of the run.
     pub fn get_duration_until(&self, time_us: u64) -> Duration {
-        (self.start_time + Duration::from_micros(time_us)).duration_since(self.get_timestamp())
+        self.convert_to_timestamp(time_us).duration_since(self.get_timestamp())
     }
 }

@@ -2,18 +2,21 @@
 
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use selex_config::{ClusterConfig, ClusterDirectory};
-use selex_margin::{Settings, StateDescription, StateGenerator};
 use selex_replica::{LocalCluster, LocalClusterOptions, Topology};
 use selex_types::{ExecutionMode, Quorums};
 use tempfile::TempDir;
 
 use crate::cores::{CoreAssignment, list_cores};
 use crate::interrupt::InterruptGuard;
-use crate::{Workload, create_cluster, load_state_generator};
+use crate::workload::Cost;
+use crate::{
+    Generator, GeneratorFactory, StateParameters, Workload, create_cluster, load_state_parameters,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const TMPFS_MAGIC: u64 = 0x0102_1994;
@@ -45,8 +48,8 @@ pub struct Cluster {
     pub processes: Option<LocalCluster>,
     pub directory: ClusterDirectory,
     pub config: ClusterConfig,
-    pub settings: Settings,
-    pub state: StateGenerator,
+    pub state: StateParameters,
+    pub generator: Arc<dyn Generator>,
     pub cores: CoreAssignment,
     _temporary_directory: Option<TempDir>,
     _guard: InterruptGuard,
@@ -57,6 +60,7 @@ impl Cluster {
     pub fn open(
         source: &ClusterSource,
         workload: &Workload,
+        create_generator: GeneratorFactory,
         pins_cores: bool,
     ) -> anyhow::Result<Self> {
         let guard = InterruptGuard::acquire();
@@ -73,16 +77,24 @@ impl Cluster {
                 let topology = options.create_topology(&assign_cores(options.replica_count)?)?;
                 let parent = options.create_directory()?;
                 let (path, state) = (parent.path().join("cluster"), workload.describe_state());
-                let directory =
-                    create_cluster(&path, &topology, state, workload.cost, options.execution)?;
+                let generator = create_generator(&state)?;
+                let directory = create_cluster(
+                    &path,
+                    &topology,
+                    &state,
+                    &*generator,
+                    workload.cost,
+                    options.execution,
+                )?;
                 (directory, Some(parent))
             }
         };
         let config = directory.load_cluster_for_client()?;
+        let state = load_state_parameters(&directory)?;
         let cluster = Self {
             processes: None,
-            settings: Settings::decode(&config.parameters.service)?,
-            state: load_state_generator(&directory)?,
+            generator: create_generator(&state)?,
+            state,
             cores: assign_cores(config.membership.members.len())?,
             directory,
             config,
@@ -95,15 +107,16 @@ impl Cluster {
 
     /// The seed may differ: it then selects only the traffic.
     fn check_workload(&self, workload: &Workload) -> anyhow::Result<()> {
-        let actual = *self.state.description();
-        let expected = StateDescription { seed: actual.seed, ..workload.describe_state() };
-        let actual_cost_us = [self.settings.min_cost_us, self.settings.max_cost_us];
-        let expected_cost_us =
-            [workload.cost.min_ms, workload.cost.max_ms].map(|ms| (ms * 1e3).round() as u32);
+        let convert_to_us = |cost: Cost| [cost.min_ms, cost.max_ms].map(|ms| (ms * 1e3).round());
+        let cost = self.generator.get_simulated_cost(&self.config.parameters.service);
+        let actual = (&self.state.table, convert_to_us(cost.unwrap_or(workload.cost)));
+        let expected = (&workload.state, convert_to_us(workload.cost));
         ensure!(
-            (actual, actual_cost_us) == (expected, expected_cost_us),
-            "the cluster has {actual:?} and a cost of {actual_cost_us:?} us, but the workload has \
-             {expected:?} and {expected_cost_us:?} us; create the cluster from this workload"
+            actual == expected,
+            "the cluster has the state and the cost in microseconds {}, but the workload has {}; \
+             create the cluster from this workload",
+            serde_json::to_string(&actual)?,
+            serde_json::to_string(&expected)?,
         );
         Ok(())
     }

@@ -46,7 +46,7 @@ impl SecondProgress {
         // Samples are appended as their requests end.
         let recent = recording.requests.iter().rev();
         let recent = recent.take_while(|sample| sample.get_end_us() >= second.start_us);
-        let accepted = recent.filter(|s| s.is_accepted && second.contains(s.get_end_us()));
+        let accepted = recent.filter(|s| s.is_accepted() && second.contains(s.get_end_us()));
         let waits = Waits::from_requests(accepted.clone());
         let statuses = recording.statuses.iter().rev();
         let statuses = statuses.take_while(|sample| sample.time_us >= second.start_us);

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_types::{ReplicaId, ReplicaStatus, Sequence};
+use selex_types::{ReplicaId, ReplicaStatus, RequestId, Sequence};
 
 use crate::capacity::Capacity;
 use crate::workload::Fault;
@@ -38,6 +38,8 @@ pub struct Recording {
     pub capacity: Option<Capacity>,
     /// The highest sequence number that was accepted.
     pub last_sequence: Sequence,
+    /// The failed requests that were signed, and so may have taken effect.
+    pub failed_ids: Vec<RequestId>,
     /// Failures that are not wrong answers, such as a process that exited by itself.
     pub errors: Vec<String>,
 }
@@ -46,6 +48,7 @@ impl Recording {
     /// Adds what another generator of the same run recorded. Only the first observes the replicas.
     pub fn add_requests_of(&mut self, other: Self) {
         self.requests.extend(other.requests);
+        self.failed_ids.extend(other.failed_ids);
         self.errors.extend(other.errors);
         self.generator_cpu_us += other.generator_cpu_us;
         self.polled_count += other.polled_count;
@@ -75,7 +78,7 @@ impl Interval {
 pub enum RequestKind {
     /// An operation of the phase's mix. Only these count as throughput.
     Mix,
-    PriceUpdate,
+    SharedUpdate,
     /// A request that was sent again after it was accepted.
     Duplicate,
 }
@@ -86,14 +89,27 @@ pub struct RequestSample {
     pub scheduled_us: u64,
     /// How late the generator sent the request. This is part of `wait_us`.
     pub send_delay_us: u32,
-    /// From the scheduled send time until acceptance, or until the run gave up.
+    /// From the scheduled send time until acceptance or failure, or until the run gave up.
     pub wait_us: u32,
-    pub is_accepted: bool,
+    pub state: RequestState,
     pub was_refused: bool,
-    pub names_hot_portfolio: bool,
+    pub names_hot_object: bool,
+}
+
+/// How a request ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RequestState {
+    Accepted,
+    /// It had a timeout, and was refused, expired or timed out.
+    Failed,
+    Unanswered,
 }
 
 impl RequestSample {
+    pub fn is_accepted(&self) -> bool {
+        self.state == RequestState::Accepted
+    }
+
     pub fn get_end_us(&self) -> u64 {
         self.scheduled_us + u64::from(self.wait_us)
     }

@@ -10,16 +10,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::mpsc::unbounded;
 use futures::{StreamExt, stream};
-use selex_checker::{Acceptance, Action, RequestRecord};
-use selex_client::{CallError, Client, Identity, PreparedRequest, Rejection};
-use selex_margin::list_standard_clients;
+use selex_checker::{Acceptance, Action, CallFailure, RequestRecord};
+use selex_client::{CallError, Client, Identity, PreparedRequest, Rejection, Uncertainty};
 use selex_types::{Caller, ClientId, Timestamp};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::ClientTemplate;
 use crate::clock::RunClock;
 use crate::cluster::Cluster;
-use crate::recording::{RequestKind, RequestSample};
+use crate::recording::{RequestKind, RequestSample, RequestState};
 use crate::traffic::ScheduledRequest;
 
 /// Requests that are scheduled this close together are sent at the time of the last one, which
@@ -32,7 +32,7 @@ const MAX_SLEEP: Duration = Duration::from_millis(20);
 pub struct Completion {
     pub record: RequestRecord,
     pub was_refused: bool,
-    /// Why the client stopped retrying by itself.
+    /// Why the client stopped retrying before any timeout.
     pub error: Option<CallError>,
 }
 
@@ -58,10 +58,10 @@ pub struct RequestSender {
 impl RequestSender {
     pub fn new(cluster: &Cluster, client: Client, clock: RunClock) -> anyhow::Result<Self> {
         let mut identities = HashMap::new();
-        for standard in list_standard_clients(cluster.state.description().firm_count) {
-            let key = cluster.directory.load_client_key(&standard.name)?.key;
-            let identity = Identity::new(cluster.config.id, standard.id, key);
-            identities.insert(standard.id, (identity, standard.to_caller()));
+        for ClientTemplate { id, name, roles, .. } in cluster.generator.list_clients() {
+            let identity =
+                Identity::new(cluster.config.id, id, cluster.directory.load_client_key(&name)?.key);
+            identities.insert(id, (identity, Caller { client: id, roles }));
         }
         let (next_request_id, outstanding_count, abandonment) = Default::default();
         Ok(Self { client, clock, identities, next_request_id, outstanding_count, abandonment })
@@ -82,21 +82,31 @@ impl RequestSender {
         }
     }
 
-    /// Sends the request until it is accepted or abandoned, or `timeout` has passed.
-    pub async fn send_call(&self, call: &Call, timeout: Duration) -> Completion {
+    /// Sends the request until it is accepted or abandoned, or `timeout_at` has come.
+    pub async fn send_call(&self, call: &Call, timeout_at: Option<Timestamp>) -> Completion {
         let sent_at = self.clock.get_timestamp();
+        let timeout = timeout_at.map_or(Duration::MAX, |time| time.duration_since(sent_at));
         self.outstanding_count.fetch_add(1, Ordering::Relaxed);
         let sending = self.client.send_request(&call.prepared, timeout);
         let result = self.abandonment.run_until_cancelled(sending).await;
         let accepted_at = self.clock.get_timestamp();
         self.outstanding_count.fetch_sub(1, Ordering::Relaxed);
         let was_refused = matches!(&result, Some(Ok(accepted)) if accepted.was_refused);
+        let was_refused = was_refused || matches!(result, Some(Err(CallError::Overloaded { .. })));
+        let mut failure = None;
         let (answer, error) = match result {
             Some(Ok(accepted)) => (Some((accepted.sequence, Ok(accepted.reply))), None),
             Some(Err(CallError::Rejected(Rejection::Failed { sequence, failure }))) => {
                 (Some((sequence, Err(failure))), None)
             }
-            Some(Err(error)) => (None, Some(error)),
+            Some(Err(error)) => match timeout_at.filter(|_| is_caused_by_timeout(&error)) {
+                Some(timeout_at) => {
+                    let attempt = Some((call.prepared.id(), timeout_at));
+                    failure = Some(CallFailure { timeout_at, attempt, is_final: false });
+                    (None, None)
+                }
+                None => (None, Some(error)),
+            },
             None => (None, None),
         };
         let record = RequestRecord {
@@ -109,6 +119,7 @@ impl RequestSender {
                 sequence,
                 result,
             }),
+            failure,
         };
         Completion { record, was_refused, error }
     }
@@ -164,17 +175,26 @@ impl RequestSender {
         results: &Sender<(RequestSample, Completion)>,
     ) {
         loop {
-            let completion = self.send_call(&call, Duration::MAX).await;
+            let completion = self.send_call(&call, self.get_timeout_at(&request)).await;
             let sample = self.create_sample(&request, &completion.record, completion.was_refused);
             let is_reported = results.send((sample, completion)).is_ok();
             let delay_us = request.duplicate_delay_us.take();
-            let Some(delay_us) = delay_us.filter(|_| is_reported && sample.is_accepted) else {
+            let Some(delay_us) = delay_us.filter(|_| is_reported && sample.is_accepted()) else {
                 return;
             };
             tokio::time::sleep(Duration::from_micros(delay_us)).await;
             (request.kind, request.scheduled_us) =
                 (RequestKind::Duplicate, self.clock.get_time_us());
         }
+    }
+
+    fn get_timeout_at(&self, request: &ScheduledRequest) -> Option<Timestamp> {
+        Some(self.clock.convert_to_timestamp(request.scheduled_us) + request.timeout?)
+    }
+
+    /// Returns the time that is `delay` from now.
+    pub fn get_time_after(&self, delay: Duration) -> Timestamp {
+        self.clock.get_timestamp() + delay
     }
 
     fn create_sample(
@@ -193,9 +213,20 @@ impl RequestSender {
             scheduled_us: request.scheduled_us,
             send_delay_us: get_delay_us(record.sent_at),
             wait_us: get_delay_us(accepted_at.unwrap_or_else(|| self.clock.get_timestamp())),
-            is_accepted: accepted_at.is_some(),
+            state: match (accepted_at, record.failure) {
+                (Some(_), _) => RequestState::Accepted,
+                (None, Some(_)) => RequestState::Failed,
+                (None, None) => RequestState::Unanswered,
+            },
             was_refused,
-            names_hot_portfolio: request.names_hot_portfolio,
+            names_hot_object: request.names_hot_object,
         }
     }
+}
+
+fn is_caused_by_timeout(error: &CallError) -> bool {
+    matches!(
+        error,
+        CallError::Overloaded { .. } | CallError::OutcomeUnknown(Uncertainty::Timeout { .. })
+    )
 }

@@ -1,6 +1,7 @@
 //! Records a cluster's state in the history, before and after the traffic.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -9,17 +10,16 @@ use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
 use selex_checker::{FinalState, HistoryWriter, Record, RequestRecord};
 use selex_config::ADMINISTRATOR_NAME;
-use selex_margin::limits::MAX_LISTED_LOT_COUNT;
-use selex_margin::{Operation, Reply, ReplyBody, get_clearing_house_client};
 use selex_operations::{CheckpointReader, RemoteCluster};
-use selex_types::{ObjectEntry, Sequence};
+use selex_types::{ObjectEntry, ObjectId, Sequence};
 
+use crate::Generator;
 use crate::cluster::Cluster;
 use crate::sender::RequestSender;
 
-/// The most changed objects that are copied into a history, by their mean size.
+/// The most changed objects that are copied into a history, by their estimated size.
 const MAX_INITIAL_BYTES: u64 = 8 << 30;
-/// How many of the last written portfolios are read back, and how many random ones.
+/// How many of the last written objects are read back, and how many random ones.
 const READ_BACK_COUNT: usize = 16;
 const READ_BACK_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -40,12 +40,16 @@ pub async fn record_initial_state(
         snapshot.position().sequence == sequence,
         "the cluster has ordered requests after number {sequence}; stop its other clients"
     );
+    let generated_ids = HashSet::<_>::from_iter(cluster.generator.list_object_ids());
     let is_changed = |entry: &ObjectEntry| {
-        entry.version != Sequence(0) || !cluster.state.contains_object(entry.object)
+        entry.version != Sequence(0) || !generated_ids.contains(&entry.object)
     };
     let changed = Vec::from_iter(snapshot.iter_objects().filter(is_changed));
     ensure!(
-        changed.len() as u64 * cluster.state.description().portfolio_bytes_mean
+        changed
+            .iter()
+            .map(|entry| cluster.generator.estimate_object_bytes(entry.object))
+            .sum::<u64>()
             <= MAX_INITIAL_BYTES,
         "{} objects have changed since the cluster was created, which is too many to record; \
          pass the histories of all earlier runs with --earlier-history",
@@ -60,7 +64,7 @@ pub async fn record_initial_state(
 }
 
 /// Records the digest of every object in a stable checkpoint that covers `min_sequence`, and reads
-/// a sample of portfolios in full. Returns the number of requests that this took.
+/// a sample of objects in full. Returns the number of requests that this took.
 pub async fn record_final_state(
     cluster: &Cluster,
     min_sequence: Sequence,
@@ -72,12 +76,14 @@ pub async fn record_final_state(
     let sequence = snapshot.position().sequence;
     history.write_record(&Record::FinalState(FinalState { sequence, digests }))?;
 
-    let mut portfolios = Vec::from_iter(snapshot.iter_objects().filter(|e| !e.object.is_shared()));
-    portfolios.sort_unstable_by_key(|entry| Reverse(entry.version));
-    let (last_written, others) = portfolios.split_at(READ_BACK_COUNT.min(portfolios.len()));
+    let mut objects = Vec::from_iter(
+        snapshot.iter_objects().filter(|e| e.object.0 < cluster.generator.get_object_count()),
+    );
+    objects.sort_unstable_by_key(|entry| Reverse(entry.version));
+    let (last_written, others) = objects.split_at(READ_BACK_COUNT.min(objects.len()));
     let sample =
         last_written.iter().chain(others.choose_multiple(&mut rand::rng(), READ_BACK_COUNT));
-    let reads = sample.map(|entry| read_portfolio(sender, entry.object.0));
+    let reads = sample.map(|entry| read_object(sender, &*cluster.generator, entry.object));
     let mut request_count = 0;
     for record in try_join_all(reads).await?.into_iter().flatten() {
         history.write_record(&Record::Request(record))?;
@@ -86,25 +92,25 @@ pub async fn record_final_state(
     Ok(request_count)
 }
 
-/// Lists all lots of `portfolio`. The checker verifies the replies.
-async fn read_portfolio(
+/// Reads all of `object` through the service. The checker verifies the replies.
+async fn read_object(
     sender: &RequestSender,
-    portfolio: u64,
+    generator: &dyn Generator,
+    object: ObjectId,
 ) -> anyhow::Result<Vec<RequestRecord>> {
-    let mut records = Vec::new();
-    loop {
-        let (limit, client) = (MAX_LISTED_LOT_COUNT, get_clearing_house_client(portfolio as u32));
-        let offset = records.len() as u32 * limit;
-        let call = sender
-            .prepare_call(client, Operation::GetPositions { portfolio, offset, limit }.encode());
-        let completion = sender.send_call(&call, READ_BACK_TIMEOUT).await;
-        completion.error.map_or(Ok(()), Err).context("cannot read a portfolio back")?;
-        let result = completion.record.acceptance.as_ref().map(|acceptance| &acceptance.result);
-        let reply = result.and_then(|result| Reply::decode(result.as_ref().ok()?).ok());
+    let (mut records, mut replies) = (Vec::new(), Vec::new());
+    while let Some((client, payload)) = generator.generate_read(object, &replies) {
+        let call = sender.prepare_call(client, payload);
+        let completion =
+            sender.send_call(&call, Some(sender.get_time_after(READ_BACK_TIMEOUT))).await;
+        completion.error.map_or(Ok(()), Err).context("cannot read an object back")?;
+        let acceptance = completion.record.acceptance.clone();
+        let acceptance = acceptance.with_context(|| {
+            format!("object {object} was not read back within {READ_BACK_TIMEOUT:?}")
+        })?;
         records.push(completion.record);
-        match reply.map(|reply| reply.body) {
-            Some(ReplyBody::GetPositions { lot_count, .. }) if offset + limit < lot_count => {}
-            _ => return Ok(records),
-        }
+        let Ok(reply) = acceptance.result else { break };
+        replies.push(reply);
     }
+    Ok(records)
 }

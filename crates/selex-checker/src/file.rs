@@ -9,12 +9,11 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_margin::MarginError;
 
 use crate::{Header, Record};
 
 const MAGIC: [u8; 14] = *b"selex history\n";
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -33,8 +32,8 @@ pub enum HistoryError {
         "{first} and {second} have different settings or initial states; check them separately"
     )]
     DifferentClusters { first: PathBuf, second: PathBuf },
-    #[error("the header of the history is invalid")]
-    InvalidHeader(#[from] MarginError),
+    #[error("the header of the history is invalid: {0}")]
+    InvalidHeader(String),
     #[error("no history was given")]
     NoFiles,
 }

@@ -1,14 +1,15 @@
 //! Several history files, merged in memory. Initial objects stay on disk until they are needed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use selex_margin::{Settings, StateGenerator};
-use selex_types::{Object, ObjectId, Sequence};
+use bytes::Bytes;
+use selex_types::{Object, ObjectId, Sequence, Timestamp};
 
 use crate::clocks::Clock;
 use crate::file::HistoryReader;
-use crate::{FinalState, Header, HistoryError, Record, RequestRecord};
+use crate::{FinalState, Header, HistoryError, LateRequest, Model, Record, RequestRecord};
 
 pub(crate) struct HistoryFile {
     path: PathBuf,
@@ -23,26 +24,31 @@ struct RecordLocation {
 }
 
 pub(crate) struct History {
-    pub settings: Settings,
+    pub settings: Bytes,
+    pub model: Arc<dyn Model>,
     pub start_sequence: Sequence,
     pub files: Vec<HistoryFile>,
     /// One for each machine.
     pub clocks: Vec<Clock>,
     /// In sequence order.
     pub final_states: Vec<FinalState>,
-    generator: StateGenerator,
+    /// `None` if the cluster's history was not read, so that any failed request may have taken effect.
+    pub late_requests: Option<Vec<LateRequest>>,
+    block_times: BTreeMap<Sequence, Timestamp>,
     initial_objects: HashMap<ObjectId, RecordLocation>,
 }
 
 impl History {
-    pub fn load(paths: &[impl AsRef<Path>]) -> Result<Self, HistoryError> {
+    pub fn load(
+        paths: &[impl AsRef<Path>],
+        create_model: impl FnOnce(&str) -> Result<Arc<dyn Model>, String>,
+    ) -> Result<Self, HistoryError> {
         let opened = paths.iter().map(|path| HistoryReader::open(path.as_ref()));
         let (readers, headers): (Vec<_>, Vec<Header>) = opened.collect::<Result<_, _>>()?;
         let earliest = headers.iter().min_by_key(|header| header.start_sequence);
-        let &Header { settings, state, start_sequence, .. } =
+        let Header { settings, state, start_sequence, .. } =
             earliest.ok_or(HistoryError::NoFiles)?;
-        let get_cluster = |header: &Header| (header.settings, header.state);
-        let generator = StateGenerator::new(state)?;
+        let get_cluster = |header: &Header| (header.settings.clone(), header.state.clone());
         if let Some(index) = headers.iter().position(|h| get_cluster(h) != get_cluster(&headers[0]))
         {
             let [first, second] = [0, index].map(|index| paths[index].as_ref().into());
@@ -50,12 +56,14 @@ impl History {
         }
         let machines = BTreeSet::from_iter(headers.iter().map(|header| &header.machine));
         let mut history = Self {
-            settings,
-            start_sequence,
+            settings: settings.clone(),
+            model: create_model(state).map_err(HistoryError::InvalidHeader)?,
+            start_sequence: *start_sequence,
             files: Vec::new(),
             clocks: vec![Clock::default(); machines.len()],
             final_states: Vec::new(),
-            generator,
+            late_requests: None,
+            block_times: BTreeMap::new(),
             initial_objects: HashMap::new(),
         };
         for ((reader, header), path) in readers.into_iter().zip(&headers).zip(paths) {
@@ -81,6 +89,10 @@ impl History {
                 Some(Record::Request(request)) => requests.push(request),
                 Some(Record::FinalState(state)) => self.final_states.push(state),
                 Some(Record::ClockSample(sample)) => self.clocks[clock_index].add_sample(&sample),
+                Some(Record::LateRequests(late)) => {
+                    self.late_requests.get_or_insert_default().extend(late)
+                }
+                Some(Record::BlockTimes(times)) => self.block_times.extend(times),
                 Some(Record::InitialObject { object, .. }) => {
                     // Those of a later run follow from the earlier run's requests.
                     if start_sequence == self.start_sequence {
@@ -94,13 +106,13 @@ impl History {
 
     /// Iterates over the objects that exist at `start_sequence`, some of them twice.
     pub fn iter_initial_object_ids(&self) -> impl Iterator<Item = ObjectId> {
-        self.generator.iter_object_ids().chain(self.initial_objects.keys().copied())
+        self.model.list_object_ids().into_iter().chain(self.initial_objects.keys().copied())
     }
 
     /// Returns the contents of `object` at `start_sequence`, or `None` if it does not exist.
     pub fn load_initial_object(&self, object: ObjectId) -> Result<Option<Object>, HistoryError> {
         let Some(location) = self.initial_objects.get(&object) else {
-            return Ok(self.generator.generate_object(object));
+            return Ok(self.model.generate_object(object));
         };
         let path = &self.files[location.file_index].path;
         let mut reader = HistoryReader::open_at(path, location.offset)?;
@@ -110,11 +122,8 @@ impl History {
         Object::from_bytes(bytes).map(Some).map_err(|error| reader.describe_damage(error))
     }
 
-    /// Returns the generated size of `object`, as an estimate of its current size.
-    pub fn estimate_object_bytes(&self, object: ObjectId) -> u64 {
-        if object.is_shared() {
-            return u64::from(self.settings.instrument_count) * 8;
-        }
-        self.generator.get_portfolio_bytes(object.0)
+    /// Returns the block time of the request at `sequence`, if the histories have it.
+    pub fn find_block_time(&self, sequence: Sequence) -> Option<Timestamp> {
+        self.block_times.range(..=sequence).next_back().map(|(_, &time)| time)
     }
 }

@@ -1,10 +1,11 @@
-//! Checks what the clients of a margin cluster recorded. It shares no code with the engine.
+//! Checks what the clients of a cluster recorded. It shares no code with the engine.
 //!
 //! Load generators write [`Record`]s with a [`HistoryWriter`]. [`check_histories`] merges their
 //! files and verifies that:
 //!
 //! - no two accepted replies contradict each other, and each request took effect once;
 //! - a request that was sent after another was accepted has a higher sequence number;
+//! - a request that failed took effect by its deadline or never did;
 //! - every accepted reply equals that of a serial execution in sequence order;
 //! - every object's digest in a stable checkpoint equals that of the serial execution.
 //!
@@ -14,6 +15,7 @@
 mod clocks;
 mod file;
 mod history;
+mod model;
 mod object_table;
 mod order;
 mod record;
@@ -22,12 +24,14 @@ mod report;
 mod selection;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{ObjectId, Plan};
 
 pub use file::{HistoryError, HistoryWriter};
-pub use record::{Acceptance, Action, ClockSample, FinalState, Header, Record, RequestRecord};
+pub use model::{Model, TimeSource};
+pub use record::*;
 pub use report::{Report, Violation};
 
 use crate::history::History;
@@ -69,18 +73,20 @@ impl Shard {
     }
 
     fn contains_request(self, plan: &Plan) -> bool {
-        self.contains_object(plan.accesses[0].object)
+        self.contains_object(plan.accesses.first().map_or(ObjectId(0), |access| access.object))
     }
 }
 
 /// Checks the merged histories in `paths` on all threads of the current rayon pool.
+/// `create_model` gets the histories' [`Header::state`].
 /// `report_progress` gets the number of requests done so far and their total.
 pub fn check_histories(
     paths: &[impl AsRef<Path>],
+    create_model: impl FnOnce(&str) -> Result<Arc<dyn Model>, String>,
     options: &CheckOptions,
     report_progress: impl Fn(u64, u64),
 ) -> Result<Report, HistoryError> {
-    let mut history = History::load(paths)?;
+    let mut history = History::load(paths, create_model)?;
     let mut report = Report::default();
     if options.require_final_state && history.final_states.is_empty() {
         report.add_violation(Violation::MissingFinalState);

@@ -1,20 +1,28 @@
 //! Derives the total order from the accepted sequence numbers, and checks all that needs no
-//! execution: contradictions, exactly-once and real-time order.
+//! execution: contradictions, exactly-once, deadlines and real-time order.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use selex_types::{RequestResult, Sequence, Timestamp};
+use selex_types::{RequestId, RequestResult, Sequence, Timestamp};
 
 use crate::clocks::{ClockLeads, subtract_timestamps};
 use crate::history::History;
-use crate::{Report, RequestRecord, Violation};
+use crate::{CallFailure, LateRequest, Report, RequestRecord, TimeSource, Violation};
 
-/// An accepted request, with its earliest transmission and acceptance.
+/// How far a block's time may lag the time of its proposal: the 2 s that voters accept, and the
+/// errors of the replicas' and the client's estimates of that time.
+const MAX_BLOCK_TIME_LAG: Duration = Duration::from_millis(2500);
+
+/// A request that took effect, with its earliest transmission.
 pub(crate) struct OrderedRequest {
     pub sequence: Sequence,
     pub request: RequestRecord,
     pub result: RequestResult,
+    /// The time of its block, or 0 if the service does not need it.
+    pub time: Timestamp,
+    /// A request that is sent after this must have a higher sequence number.
     accepted_at: Timestamp,
     clock_index: usize,
 }
@@ -23,8 +31,9 @@ pub(crate) struct OrderedRequest {
 pub(crate) struct Order {
     /// In strictly increasing sequence order.
     pub accepted: Vec<OrderedRequest>,
-    pub unanswered: Vec<RequestRecord>,
-    /// The first sequence number without an accepted request. An unanswered request may have it,
+    /// Requests of which the histories do not say whether they took effect.
+    pub unresolved: Vec<RequestRecord>,
+    /// The first sequence number without an accepted request. An unresolved request may have it,
     /// or any later gap.
     pub first_gap: Option<Sequence>,
 }
@@ -36,17 +45,33 @@ pub(crate) fn build_order(
     report: &mut Report,
 ) -> Order {
     let mut order = Order::default();
+    let mut late_requests =
+        history.late_requests.take().map(|late| index_late_requests(late, report));
     for file in &mut history.files {
         let mut requests = std::mem::take(&mut file.requests);
         requests.par_sort_by_key(|request| request.request_id);
         for records in requests.chunk_by(|left, right| left.request_id == right.request_id) {
-            match merge_duplicates(records, file.clock_index, report) {
-                Some(request) => order.accepted.push(request),
-                None => order.unanswered.push(records[0].clone()),
+            if let Some(request) = merge_duplicates(records, file.clock_index, report) {
+                order.accepted.push(request);
+                continue;
+            }
+            let request = &records[0];
+            report.failed_count += u64::from(request.failure.is_some());
+            report.unanswered_count += u64::from(request.failure.is_none());
+            match (request.failure, &mut late_requests) {
+                (Some(failure), Some(late_requests)) => order.accepted.extend(resolve_failure(
+                    request,
+                    failure,
+                    late_requests,
+                    file.clock_index,
+                    report,
+                )),
+                (Some(CallFailure { is_final: true, .. }), None) => {}
+                _ => order.unresolved.push(request.clone()),
             }
         }
     }
-    report.unanswered_count = order.unanswered.len() as u64;
+    order.accepted.par_iter_mut().for_each(|request| set_block_time(request, history));
     order.accepted.par_sort_by_key(|request| request.sequence);
     remove_invalid_sequences(&mut order.accepted, history, report);
     order.first_gap = check_gaps(&order, history, report);
@@ -54,6 +79,59 @@ pub(crate) fn build_order(
     report.clock_uncertainty_us = leads.get_uncertainty_us();
     check_real_time_order(&order.accepted, &leads, report);
     order
+}
+
+fn index_late_requests(
+    requests: Vec<LateRequest>,
+    report: &mut Report,
+) -> HashMap<RequestId, LateRequest> {
+    let mut requests_by_id = HashMap::<_, LateRequest>::new();
+    for request in requests {
+        let (request_id, second) = (request.id.number.0, request.sequence);
+        if let Some(first) = requests_by_id.insert(request.id, request).map(|first| first.sequence)
+        {
+            report.add_violation(Violation::DoubleExecution { request_id, first, second });
+        }
+    }
+    requests_by_id
+}
+
+/// Applies the deadline rule to a failed request. Returns `None` if it never took effect.
+fn resolve_failure(
+    request: &RequestRecord,
+    failure: CallFailure,
+    late_requests: &mut HashMap<RequestId, LateRequest>,
+    clock_index: usize,
+    report: &mut Report,
+) -> Option<OrderedRequest> {
+    let (id, deadline) = failure.attempt?;
+    let LateRequest { sequence, time, result, .. } = late_requests.remove(&id)?;
+    let request_id = request.request_id;
+    report.late_count += 1;
+    if time > deadline {
+        let delay_us = time.0 - deadline.0;
+        report.add_violation(Violation::OrderedAfterDeadline { request_id, sequence, delay_us });
+    } else if failure.is_final {
+        report.add_violation(Violation::FinalFailureTookEffect { request_id, sequence });
+    }
+    // The deadline and the block time both come from the system under test. This bound does not.
+    let accepted_at = failure.timeout_at + MAX_BLOCK_TIME_LAG;
+    Some(OrderedRequest {
+        sequence,
+        request: request.clone(),
+        result,
+        time,
+        accepted_at,
+        clock_index,
+    })
+}
+
+fn set_block_time(request: &mut OrderedRequest, history: &History) {
+    let time = match history.model.get_time_source() {
+        TimeSource::ClusterHistory => history.find_block_time(request.sequence),
+        TimeSource::Reply(get_time) => request.result.as_deref().ok().and_then(get_time),
+    };
+    request.time = time.unwrap_or(request.time);
 }
 
 /// Compares the records of one request. Returns `None` if none of them has an acceptance.
@@ -78,12 +156,16 @@ fn merge_duplicates(
             report.add_violation(Violation::ContradictoryReplies { request_id, sequence });
         }
     }
+    if records.iter().any(|record| record.failure.is_some_and(|failure| failure.is_final)) {
+        report.add_violation(Violation::FinalFailureTookEffect { request_id, sequence });
+    }
     let sent_at = records.iter().map(|record| record.sent_at).min()?;
     let request = RequestRecord { sent_at, acceptance: None, ..request.clone() };
     Some(OrderedRequest {
         sequence,
         request,
         result: first.result.clone(),
+        time: Timestamp(0),
         accepted_at,
         clock_index,
     })
@@ -113,7 +195,7 @@ fn remove_invalid_sequences(
 }
 
 /// Each sequence number up to the highest recorded one belongs to one request, so there can be no
-/// more gaps than unanswered requests. Returns the first gap.
+/// more gaps than unresolved requests. Returns the first gap.
 fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<Sequence> {
     let start = history.start_sequence.0;
     let last_accepted = order.accepted.last().map(|request| request.sequence);
@@ -125,7 +207,7 @@ fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<S
     let offsets = order.accepted.iter().map(|request| request.sequence.0 - start).zip(1..);
     let contiguous_count = offsets.take_while(|(actual, expected)| actual == expected).count();
     let first_gap = Sequence(start + contiguous_count as u64).next();
-    let unanswered_count = order.unanswered.len() as u64;
+    let unanswered_count = order.unresolved.len() as u64;
     if gap_count > unanswered_count {
         let violation = Violation::UnexplainedSequences { gap_count, first_gap, unanswered_count };
         report.add_violation(violation);

@@ -2,15 +2,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use selex_margin::{Settings, StateDescription};
-use selex_types::{Caller, Digest, ObjectId, ReplicaId, RequestResult, Sequence, Timestamp};
+use selex_types::{
+    Caller, Digest, ObjectId, ReplicaId, RequestId, RequestResult, Sequence, Timestamp,
+};
 
 /// Histories can be merged if they have the same `settings` and `state`.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
-    pub settings: Settings,
-    /// The state that the cluster was created with.
-    pub state: StateDescription,
+    /// The settings of the service.
+    pub settings: Bytes,
+    /// The parameters of the state that the cluster was created with.
+    pub state: String,
     /// The last sequence number before the recorded traffic. If it is not 0, either the histories
     /// of the earlier traffic or [`Record::InitialObject`]s supply the state at that point.
     pub start_sequence: Sequence,
@@ -20,7 +22,7 @@ pub struct Header {
 
 impl Header {
     /// Returns the header for this machine and a cluster that has served no request.
-    pub fn new(settings: Settings, state: StateDescription) -> Self {
+    pub fn new(settings: Bytes, state: String) -> Self {
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
         Self { settings, state, start_sequence: Sequence(0), machine }
     }
@@ -37,6 +39,10 @@ pub enum Record {
     },
     FinalState(FinalState),
     ClockSample(ClockSample),
+    /// All failed requests of a run that the cluster's history contains.
+    LateRequests(Vec<LateRequest>),
+    /// The time of each block of a run, with the sequence number of its first request.
+    BlockTimes(Vec<(Sequence, Timestamp)>),
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +56,30 @@ pub struct RequestRecord {
     pub sent_at: Timestamp,
     /// `None` if the request was never answered, so it may or may not have taken effect.
     pub acceptance: Option<Acceptance>,
+    /// Present if the caller had a timeout, and got no answer within it.
+    pub failure: Option<CallFailure>,
+}
+
+/// A call that was refused, expired or timed out.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct CallFailure {
+    /// The end of the caller's timeout, by the caller's clock.
+    pub timeout_at: Timestamp,
+    /// The request's identifier and its latest deadline in block time, unless it was never signed.
+    pub attempt: Option<(RequestId, Timestamp)>,
+    /// The client reported that the request never takes effect.
+    pub is_final: bool,
+}
+
+/// A failed request that took effect, according to the cluster. The replay verifies that claim:
+/// the request's result, and all later replies and objects, must follow from it.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct LateRequest {
+    pub id: RequestId,
+    pub sequence: Sequence,
+    /// The time of its block.
+    pub time: Timestamp,
+    pub result: RequestResult,
 }
 
 impl RequestRecord {
@@ -63,7 +93,7 @@ impl RequestRecord {
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Action {
-    /// The payload of a request to the margin service.
+    /// The payload of a request to the service.
     Service(Bytes),
     /// An administrative command, which takes a sequence number and changes no object.
     Admin,
@@ -78,7 +108,7 @@ pub struct Acceptance {
     pub result: RequestResult,
 }
 
-/// The whole object table of a stable checkpoint, with the market data.
+/// The whole object table of a stable checkpoint.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct FinalState {
     /// The last request that the checkpoint covers. Later requests may be recorded too.

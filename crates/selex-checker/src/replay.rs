@@ -1,25 +1,23 @@
 //! The serial execution, and its comparison with the accepted replies and the final states.
 //!
-//! Filler work is nearly all of a request's cost and affects only its reply. So each batch of
-//! requests takes two passes. The first runs the writes without filler, which yields every request's
+//! Work that affects only a request's reply is often nearly all of its cost. So each batch of
+//! requests takes two passes. The first runs the writes without that work, which yields every request's
 //! inputs; consecutive writes run in parallel until one depends on another. The second runs the
 //! shard's requests in full and in parallel, whatever their conflicts.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use selex_margin::{MarginService, Operation, Reply, Settings};
-use selex_service::{Context, plan_request, run_request};
-use selex_types::{
-    AccessMode, Failure, Object, ObjectId, Outcome, Plan, RequestResult, Sequence, Timestamp,
-};
+use selex_service::{Context, Service, plan_request, run_request};
+use selex_types::{AccessMode, Failure, Object, ObjectId, Outcome, Plan, RequestResult, Sequence};
 
 use crate::history::History;
 use crate::object_table::ObjectTable;
 use crate::order::{Order, OrderedRequest};
 use crate::selection::Selection;
-use crate::{FinalState, HistoryError, Report, RequestRecord, Shard, Violation};
+use crate::{FinalState, HistoryError, Model, Report, RequestRecord, Shard, Violation};
 
 const MAX_BATCH_BYTES: u64 = 512 << 20;
 const MAX_BATCH_REQUEST_COUNT: usize = 32_768;
@@ -32,16 +30,16 @@ pub(crate) fn replay_order(
     report: &mut Report,
     report_progress: impl Fn(u64, u64),
 ) -> Result<(), HistoryError> {
-    let settings = history.settings;
-    let service = MarginService::new(settings)?;
-    let Selection { requests, last_uses } = Selection::compute(&order.accepted, &service, shard);
+    let History { model, settings, .. } = history;
+    let service = model.create_service(settings).map_err(HistoryError::InvalidHeader)?;
+    let Selection { requests, last_uses } = Selection::compute(&order.accepted, &*service, shard);
     let mut replay = Replay {
         history,
         order,
         shard,
         report,
         service,
-        service_without_filler: MarginService::new(Settings { iterations_per_ms: 0, ..settings })?,
+        state_service: model.create_state_service(settings).map_err(HistoryError::InvalidHeader)?,
         objects: ObjectTable::new(history),
         last_uses,
         pending_gap: order.first_gap,
@@ -81,20 +79,24 @@ impl Step<'_> {
         self.plan.accesses.iter().map(|access| access.object)
     }
 
-    fn execute(&self, service: &MarginService, inputs: &[Object]) -> (Outcome, Vec<Object>) {
+    fn execute(&self, service: &dyn Service, inputs: &[Object]) -> (Outcome, Vec<Object>) {
         let (sequence, caller) = (self.ordered.sequence, self.ordered.request.caller);
-        // The margin service does not read the time.
-        let context = Context::new(sequence, Timestamp(0), caller);
+        let context = Context::new(sequence, self.ordered.time, caller);
         run_request(service, &context, self.payload, &self.plan, inputs)
     }
 
-    fn check_reply(&self, service: &MarginService, inputs: Inputs) -> Option<Violation> {
+    fn check_reply(
+        &self,
+        model: &dyn Model,
+        service: &dyn Service,
+        inputs: Inputs,
+    ) -> Option<Violation> {
         let expected = inputs.and_then(|inputs| self.execute(service, &inputs).0.result);
         (expected != self.ordered.result).then(|| Violation::WrongReply {
             sequence: self.ordered.sequence,
-            operation: describe_value(Operation::decode(self.payload)),
-            actual: describe_result(&self.ordered.result),
-            expected: describe_result(&expected),
+            operation: truncate_text(&model.describe_payload(self.payload)),
+            actual: describe_result(model, &self.ordered.result),
+            expected: describe_result(model, &expected),
         })
     }
 }
@@ -106,15 +108,14 @@ struct PendingWrites<'a> {
     object_ids: HashSet<ObjectId>,
 }
 
-fn describe_result(result: &RequestResult) -> String {
+fn describe_result(model: &dyn Model, result: &RequestResult) -> String {
     match result {
-        Ok(bytes) => describe_value(Reply::decode(bytes)),
+        Ok(bytes) => truncate_text(&model.describe_reply(bytes)),
         Err(failure) => format!("the failure \"{failure}\""),
     }
 }
 
-fn describe_value(decoded: Result<impl std::fmt::Debug, impl std::fmt::Display>) -> String {
-    let text = decoded.map_or_else(|error| error.to_string(), |value| format!("{value:?}"));
+fn truncate_text(text: &str) -> String {
     text.chars().take(MAX_DESCRIPTION_CHARACTERS).collect()
 }
 
@@ -123,8 +124,8 @@ struct Replay<'a> {
     order: &'a Order,
     shard: Shard,
     report: &'a mut Report,
-    service: MarginService,
-    service_without_filler: MarginService,
+    service: Arc<dyn Service>,
+    state_service: Arc<dyn Service>,
     objects: ObjectTable<'a>,
     last_uses: HashMap<ObjectId, Sequence>,
     /// The order's first gap, until the execution passes it.
@@ -154,7 +155,9 @@ impl<'a> Replay<'a> {
         self.report.checked_count += executions.len() as u64;
         let executions = executions.into_par_iter().with_max_len(4);
         let violations: Vec<Violation> = executions
-            .filter_map(|(step, inputs)| step.check_reply(&self.service, inputs))
+            .filter_map(|(step, inputs)| {
+                step.check_reply(&*self.history.model, &*self.service, inputs)
+            })
             .collect();
         violations.into_iter().for_each(|violation| self.report.add_violation(violation));
         Ok(request_count)
@@ -172,7 +175,7 @@ impl<'a> Replay<'a> {
             let accesses = step.plan.accesses.iter();
             byte_count += accesses
                 .filter(|access| access.is_write() || !access.object.is_shared())
-                .map(|access| self.history.estimate_object_bytes(access.object))
+                .map(|access| self.history.model.estimate_object_bytes(access.object))
                 .sum::<u64>();
             steps.push(step);
         }
@@ -181,7 +184,7 @@ impl<'a> Replay<'a> {
 
     fn plan_step(&mut self, ordered: &'a OrderedRequest) -> Option<Step<'a>> {
         let payload = ordered.request.get_payload()?;
-        match plan_request(&self.service, payload) {
+        match plan_request(&*self.service, payload) {
             Ok(plan) => Some(Step { ordered, payload, plan }),
             Err(cause) => {
                 let sequence = ordered.sequence;
@@ -217,7 +220,7 @@ impl<'a> Replay<'a> {
 
     fn apply_writes(&mut self, pending: &mut PendingWrites) {
         pending.object_ids.clear();
-        let service = &self.service_without_filler;
+        let service = &*self.state_service;
         let outputs = pending.steps.par_drain(..).flat_map_iter(|(step, inputs)| {
             step.plan.iter_writes().zip(step.execute(service, &inputs).1)
         });
@@ -230,6 +233,7 @@ impl<'a> Replay<'a> {
         let inputs = step.plan.accesses.iter().map(|access| {
             match (self.objects.get_object(access.object), access.mode, &step.ordered.result) {
                 (Some(object), ..) => Ok(object),
+                (None, ..) if access.object.exists_implicitly() => Ok(Object::default()),
                 // A history does not have the quotas, so any creation may exceed one.
                 (None, AccessMode::Create, Err(failure @ Failure::ObjectQuotaExceeded { .. })) => {
                     Err(failure.clone())
@@ -241,11 +245,11 @@ impl<'a> Replay<'a> {
         inputs.collect()
     }
 
-    /// From the first gap on, any unanswered request may have taken effect.
+    /// From the first gap on, any unresolved request may have taken effect.
     fn pass_gap(&mut self, sequence: Sequence) {
         if self.pending_gap.take_if(|gap| *gap <= sequence).is_some() {
-            let payloads = self.order.unanswered.iter().filter_map(RequestRecord::get_payload);
-            for plan in payloads.filter_map(|payload| plan_request(&self.service, payload).ok()) {
+            let payloads = self.order.unresolved.iter().filter_map(RequestRecord::get_payload);
+            for plan in payloads.filter_map(|payload| plan_request(&*self.service, payload).ok()) {
                 self.unknown_objects.extend(plan.iter_writes());
             }
         }

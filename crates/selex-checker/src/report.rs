@@ -14,6 +14,10 @@ pub struct Report {
     /// Repeated acceptances, each compared with its request's first one.
     pub duplicate_count: u64,
     pub unanswered_count: u64,
+    /// Requests that were refused, expired or timed out.
+    pub failed_count: u64,
+    /// Those of them that took effect, and were checked like accepted ones.
+    pub late_count: u64,
     /// Replies and final digests that depend on an unanswered write that may have taken effect.
     pub unverified_count: u64,
     /// Objects whose digest in a final state was compared with the serial execution's.
@@ -48,6 +52,14 @@ pub enum Violation {
     ContradictoryReplies { request_id: u64, sequence: Sequence },
     #[error("request {request_id} took effect at both sequence {first} and sequence {second}")]
     DoubleExecution { request_id: u64, first: Sequence, second: Sequence },
+    #[error(
+        "request {request_id} took effect at sequence {sequence}, {delay_us} us after its deadline"
+    )]
+    OrderedAfterDeadline { request_id: u64, sequence: Sequence, delay_us: u64 },
+    #[error(
+        "request {request_id} took effect at sequence {sequence}, although its failure was final"
+    )]
+    FinalFailureTookEffect { request_id: u64, sequence: Sequence },
     #[error("two different requests were accepted at sequence {0}")]
     SharedSequence(Sequence),
     #[error("sequence {sequence} is recorded, but the history starts after sequence {start}")]
@@ -60,7 +72,7 @@ pub enum Violation {
     UnexplainedSequences { gap_count: u64, first_gap: Sequence, unanswered_count: u64 },
     #[error(
         "the request at sequence {lower} was sent at least {delay_us} us after the one at sequence \
-         {higher} was accepted"
+         {higher} was accepted, or its deadline passed"
     )]
     RealTimeOrder { lower: Sequence, higher: Sequence, delay_us: u64 },
     #[error(

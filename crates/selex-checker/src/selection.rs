@@ -6,8 +6,7 @@
 use std::collections::HashMap;
 
 use rayon::prelude::*;
-use selex_margin::MarginService;
-use selex_service::plan_request;
+use selex_service::{Service, plan_request};
 use selex_types::{ObjectId, Plan, Sequence};
 
 use crate::Shard;
@@ -24,7 +23,7 @@ pub(crate) struct Selection<'a> {
 }
 
 impl<'a> Selection<'a> {
-    pub fn compute(accepted: &'a [OrderedRequest], service: &MarginService, shard: Shard) -> Self {
+    pub fn compute(accepted: &'a [OrderedRequest], service: &dyn Service, shard: Shard) -> Self {
         let mut selection = Self { requests: Vec::new(), last_uses: HashMap::new() };
         for chunk in accepted.rchunks(PLANNING_CHUNK_LENGTH) {
             let plans = chunk.par_iter().filter_map(|ordered| {

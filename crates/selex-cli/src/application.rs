@@ -2,34 +2,60 @@
 
 use std::path::Path;
 
-use selex_margin::Operation;
+use selex_bench::GeneratorFactory;
+use selex_gateway::Api;
 use selex_replica::{StateLoader, Topology};
 use selex_service::ServiceFactory;
 use selex_types::ExecutionMode;
 
 /// A service with the parts of the command line that are particular to it.
-pub trait Application: 'static {
-    /// The program's name.
-    const NAME: &str;
-    /// The first line of `--help`.
-    const DESCRIPTION: &str;
-    /// What `--version` prints.
-    const VERSION: &str;
+pub trait Application: Api {
     /// Creates the service in each process that plans or executes requests.
     const SERVICE: ServiceFactory;
+    /// Creates the initial state, the clients and the traffic of `init`, `bench` and `demo`.
+    const GENERATOR: GeneratorFactory;
+    /// The name and the bit of each role. `client add` gives the first by default.
+    const ROLES: &[(&str, u32)];
+    /// The workload file that `demo` runs.
+    const DEMO_WORKLOAD: &str;
+    /// The workload file whose state `init` generates by default.
+    const SAMPLE_WORKLOAD: &str = Self::DEMO_WORKLOAD;
+    /// The arguments of `call` that `up` and `demo` suggest.
+    const SAMPLE_CALL: &str = "--help";
 
-    /// The subcommands of `call`.
-    type CallArguments: clap::Subcommand + Into<Operation>;
-    /// The flags of `init` and `load` that name existing data.
+    /// The subcommands of `call`. This may be the operation itself.
+    type CallArguments: clap::Subcommand + Into<Self::Operation>;
+    /// The flags of `init` and `load` that name existing data, or [`NoImport`].
     type Import: Import;
-    /// Further commands.
+    /// Further commands, or [`NoCommand`].
     type Command: clap::Subcommand;
 
     /// Returns the name of the client that sends `operation` if the command line names none.
-    fn get_default_caller(operation: &Operation) -> &'static str;
+    fn get_default_caller(_operation: &Self::Operation) -> &'static str {
+        selex_config::ADMINISTRATOR_NAME
+    }
 
     /// Runs one of the further commands.
     fn run_command(command: Self::Command) -> anyhow::Result<()>;
+}
+
+/// The [`Application::Command`] of a service without further commands.
+#[derive(clap::Subcommand)]
+pub enum NoCommand {}
+
+/// The [`Application::Import`] of a service that imports nothing.
+#[derive(clap::Args)]
+pub struct NoImport {}
+
+// Without flags, the parser never creates a value.
+impl Import for NoImport {
+    fn create_cluster(self, _: &Path, _: &Topology, _: ExecutionMode) -> anyhow::Result<String> {
+        anyhow::bail!("this service has no import")
+    }
+
+    fn load_objects(self, _: &StateLoader, _: &Path) -> anyhow::Result<()> {
+        anyhow::bail!("this service has no import")
+    }
 }
 
 /// A source of the initial state other than a workload. Its flags should conflict with the

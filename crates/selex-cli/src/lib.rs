@@ -13,8 +13,12 @@ mod topology;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
-pub use application::{Application, Import};
+pub use application::{Application, Import, NoCommand, NoImport};
 use clap::{CommandFactory, FromArgMatches};
+pub use selex_bench::workload::Cost;
+pub use selex_bench::{ClientTemplate, Generator, GeneratorFactory, StateParameters};
+pub use selex_checker::{Model, TimeSource};
+pub use selex_gateway::Api;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Parser)]

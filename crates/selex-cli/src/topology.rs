@@ -31,12 +31,19 @@ impl TopologyArguments {
 }
 
 /// Says how to start the new cluster. Each remote machine first runs `load_command`.
-pub fn print_next_steps(directory: &ClusterDirectory, topology: &Topology, load_command: &str) {
+pub fn print_next_steps(
+    program: &str,
+    directory: &ClusterDirectory,
+    topology: &Topology,
+    load_command: &str,
+) {
     let path = directory.path().display();
     if topology.is_local {
-        println!("Run it with: selex up --cluster {path}");
+        println!("Run it with: {program} up --cluster {path}");
     } else {
         println!("Copy {path}/*.toml and its own replica-* directory to each machine.");
-        println!("There, run `{load_command}` and then `selex replica` or `selex worker`.");
+        println!(
+            "There, run `{program} {load_command}` and then `{program} replica` or `{program} worker`."
+        );
     }
 }

@@ -6,16 +6,16 @@ use axum::Json;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
-use selex_margin::Operation;
+use serde::de::DeserializeOwned;
 
 use crate::response::{ErrorBody, ErrorCode};
 
 /// Covers the whole body, so that a caller cannot hold a connection by sending single bytes.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub(crate) struct OperationBody(pub Operation);
+pub(crate) struct OperationBody<T>(pub T);
 
-impl<S: Send + Sync> FromRequest<S> for OperationBody {
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for OperationBody<T> {
     type Rejection = ErrorBody;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
@@ -51,7 +51,7 @@ mod tests {
         // The clock is paused only once the headers are read, so that their timeout cannot expire.
         let handler = async |request: Request| {
             tokio::time::pause();
-            OperationBody::from_request(request, &()).await.map(drop)
+            OperationBody::<u8>::from_request(request, &()).await.map(drop)
         };
         let router = Router::new().route("/", post(handler));
         let server = Server::bind(([127, 0, 0, 1], 0).into(), router).await.unwrap();

@@ -10,16 +10,15 @@ use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use selex_client::{Client, Identity};
-use selex_margin::{Operation, Reply};
 use tokio::sync::Semaphore;
-use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{OpenApi, PartialSchema, ToSchema};
 
 use crate::access::{Access, check_access};
 use crate::body::OperationBody;
 use crate::idempotency::IdempotentCalls;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
-use crate::{Server, StartError, Token};
+use crate::{Api, Server, StartError, Token};
 
 const MAX_BODY_BYTES: usize = 512 << 10;
 const MAX_CONCURRENT_CALL_COUNT: usize = 8192;
@@ -49,7 +48,7 @@ pub struct Gateway {
 
 impl Gateway {
     /// Recovers the idempotency keys, and starts to listen.
-    pub async fn bind(
+    pub async fn bind<A: Api>(
         client: Client,
         identity: Identity,
         options: GatewayOptions,
@@ -64,8 +63,8 @@ impl Gateway {
         let gateway =
             Self { client, identity, timeout: options.timeout, idempotent_calls, call_permits };
         let router = Router::new()
-            .route("/v1/call", post(call_operation))
-            .route("/openapi.json", get(async || Json(build_document())))
+            .route("/v1/call", post(call_operation::<A>))
+            .route("/openapi.json", get(async || Json(build_document::<A>())))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(middleware::from_fn_with_state(access, check_access))
             .with_state(Arc::new(gateway));
@@ -75,16 +74,23 @@ impl Gateway {
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "selex gateway", description = "The margin service of a selex cluster."),
     paths(call_operation),
     security((), ("token" = []))
 )]
 struct Document;
 
-fn build_document() -> utoipa::openapi::OpenApi {
+fn build_document<A: Api>() -> utoipa::openapi::OpenApi {
     let mut document = Document::openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    document.info = utoipa::openapi::Info::new(&format!("{} gateway", A::NAME)[..], A::VERSION);
+    document.info.description = Some(A::DESCRIPTION.into());
+    let mut schemas =
+        vec![("Operation".into(), A::Operation::schema()), ("Reply".into(), A::Reply::schema())];
+    A::Operation::schemas(&mut schemas);
+    A::Reply::schemas(&mut schemas);
+    let components = document.components.get_or_insert_default();
+    components.schemas.extend(schemas);
+    components.add_security_scheme("token", scheme);
     document
 }
 
@@ -94,13 +100,13 @@ fn build_document() -> utoipa::openapi::OpenApi {
 #[utoipa::path(
     post,
     path = "/v1/call",
-    request_body = Operation,
+    request_body(content = ref("#/components/schemas/Operation"), content_type = "application/json"),
     params((
         "Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
         description = "Requests with the same key execute once, and get the same outcome."
     )),
     responses(
-        (status = 200, body = Reply, description = "Executed. A write took effect if its `status` is `applied`."),
+        (status = 200, body = ref("#/components/schemas/Reply"), content_type = "application/json", description = "Executed. A write took effect if its `status` is `applied`."),
         (status = 400, body = ErrorBody, description = "Malformed or out of range. Not executed."),
         (status = 401, body = ErrorBody, description = "The token is missing or wrong. Not executed."),
         (status = 403, body = ErrorBody, description = "The caller or the gateway's key is not accepted."),
@@ -115,26 +121,32 @@ fn build_document() -> utoipa::openapi::OpenApi {
         (status = 504, body = ErrorBody, description = "The outcome is unknown: repeat it with the same key."),
     )
 )]
-async fn call_operation(
+async fn call_operation<A: Api>(
     State(gateway): State<Arc<Gateway>>,
     headers: HeaderMap,
-    OperationBody(operation): OperationBody,
+    OperationBody(operation): OperationBody<A::Operation>,
 ) -> Result<JsonResponse, ErrorBody> {
-    let payload = operation.encode();
+    let payload = A::encode_operation(&operation);
     let _permit = gateway.call_permits.try_acquire().map_err(|_| {
         ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
     })?;
     match headers.get("idempotency-key") {
         Some(key) if (1..=MAX_KEY_BYTES).contains(&key.len()) => {
-            gateway.idempotent_calls.call_with_key(key.as_bytes(), payload, gateway.timeout).await
+            gateway
+                .idempotent_calls
+                .call_with_key::<A>(key.as_bytes(), payload, gateway.timeout)
+                .await
         }
         Some(key) => Err(ErrorCode::Invalid.with_message(format!(
             "Idempotency-Key has {} bytes; expected 1 to {MAX_KEY_BYTES}",
             key.len()
         ))),
         None => {
-            let request = gateway.identity.prepare_request(payload);
-            Ok(gateway.client.send_request(&request, gateway.timeout).await.into())
+            let request = gateway.identity.prepare_request(payload.clone());
+            Ok(JsonResponse::from_result::<A>(
+                &payload,
+                gateway.client.send_request(&request, gateway.timeout).await,
+            ))
         }
     }
 }

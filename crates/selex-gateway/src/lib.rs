@@ -1,10 +1,11 @@
 //! The HTTP interfaces of selex.
 //!
-//! The [`Gateway`] turns JSON into signed requests of the margin service. It holds one client's key
+//! The [`Gateway`] turns JSON into signed requests of any service with an [`Api`]. It holds one client's key
 //! and applies the f + 1 rule, so it runs on that client's side. The [`Dashboard`] serves a status
 //! page that compares the replicas' reports.
 
 mod access;
+mod api;
 mod body;
 mod dashboard;
 mod error;
@@ -14,6 +15,7 @@ mod response;
 mod server;
 
 pub use access::Token;
+pub use api::Api;
 pub use dashboard::Dashboard;
 pub use error::StartError;
 pub use gateway::{Gateway, GatewayOptions};

@@ -5,9 +5,10 @@ use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_client::{Accepted, CallError, Rejection};
-use selex_margin::Reply;
 use serde::Serialize;
 use utoipa::ToSchema;
+
+use crate::Api;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -102,9 +103,9 @@ impl From<ErrorBody> for JsonResponse {
     }
 }
 
-impl From<Result<Accepted, CallError>> for JsonResponse {
-    fn from(result: Result<Accepted, CallError>) -> Self {
-        match result.map(|accepted| Reply::decode(&accepted.reply)) {
+impl JsonResponse {
+    pub fn from_result<A: Api>(payload: &[u8], result: Result<Accepted, CallError>) -> Self {
+        match result.map(|accepted| A::decode_reply(payload, &accepted.reply)) {
             Ok(Ok(reply)) => Self::new(StatusCode::OK, &reply),
             Ok(Err(error)) => ErrorCode::Internal
                 .with_message(format!(

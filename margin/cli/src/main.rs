@@ -1,13 +1,15 @@
 //! The `selex` command: the engine's commands for the margin service, and those particular to it.
 
+mod api;
 mod call;
 mod export;
 mod import;
+mod model;
 
 use std::process::ExitCode;
 
-use selex_cli::Application;
 use selex_cli::connection::CheckpointArguments;
+use selex_cli::{Application, GeneratorFactory};
 use selex_margin::Operation;
 use selex_service::ServiceFactory;
 
@@ -20,10 +22,12 @@ enum Command {
 }
 
 impl Application for Margin {
-    const NAME: &str = "selex";
-    const DESCRIPTION: &str = env!("CARGO_PKG_DESCRIPTION");
-    const VERSION: &str = env!("CARGO_PKG_VERSION");
     const SERVICE: ServiceFactory = selex_margin::create_service;
+    const GENERATOR: GeneratorFactory = model::create_generator;
+    const ROLES: &[(&str, u32)] = &selex_margin::ROLES;
+    const DEMO_WORKLOAD: &str = include_str!("demo.toml");
+    const SAMPLE_WORKLOAD: &str = include_str!("sample.toml");
+    const SAMPLE_CALL: &str = "get_margin 0";
 
     type CallArguments = call::OperationArguments;
     type Import = import::ImportArguments;

@@ -127,8 +127,8 @@ impl<'a> Measurement<'a> {
         max_late_count: u64,
     ) -> anyhow::Result<Option<u64>> {
         let MeasurementSetup { sender, connection, share, .. } = self.setup;
-        let state = self.cluster.state.clone();
-        let requests = schedule.iter().flat_map(|phase| Traffic::new(phase, &state));
+        let generator = self.cluster.generator.clone();
+        let requests = schedule.iter().flat_map(|phase| Traffic::new(phase, &*generator));
         let requests = requests.filter(|request| share.contains(request.client));
         let last_interval = schedule.last().expect("a schedule has a phase").interval;
         self.drain_start_us = last_interval.end_us;
@@ -203,6 +203,8 @@ impl<'a> Measurement<'a> {
         }
         self.last_progress_at = Instant::now();
         self.recording.requests.push(sample);
+        let attempt = completion.record.failure.and_then(|failure| failure.attempt);
+        self.recording.failed_ids.extend(attempt.map(|(id, _)| id));
         if let Some(acceptance) = &completion.record.acceptance {
             self.recording.last_sequence = self.recording.last_sequence.max(acceptance.sequence);
         }

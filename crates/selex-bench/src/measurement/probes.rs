@@ -35,7 +35,9 @@ impl Measurement<'_> {
     fn run_probe(&mut self, phase: &Phase, probe: Probe) -> anyhow::Result<PhaseReport> {
         self.wait_until_idle()?;
         let phases = probe.durations_s.iter();
-        let phases = phases.map(|&duration_s| (Phase { duration_s, ..phase.clone() }, probe.rate));
+        let phases = phases.map(|&duration_s| {
+            (Phase { duration_s, timeout_ms: None, ..phase.clone() }, probe.rate)
+        });
         let schedule = self.schedule_phases(phases, self.setup.clock.get_time_us() + PROBE_GAP_US);
         let mut interval = schedule.last().expect("a probe has a phase").interval;
         let max_late_count = match probe.stops_early {

@@ -1,7 +1,7 @@
 //! The report of a run: its JSON fields, its summary and its plots.
 //!
 //! Throughput counts the operations of the mix by the time of their acceptance. Waits cover those
-//! and price updates, by their scheduled send time.
+//! and shared updates, by their scheduled send time.
 
 mod counters;
 mod plots;
@@ -18,7 +18,7 @@ use selex_types::ExecutionMode;
 use serde::Serialize;
 
 use crate::capacity::Capacity;
-use crate::recording::{Interval, Recording, RequestKind, convert_to_s};
+use crate::recording::{Interval, Recording, RequestKind, RequestState, convert_to_s};
 use crate::workload::Workload;
 use counters::CounterTotals;
 pub(crate) use recovery::Recovery;
@@ -41,7 +41,11 @@ pub struct CheckReport {
     /// Accepted replies of the workload that were checked.
     pub checked_count: u64,
     pub violation_count: u64,
-    /// Further checked replies, which read a sample of the final portfolios in full.
+    /// Failed requests that took effect by their deadline. Their results were checked too.
+    pub late_count: u64,
+    /// Replies and objects that depend on a request whose outcome is unknown.
+    pub unverified_count: u64,
+    /// Further checked replies, which read a sample of the final objects in full.
     pub read_back_count: u64,
     /// Objects whose digest in a stable checkpoint was compared with the serial execution.
     pub final_object_count: u64,
@@ -62,6 +66,8 @@ pub struct Report {
     pub sent_count: u64,
     pub accepted_count: u64,
     pub unanswered_count: u64,
+    /// Requests with a timeout that were refused, expired or timed out.
+    pub failed_count: u64,
     pub check: CheckReport,
     /// Failures that are not wrong answers, such as a process that exited by itself.
     pub errors: Vec<String>,
@@ -96,8 +102,10 @@ impl Report {
     /// Computes every field except `check`.
     pub fn compute(run: &RunDescription, recording: &Recording) -> Self {
         let requests = &recording.requests;
-        let accepted = requests.iter().filter(|sample| sample.is_accepted);
+        let accepted = requests.iter().filter(|sample| sample.is_accepted());
         let accepted_count = accepted.clone().count() as u64;
+        let failed_count =
+            requests.iter().filter(|sample| sample.state == RequestState::Failed).count() as u64;
         let mix_count = accepted.filter(|sample| sample.kind == RequestKind::Mix).count() as u64;
         let counters = CounterTotals::compute(&recording.statuses, WHOLE_RUN, None);
         let execution_count = counters.get_total("execution_count");
@@ -119,7 +127,8 @@ impl Report {
             ) / 1e3,
             sent_count: requests.len() as u64,
             accepted_count,
-            unanswered_count: requests.len() as u64 - accepted_count,
+            unanswered_count: requests.len() as u64 - accepted_count - failed_count,
+            failed_count,
             check: CheckReport::default(),
             errors: recording.errors.clone(),
             executions_per_request: compute_ratio(execution_count, mix_count),

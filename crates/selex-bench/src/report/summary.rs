@@ -22,6 +22,10 @@ impl Display for PhaseReport {
         if self.refused_share > 0.0 {
             write!(formatter, ", {:.1}% refused", self.refused_share * 100.0)?;
         }
+        if self.failed_share > 0.0 {
+            let (percent, p99_ms) = (self.failed_share * 100.0, self.failure_p99_ms);
+            write!(formatter, ", {percent:.1}% failed with a p99 of {p99_ms:.0} ms")?;
+        }
         Ok(())
     }
 }
@@ -135,6 +139,13 @@ impl Report {
             writeln!(formatter, "violation  {violation}")?;
         }
         self.errors.iter().try_for_each(|error| writeln!(formatter, "error      {error}"))?;
+        if self.failed_count > 0 {
+            let (failed_count, late_count) = (self.failed_count, self.check.late_count);
+            writeln!(
+                formatter,
+                "deadlines  {failed_count} requests failed, of which {late_count} took effect"
+            )?;
+        }
         write!(
             formatter,
             "check      {} sent, {} unanswered; {} replies and {} final objects checked, \

@@ -11,9 +11,9 @@ fn create_request(scheduled_s: f64, wait_ms: u32) -> RequestSample {
         scheduled_us: convert_to_us(scheduled_s),
         send_delay_us: 0,
         wait_us: wait_ms * 1000,
-        is_accepted: true,
+        state: RequestState::Accepted,
         was_refused: false,
-        names_hot_portfolio: false,
+        names_hot_object: false,
     }
 }
 
@@ -52,7 +52,7 @@ fn compute_report(requests: Vec<RequestSample>, statuses: Vec<StatusSample>) -> 
 #[test]
 fn percentiles_use_the_nearest_rank() {
     let requests = (1..=1000).map(|wait_ms| RequestSample {
-        names_hot_portfolio: wait_ms > 100,
+        names_hot_object: wait_ms > 100,
         was_refused: wait_ms > 750,
         ..create_request(1.0, wait_ms)
     });
@@ -67,8 +67,8 @@ fn waits_count_by_send_time_and_throughput_by_acceptance_time() {
         vec![
             create_request(0.5, 10),
             create_request(19.5, 2000),
-            RequestSample { is_accepted: false, ..create_request(3.0, 9000) },
-            RequestSample { kind: RequestKind::PriceUpdate, ..create_request(4.0, 1) },
+            RequestSample { state: RequestState::Unanswered, ..create_request(3.0, 9000) },
+            RequestSample { kind: RequestKind::SharedUpdate, ..create_request(4.0, 1) },
             RequestSample { kind: RequestKind::Duplicate, ..create_request(4.0, 1) },
         ],
         vec![],
@@ -79,6 +79,16 @@ fn waits_count_by_send_time_and_throughput_by_acceptance_time() {
     assert_eq!((report.seconds[19].max_ms, report.seconds[19].accepted_count), (2000.0, 0));
     assert_eq!((report.seconds.len(), report.seconds[21].accepted_count), (22, 1));
     assert!(report.ensure_success().is_err());
+}
+
+#[test]
+fn failed_requests_have_their_own_percentile_and_are_not_unanswered() {
+    let failed = RequestSample { state: RequestState::Failed, ..create_request(1.0, 2000) };
+    let report = compute_report(vec![create_request(1.0, 10), failed], vec![]);
+    assert_eq!((report.accepted_count, report.failed_count, report.unanswered_count), (1, 1, 0));
+    let phase = &report.phases[0];
+    assert_eq!((phase.max_ms, phase.failure_p99_ms, phase.failed_share), (10.0, 2000.0, 0.5));
+    report.ensure_success().unwrap();
 }
 
 #[test]

@@ -7,8 +7,8 @@ use serde::Serialize;
 use super::counters::CounterTotals;
 use super::{Recovery, Waits, compute_ratio};
 use crate::recording::{
-    Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, convert_to_s,
-    convert_to_us,
+    Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, RequestState,
+    convert_to_s, convert_to_us,
 };
 use crate::workload::Fault;
 
@@ -28,6 +28,9 @@ pub struct PhaseReport {
     pub p999_ms: f64,
     pub max_ms: f64,
     pub refused_share: f64,
+    pub failed_share: f64,
+    /// From the scheduled send time until the caller knows of a refusal, expiry or timeout.
+    pub failure_p99_ms: f64,
     pub cold_p99_ms: f64,
 }
 
@@ -76,7 +79,8 @@ fn is_in_mix(sample: &&RequestSample) -> bool {
 }
 
 fn iter_acceptance_times_us(recording: &Recording) -> impl Iterator<Item = u64> {
-    let accepted = recording.requests.iter().filter(is_in_mix).filter(|sample| sample.is_accepted);
+    let accepted =
+        recording.requests.iter().filter(is_in_mix).filter(|sample| sample.is_accepted());
     accepted.map(RequestSample::get_end_us)
 }
 
@@ -85,10 +89,15 @@ impl PhaseReport {
         let scheduled = iter_scheduled(recording, phase);
         let offered = scheduled.clone().filter(is_in_mix);
         let offered_count = offered.clone().count() as u64;
+        let has_failed = |sample: &&RequestSample| sample.state == RequestState::Failed;
+        let failed_count = offered.clone().filter(has_failed).count() as u64;
+        let failures = Waits::from_durations(
+            scheduled.clone().filter(has_failed).map(|sample| sample.wait_us),
+        );
         let refused_count = offered.filter(|sample| sample.was_refused).count() as u64;
         let accepted = iter_acceptance_times_us(recording).filter(|&time| phase.contains(time));
         let waits = Waits::from_requests(scheduled.clone());
-        let cold = Waits::from_requests(scheduled.filter(|sample| !sample.names_hot_portfolio));
+        let cold = Waits::from_requests(scheduled.filter(|sample| !sample.names_hot_object));
         let duration_s = phase.get_duration_s().max(1e-6);
         Self {
             start_s: convert_to_s(phase.start_us),
@@ -100,6 +109,8 @@ impl PhaseReport {
             p999_ms: waits.get_quantile_ms(0.999),
             max_ms: waits.get_max_ms(),
             refused_share: compute_ratio(refused_count, offered_count),
+            failed_share: compute_ratio(failed_count, offered_count),
+            failure_p99_ms: failures.get_quantile_ms(0.99),
             cold_p99_ms: cold.get_quantile_ms(0.99),
         }
     }

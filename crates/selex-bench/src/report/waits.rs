@@ -1,6 +1,6 @@
 //! Exact percentiles of waits.
 
-use crate::recording::{RequestKind, RequestSample};
+use crate::recording::{RequestKind, RequestSample, RequestState};
 
 /// Sorted durations in microseconds.
 pub struct Waits(Vec<u32>);
@@ -12,9 +12,11 @@ impl Waits {
         Self(durations_us)
     }
 
-    /// Leaves out duplicates, which are answered without ordering and would lower the percentiles.
+    /// Leaves out failed requests, and duplicates, which are answered without ordering and would lower the percentiles.
     pub fn from_requests<'a>(requests: impl IntoIterator<Item = &'a RequestSample>) -> Self {
-        let requests = requests.into_iter().filter(|sample| sample.kind != RequestKind::Duplicate);
+        let requests = requests.into_iter().filter(|sample| {
+            sample.kind != RequestKind::Duplicate && sample.state != RequestState::Failed
+        });
         Self::from_durations(requests.map(|sample| sample.wait_us))
     }
 

@@ -1,10 +1,12 @@
 //! Checks the history of a finished run.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use selex_checker::{CheckOptions, check_histories};
+use selex_checker::{CheckOptions, Model};
 
 use super::BenchOptions;
+use crate::GeneratorFactory;
 use crate::report::{CheckReport, Report};
 
 /// A report whose history has not been checked yet.
@@ -24,11 +26,18 @@ impl UncheckedReport {
     ) -> anyhow::Result<Report> {
         let require_final_state = self.read_back_count.is_some();
         let check_options = CheckOptions { require_final_state, ..options.check };
-        let result = check_histories(&self.histories, &check_options, report_progress)?;
+        let result = check_histories(
+            &self.histories,
+            options.create_generator,
+            &check_options,
+            report_progress,
+        )?;
         let read_back_count = self.read_back_count.unwrap_or(0);
         self.report.check = CheckReport {
             checked_count: (result.checked_count + result.duplicate_count)
-                .saturating_sub(read_back_count),
+                .saturating_sub(read_back_count + result.late_count),
+            late_count: result.late_count,
+            unverified_count: result.unverified_count,
             violation_count: result.violation_count,
             read_back_count,
             final_object_count: result.checked_object_count,
@@ -38,4 +47,18 @@ impl UncheckedReport {
         self.report.save(&options.report_path)?;
         Ok(self.report)
     }
+}
+
+/// Checks `histories` that runs with the generator of `create_generator` wrote.
+pub fn check_histories(
+    histories: &[PathBuf],
+    create_generator: GeneratorFactory,
+    options: &CheckOptions,
+    report_progress: impl Fn(u64, u64),
+) -> anyhow::Result<selex_checker::Report> {
+    let create_model = |state: &str| -> Result<Arc<dyn Model>, String> {
+        let state = serde_json::from_str(state).map_err(|error| error.to_string())?;
+        Ok(create_generator(&state).map_err(|error| format!("{error:#}"))?)
+    };
+    Ok(selex_checker::check_histories(histories, create_model, options, report_progress)?)
 }

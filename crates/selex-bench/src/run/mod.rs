@@ -11,8 +11,7 @@ use anyhow::{Context, ensure};
 use selex_checker::{CheckOptions, Header, HistoryWriter};
 use selex_types::{Digest, ExecutionMode, Sequence, Timestamp};
 
-pub use self::check::UncheckedReport;
-use crate::Workload;
+pub use self::check::{UncheckedReport, check_histories};
 use crate::clock::RunClock;
 use crate::cluster::{Cluster, ClusterSource};
 use crate::connection::Connection;
@@ -26,6 +25,7 @@ use crate::report::{Report, RunDescription, get_sibling_path};
 use crate::sender::RequestSender;
 use crate::share::Share;
 use crate::state::{record_final_state, record_initial_state};
+use crate::{GeneratorFactory, Workload};
 
 /// Time to load the clients' keys and to read the replicas' counters before the traffic starts.
 const START_DELAY: Duration = Duration::from_millis(500);
@@ -34,6 +34,7 @@ const HISTORY_EXTENSION: &str = "history";
 #[derive(Clone, Debug)]
 pub struct BenchOptions {
     pub workload: Workload,
+    pub create_generator: GeneratorFactory,
     pub cluster: ClusterSource,
     /// The history and the plots are written beside it.
     pub report_path: PathBuf,
@@ -83,10 +84,15 @@ impl<'a> Bench<'a> {
         std::fs::create_dir_all(parent)
             .with_context(|| format!("cannot create {}", parent.display()))?;
         if let ClusterSource::Temporary(_) = options.cluster {
-            let count = workload.state.portfolio_count;
-            report_progress(Progress::Stage(format!("generating {count} portfolios")));
+            let state = (options.create_generator)(&workload.describe_state())?.describe_state();
+            report_progress(Progress::Stage(format!("generating {state}")));
         }
-        let mut cluster = Cluster::open(&options.cluster, workload, options.pins_cores)?;
+        let mut cluster = Cluster::open(
+            &options.cluster,
+            workload,
+            options.create_generator,
+            options.pins_cores,
+        )?;
         let replica_count = cluster.quorums().replica_count;
         let faults = if injects_faults { workload.list_faults(replica_count)? } else { Vec::new() };
         let mut injector =
@@ -158,7 +164,10 @@ impl<'a> Bench<'a> {
         let path = self.get_history_path();
         let is_new = !self.options.earlier_histories.contains(&path);
         ensure!(is_new, "{} is an earlier history; choose another report path", path.display());
-        let header = Header::new(self.cluster.settings, *self.cluster.state.description());
+        let header = Header::new(
+            self.cluster.config.parameters.service.clone(),
+            serde_json::to_string(&self.cluster.state)?,
+        );
         Ok(HistoryWriter::create(&path, &Header { start_sequence: self.start_sequence, ..header })?)
     }
 
@@ -196,7 +205,7 @@ impl<'a> Bench<'a> {
             injector: &mut self.injector,
             clock,
             share,
-            // Trade identifiers must not repeat in a second run on the same cluster.
+            // Identifiers in payloads must not repeat in a second run on the same cluster.
             seed: Digest::of_value("traffic", &(self.options.workload.seed, self.start_sequence)),
             stall_timeout: self.options.stall_timeout,
             max_waiting_count: self.options.max_waiting_count,

@@ -1,4 +1,4 @@
-//! Which portfolios a request names: Zipf-distributed ranks, and an extra share of hot ones.
+//! Which objects a request names: Zipf-distributed ranks, and an extra share of hot ones.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -11,7 +11,7 @@ const MAX_REDRAW_COUNT: usize = 32;
 
 pub struct Popularity<'a> {
     phase: &'a Phase,
-    portfolio_count: u64,
+    object_count: u64,
     zipf: Zipf<f64>,
     period_index: u64,
     popular: Permutation,
@@ -19,59 +19,57 @@ pub struct Popularity<'a> {
 }
 
 impl<'a> Popularity<'a> {
-    pub fn new(phase: &'a Phase, portfolio_count: u64, period_index: u64) -> Self {
+    pub fn new(phase: &'a Phase, object_count: u64, period_index: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(phase.popularity_seed);
         random.set_stream(period_index);
         Self {
             phase,
-            portfolio_count,
-            zipf: Zipf::new(portfolio_count as f64, phase.zipf_exponent)
+            object_count,
+            zipf: Zipf::new(object_count as f64, phase.zipf_exponent)
                 .expect("the workload was validated"),
             period_index,
-            popular: Permutation::draw_random(portfolio_count, &mut random),
-            hot: Permutation::draw_random(portfolio_count, &mut random),
+            popular: Permutation::draw_random(object_count, &mut random),
+            hot: Permutation::draw_random(object_count, &mut random),
         }
     }
 
-    /// Picks other popular and hot portfolios if `run_time_s` lies in a new period.
+    /// Picks other popular and hot objects if `run_time_s` lies in a new period.
     pub fn advance_to(&mut self, run_time_s: f64) {
         if self.phase.popularity_period_s > 0.0 {
             let period_index = (run_time_s / self.phase.popularity_period_s) as u64;
             if period_index != self.period_index {
-                *self = Self::new(self.phase, self.portfolio_count, period_index);
+                *self = Self::new(self.phase, self.object_count, period_index);
             }
         }
     }
 
-    /// Draws `count` distinct portfolios, or all if there are fewer.
-    pub fn draw_portfolios(&self, count: usize, random: &mut impl Rng) -> Vec<u64> {
-        let mut portfolios = Vec::with_capacity(count);
-        if random.random_bool(self.phase.hot_share) {
-            portfolios.push(
-                self.hot.get_portfolio(random.random_range(0..self.phase.hot_portfolio_count)),
-            );
+    /// Draws `count` distinct objects, or all if there are fewer.
+    pub fn draw_objects(&self, count: usize, random: &mut impl Rng) -> Vec<u64> {
+        let mut objects = Vec::with_capacity(count);
+        if count > 0 && random.random_bool(self.phase.hot_share) {
+            objects.push(self.hot.get_object(random.random_range(0..self.phase.hot_object_count)));
         }
-        while portfolios.len() < count.min(self.portfolio_count as usize) {
+        while objects.len() < count.min(self.object_count as usize) {
             let mut rank = 0;
             for _ in 0..MAX_REDRAW_COUNT {
                 rank = random.sample(self.zipf) as u64 - 1;
-                if !portfolios.contains(&self.popular.get_portfolio(rank)) {
+                if !objects.contains(&self.popular.get_object(rank)) {
                     break;
                 }
             }
-            let candidates = (rank..).map(|rank| self.popular.get_portfolio(rank));
-            portfolios.extend({ candidates }.find(|portfolio| !portfolios.contains(portfolio)));
+            let candidates = (rank..).map(|rank| self.popular.get_object(rank));
+            objects.extend({ candidates }.find(|object| !objects.contains(object)));
         }
-        portfolios
+        objects
     }
 
-    /// Returns whether `portfolio` is hot, whichever way it was drawn.
-    pub fn is_hot(&self, portfolio: u64) -> bool {
-        self.hot.get_rank(portfolio) < self.phase.hot_portfolio_count
+    /// Returns whether `object` is hot, whichever way it was drawn.
+    pub fn is_hot(&self, object: u64) -> bool {
+        self.hot.get_rank(object) < self.phase.hot_object_count
     }
 }
 
-/// An affine permutation of `0..modulus`, which needs no table for millions of portfolios.
+/// An affine permutation of `0..modulus`, which needs no table for millions of objects.
 struct Permutation {
     modulus: u64,
     factor: u64,
@@ -97,11 +95,11 @@ impl Permutation {
         }
     }
 
-    fn get_portfolio(&self, rank: u64) -> u64 {
+    fn get_object(&self, rank: u64) -> u64 {
         (rank % self.modulus * self.factor + self.offset) % self.modulus
     }
 
-    fn get_rank(&self, portfolio: u64) -> u64 {
-        (portfolio + self.modulus - self.offset) % self.modulus * self.inverse_factor % self.modulus
+    fn get_rank(&self, object: u64) -> u64 {
+        (object + self.modulus - self.offset) % self.modulus * self.inverse_factor % self.modulus
     }
 }

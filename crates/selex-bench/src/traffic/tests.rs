@@ -1,8 +1,7 @@
-use std::collections::BTreeMap;
-
-use selex_margin::Operation;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
+use crate::generator::tests::create_generator;
 use crate::workload::tests::build_workload;
 
 const RATE: f64 = 10_000.0;
@@ -16,11 +15,11 @@ fn generate_requests(overrides: &[&str]) -> Vec<ScheduledRequest> {
         rate: RATE,
         seed: Digest::of_value("test", &workload.seed),
     };
-    Traffic::new(&schedule, &StateGenerator::new(workload.describe_state()).unwrap()).collect()
+    Traffic::new(&schedule, &*create_generator(&workload.describe_state()).unwrap()).collect()
 }
 
-fn decode_operation(request: &ScheduledRequest) -> Operation {
-    Operation::decode(&request.payload).unwrap()
+fn decode_operation(request: &ScheduledRequest) -> (String, Vec<u64>) {
+    selex_types::decode(&request.payload).unwrap()
 }
 
 fn get_share(requests: &[ScheduledRequest], condition: impl Fn(&ScheduledRequest) -> bool) -> f64 {
@@ -30,7 +29,7 @@ fn get_share(requests: &[ScheduledRequest], condition: impl Fn(&ScheduledRequest
 /// Returns each portfolio with its share of the requests, the most popular first.
 fn rank_portfolios(requests: &[ScheduledRequest]) -> Vec<(u64, f64)> {
     let mut shares = BTreeMap::new();
-    for portfolio in requests.iter().flat_map(|r| decode_operation(r).list_portfolios()) {
+    for portfolio in requests.iter().flat_map(|r| decode_operation(r).1) {
         *shares.entry(portfolio).or_default() += 1.0 / requests.len() as f64;
     }
     let mut shares: Vec<(u64, f64)> = shares.into_iter().collect();
@@ -57,7 +56,7 @@ fn arrivals_are_poisson_and_price_updates_are_periodic() {
     let gaps = requests.windows(2).map(|pair| pair[1].scheduled_us - pair[0].scheduled_us);
     let long_gap_count = gaps.filter(|&gap_us| gap_us as f64 > 2e6 / RATE).count();
     assert_close(long_gap_count as f64 / requests.len() as f64, f64::exp(-2.0));
-    let updates = requests.iter().filter(|request| request.kind == RequestKind::PriceUpdate);
+    let updates = requests.iter().filter(|request| request.kind == RequestKind::SharedUpdate);
     assert_eq!(updates.count() as u64, 2 * DURATION_S);
 }
 
@@ -72,13 +71,13 @@ fn bursts_multiply_the_rate() {
 #[test]
 fn operations_follow_the_mix() {
     let requests = generate_requests(&["phase.duplicate_share=0.1"]);
-    let get_operation_share = |condition: fn(Operation) -> bool| {
+    let get_operation_share = |condition: fn((String, Vec<u64>)) -> bool| {
         get_share(&requests, |request| condition(decode_operation(request)))
     };
-    assert_close(get_operation_share(|o| matches!(o, Operation::CheckOrder { .. })), 0.45);
-    assert_close(get_operation_share(|o| matches!(o, Operation::BookTrade { .. })), 0.30);
-    assert_close(get_operation_share(|o| o.list_portfolios().len() > 1), 0.15);
-    assert_close(get_operation_share(|o| o.list_portfolios().len() == 4), 0.01);
+    assert_close(get_operation_share(|(name, _)| name == "check_order"), 0.45);
+    assert_close(get_operation_share(|(name, _)| name == "book_trade"), 0.30);
+    assert_close(get_operation_share(|(_, objects)| objects.len() > 1), 0.15);
+    assert_close(get_operation_share(|(_, objects)| objects.len() == 4), 0.01);
     assert_close(get_share(&requests, |request| request.duplicate_delay_us.is_some()), 0.1);
 }
 
@@ -101,7 +100,7 @@ fn hot_portfolios_get_their_share_and_change_each_period() {
         "phase.hot_share=0.6",
         "phase.popularity_period_s=5",
     ]);
-    assert_close(get_share(&requests, |request| request.names_hot_portfolio), 0.6);
+    assert_close(get_share(&requests, |request| request.names_hot_object), 0.6);
     let periods = requests.split_at(requests.partition_point(|r| r.scheduled_us < 5_000_000));
     let (first, second) = (rank_portfolios(periods.0), rank_portfolios(periods.1));
     assert_close(first[1].1, 0.3);
@@ -109,10 +108,12 @@ fn hot_portfolios_get_their_share_and_change_each_period() {
 }
 
 #[test]
-fn operations_are_valid_under_extreme_skew() {
+fn objects_are_distinct_under_extreme_skew() {
     let overrides =
         ["state.portfolio_count=3", "phase.zipf_exponent=10", "phase.group_size_max=16"];
     for request in generate_requests(&overrides) {
-        decode_operation(&request).validate(20_000).unwrap();
+        let objects = decode_operation(&request).1;
+        assert_eq!(BTreeSet::from_iter(&objects).len(), objects.len());
+        assert!(objects.iter().all(|&object| object < 3));
     }
 }

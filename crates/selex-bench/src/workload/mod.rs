@@ -9,11 +9,12 @@ mod validation;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use selex_margin::StateDescription;
 use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, InjectedFault, RandomFaults};
 pub use overrides::Override;
+
+use crate::{GeneratorFactory, StateParameters};
 
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
@@ -23,8 +24,8 @@ pub enum WorkloadError {
     File { path: PathBuf, source: Box<WorkloadError> },
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
-    #[error("invalid [state]: {0}")]
-    State(selex_margin::MarginError),
+    #[error("invalid [state]: {0:#}")]
+    State(anyhow::Error),
     #[error("{key} is {value}; expected {expected}")]
     Value { key: String, value: String, expected: String },
     #[error("cannot set {key}: {reason}")]
@@ -36,7 +37,9 @@ pub enum WorkloadError {
 pub struct Workload {
     pub name: String,
     pub seed: u64,
-    pub state: State,
+    /// The parameters of the generated initial state, which the service defines.
+    pub state: serde_json::Map<String, serde_json::Value>,
+    #[serde(default)]
     pub cost: Cost,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
@@ -45,21 +48,8 @@ pub struct Workload {
     pub random_faults: Option<RandomFaults>,
 }
 
-/// The size of the generated initial state.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct State {
-    pub firm_count: u32,
-    pub portfolio_count: u64,
-    pub instrument_count: u32,
-    /// The arithmetic mean of the log-normal distribution of sizes.
-    pub portfolio_bytes_mean: u64,
-    /// The shape of that distribution. 0 gives equal sizes.
-    pub portfolio_bytes_sigma: f64,
-}
-
 /// The bounds of the uniformly distributed CPU cost of one request.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cost {
     pub min_ms: f64,
@@ -77,12 +67,12 @@ pub struct Phase {
     pub rate: Option<f64>,
     pub zipf_exponent: f64,
     pub popularity_seed: u64,
-    /// How often other popular and hot portfolios are picked. 0 means never.
+    /// How often other popular and hot objects are picked. 0 means never.
     #[serde(default)]
     pub popularity_period_s: f64,
-    #[serde(default)]
-    pub hot_portfolio_count: u64,
-    /// The share of requests whose first portfolio is drawn uniformly from the hot ones.
+    #[serde(default, alias = "hot_portfolio_count")]
+    pub hot_object_count: u64,
+    /// The share of requests whose first object is drawn uniformly from the hot ones.
     #[serde(default)]
     pub hot_share: f64,
     /// Multiplies the rate for the first `burst_ms` of every `burst_period_ms`.
@@ -95,21 +85,16 @@ pub struct Phase {
     /// The share of requests that are sent again after they were accepted.
     #[serde(default)]
     pub duplicate_share: f64,
+    /// The caller gives up this long after the scheduled send time, which is the request's deadline.
+    pub timeout_ms: Option<f64>,
+    /// The most objects of an operation that names a variable number of them.
+    #[serde(default)]
     pub group_size_max: usize,
-    pub price_updates_per_s: f64,
+    /// Evenly spaced updates of shared data, in addition to the rate.
+    #[serde(default, alias = "price_updates_per_s")]
+    pub shared_updates_per_s: f64,
     /// The relative frequency of each operation.
-    pub mix: BTreeMap<MixOperation, f64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum MixOperation {
-    CheckOrder,
-    GetMargin,
-    BookTrade,
-    AdjustCollateral,
-    TransferPosition,
-    GetGroupMargin,
+    pub mix: BTreeMap<String, f64>,
 }
 
 fn get_default_burst_factor() -> f64 {
@@ -121,18 +106,23 @@ fn get_default_burst_period_ms() -> f64 {
 }
 
 impl Workload {
-    pub fn load(path: &Path) -> Result<Self, WorkloadError> {
-        Self::load_with_overrides(path, &[])
-    }
-
-    pub fn load_with_overrides(path: &Path, overrides: &[Override]) -> Result<Self, WorkloadError> {
+    /// Reads and validates a workload of the service of `create_generator`.
+    pub fn load(
+        path: &Path,
+        overrides: &[Override],
+        create_generator: GeneratorFactory,
+    ) -> Result<Self, WorkloadError> {
         let text = std::fs::read_to_string(path)
             .map_err(|source| WorkloadError::Read { path: path.into(), source })?;
-        Self::parse(&text, overrides)
+        Self::parse(&text, overrides, create_generator)
             .map_err(|error| WorkloadError::File { path: path.into(), source: error.into() })
     }
 
-    pub fn parse(text: &str, overrides: &[Override]) -> Result<Self, WorkloadError> {
+    pub fn parse(
+        text: &str,
+        overrides: &[Override],
+        create_generator: GeneratorFactory,
+    ) -> Result<Self, WorkloadError> {
         // The text is decoded first so that its errors have line numbers.
         let mut workload: Self = toml::from_str(text)?;
         if !overrides.is_empty() {
@@ -142,20 +132,14 @@ impl Workload {
             }
             workload = document.try_into()?;
         }
-        validation::validate_workload(&workload)?;
+        let generator =
+            create_generator(&workload.describe_state()).map_err(WorkloadError::State)?;
+        validation::validate_workload(&workload, &*generator)?;
         Ok(workload)
     }
 
-    pub fn describe_state(&self) -> StateDescription {
-        let state = self.state;
-        StateDescription {
-            seed: self.seed,
-            firm_count: state.firm_count,
-            portfolio_count: state.portfolio_count,
-            instrument_count: state.instrument_count,
-            portfolio_bytes_mean: state.portfolio_bytes_mean,
-            portfolio_bytes_sigma: state.portfolio_bytes_sigma,
-        }
+    pub fn describe_state(&self) -> StateParameters {
+        StateParameters { seed: self.seed, table: self.state.clone() }
     }
 
     pub fn get_duration_s(&self) -> f64 {
@@ -170,10 +154,10 @@ impl Cost {
 }
 
 impl Phase {
-    /// Returns the mean requests per second at a base `rate`, with bursts and price updates.
+    /// Returns the mean requests per second at a base `rate`, with bursts and shared updates.
     pub fn get_mean_total_rate(&self, rate: f64) -> f64 {
         let burst_share = self.burst_ms / self.burst_period_ms;
-        rate * (1.0 + (self.burst_factor - 1.0) * burst_share) + self.price_updates_per_s
+        rate * (1.0 + (self.burst_factor - 1.0) * burst_share) + self.shared_updates_per_s
     }
 
     /// Returns the requests per second outside bursts.

@@ -9,6 +9,13 @@ use toml::Value;
 
 use super::WorkloadError;
 
+/// Either key of a pair replaces the other.
+const EXCLUSIVE_KEYS: [[&str; 2]; 3] = [
+    ["load", "rate"],
+    ["hot_object_count", "hot_portfolio_count"],
+    ["shared_updates_per_s", "price_updates_per_s"],
+];
+
 #[derive(Clone, Debug)]
 pub struct Override {
     key: String,
@@ -49,9 +56,8 @@ fn set_value(node: &mut Value, path: &[&str], value: &Value) -> Result<(), Strin
             Err(_) => elements.iter_mut().try_for_each(|element| set_value(element, path, value)),
         },
         Value::Table(table) => {
-            // These two keys exclude each other, so either one replaces the other.
-            if matches!(key, "load" | "rate") {
-                table.retain(|name, _| !matches!(name, "load" | "rate"));
+            if let Some(pair) = EXCLUSIVE_KEYS.iter().find(|pair| pair.contains(&key)) {
+                table.retain(|name, _| !pair.contains(&name));
             }
             set_value(table.entry(key).or_insert(Value::Table(toml::Table::new())), rest, value)
         }

@@ -1,26 +1,19 @@
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::generator::tests::create_generator;
 
 const PEAK: &str = include_str!("../../../../workloads/peak.toml");
 const THREE_DOWN: &str = include_str!("../../../../workloads/three_down.toml");
 
 fn parse_with(text: &str, overrides: &[&str]) -> Result<Workload, WorkloadError> {
     let overrides: Vec<Override> = overrides.iter().map(|text| text.parse().unwrap()).collect();
-    Workload::parse(text, &overrides)
+    Workload::parse(text, &overrides, create_generator)
 }
 
 /// Returns `workloads/peak.toml` with `overrides` applied.
 pub(crate) fn build_workload(overrides: &[&str]) -> Workload {
     parse_with(PEAK, overrides).unwrap()
-}
-
-#[test]
-fn public_workloads_are_valid() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    for entry in std::fs::read_dir(directory).unwrap() {
-        Workload::load(&entry.unwrap().path()).unwrap().list_faults(10).unwrap();
-    }
 }
 
 #[test]
@@ -34,15 +27,16 @@ fn invalid_value_is_reported_with_its_key() {
     for (entry, expected) in [
         ("phase.load=-1", "phase.0.load is -1.0"),
         ("phase.zipf_exponent=nan", "phase.0.zipf_exponent is NaN"),
-        ("phase.hot_share=0.5", "phase.0.hot_portfolio_count is 0"),
+        ("phase.hot_share=0.5", "(hot_portfolio_count) is 0"),
         ("phase.burst_ms=1001", "phase.0.burst_ms is 1001.0"),
         ("phase.group_size_max=17", "phase.0.group_size_max is 17"),
         ("phase.mix={}", "at least one value above 0"),
-        ("phase.mix.sell=1", "unknown variant `sell`"),
+        ("phase.mix.sell=1", r#"phase.0.mix is "sell""#),
         ("phase=[]", "at least one phase"),
         ("cost.max_ms=1", "cost.max_ms is 1.0"),
-        ("state.firm_count=0", "firm_count is 0"),
-        ("state.portfolio_count=1", "state.portfolio_count is 1"),
+        ("phase.timeout_ms=0", "phase.0.timeout_ms is 0.0"),
+        ("state.portfolio_count=-1", "invalid [state]: portfolio_count"),
+        ("state.portfolio_count=1", "has only 1 objects"),
         ("fault.0.at_s=71", "fault.0.at_s is 71.0"),
         ("fault.0.replicas=[1, 1]", "distinct replicas"),
         ("fault.0.kind=melt", "unknown variant `melt`"),

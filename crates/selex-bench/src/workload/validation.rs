@@ -3,12 +3,14 @@
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
-use selex_margin::limits::MAX_GROUP_SIZE;
 use selex_types::limits::MAX_REQUEST_COST_US;
 
-use super::{Fault, MixOperation, Phase, Workload, WorkloadError};
+use super::{Fault, Phase, Workload, WorkloadError};
+use crate::Generator;
 
 const MAX_DURATION_S: f64 = 86_400.0;
+/// The samples of a run have 32 bits for a wait in microseconds.
+const MAX_TIMEOUT_MS: f64 = 3_600_000.0;
 
 /// A table of the workload file, by its dotted path.
 pub(super) struct Section(pub String);
@@ -42,8 +44,10 @@ impl Section {
     }
 }
 
-pub(super) fn validate_workload(workload: &Workload) -> Result<(), WorkloadError> {
-    workload.describe_state().validate().map_err(WorkloadError::State)?;
+pub(super) fn validate_workload(
+    workload: &Workload,
+    generator: &dyn Generator,
+) -> Result<(), WorkloadError> {
     let root = Section(String::new());
     let (cost, max_cost_ms) = (workload.cost, f64::from(MAX_REQUEST_COST_US) / 1000.0);
     root.require_range("cost.min_ms", cost.min_ms, 0.0..=max_cost_ms)?;
@@ -52,7 +56,8 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<(), WorkloadError
     for (index, phase) in workload.phases.iter().enumerate() {
         let section = Section(format!("phase.{index}"));
         validate_arrivals(&section, phase, cost.get_mean_ms())?;
-        validate_requests(&section, phase, workload.state.portfolio_count)?;
+        validate_requests(&section, phase, generator)?;
+        validate_mix(&section, phase, generator)?;
     }
     let duration_s = workload.get_duration_s();
     for (index, fault) in workload.faults.iter().enumerate() {
@@ -83,36 +88,52 @@ fn validate_arrivals(section: &Section, phase: &Phase, cost_ms: f64) -> Result<(
     section.require_range("burst_factor", phase.burst_factor, 0.0..=1000.0)?;
     section.require_range("burst_period_ms", phase.burst_period_ms, 1.0..=MAX_DURATION_S * 1e3)?;
     section.require_range("burst_ms", phase.burst_ms, 0.0..=phase.burst_period_ms)?;
-    section.require_range("price_updates_per_s", phase.price_updates_per_s, 0.0..=10_000.0)
+    section.require_range("timeout_ms", phase.timeout_ms.unwrap_or(1.0), 1.0..=MAX_TIMEOUT_MS)
 }
 
 fn validate_requests(
     section: &Section,
     phase: &Phase,
-    portfolio_count: u64,
+    generator: &dyn Generator,
 ) -> Result<(), WorkloadError> {
     section.require_range("zipf_exponent", phase.zipf_exponent, 0.0..=10.0)?;
     let period_s = phase.popularity_period_s;
     section.require_range("popularity_period_s", period_s, 0.0..=MAX_DURATION_S)?;
     section.require_range("hot_share", phase.hot_share, 0.0..=1.0)?;
-    let hot_counts = u64::from(phase.hot_share > 0.0)..=portfolio_count;
-    section.require_range("hot_portfolio_count", phase.hot_portfolio_count, hot_counts)?;
+    let hot_counts = u64::from(phase.hot_share > 0.0)..=generator.get_object_count();
+    section.require_range(
+        "hot_object_count (hot_portfolio_count)",
+        phase.hot_object_count,
+        hot_counts,
+    )?;
     section.require_range("duplicate_share", phase.duplicate_share, 0.0..=1.0)?;
-    let has_operation = |operation| phase.mix.get(&operation).is_some_and(|&weight| weight > 0.0);
-    let has_groups = has_operation(MixOperation::GetGroupMargin);
-    let group_sizes = if has_groups { 2 } else { 0 }..=MAX_GROUP_SIZE;
-    section.require_range("group_size_max", phase.group_size_max, group_sizes)?;
-    phase.mix.values().try_for_each(|&weight| section.require_range("mix", weight, 0.0..=1e6))?;
+    let max_rate = if generator.generate_shared_update(0).is_some() { 10_000.0 } else { 0.0 };
+    let key = "shared_updates_per_s (price_updates_per_s)";
+    section.require_range(key, phase.shared_updates_per_s, 0.0..=max_rate)
+}
+
+fn validate_mix(
+    section: &Section,
+    phase: &Phase,
+    generator: &dyn Generator,
+) -> Result<(), WorkloadError> {
+    let (operations, object_count) = (generator.list_operations(), generator.get_object_count());
+    for (name, &weight) in &phase.mix {
+        let Some((_, counts)) = operations.iter().find(|(known, _)| known == name) else {
+            let names = Vec::from_iter(operations.iter().map(|(name, _)| name));
+            return section.check_value(false, "mix", name, format!("one of {names:?}"));
+        };
+        let key = format!("mix.{name}");
+        section.require_range(&key, weight, 0.0..=1e6)?;
+        if weight > 0.0 && counts.start() < counts.end() {
+            section.require_range("group_size_max", phase.group_size_max, counts.clone())?;
+        }
+        let expected = format!("0, since [state] has only {object_count} objects");
+        let is_valid = weight == 0.0 || object_count >= *counts.start().max(&1) as u64;
+        section.check_value(is_valid, &key, weight, expected)?;
+    }
     let total_weight: f64 = phase.mix.values().sum();
-    section.check_value(total_weight > 0.0, "mix", &phase.mix, "at least one value above 0")?;
-    let min_count = 1 + u64::from(has_groups || has_operation(MixOperation::TransferPosition));
-    let expected = format!("at least {min_count} for the mix of {}", section.0);
-    Section("state".into()).check_value(
-        portfolio_count >= min_count,
-        "portfolio_count",
-        portfolio_count,
-        expected,
-    )
+    section.check_value(total_weight > 0.0, "mix", &phase.mix, "at least one value above 0")
 }
 
 fn validate_fault(section: &Section, fault: &Fault, duration_s: f64) -> Result<(), WorkloadError> {

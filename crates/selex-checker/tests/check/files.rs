@@ -6,12 +6,13 @@ use selex_checker::*;
 use selex_types::{ReplicaId, Timestamp};
 
 use crate::server::*;
+use crate::service::*;
 
 #[test]
 fn clock_skew_is_allowed_only_between_machines() {
     let mut server = Server::new();
-    server.read_margin(3).sent_at.0 += 1_000;
-    server.deposit(3);
+    server.read_object(3).sent_at.0 += 1_000;
+    server.write_object(3);
     let mut records = server.list_records();
     let read = records.remove(1);
     let count_violations = |machine: &str, skew_us| {
@@ -44,8 +45,8 @@ fn measured_clock_offset_replaces_the_assumed_skew() {
     for (read_offset_us, write_offset_us) in [(40_000, 0), (0, 40_000)] {
         let check_inversion = |inversion_us: u64, false_offset_us| {
             let mut server = Server::new();
-            server.read_margin(3).sent_at.0 += 15 + inversion_us + read_offset_us;
-            get_acceptance(server.deposit(3)).accepted_at.0 += write_offset_us;
+            server.read_object(3).sent_at.0 += 15 + inversion_us + read_offset_us;
+            get_acceptance(server.write_object(3)).accepted_at.0 += write_offset_us;
             let mut records = server.list_records();
             let mut other_records = vec![records.remove(1)];
             records.extend(create_clock_samples(write_offset_us, 50_000));
@@ -86,14 +87,14 @@ fn later_run_needs_the_earlier_history_or_the_changed_objects() {
 
 #[test]
 fn every_truncation_and_changed_byte_is_an_error() {
-    let mut server = Server::with_state(1, 100);
-    server.deposit(0);
+    let mut server = Server::with_state(1);
+    server.write_object(0);
     let directory = tempfile::tempdir().unwrap();
     let path = write_history(&directory.path().join("a"), &server.header, &server.list_records());
     let original = std::fs::read(&path).unwrap();
     let check_bytes = |bytes: &[u8]| {
         std::fs::write(&path, bytes).unwrap();
-        check_histories(&[&path], &CheckOptions::default(), |_, _| {})
+        check_histories(&[&path], create_model, &CheckOptions::default(), |_, _| {})
     };
     for index in 0..original.len() {
         assert!(matches!(check_bytes(&original[..index]), Err(HistoryError::Incomplete(_))));
@@ -106,10 +107,10 @@ fn every_truncation_and_changed_byte_is_an_error() {
 #[test]
 fn histories_of_different_clusters_are_not_merged() {
     let directory = tempfile::tempdir().unwrap();
-    let paths = [1, 2].map(|portfolio_count| {
-        let header = Server::with_state(portfolio_count, 100).header;
-        write_history(&directory.path().join(portfolio_count.to_string()), &header, &[])
+    let paths = [1, 2].map(|object_count| {
+        let header = Server::with_state(object_count).header;
+        write_history(&directory.path().join(object_count.to_string()), &header, &[])
     });
-    let result = check_histories(&paths, &CheckOptions::default(), |_, _| {});
+    let result = check_histories(&paths, create_model, &CheckOptions::default(), |_, _| {});
     assert!(matches!(result, Err(HistoryError::DifferentClusters { .. })));
 }

@@ -1,5 +1,7 @@
 //! Records histories of a single correct or faulty server, and checks them.
 
+mod deadlines;
 mod files;
 mod server;
+mod service;
 mod violations;

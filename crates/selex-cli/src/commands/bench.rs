@@ -13,6 +13,7 @@ use selex_config::ClusterDirectory;
 use selex_types::{ExecutionMode, Timestamp};
 
 use super::check::{CheckArguments, with_progress_bar};
+use crate::Application;
 
 const PROGRESS_INTERVAL_S: u64 = 5;
 
@@ -95,8 +96,8 @@ struct ExistingArguments {
     merge: Vec<PathBuf>,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let options = arguments.create_options()?;
+pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
+    let options = arguments.create_options::<A>()?;
     let print_progress = |progress: Progress| match &progress {
         Progress::Second(second)
             if arguments.find_capacity || !second.elapsed_s.is_multiple_of(PROGRESS_INTERVAL_S) => {
@@ -131,11 +132,12 @@ pub fn check_and_print(unchecked: UncheckedReport, options: &BenchOptions) -> an
 }
 
 impl Arguments {
-    fn create_options(&self) -> anyhow::Result<BenchOptions> {
-        let mut workload = Workload::load_with_overrides(&self.workload, &self.overrides)?;
+    fn create_options<A: Application>(&self) -> anyhow::Result<BenchOptions> {
+        let mut workload = Workload::load(&self.workload, &self.overrides, A::GENERATOR)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
         Ok(BenchOptions {
             workload,
+            create_generator: A::GENERATOR,
             cluster: self.select_cluster()?,
             report_path: self.report.clone(),
             pins_cores: !self.no_pin,

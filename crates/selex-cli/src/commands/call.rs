@@ -1,8 +1,7 @@
-//! `selex call`: sends one request of the margin service, and prints the accepted reply.
+//! `selex call`: sends one request to the service, and prints the accepted reply.
 
 use std::fmt::Display;
 
-use selex_margin::Reply;
 use serde_json::Value;
 
 use crate::Application;
@@ -10,7 +9,7 @@ use crate::connection::{CallerArguments, ClusterArgument};
 use crate::output::print_line;
 use crate::runtime::block_on;
 
-/// Without --as or --key-file, it calls as `clearing-house-0`, or as `prices` for update_prices.
+/// Without --as or --key-file, it calls as the service's default client for the operation.
 #[derive(clap::Args)]
 pub struct Arguments<A: Application> {
     #[command(flatten)]
@@ -30,8 +29,9 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
     block_on(async {
         let directory = arguments.cluster.get_directory();
         let (connection, identity) = arguments.caller.connect(directory, default_name)?;
-        let accepted = connection.client.call(&identity, operation.encode()).await?;
-        let reply = Reply::decode(&accepted.reply)?;
+        let payload = A::encode_operation(&operation);
+        let accepted = connection.client.call(&identity, payload.clone()).await?;
+        let reply = A::decode_reply(&payload, &accepted.reply).map_err(anyhow::Error::msg)?;
         if arguments.json {
             print_line(serde_json::to_string(&reply)?)
         } else {

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use selex_bench::Share;
-use selex_checker::{CheckOptions, Shard, check_histories};
+use selex_bench::{Share, check_histories};
+use selex_checker::{CheckOptions, Shard};
 
+use crate::Application;
 use crate::output::print_line;
 use crate::progress::Progress;
 
@@ -43,9 +44,13 @@ impl CheckArguments {
     }
 }
 
-pub fn run_command(Arguments { histories, json, check }: Arguments) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(
+    Arguments { histories, json, check }: Arguments,
+) -> anyhow::Result<()> {
     let options = check.to_options();
-    let report = with_progress_bar(|progress| check_histories(&histories, &options, progress))?;
+    let report = with_progress_bar(|progress| {
+        check_histories(&histories, A::GENERATOR, &options, progress)
+    })?;
     if json {
         print_line(serde_json::to_string_pretty(&report)?)?;
     } else {

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use selex_client::{CallError, Client, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, check_client_name};
-use selex_margin::{ROLES, StandardClient};
-use selex_types::{AdminCommand, ClientId, ClientProfile, PublicKey, SecretKey};
+use selex_types::{AdminCommand, ClientId, PublicKey, SecretKey};
 
 use crate::connection::{CallerArguments, ClusterArgument};
 use crate::runtime::block_on;
+use crate::{Application, ClientTemplate};
 
 /// Without --as or --key-file, it calls as `administrator`.
 #[derive(clap::Args)]
@@ -66,39 +66,44 @@ struct NewKey {
 
 #[derive(clap::Args)]
 struct ProfileArguments {
-    /// The client's name [default: firm-ID]
+    /// The client's name [default: ROLE-ID, with the service's first role]
     #[arg(long = "name", value_name = "NAME")]
     client_name: Option<String>,
-    /// Any of firm, clearing_house and prices
-    #[arg(long, default_value = "firm", value_delimiter = ',', value_parser = parse_role)]
-    roles: Vec<u32>,
+    /// The service's roles, separated by commas [default: its first]
+    #[arg(long, value_delimiter = ',')]
+    roles: Option<Vec<String>>,
     /// Let the client change the registry and the membership, and read all state
     #[arg(long)]
     administrator: bool,
     /// The client's share under overload [default: 1]
     #[arg(long)]
     weight: Option<u16>,
-    /// How many portfolios the client may open [default: 10000]
-    #[arg(long, value_name = "COUNT")]
-    portfolio_quota: Option<u64>,
+    /// How many objects the client may create [default: 10000]
+    #[arg(long, visible_alias = "portfolio-quota", value_name = "COUNT")]
+    object_quota: Option<u64>,
 }
 
-fn parse_role(text: &str) -> Result<u32, String> {
-    let role = ROLES.iter().find(|(name, _)| *name == text);
-    role.map(|&(_, bit)| bit).ok_or(format!("expected one of {:?}", ROLES.map(|(name, _)| name)))
+fn parse_roles<A: Application>(names: &[String]) -> anyhow::Result<u32> {
+    names.iter().filter(|name| !name.is_empty()).try_fold(0, |roles, name| {
+        let known = Vec::from_iter(A::ROLES.iter().map(|(name, _)| name));
+        let role = A::ROLES.iter().find(|(known, _)| known == name);
+        Ok(roles
+            | role.with_context(|| format!("--roles has {name:?}; expected one of {known:?}"))?.1)
+    })
 }
 
 impl ProfileArguments {
-    fn create_profile(self, client: ClientId, key: PublicKey) -> ClientProfile {
-        let firm = StandardClient::for_firm(client).into_profile(key);
-        ClientProfile {
-            name: self.client_name.unwrap_or(firm.name),
-            key,
-            roles: self.roles.iter().fold(0, |all, role| all | role),
+    fn create_template<A: Application>(self, id: ClientId) -> anyhow::Result<ClientTemplate> {
+        let (role_name, role) = A::ROLES.first().copied().unwrap_or(("client", 0));
+        let name = self.client_name.unwrap_or_else(|| format!("{role_name}-{id}"));
+        let roles = self.roles.as_deref().map_or(Ok(role), parse_roles::<A>)?;
+        let default = ClientTemplate::new(id, name, roles);
+        Ok(ClientTemplate {
             is_administrator: self.administrator,
-            weight: self.weight.unwrap_or(firm.weight),
-            object_quota: self.portfolio_quota.unwrap_or(firm.object_quota),
-        }
+            weight: self.weight.unwrap_or(default.weight),
+            object_quota: self.object_quota.unwrap_or(default.object_quota),
+            ..default
+        })
     }
 }
 
@@ -129,7 +134,7 @@ impl NewKey {
     }
 }
 
-pub fn run_command(Arguments { change }: Arguments) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(Arguments { change }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let (Change::Add { target, .. } | Change::Revoke { target } | Change::Rekey { target, .. }) =
             &change;
@@ -140,9 +145,10 @@ pub fn run_command(Arguments { change }: Arguments) -> anyhow::Result<()> {
             Change::Add { key, profile, .. } => {
                 let name = profile.client_name.as_deref();
                 name.map_or(Ok(()), check_client_name).map_err(anyhow::Error::msg)?;
+                let template = profile.create_template::<A>(id)?;
                 let create_command = |key| AdminCommand::AddClient {
                     client: id,
-                    profile: profile.create_profile(id, key),
+                    profile: template.into_profile(key),
                 };
                 key.submit_command(client, &identity, id, create_command).await
             }

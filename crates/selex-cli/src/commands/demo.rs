@@ -14,8 +14,8 @@ use selex_gateway::Dashboard;
 use selex_types::ExecutionMode;
 
 use super::bench::check_and_print;
+use crate::Application;
 
-const WORKLOAD: &str = include_str!("demo.toml");
 const REPLICA_COUNT: usize = 10;
 const CACHE_BYTES: u64 = 128 << 20;
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -30,13 +30,14 @@ pub struct Arguments {
     keep_running: bool,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     let report_directory = tempfile::tempdir()?;
-    let options = create_options(report_directory.path())?;
+    let options = create_options::<A>(report_directory.path())?;
     let print_progress = |progress: Progress| println!("{progress}");
     println!(
-        "selex demo: {REPLICA_COUNT} replicas order every request and 4 execute it. \
-         One will go silent, and another will lie."
+        "{} demo: {REPLICA_COUNT} replicas order every request and 4 execute it. \
+         One will go silent, and another will lie.",
+        A::NAME
     );
     let mut bench = Bench::prepare(&options, true, &print_progress)?;
     serve_dashboard(bench.connection())?;
@@ -45,13 +46,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     check_and_print(unchecked, &options)?;
     println!("Every request was answered, and every answer equals that of a serial execution.");
     if arguments.keep_running {
-        supervise_cluster(bench.cluster())?;
+        supervise_cluster::<A>(bench.cluster())?;
     }
     Ok(())
 }
 
-fn create_options(report_directory: &Path) -> anyhow::Result<BenchOptions> {
-    let mut workload = Workload::parse(WORKLOAD, &[])?;
+fn create_options<A: Application>(report_directory: &Path) -> anyhow::Result<BenchOptions> {
+    let mut workload = Workload::parse(A::DEMO_WORKLOAD, &[], A::GENERATOR)?;
     let core_count = std::thread::available_parallelism()?.get();
     if core_count <= REPLICA_COUNT {
         (workload.cost.min_ms, workload.cost.max_ms) = (0.2, 0.6);
@@ -60,6 +61,7 @@ fn create_options(report_directory: &Path) -> anyhow::Result<BenchOptions> {
     }
     Ok(BenchOptions {
         workload,
+        create_generator: A::GENERATOR,
         cluster: ClusterSource::Temporary(TemporaryCluster {
             replica_count: REPLICA_COUNT,
             worker_count: 0,
@@ -88,13 +90,18 @@ fn serve_dashboard(connection: &Connection) -> anyhow::Result<()> {
 }
 
 /// Prints how to use the cluster, and returns after Ctrl-C.
-fn supervise_cluster(cluster: &mut Cluster) -> anyhow::Result<()> {
+fn supervise_cluster<A: Application>(cluster: &mut Cluster) -> anyhow::Result<()> {
     let program = std::env::current_exe()?;
     let (program, directory) = (program.display(), cluster.directory.path().display());
     println!("\nThe cluster runs until Ctrl-C, and is then deleted. In another terminal:\n");
-    let key_argument = format!(" --key-file {directory}/clients/firm-100.key");
-    let commands =
-        [("status", ""), ("call", " get_margin 7"), ("dashboard", ""), ("gateway", &key_argument)];
+    let clients = cluster.generator.list_clients();
+    let name = clients
+        .iter()
+        .min_by_key(|client| (client.is_administrator, client.weight))
+        .map_or("", |client| &client.name);
+    let key_argument = format!(" --key-file {directory}/clients/{name}.key");
+    let call = format!(" {}", A::SAMPLE_CALL);
+    let commands = [("status", ""), ("call", &call), ("dashboard", ""), ("gateway", &key_argument)];
     for (command, arguments) in commands {
         println!("  {program} {command} --cluster {directory}{arguments}");
     }

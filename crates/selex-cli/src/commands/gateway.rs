@@ -8,6 +8,7 @@ use clap::value_parser;
 use selex_client::{Client, ClientOptions};
 use selex_gateway::{Gateway, GatewayOptions, Token};
 
+use crate::Application;
 use crate::connection::ClusterArgument;
 use crate::runtime::block_on;
 
@@ -38,7 +39,7 @@ pub struct Arguments {
     retention_memory: u32,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let directory = arguments.cluster.get_directory();
         let client = Client::open(directory.path(), ClientOptions::default())?;
@@ -53,7 +54,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             retention: Duration::from_secs(arguments.retention.into()),
             max_retained_bytes: (arguments.retention_memory as usize) << 20,
         };
-        let server = Gateway::bind(client, identity, options).await?;
+        let server = Gateway::bind::<A>(client, identity, options).await?;
         let address = server.local_address();
         println!("Serving client {client_id} at http://{address}/v1/call (see /openapi.json).");
         Ok(server.serve_until_signal().await?)

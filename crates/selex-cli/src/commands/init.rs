@@ -2,24 +2,12 @@
 
 use std::path::PathBuf;
 
-use selex_bench::workload::Cost;
 use selex_bench::{Workload, create_cluster};
-use selex_margin::StateDescription;
 use selex_types::ExecutionMode;
 
 use crate::connection::ClusterArgument;
 use crate::topology::{TopologyArguments, print_next_steps};
 use crate::{Application, Import};
-
-/// The state of a cluster without a workload.
-const SAMPLE_STATE: StateDescription = StateDescription {
-    seed: 1,
-    firm_count: 10,
-    portfolio_count: 100,
-    instrument_count: 1000,
-    portfolio_bytes_mean: 4000,
-    portfolio_bytes_sigma: 0.5,
-};
 
 #[derive(clap::Args)]
 pub struct Arguments<A: Application> {
@@ -27,7 +15,7 @@ pub struct Arguments<A: Application> {
     cluster: ClusterArgument,
     #[command(flatten)]
     topology: TopologyArguments,
-    /// Generate the state and request cost of this workload [default: 100 sample portfolios]
+    /// Generate the state and request cost of this workload [default: a small sample]
     #[arg(long = "workload", value_name = "FILE", id = "source")]
     workload: Option<PathBuf>,
     #[command(flatten)]
@@ -43,17 +31,19 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
     let (description, load_command) = if let Some(import) = arguments.import {
         let description =
             import.create_cluster(directory.path(), &topology, arguments.execution)?;
-        (description, "selex load --import DIR")
+        (description, "load --import DIR")
     } else {
-        let (state, cost) = match arguments.workload.as_deref().map(Workload::load).transpose()? {
-            Some(workload) => (workload.describe_state(), workload.cost),
-            None => (SAMPLE_STATE, Cost { min_ms: 0.0, max_ms: 0.0 }),
+        let workload = match &arguments.workload {
+            Some(path) => Workload::load(path, &[], A::GENERATOR)?,
+            None => Workload::parse(A::SAMPLE_WORKLOAD, &[], A::GENERATOR)?,
         };
-        create_cluster(directory.path(), &topology, state, cost, arguments.execution)?;
-        (format!("{} firms, {} portfolios", state.firm_count, state.portfolio_count), "selex load")
+        let (state, execution) = (workload.describe_state(), arguments.execution);
+        let generator = A::GENERATOR(&state)?;
+        create_cluster(directory.path(), &topology, &state, &*generator, workload.cost, execution)?;
+        (generator.describe_state(), "load")
     };
     let (path, replica_count) = (directory.path().display(), topology.replicas.len());
     println!("Created {path}: {replica_count} replicas, {description}.");
-    print_next_steps(&directory, &topology, load_command);
+    print_next_steps(A::NAME, &directory, &topology, load_command);
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Context;
-use selex_bench::{generate_state, load_state_generator};
+use selex_bench::{generate_state, load_state_parameters};
 use selex_config::ProcessId;
 use selex_operations::load_backup;
 use selex_replica::StateLoader;
@@ -53,7 +53,7 @@ pub fn run_command<A: Application>(
         let loader = open_loader()?;
         match import {
             Some(import) => import.load_objects(&loader, directory.path())?,
-            None => generate_state(&loader, &load_state_generator(&directory)?)?,
+            None => generate_state(&loader, &*A::GENERATOR(&load_state_parameters(&directory)?)?)?,
         }
         let clients = genesis.clients.into_iter().map(|client| (client.id, client.into_record()));
         loader.finish(Sequence(0), clients)?

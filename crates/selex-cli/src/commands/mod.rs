@@ -75,15 +75,15 @@ pub enum Command<A: Application> {
 impl<A: Application> Command<A> {
     pub fn run_command(self) -> anyhow::Result<()> {
         match self {
-            Self::Demo(arguments) => demo::run_command(arguments),
+            Self::Demo(arguments) => demo::run_command::<A>(arguments),
             Self::Init(arguments) => init::run_command(arguments),
-            Self::Up(arguments) => up::run_command(arguments),
+            Self::Up(arguments) => up::run_command::<A>(arguments),
             Self::Call(arguments) => call::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
-            Self::Gateway(arguments) => gateway::run_command(arguments),
+            Self::Gateway(arguments) => gateway::run_command::<A>(arguments),
             Self::Dashboard(arguments) => dashboard::run_command(arguments),
-            Self::Bench(arguments) => bench::run_command(*arguments),
-            Self::Check(arguments) => check::run_command(arguments),
+            Self::Bench(arguments) => bench::run_command::<A>(*arguments),
+            Self::Check(arguments) => check::run_command::<A>(arguments),
             Self::Replica(arguments) => {
                 maintain_headroom()?;
                 selex_replica::run_replica(arguments, A::SERVICE)
@@ -96,9 +96,9 @@ impl<A: Application> Command<A> {
             Self::Replace(arguments) => replace::run_command(arguments),
             Self::Logic(arguments) => logic::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
-            Self::Client(arguments) => client::run_command(arguments),
+            Self::Client(arguments) => client::run_command::<A>(arguments),
             Self::Backup(arguments) => backup::run_command(arguments),
-            Self::Restore(arguments) => restore::run_command(arguments),
+            Self::Restore(arguments) => restore::run_command::<A>(arguments),
             Self::Archive(arguments) => archive::run_command(arguments),
             Self::Audit(arguments) => audit::run_command(arguments, A::SERVICE),
             Self::Keygen(arguments) => keygen::run_command(arguments),

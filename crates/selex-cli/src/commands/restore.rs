@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use selex_config::{ClusterConfig, ClusterDirectory};
 use selex_operations::{Backup, restore_cluster};
 
+use crate::Application;
 use crate::connection::ClusterArgument;
 use crate::progress::Progress;
 use crate::topology::{TopologyArguments, print_next_steps};
@@ -44,7 +45,7 @@ impl SourceArgument {
     }
 }
 
-pub fn run_command(
+pub fn run_command<A: Application>(
     Arguments { backup, cluster, source, topology }: Arguments,
 ) -> anyhow::Result<()> {
     let (backup, topology) = (source.open_backup(&backup)?, topology.create_topology()?);
@@ -58,6 +59,6 @@ pub fn run_command(
     let (sequence, root) = (snapshot.position().sequence, snapshot.root());
     println!("Created {path} from the state as of request {sequence}, with the root {root}.");
     println!("Clients keep their keys, and need the new {path}/cluster.toml.");
-    print_next_steps(&directory, &topology, "selex load --backup DIR");
+    print_next_steps(A::NAME, &directory, &topology, "load --backup DIR");
     Ok(())
 }

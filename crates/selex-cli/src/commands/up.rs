@@ -6,6 +6,7 @@ use anyhow::ensure;
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};
 use selex_replica::{LocalCluster, LocalClusterOptions};
 
+use crate::Application;
 use crate::connection::ClusterArgument;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,7 +23,9 @@ pub struct Arguments {
 
 /// A process that ends during the start fails the command. One that ends later is a fault that the
 /// cluster may tolerate, so it is only reported.
-pub fn run_command(Arguments { cluster, enable_fault_injection }: Arguments) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(
+    Arguments { cluster, enable_fault_injection }: Arguments,
+) -> anyhow::Result<()> {
     let _guard = InterruptGuard::acquire();
     let options = LocalClusterOptions { enable_fault_injection, ..LocalClusterOptions::default() };
     let mut cluster = LocalCluster::start(cluster.get_directory(), options)?;
@@ -41,8 +44,8 @@ pub fn run_command(Arguments { cluster, enable_fault_injection }: Arguments) -> 
             Some(Ok(())) => {
                 is_ready = true;
                 println!("The cluster is ready. Ctrl-C stops it. Try:");
-                println!("  selex status --cluster {path}");
-                println!("  selex call --cluster {path} get_margin 0");
+                println!("  {} status --cluster {path}", A::NAME);
+                println!("  {} call --cluster {path} {}", A::NAME, A::SAMPLE_CALL);
             }
             Some(Err(reason)) if warned_at.elapsed() > READINESS_WARNING_INTERVAL => {
                 warned_at = Instant::now();

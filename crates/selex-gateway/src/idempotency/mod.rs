@@ -19,7 +19,7 @@ use selex_types::{Digest, Timestamp};
 use self::log::{Durability, Log, Urgency};
 use self::table::{Progress, Record, Table};
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
-use crate::{GatewayOptions, StartError};
+use crate::{Api, GatewayOptions, StartError};
 
 pub(crate) struct IdempotentCalls {
     client: Client,
@@ -50,7 +50,7 @@ impl IdempotentCalls {
         Ok(Arc::new(Self { client, identity, retention, max_retained_bytes, log, table }))
     }
 
-    pub async fn call_with_key(
+    pub async fn call_with_key<A: Api>(
         self: &Arc<Self>,
         key: &[u8],
         payload: Bytes,
@@ -58,7 +58,7 @@ impl IdempotentCalls {
     ) -> Result<JsonResponse, ErrorBody> {
         let scope = (self.client.cluster_id(), self.identity.client_id());
         let key = Digest::of_value("selex idempotency key", &(scope, key));
-        match self.find_or_start_request(key, payload)? {
+        match self.find_or_start_request::<A>(key, payload.clone())? {
             Lookup::Settled(response) => Ok(response),
             Lookup::Running(request, durability) => {
                 durability.await.map_err(|cause| {
@@ -66,12 +66,15 @@ impl IdempotentCalls {
                         format!("cannot store the idempotency key: {cause}; restart the gateway");
                     ErrorCode::Internal.with_message(message)
                 })?;
-                Ok(self.client.send_request(&request, timeout).await.into())
+                Ok(JsonResponse::from_result::<A>(
+                    &payload,
+                    self.client.send_request(&request, timeout).await,
+                ))
             }
         }
     }
 
-    fn find_or_start_request(
+    fn find_or_start_request<A: Api>(
         self: &Arc<Self>,
         key: Digest,
         payload: Bytes,
@@ -99,20 +102,26 @@ impl IdempotentCalls {
                     self.retention, self.max_retained_bytes
                 )));
             }
-            None => (self.identity.prepare_request(payload), now),
+            None => (self.identity.prepare_request(payload.clone()), now),
         };
         let progress = Progress::Prepared(Box::new(request.request().clone()));
         let record = Record { key, payload_digest, created_at, progress };
         let durability = self.log.append_record(&record, Urgency::Immediate);
         table.insert_record(record.clone()).running =
             Some(Box::new((request.clone(), durability.clone())));
-        tokio::spawn(self.clone().settle_request(record, request.clone(), durability.clone()));
+        tokio::spawn(self.clone().settle_request::<A>(
+            payload,
+            record,
+            request.clone(),
+            durability.clone(),
+        ));
         Ok(Lookup::Running(request, durability))
     }
 
     /// Pursues `request` beyond the timeout of any HTTP request, so that a repeat finds its outcome.
-    async fn settle_request(
+    async fn settle_request<A: Api>(
         self: Arc<Self>,
+        payload: Bytes,
         mut record: Record,
         request: PreparedRequest,
         durability: Durability,
@@ -125,7 +134,7 @@ impl IdempotentCalls {
         let Some(result) = result.filter(is_final) else {
             return self.table.lock().update_record(record);
         };
-        record.progress = Progress::Settled(result.into());
+        record.progress = Progress::Settled(JsonResponse::from_result::<A>(&payload, result));
         let durability = self.log.append_record(&record, Urgency::Deferred);
         self.table.lock().update_record(record);
         // The log reports its own failure. Without the record, a repeat is still never executed.

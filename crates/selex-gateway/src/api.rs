@@ -1,0 +1,50 @@
+//! What the command line and the gateway need to know about a service's operations.
+
+use bytes::Bytes;
+use selex_types::{ClientId, Failure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use utoipa::ToSchema;
+
+/// Converts between a service's payloads and replies, and their JSON forms.
+pub trait Api: 'static {
+    /// The name of the service's program.
+    const NAME: &str;
+    /// One line, for `--help` and the OpenAPI document.
+    const DESCRIPTION: &str;
+    /// The program's version.
+    const VERSION: &str;
+
+    /// What a caller asks for.
+    type Operation: Serialize + DeserializeOwned + ToSchema + Send + Sync;
+    /// What the service answers.
+    type Reply: Serialize + ToSchema;
+
+    /// Returns the payload of `operation`. Equal operations must have equal payloads, because an
+    /// idempotency key stands for one payload.
+    fn encode_operation(operation: &Self::Operation) -> Bytes;
+
+    /// The inverse of [`Self::encode_operation`].
+    fn decode_operation(payload: &[u8]) -> Result<Self::Operation, String>;
+
+    /// Decodes the service's `reply` to `payload`.
+    fn decode_reply(payload: &[u8], reply: &[u8]) -> Result<Self::Reply, String>;
+
+    /// Returns whether `reply` says that a write was declined, and so changed nothing.
+    fn is_rejected(_reply: &Self::Reply) -> bool {
+        false
+    }
+
+    /// Describes why `operation` failed, in the service's terms.
+    fn describe_failure(_operation: &Self::Operation, failure: &Failure) -> String {
+        failure.to_string()
+    }
+
+    /// Replaces the client names in `operation` by their identifiers, which `find_client` returns.
+    fn resolve_client_names(
+        _operation: &mut Self::Operation,
+        _find_client: &dyn Fn(&str) -> Option<ClientId>,
+    ) -> Result<(), String> {
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! The JSON forms of the margin service's operations and replies.
+
+use bytes::Bytes;
+use selex_cli::Api;
+use selex_margin::{Operation, Reply, ReplyBody, Status};
+
+use crate::Margin;
+
+impl Api for Margin {
+    const NAME: &str = "selex";
+    const DESCRIPTION: &str = env!("CARGO_PKG_DESCRIPTION");
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    type Operation = Operation;
+    type Reply = Reply;
+
+    fn encode_operation(operation: &Operation) -> Bytes {
+        operation.encode()
+    }
+
+    fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
+        Operation::decode(payload).map_err(|error| error.to_string())
+    }
+
+    fn decode_reply(_payload: &[u8], reply: &[u8]) -> Result<Reply, String> {
+        Reply::decode(reply).map_err(|error| error.to_string())
+    }
+
+    fn is_rejected(reply: &Reply) -> bool {
+        let (ReplyBody::BookTrade { status, .. }
+        | ReplyBody::AdjustCollateral { status, .. }
+        | ReplyBody::TransferPosition { status, .. }) = reply.body
+        else {
+            return false;
+        };
+        !matches!(status, Status::Applied | Status::DuplicateTrade)
+    }
+}

@@ -2,23 +2,23 @@
 
 use std::time::{Duration, Instant};
 
-use selex_types::Timestamp;
+use selex_types::WallTime;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RunClock {
     reference: Instant,
-    reference_time: Timestamp,
-    start_time: Timestamp,
+    reference_time: WallTime,
+    start_time: WallTime,
 }
 
 impl RunClock {
     /// The run's time 0 is `start_time`, which may be in the future.
-    pub fn new(start_time: Timestamp) -> Self {
-        Self { reference: Instant::now(), reference_time: Timestamp::now(), start_time }
+    pub fn new(start_time: WallTime) -> Self {
+        Self { reference: Instant::now(), reference_time: WallTime::now(), start_time }
     }
 
     /// Returns the time of day, unaffected by steps of the system clock.
-    pub fn get_timestamp(&self) -> Timestamp {
+    pub fn get_timestamp(&self) -> WallTime {
         self.reference_time + self.reference.elapsed()
     }
 
@@ -27,11 +27,11 @@ impl RunClock {
         self.convert_to_run_time(self.get_timestamp())
     }
 
-    pub fn convert_to_run_time(&self, timestamp: Timestamp) -> u64 {
+    pub fn convert_to_run_time(&self, timestamp: WallTime) -> u64 {
         timestamp.0.saturating_sub(self.start_time.0)
     }
 
-    pub fn convert_to_timestamp(&self, time_us: u64) -> Timestamp {
+    pub fn convert_to_timestamp(&self, time_us: u64) -> WallTime {
         self.start_time + Duration::from_micros(time_us)
     }
 

@@ -109,10 +109,13 @@ impl ClientTemplate {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use selex_service::Service;
-    use selex_types::{Object, encode};
+    use std::sync::atomic::{AtomicU8, Ordering};
+
+    use selex_service::{Context, ObjectView, Service};
+    use selex_types::{LogicVersion, Object, Plan, encode};
 
     use super::*;
+    use crate::workload::tests::build_workload;
 
     /// Accepts the public workloads. A payload is the operation's name and its objects.
     #[derive(Deserialize)]
@@ -124,9 +127,37 @@ pub(crate) mod tests {
         Ok(Arc::new(state.parse::<TestGenerator>()?))
     }
 
+    /// From logic version 2 on, it replies with how many requests this instance has executed.
+    struct CountingService(AtomicU8);
+
+    impl Service for CountingService {
+        fn plan(&self, _: &[u8]) -> Result<Plan, String> {
+            Ok(Plan { accesses: Vec::new(), cost_us: 1, max_reply_bytes: 1 })
+        }
+
+        fn execute(
+            &self,
+            context: &Context,
+            _: &[u8],
+            _: &mut [ObjectView],
+        ) -> Result<Vec<u8>, String> {
+            let count = self.0.fetch_add(1, Ordering::Relaxed);
+            Ok(vec![if context.logic_version > LogicVersion::INITIAL { count } else { 0 }])
+        }
+    }
+
+    #[test]
+    fn determinism_test_finds_state_outside_the_objects() {
+        let (workload, generator) = (build_workload(&[]), TestGenerator { portfolio_count: 10 });
+        let check =
+            |version| crate::check_determinism(&workload, &generator, LogicVersion(version), 10);
+        assert_eq!(check(1).unwrap(), check(1).unwrap());
+        assert!(check(2).unwrap_err().to_string().contains("has two outcomes"));
+    }
+
     impl Model for TestGenerator {
         fn create_service(&self, _: &[u8]) -> Result<Arc<dyn Service>, String> {
-            Err("no request is executed".into())
+            Ok(Arc::new(CountingService(AtomicU8::new(0))))
         }
 
         fn list_object_ids(&self) -> Vec<ObjectId> {

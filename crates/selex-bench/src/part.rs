@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_types::{Digest, Sequence, Timestamp};
+use selex_types::{Digest, Sequence, WallTime};
 
 use crate::recording::Recording;
 use crate::share::Share;
@@ -17,7 +17,7 @@ const MAGIC: [u8; 16] = *b"selex samples 2\n";
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct RunIdentity {
     pub workload_digest: Digest,
-    pub start_time: Timestamp,
+    pub start_time: WallTime,
     /// The last request that was ordered before the run.
     pub start_sequence: Sequence,
     pub roofline_per_s: f64,

@@ -12,7 +12,7 @@ use futures::channel::mpsc::unbounded;
 use futures::{StreamExt, stream};
 use selex_checker::{Acceptance, Action, CallFailure, RequestRecord};
 use selex_client::{CallError, Client, Identity, PreparedRequest, Rejection, Uncertainty};
-use selex_types::{Caller, ClientId, Timestamp};
+use selex_types::{Caller, ClientId, WallTime};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -83,7 +83,7 @@ impl RequestSender {
     }
 
     /// Sends the request until it is accepted or abandoned, or `timeout_at` has come.
-    pub async fn send_call(&self, call: &Call, timeout_at: Option<Timestamp>) -> Completion {
+    pub async fn send_call(&self, call: &Call, timeout_at: Option<WallTime>) -> Completion {
         let sent_at = self.clock.get_timestamp();
         let timeout = timeout_at.map_or(Duration::MAX, |time| time.duration_since(sent_at));
         self.outstanding_count.fetch_add(1, Ordering::Relaxed);
@@ -101,7 +101,7 @@ impl RequestSender {
             }
             Some(Err(error)) => match timeout_at.filter(|_| is_caused_by_timeout(&error)) {
                 Some(timeout_at) => {
-                    let attempt = Some((call.prepared.id(), timeout_at));
+                    let attempt = Some((call.prepared.id(), selex_types::Timestamp(timeout_at.0)));
                     failure = Some(CallFailure { timeout_at, attempt, is_final: false });
                     (None, None)
                 }
@@ -188,12 +188,12 @@ impl RequestSender {
         }
     }
 
-    fn get_timeout_at(&self, request: &ScheduledRequest) -> Option<Timestamp> {
+    fn get_timeout_at(&self, request: &ScheduledRequest) -> Option<WallTime> {
         Some(self.clock.convert_to_timestamp(request.scheduled_us) + request.timeout?)
     }
 
     /// Returns the time that is `delay` from now.
-    pub fn get_time_after(&self, delay: Duration) -> Timestamp {
+    pub fn get_time_after(&self, delay: Duration) -> WallTime {
         self.clock.get_timestamp() + delay
     }
 
@@ -203,7 +203,7 @@ impl RequestSender {
         record: &RequestRecord,
         was_refused: bool,
     ) -> RequestSample {
-        let get_delay_us = |timestamp: Timestamp| {
+        let get_delay_us = |timestamp: WallTime| {
             let time_us = self.clock.convert_to_run_time(timestamp);
             time_us.saturating_sub(request.scheduled_us).try_into().unwrap_or(u32::MAX)
         };

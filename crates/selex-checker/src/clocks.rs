@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{ReplicaId, Timestamp};
+use selex_types::{ReplicaId, WallTime};
 
 use crate::ClockSample;
 
@@ -24,8 +24,10 @@ struct OffsetRange {
 
 impl Clock {
     pub fn add_sample(&mut self, sample: &ClockSample) {
-        let min_us = subtract_timestamps(sample.sent_at, sample.replica_time);
-        let max_us = subtract_timestamps(sample.received_at, sample.replica_time);
+        // The offset between the two kinds of time cancels in the comparison of two machines.
+        let replica_time = WallTime(sample.replica_time.0);
+        let min_us = subtract_timestamps(sample.sent_at, replica_time);
+        let max_us = subtract_timestamps(sample.received_at, replica_time);
         let range = self.0.entry(sample.replica).or_insert(OffsetRange { min_us, max_us });
         *range = OffsetRange { min_us: range.min_us.min(min_us), max_us: range.max_us.max(max_us) };
     }
@@ -40,7 +42,7 @@ impl Clock {
     }
 }
 
-pub(crate) fn subtract_timestamps(left: Timestamp, right: Timestamp) -> i64 {
+pub(crate) fn subtract_timestamps(left: WallTime, right: WallTime) -> i64 {
     left.0.wrapping_sub(right.0) as i64
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selex_types::{Object, ObjectId, Sequence, Timestamp};
+use selex_types::{LogicVersion, Object, ObjectId, Sequence, Timestamp};
 
 use crate::clocks::Clock;
 use crate::file::HistoryReader;
@@ -15,6 +15,7 @@ pub(crate) struct HistoryFile {
     path: PathBuf,
     /// An index into [`History::clocks`].
     pub clock_index: usize,
+    pub logic_version: LogicVersion,
     pub requests: Vec<RequestRecord>,
 }
 
@@ -69,7 +70,12 @@ impl History {
         for ((reader, header), path) in readers.into_iter().zip(&headers).zip(paths) {
             let clock_index = machines.range::<&String, _>(..&header.machine).count();
             let requests = history.read_records(reader, header.start_sequence, clock_index)?;
-            history.files.push(HistoryFile { path: path.as_ref().into(), clock_index, requests });
+            history.files.push(HistoryFile {
+                path: path.as_ref().into(),
+                clock_index,
+                logic_version: header.logic_version,
+                requests,
+            });
         }
         history.final_states.sort_by_key(|state| state.sequence);
         Ok(history)

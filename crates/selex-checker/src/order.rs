@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use selex_types::{RequestId, RequestResult, Sequence, Timestamp};
+use selex_types::{LogicVersion, RequestId, RequestResult, Sequence, Timestamp, WallTime};
 
 use crate::clocks::{ClockLeads, subtract_timestamps};
-use crate::history::History;
+use crate::history::{History, HistoryFile};
 use crate::{CallFailure, LateRequest, Report, RequestRecord, TimeSource, Violation};
 
 /// How far a block's time may lag the time of its proposal: the 2 s that voters accept, and the
@@ -22,8 +22,9 @@ pub(crate) struct OrderedRequest {
     pub result: RequestResult,
     /// The time of its block, or 0 if the service does not need it.
     pub time: Timestamp,
+    pub logic_version: LogicVersion,
     /// A request that is sent after this must have a higher sequence number.
-    accepted_at: Timestamp,
+    accepted_at: WallTime,
     clock_index: usize,
 }
 
@@ -51,7 +52,7 @@ pub(crate) fn build_order(
         let mut requests = std::mem::take(&mut file.requests);
         requests.par_sort_by_key(|request| request.request_id);
         for records in requests.chunk_by(|left, right| left.request_id == right.request_id) {
-            if let Some(request) = merge_duplicates(records, file.clock_index, report) {
+            if let Some(request) = merge_duplicates(records, file, report) {
                 order.accepted.push(request);
                 continue;
             }
@@ -63,7 +64,7 @@ pub(crate) fn build_order(
                     request,
                     failure,
                     late_requests,
-                    file.clock_index,
+                    file,
                     report,
                 )),
                 (Some(CallFailure { is_final: true, .. }), None) => {}
@@ -101,7 +102,7 @@ fn resolve_failure(
     request: &RequestRecord,
     failure: CallFailure,
     late_requests: &mut HashMap<RequestId, LateRequest>,
-    clock_index: usize,
+    file: &HistoryFile,
     report: &mut Report,
 ) -> Option<OrderedRequest> {
     let (id, deadline) = failure.attempt?;
@@ -122,7 +123,8 @@ fn resolve_failure(
         result,
         time,
         accepted_at,
-        clock_index,
+        clock_index: file.clock_index,
+        logic_version: file.logic_version,
     })
 }
 
@@ -137,7 +139,7 @@ fn set_block_time(request: &mut OrderedRequest, history: &History) {
 /// Compares the records of one request. Returns `None` if none of them has an acceptance.
 fn merge_duplicates(
     records: &[RequestRecord],
-    clock_index: usize,
+    file: &HistoryFile,
     report: &mut Report,
 ) -> Option<OrderedRequest> {
     let mut accepted = records.iter().filter_map(|r| Some((r, r.acceptance.as_ref()?)));
@@ -167,7 +169,8 @@ fn merge_duplicates(
         result: first.result.clone(),
         time: Timestamp(0),
         accepted_at,
-        clock_index,
+        clock_index: file.clock_index,
+        logic_version: file.logic_version,
     })
 }
 

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_types::{
-    Caller, Digest, ObjectId, ReplicaId, RequestId, RequestResult, Sequence, Timestamp,
+    Caller, Digest, LogicVersion, ObjectId, ReplicaId, RequestId, RequestResult, Sequence,
+    Timestamp, WallTime,
 };
 
 /// Histories can be merged if they have the same `settings` and `state`.
@@ -16,6 +17,8 @@ pub struct Header {
     /// The last sequence number before the recorded traffic. If it is not 0, either the histories
     /// of the earlier traffic or [`Record::InitialObject`]s supply the state at that point.
     pub start_sequence: Sequence,
+    /// The version of the service's logic during the recorded traffic.
+    pub logic_version: LogicVersion,
     /// Names the clock of the timestamps. Histories with the same name have no clock skew.
     pub machine: String,
 }
@@ -24,7 +27,13 @@ impl Header {
     /// Returns the header for this machine and a cluster that has served no request.
     pub fn new(settings: Bytes, state: String) -> Self {
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        Self { settings, state, start_sequence: Sequence(0), machine }
+        Self {
+            settings,
+            state,
+            start_sequence: Sequence(0),
+            logic_version: LogicVersion::INITIAL,
+            machine,
+        }
     }
 }
 
@@ -53,7 +62,7 @@ pub struct RequestRecord {
     pub caller: Caller,
     pub action: Action,
     /// No later than the request's first transmission.
-    pub sent_at: Timestamp,
+    pub sent_at: WallTime,
     /// `None` if the request was never answered, so it may or may not have taken effect.
     pub acceptance: Option<Acceptance>,
     /// Present if the caller had a timeout, and got no answer within it.
@@ -64,7 +73,7 @@ pub struct RequestRecord {
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct CallFailure {
     /// The end of the caller's timeout, by the caller's clock.
-    pub timeout_at: Timestamp,
+    pub timeout_at: WallTime,
     /// The request's identifier and its latest deadline in block time, unless it was never signed.
     pub attempt: Option<(RequestId, Timestamp)>,
     /// The client reported that the request never takes effect.
@@ -103,7 +112,7 @@ pub enum Action {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Acceptance {
     /// No earlier than the arrival of the last of those replies.
-    pub accepted_at: Timestamp,
+    pub accepted_at: WallTime,
     pub sequence: Sequence,
     pub result: RequestResult,
 }
@@ -120,7 +129,7 @@ pub struct FinalState {
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ClockSample {
     pub replica: ReplicaId,
-    pub sent_at: Timestamp,
+    pub sent_at: WallTime,
     pub replica_time: Timestamp,
-    pub received_at: Timestamp,
+    pub received_at: WallTime,
 }

@@ -81,7 +81,10 @@ impl Step<'_> {
 
     fn execute(&self, service: &dyn Service, inputs: &[Object]) -> (Outcome, Vec<Object>) {
         let (sequence, caller) = (self.ordered.sequence, self.ordered.request.caller);
-        let context = Context::new(sequence, self.ordered.time, caller);
+        let context = Context {
+            logic_version: self.ordered.logic_version,
+            ..Context::new(sequence, self.ordered.time, caller)
+        };
         run_request(service, &context, self.payload, &self.plan, inputs)
     }
 

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use selex_bench::GeneratorFactory;
+use selex_bench::{GeneratorFactory, Workload};
 use selex_gateway::Api;
 use selex_replica::{StateLoader, Topology};
 use selex_service::ServiceFactory;
-use selex_types::ExecutionMode;
+use selex_types::{Digest, ExecutionMode, LogicVersion};
 
 /// A service with the parts of the command line that are particular to it.
 pub trait Application: Api {
@@ -37,6 +37,17 @@ pub trait Application: Api {
 
     /// Runs one of the further commands.
     fn run_command(command: Self::Command) -> anyhow::Result<()>;
+}
+
+/// Runs [`selex_bench::check_determinism`] on `request_count` requests of the demo's workload.
+/// Pin the returned digest in a test, for each logic version.
+pub fn check_determinism<A: Application>(
+    logic_version: LogicVersion,
+    request_count: usize,
+) -> anyhow::Result<Digest> {
+    let workload = Workload::parse(A::DEMO_WORKLOAD, &[], A::GENERATOR)?;
+    let generator = A::GENERATOR(&workload.describe_state())?;
+    selex_bench::check_determinism(&workload, &*generator, logic_version, request_count)
 }
 
 /// The [`Application::Command`] of a service without further commands.

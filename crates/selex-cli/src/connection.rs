@@ -67,6 +67,23 @@ pub struct AdministratorArguments {
 }
 
 impl AdministratorArguments {
+    /// Returns the highest sequence that f + 1 replicas report.
+    pub async fn get_latest_sequence(&self) -> anyhow::Result<Sequence> {
+        const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+        let directory = self.cluster.get_directory();
+        let connection = Connection::open(directory, STATUS_TIMEOUT)?;
+        let status = connection.client.get_cluster_status(STATUS_TIMEOUT).await;
+        let report_count = status.replicas.iter().filter(|report| report.status.is_some()).count();
+        // With fewer reports, faulty replicas could understate the sequence.
+        let required_count = connection.cluster.membership.quorums().strong();
+        anyhow::ensure!(
+            report_count >= required_count,
+            "{report_count} replicas reported their latest request, and {required_count} are needed; \
+             start them"
+        );
+        Ok(status.applied_sequence)
+    }
+
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {
         let directory = self.cluster.get_directory();
         let config = directory.load_cluster_for_client()?;
@@ -94,22 +111,14 @@ pub struct CheckpointArguments {
 impl CheckpointArguments {
     /// Returns `min_sequence`, or by default the highest sequence that f + 1 replicas report.
     pub async fn resolve_min_sequence(&self) -> anyhow::Result<Sequence> {
-        const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-        if let Some(sequence) = self.min_sequence {
-            return Ok(sequence);
+        match self.min_sequence {
+            Some(sequence) => Ok(sequence),
+            None => self.administrator.get_latest_sequence().await.map_err(|error| {
+                anyhow::anyhow!(
+                    "{error:#}, or pass --min-sequence 0 to accept a checkpoint of any age"
+                )
+            }),
         }
-        let directory = self.administrator.cluster.get_directory();
-        let connection = Connection::open(directory, STATUS_TIMEOUT)?;
-        let status = connection.client.get_cluster_status(STATUS_TIMEOUT).await;
-        let report_count = status.replicas.iter().filter(|report| report.status.is_some()).count();
-        // With fewer reports, faulty replicas could understate the sequence.
-        let required_count = connection.cluster.membership.quorums().strong();
-        anyhow::ensure!(
-            report_count >= required_count,
-            "{report_count} replicas reported their latest request, and {required_count} are needed; \
-             start them, or pass --min-sequence 0 to accept a checkpoint of any age"
-        );
-        Ok(status.applied_sequence)
     }
 }
 

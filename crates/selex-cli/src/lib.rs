@@ -13,7 +13,7 @@ mod topology;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
-pub use application::{Application, Import, NoCommand, NoImport};
+pub use application::{Application, Import, NoCommand, NoImport, check_determinism};
 use clap::{CommandFactory, FromArgMatches};
 pub use selex_bench::workload::Cost;
 pub use selex_bench::{ClientTemplate, Generator, GeneratorFactory, StateParameters};

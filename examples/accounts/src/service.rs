@@ -4,12 +4,17 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{Access, AccessMode, ClientId, Context, ObjectId, ObjectView, Plan, Service};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-/// The role bit of a client that may deposit into any account.
+use crate::interest::{compound_continuously, compound_daily};
+
+/// The role bit of a client that may deposit and pay interest into any account.
 pub const ROLE_BANK: u32 = 1;
 
-/// The reply to each operation is the balance of its first account, as a `u64`.
-#[derive(BorshSerialize, BorshDeserialize, clap::Subcommand)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema, clap::Subcommand)]
+#[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
+#[command(rename_all = "snake_case")]
 pub enum Operation {
     /// Create an empty account that the caller owns
     Open { account: u32 },
@@ -19,12 +24,24 @@ pub enum Operation {
     Transfer { source: u32, destination: u32, amount: u64 },
     /// Read one of the caller's accounts
     GetBalance { account: u32 },
+    /// Add daily compounded interest, at an annual rate in basis points (the bank only)
+    PayInterest { account: u32, rate_bp: u16, day_count: u16 },
+    /// Compute the balance of one of the caller's accounts after continuous compounding
+    ForecastBalance { account: u32, rate_bp: u16, day_count: u16 },
+}
+
+#[derive(BorshSerialize, BorshDeserialize, Serialize, ToSchema)]
+pub struct Reply {
+    /// The balance of the operation's first account
+    balance: u64,
+    /// The time of the request's block, in microseconds since the Unix epoch
+    time: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Account {
-    owner: ClientId,
-    balance: u64,
+pub struct Account {
+    pub owner: ClientId,
+    pub balance: u64,
 }
 
 impl Account {
@@ -45,7 +62,7 @@ impl Account {
     /// Writes the account and returns its balance.
     fn store(&self, object: &mut ObjectView) -> u64 {
         object.resize(0);
-        object.append(&borsh::to_vec(self).expect("encoding to memory cannot fail"));
+        object.append(&encode_value(self));
         self.balance
     }
 }
@@ -64,8 +81,12 @@ fn debit_account(object: &mut ObjectView, client: ClientId, amount: u64) -> Resu
     Ok(Account { owner, balance }.store(object))
 }
 
-fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
-    borsh::from_slice(payload).map_err(|error| format!("malformed operation: {error}"))
+pub fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding to memory cannot fail")
+}
+
+pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, String> {
+    borsh::from_slice(bytes).map_err(|error| format!("malformed value: {error}"))
 }
 
 struct AccountService;
@@ -77,16 +98,16 @@ pub fn create_service(_settings: &[u8]) -> Result<Arc<dyn Service>, String> {
 
 impl Service for AccountService {
     fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
-        let (accounts, mode) = match decode_operation(payload)? {
+        let (accounts, mode) = match decode_value(payload)? {
             Operation::Open { account } => (vec![account], AccessMode::Create),
-            Operation::Deposit { account, .. } => (vec![account], AccessMode::Write),
+            Operation::Deposit { account, .. } | Operation::PayInterest { account, .. } => (vec![account], AccessMode::Write),
             Operation::Transfer { source, destination, .. } => {
                 (vec![source, destination], AccessMode::Write)
             }
-            Operation::GetBalance { account } => (vec![account], AccessMode::Read),
+            Operation::GetBalance { account } | Operation::ForecastBalance { account, .. } => (vec![account], AccessMode::Read),
         };
         let accesses = accounts.into_iter().map(|id| Access { object: ObjectId(id.into()), mode });
-        Ok(Plan { accesses: accesses.collect(), cost_us: 10, max_reply_bytes: 8 })
+        Ok(Plan { accesses: accesses.collect(), cost_us: 10, max_reply_bytes: 16 })
     }
 
     fn execute(
@@ -96,13 +117,13 @@ impl Service for AccountService {
         objects: &mut [ObjectView],
     ) -> Result<Vec<u8>, String> {
         let client = context.caller.client;
-        let balance = match decode_operation(payload)? {
+        let balance = match decode_value(payload)? {
             Operation::Open { account } if !objects[0].is_empty() => {
                 return Err(format!("account {account} is already open"));
             }
             Operation::Open { .. } => Account { owner: client, balance: 0 }.store(&mut objects[0]),
-            Operation::Deposit { .. } if context.caller.roles & ROLE_BANK == 0 => {
-                return Err(format!("client {client} is not the bank, so it cannot deposit"));
+            Operation::Deposit { .. } | Operation::PayInterest { .. } if context.caller.roles & ROLE_BANK == 0 => {
+                return Err(format!("client {client} is not the bank, so it cannot add money"));
             }
             Operation::Deposit { amount, .. } => credit_account(&mut objects[0], amount)?,
             Operation::Transfer { amount, .. } => {
@@ -112,7 +133,16 @@ impl Service for AccountService {
                 balance
             }
             Operation::GetBalance { .. } => Account::load_as_owner(&objects[0], client)?.balance,
+            Operation::PayInterest { rate_bp, day_count, .. } => {
+                let Account { owner, balance } = Account::load(&objects[0])?;
+                let balance = compound_daily(balance, rate_bp, day_count)?;
+                Account { owner, balance }.store(&mut objects[0])
+            }
+            Operation::ForecastBalance { rate_bp, day_count, .. } => {
+                let balance = Account::load_as_owner(&objects[0], client)?.balance;
+                compound_continuously(balance, rate_bp, day_count)?
+            }
         };
-        Ok(balance.to_le_bytes().into())
+        Ok(encode_value(&Reply { balance, time: context.time.0 }))
     }
 }

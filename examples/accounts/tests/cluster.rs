@@ -1,45 +1,126 @@
-//! Runs the command against four replica processes.
+//! Runs the commands against four replica processes.
 
-use std::process::Command;
-use std::time::Duration;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use selex_config::ClusterDirectory;
 use selex_replica::{LocalCluster, LocalClusterOptions};
 use selex_types::ReplicaId;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_accounts");
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(directory).env("SELEX_CLUSTER", "cluster").args(arguments.split(' '));
+    command
+}
+
+/// Returns the standard output, or as the error the standard error.
+fn run_command(directory: &Path, arguments: &str) -> Result<String, String> {
+    let output = create_command(directory, arguments).output().unwrap();
+    let convert = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(convert(output.stdout)) } else { Err(convert(output.stderr)) }
+}
+
+fn start_cluster(directory: &Path) -> LocalCluster {
+    run_command(directory, "init --replicas 4").unwrap();
+    let options = LocalClusterOptions { program: Some(PROGRAM.into()), ..Default::default() };
+    let directory = ClusterDirectory::new(directory.join("cluster"));
+    let mut cluster = LocalCluster::start(directory, options).unwrap();
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+    cluster
+}
+
+struct ChildGuard(Child);
+
+impl ChildGuard {
+    /// Returns the process once it has printed its first line, and that line.
+    fn start(directory: &Path, arguments: &str) -> (Self, String) {
+        let mut child = Self(create_command(directory, arguments).stdout(Stdio::piped()).spawn().unwrap());
+        let line = BufReader::new(child.0.stdout.as_mut().unwrap()).lines().next();
+        (child, line.unwrap().unwrap())
+    }
+}
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        drop((self.0.kill(), self.0.wait()));
+    }
+}
 
 #[test]
-fn transfers_are_atomic_and_survive_crashes() -> anyhow::Result<()> {
-    let directory = tempfile::tempdir()?;
-    let path = directory.path().join("cluster");
-    assert!(Command::new(PROGRAM).arg("init").arg(&path).status()?.success());
-    let options = LocalClusterOptions { program: Some(PROGRAM.into()), ..Default::default() };
-    let mut cluster = LocalCluster::start(ClusterDirectory::new(&path), options)?;
-    cluster.wait_until_ready(Duration::from_secs(60))?;
+fn transfers_are_atomic_and_survive_crashes() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut cluster = start_cluster(directory.path());
     let call = |arguments: &str| {
-        let output =
-            Command::new(PROGRAM).arg("call").arg(&path).args(arguments.split(' ')).output();
-        let output = output.expect("the program starts");
-        let text = if output.status.success() { output.stdout } else { output.stderr };
-        String::from_utf8_lossy(&text).trim().to_owned()
+        let reply = run_command(directory.path(), &format!("call --json --timeout 60 --as {arguments}"))?;
+        Ok::<_, String>(serde_json::from_str::<serde_json::Value>(&reply).unwrap()["balance"].as_u64().unwrap())
+    };
+    let assert_error = |arguments, expected| {
+        let error = call(arguments).unwrap_err();
+        assert!(error.contains(expected), "{error}");
     };
 
-    assert_eq!(call("alice open 1"), "0");
-    assert_eq!(call("bob open 2"), "0");
-    assert_eq!(call("bank deposit 1 100"), "100");
-    assert_eq!(call("alice transfer 1 2 30"), "70");
-    assert!(call("alice transfer 1 2 71").contains("amount 71 exceeds balance 70"));
-    assert!(call("bob transfer 1 2 1").contains("does not own account 1"));
-    assert!(call("bob deposit 2 1").contains("is not the bank"));
+    assert_eq!([call("alice open 101"), call("bob open 102")], [Ok(0), Ok(0)]);
+    assert_eq!(call("bank deposit 101 100"), Ok(100));
+    assert_eq!(call("alice transfer 101 102 30"), Ok(70));
+    assert_error("alice transfer 101 102 71", "amount 71 exceeds balance 70");
+    assert_error("bob transfer 101 102 1", "does not own account 101");
+    assert_error("bob deposit 102 1", "is not the bank");
+    // 1,000,000 * (1 + 0.05 / 365) ^ 365 and 1,000,000 * e ^ 0.05
+    assert_eq!(call("bank pay_interest 0 500 365"), Ok(1_051_267));
+    assert_eq!(call("bob forecast_balance 1 500 365"), Ok(1_051_271));
+    assert_error("bank pay_interest 101 65535 65535", "with interest exceeds");
 
-    cluster.kill(ReplicaId(0))?;
-    assert_eq!(call("bob open 3"), "0");
-    assert_eq!(call(&format!("bank deposit 3 {}", u64::MAX)), u64::MAX.to_string());
-    assert!(call("alice transfer 1 3 1").contains("account 3 would overflow"));
+    cluster.kill(ReplicaId(0)).unwrap();
+    assert_eq!(call("bob open 103"), Ok(0));
+    assert_eq!(call(&format!("bank deposit 103 {}", u64::MAX)), Ok(u64::MAX));
+    assert_error("alice transfer 101 103 1", "account 103 would overflow");
 
-    (0..4).try_for_each(|replica| cluster.restart(ReplicaId(replica)))?;
-    cluster.wait_until_ready(Duration::from_secs(60))?;
-    assert_eq!([call("alice get-balance 1"), call("bob get-balance 2")], ["70", "30"]);
-    Ok(())
+    (0..4).for_each(|replica| cluster.restart(ReplicaId(replica)).unwrap());
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+    assert_eq!([call("alice get_balance 101"), call("bob get_balance 102")], [Ok(70), Ok(30)]);
+}
+
+#[test]
+fn request_through_the_gateway_is_archived_and_audited() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, _cluster) = (directory.path(), start_cluster(directory.path()));
+    let _archiver = ChildGuard::start(path, "archive --output archive");
+    run_command(path, "backup --output backup").unwrap();
+    let (_gateway, line) = ChildGuard::start(path, "gateway --key-file cluster/clients/bank.key --listen 127.0.0.1:0");
+    let send_request = |target: &str, body: &str| {
+        let mut socket = TcpStream::connect(line.split('/').nth(2).unwrap()).unwrap();
+        let headers = "Host: localhost\r\nConnection: close\r\nContent-Type: application/json";
+        write!(socket, "{target} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).map(|_| response).unwrap()
+    };
+    assert!(send_request("GET /openapi.json", "").contains("forecast_balance"));
+    let operation = r#"{"operation": "pay_interest", "account": 0, "rate_bp": 500, "day_count": 365}"#;
+    assert!(send_request("POST /v1/call", operation).contains(r#""balance":1051267"#));
+
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let result = run_command(path, "audit --archive archive --backup backup");
+        if result.as_ref().is_ok_and(|output| output.contains("Executed 1 requests")) {
+            return;
+        }
+        assert!(Instant::now() < deadline, "{result:?}");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn bench_checks_every_reply_under_faults() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/workload.toml");
+    std::fs::copy(workload, directory.path().join("workload.toml")).unwrap();
+    let arguments = "bench --workload workload.toml --report report.json --replicas 4 --no-pin";
+    let output = run_command(directory.path(), arguments).unwrap();
+    assert!(output.contains("100 final objects checked, 0 violations"), "{output}");
 }

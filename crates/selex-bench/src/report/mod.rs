@@ -7,6 +7,7 @@ mod counters;
 mod plots;
 mod recovery;
 mod replicas;
+mod stages;
 mod summary;
 mod timeline;
 mod waits;
@@ -23,6 +24,7 @@ use crate::workload::Workload;
 use counters::CounterTotals;
 pub(crate) use recovery::Recovery;
 pub use replicas::ReplicaReport;
+pub use stages::StageReport;
 pub use timeline::{FaultReport, PhaseReport, SecondReport};
 pub(crate) use waits::Waits;
 
@@ -68,6 +70,7 @@ pub struct Report {
     pub unanswered_count: u64,
     /// Requests with a timeout that were refused, expired or timed out.
     pub failed_count: u64,
+    pub stage_ms: StageReport,
     pub check: CheckReport,
     /// Failures that are not wrong answers, such as a process that exited by itself.
     pub errors: Vec<String>,
@@ -129,6 +132,7 @@ impl Report {
             accepted_count,
             unanswered_count: requests.len() as u64 - accepted_count - failed_count,
             failed_count,
+            stage_ms: StageReport::compute(&recording.statuses, WHOLE_RUN),
             check: CheckReport::default(),
             errors: recording.errors.clone(),
             executions_per_request: compute_ratio(execution_count, mix_count),

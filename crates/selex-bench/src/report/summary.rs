@@ -70,6 +70,7 @@ impl Display for Report {
                 "capacity   {capacity_per_s:.0}/s, saturated {saturated_per_s:.0}/s"
             )?;
         }
+        writeln!(formatter, "stages     {}", self.stage_ms)?;
         self.write_work(formatter)?;
         self.write_resources(formatter)?;
         self.write_verdict(formatter)

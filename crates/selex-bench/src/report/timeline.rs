@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::counters::CounterTotals;
-use super::{Recovery, Waits, compute_ratio};
+use super::{Recovery, StageReport, Waits, compute_ratio};
 use crate::recording::{
     Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, RequestState,
     convert_to_s, convert_to_us,
@@ -32,6 +32,7 @@ pub struct PhaseReport {
     /// From the scheduled send time until the caller knows of a refusal, expiry or timeout.
     pub failure_p99_ms: f64,
     pub cold_p99_ms: f64,
+    pub stage_ms: StageReport,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -111,6 +112,7 @@ impl PhaseReport {
             refused_share: compute_ratio(refused_count, offered_count),
             failed_share: compute_ratio(failed_count, offered_count),
             failure_p99_ms: failures.get_quantile_ms(0.99),
+            stage_ms: StageReport::compute(&recording.statuses, phase),
             cold_p99_ms: cold.get_quantile_ms(0.99),
         }
     }

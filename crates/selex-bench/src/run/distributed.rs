@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use selex_checker::HistoryWriter;
-use selex_types::{Digest, Sequence, Timestamp};
+use selex_types::{Digest, Sequence, WallTime};
 
 use super::{Bench, Load, UncheckedReport};
 use crate::clock::RunClock;
@@ -18,12 +18,12 @@ const SAMPLES_EXTENSION: &str = "samples";
 impl Bench<'_> {
     /// Sends one share of the traffic from `start_time` on, and saves the measurements beside the
     /// history for [`Self::merge_histories`]. Returns the report of this share alone.
-    pub fn run_share(&mut self, share: Share, start_time: Timestamp) -> anyhow::Result<Report> {
+    pub fn run_share(&mut self, share: Share, start_time: WallTime) -> anyhow::Result<Report> {
         let mut history = self.create_history()?;
         let clock = RunClock::new(start_time);
         let sender = self.create_sender(clock)?;
         self.record_clocks(clock, &mut history)?;
-        let late_by = Timestamp::now().duration_since(start_time);
+        let late_by = WallTime::now().duration_since(start_time);
         ensure!(late_by.is_zero(), "the generator was ready {late_by:?} after its start time");
         let recording = self.measure_load(Load::Phases, share, clock, &sender, &mut history)?;
         self.record_clocks(clock, &mut history)?;

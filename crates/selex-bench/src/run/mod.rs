@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use selex_checker::{CheckOptions, Header, HistoryWriter};
-use selex_types::{Digest, ExecutionMode, Sequence, Timestamp};
+use selex_types::{Digest, ExecutionMode, LogicVersion, Sequence, WallTime};
 
 pub use self::check::{UncheckedReport, check_histories};
 use crate::clock::RunClock;
@@ -59,6 +59,7 @@ pub struct Bench<'a> {
     connection: Connection,
     cluster: Cluster,
     start_sequence: Sequence,
+    logic_version: LogicVersion,
     roofline_per_s: f64,
 }
 
@@ -109,7 +110,10 @@ impl<'a> Bench<'a> {
             cluster.cores = cluster.cores.into_unpinned();
         }
         let connection = Connection::open(&cluster)?;
-        let start_sequence = connection.wait_until_ready(&mut cluster)?.applied_sequence;
+        let status = connection.wait_until_ready(&mut cluster)?;
+        let reports = status.replicas.iter().filter_map(|report| report.status.as_ref());
+        let logic_version =
+            reports.map(|status| status.logic_version).fold(LogicVersion::INITIAL, Ord::max);
         injector.check_switches()?;
         let core_count = match is_on_loopback {
             true => cluster.cores.replica_core_count,
@@ -125,7 +129,8 @@ impl<'a> Bench<'a> {
             injector,
             connection,
             cluster,
-            start_sequence,
+            start_sequence: status.applied_sequence,
+            logic_version,
             roofline_per_s,
         })
     }
@@ -146,7 +151,7 @@ impl<'a> Bench<'a> {
             let recording = record_initial_state(&self.cluster, self.start_sequence, &mut history);
             self.connection.block_on(recording)?;
         }
-        let clock = RunClock::new(Timestamp::now() + START_DELAY);
+        let clock = RunClock::new(WallTime::now() + START_DELAY);
         let sender = self.create_sender(clock)?;
         let recording = self.measure_load(load, Share::WHOLE, clock, &sender, &mut history)?;
         self.complete_history(recording, &sender, history, Vec::new())
@@ -168,7 +173,14 @@ impl<'a> Bench<'a> {
             self.cluster.config.parameters.service.clone(),
             serde_json::to_string(&self.cluster.state)?,
         );
-        Ok(HistoryWriter::create(&path, &Header { start_sequence: self.start_sequence, ..header })?)
+        Ok(HistoryWriter::create(
+            &path,
+            &Header {
+                start_sequence: self.start_sequence,
+                logic_version: self.logic_version,
+                ..header
+            },
+        )?)
     }
 
     fn create_sender(&self, clock: RunClock) -> anyhow::Result<Arc<RequestSender>> {

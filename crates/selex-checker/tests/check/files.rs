@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selex_checker::*;
-use selex_types::{ReplicaId, Timestamp};
+use selex_types::{ReplicaId, Timestamp, WallTime};
 
 use crate::server::*;
 use crate::service::*;
@@ -33,9 +33,9 @@ fn create_clock_samples(offset_us: u64, false_offset_us: u64) -> Vec<Record> {
     Vec::from_iter((0..).zip(offsets_us).map(|(replica, offset_us)| {
         Record::ClockSample(ClockSample {
             replica: ReplicaId(replica),
-            sent_at: Timestamp(offset_us),
+            sent_at: WallTime(offset_us),
             replica_time: Timestamp(2),
-            received_at: Timestamp(offset_us + 4),
+            received_at: WallTime(offset_us + 4),
         })
     }))
 }

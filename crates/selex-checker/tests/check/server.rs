@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use selex_checker::*;
 use selex_service::{Context, plan_request, run_request};
 use selex_types::{
-    AccessMode, Caller, ClientId, Failure, Object, ObjectId, Sequence, Timestamp, encode,
+    AccessMode, Caller, ClientId, Failure, Object, ObjectId, Sequence, Timestamp, WallTime, encode,
 };
 
 use crate::service::*;
@@ -53,12 +53,12 @@ impl Server {
             self.objects.extend(plan.iter_writes().zip(outputs));
             outcome.result
         });
-        let accepted_at = Timestamp(sequence.0 * 10 + 5);
+        let accepted_at = WallTime(sequence.0 * 10 + 5);
         self.requests.push_mut(RequestRecord {
             request_id: sequence.0,
             caller,
             action: Action::Service(payload),
-            sent_at: Timestamp(sequence.0 * 10),
+            sent_at: WallTime(sequence.0 * 10),
             acceptance: Some(Acceptance { accepted_at, sequence, result }),
             failure: None,
         })

@@ -10,7 +10,7 @@ use selex_bench::{
     Workload,
 };
 use selex_config::ClusterDirectory;
-use selex_types::{ExecutionMode, Timestamp};
+use selex_types::{ExecutionMode, WallTime};
 
 use super::check::{CheckArguments, with_progress_bar};
 use crate::Application;
@@ -109,7 +109,7 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     let injects_faults = is_first_generator && !arguments.find_capacity && merge.is_empty();
     let mut bench = Bench::prepare(&options, injects_faults, &print_progress)?;
     if let Some((share, start_at)) = generator.zip(*start_at) {
-        let report = bench.run_share(share, Timestamp(0) + Duration::from_secs(start_at.into()))?;
+        let report = bench.run_share(share, WallTime(0) + Duration::from_secs(start_at.into()))?;
         report.phases.iter().for_each(|phase| println!("share {share}: {phase}"));
         return report.ensure_success();
     }

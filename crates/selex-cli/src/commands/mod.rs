@@ -8,6 +8,7 @@ mod bench;
 mod call;
 mod check;
 mod client;
+mod codec;
 mod dashboard;
 mod demo;
 mod gateway;
@@ -50,7 +51,7 @@ pub enum Command<A: Application> {
     Worker(selex_replica::WorkerArguments),
     /// Generate one process's share of the initial state, after `init --hosts`
     Load(load::Arguments<A>),
-    /// Add, revoke or re-key a client
+    /// List, add, update, revoke or re-key clients
     Client(client::Arguments),
     /// Give a replica's slot to a new machine with a new key
     Replace(replace::Arguments),
@@ -68,6 +69,9 @@ pub enum Command<A: Application> {
     Audit(audit::Arguments),
     /// Create a private key file and print its public key
     Keygen(keygen::Arguments),
+    /// Convert JSON lines to payloads, and replies to JSON lines, for the Python package
+    #[command(hide = true)]
+    Codec,
     #[command(flatten)]
     Application(A::Command),
 }
@@ -102,6 +106,7 @@ impl<A: Application> Command<A> {
             Self::Archive(arguments) => archive::run_command(arguments),
             Self::Audit(arguments) => audit::run_command(arguments, A::SERVICE),
             Self::Keygen(arguments) => keygen::run_command(arguments),
+            Self::Codec => codec::run_command::<A>(),
             Self::Application(command) => A::run_command(command),
         }
     }

@@ -11,7 +11,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use common::{ChildGuard, Workspace};
 use rustix::process::{Pid, Signal, kill_process};
 use selex_bench::workload::InjectedFault;
-use selex_types::Timestamp;
+use selex_types::WallTime;
 use serde_json::Value;
 
 const SMALL_WORKLOAD: &str = include_str!("small.toml");
@@ -50,6 +50,7 @@ fn run_bench(workspace: &Workspace, name: &str, arguments: &str) -> Value {
     assert_eq!(report["accepted_count"], report["sent_count"]);
     assert_eq!(report["check"]["violation_count"], 0);
     assert_eq!(report["check"]["final_object_count"], 201);
+    assert!(report["stage_ms"]["execution"][1].as_f64().unwrap() > 0.0);
     report
 }
 
@@ -122,7 +123,7 @@ fn shares_of_several_generators_merge_into_one_report() {
         create_workspace(&(lie + &format_fault(InjectedFault::Kill, "2", 1.5, 0.2)));
     workspace.run_command("init --replicas 4 --workload workload.toml");
     let _cluster = workspace.start_cluster();
-    let start_at = Timestamp::now().0 / 1_000_000 + GENERATOR_START_DELAY_S;
+    let start_at = WallTime::now().0 / 1_000_000 + GENERATOR_START_DELAY_S;
     let generators = [0, 1].map(|index| {
         let arguments = format!("--cluster cluster --generator {index}/2 --start-at {start_at}");
         let command = format_bench(&format!("share-{index}"), &arguments);

@@ -25,6 +25,23 @@ fn clients_are_added_revoked_and_rekeyed() {
 }
 
 #[test]
+fn changed_roles_and_weight_are_listed_and_in_force() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.assert_error("call --as firm-100 get_margin 1", "portfolio 1");
+    workspace.assert_error("client update 100 --roles house", "expected one of");
+    workspace.run_command("client update 100 --roles firm,clearing_house --weight 7");
+    workspace.call_operation("--as firm-100 get_margin 1");
+
+    let listing = workspace.run_command("client list --json");
+    let clients = listing.lines().map(|line| line.parse::<serde_json::Value>().unwrap());
+    let firm = { clients }.find(|client| client["name"] == "firm-100").unwrap();
+    assert_eq!(firm["roles"], serde_json::json!(["firm", "clearing_house"]));
+    assert_eq!([&firm["id"], &firm["weight"], &firm["object_quota"]], [100, 7, 10_000]);
+    assert!(workspace.run_command("client list").contains("firm,clearing_house"));
+}
+
+#[test]
 fn replacement_does_not_overwrite_the_directory_of_another_cluster() {
     let [workspace, other] = [(); 2].map(|()| Workspace::with_cluster("--replicas 4"));
     let output = other.get_path("cluster");

@@ -1,4 +1,6 @@
-//! `selex client`: changes the client registry through the order.
+//! `selex client`: lists the client registry, and changes it through the order.
+
+mod list;
 
 use std::path::PathBuf;
 
@@ -15,7 +17,15 @@ use crate::{Application, ClientTemplate};
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
-    change: Change,
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Print every client with its roles, weight and quota
+    List(list::Arguments),
+    #[command(flatten)]
+    Change(Change),
 }
 
 #[derive(clap::Subcommand)]
@@ -28,6 +38,13 @@ enum Change {
         key: NewKey,
         #[command(flatten)]
         profile: ProfileArguments,
+    },
+    /// Change a client's roles, weight or quota
+    Update {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        update: UpdateArguments,
     },
     /// Refuse all further requests of a client
     Revoke {
@@ -83,6 +100,20 @@ struct ProfileArguments {
     object_quota: Option<u64>,
 }
 
+#[derive(clap::Args)]
+#[group(required = true)]
+struct UpdateArguments {
+    /// All its roles from now on, separated by commas
+    #[arg(long, value_delimiter = ',')]
+    roles: Option<Vec<String>>,
+    /// Its share under overload
+    #[arg(long)]
+    weight: Option<u16>,
+    /// How many objects it may create
+    #[arg(long, visible_alias = "portfolio-quota", value_name = "COUNT")]
+    object_quota: Option<u64>,
+}
+
 fn parse_roles<A: Application>(names: &[String]) -> anyhow::Result<u32> {
     names.iter().filter(|name| !name.is_empty()).try_fold(0, |roles, name| {
         let known = Vec::from_iter(A::ROLES.iter().map(|(name, _)| name));
@@ -134,34 +165,46 @@ impl NewKey {
     }
 }
 
-pub fn run_command<A: Application>(Arguments { change }: Arguments) -> anyhow::Result<()> {
-    block_on(async {
-        let (Change::Add { target, .. } | Change::Revoke { target } | Change::Rekey { target, .. }) =
-            &change;
-        let (id, directory) = (target.id, target.cluster.get_directory());
-        let (connection, identity) = target.caller.connect(directory, ADMINISTRATOR_NAME)?;
-        let client = &connection.client;
-        match change {
-            Change::Add { key, profile, .. } => {
-                let name = profile.client_name.as_deref();
-                name.map_or(Ok(()), check_client_name).map_err(anyhow::Error::msg)?;
-                let template = profile.create_template::<A>(id)?;
-                let create_command = |key| AdminCommand::AddClient {
-                    client: id,
-                    profile: template.into_profile(key),
-                };
-                key.submit_command(client, &identity, id, create_command).await
-            }
-            Change::Rekey { key, .. } => {
-                let create_command = |key| AdminCommand::RekeyClient { client: id, key };
-                key.submit_command(client, &identity, id, create_command).await
-            }
-            Change::Revoke { .. } => {
-                let command = AdminCommand::RevokeClient { client: id };
-                let accepted = client.call_admin(&identity, command).await?;
-                println!("Client {id} is revoked from sequence {} on.", accepted.sequence);
-                Ok(())
-            }
+pub fn run_command<A: Application>(Arguments { action }: Arguments) -> anyhow::Result<()> {
+    match action {
+        Action::List(arguments) => block_on(list::list_clients::<A>(arguments)),
+        Action::Change(change) => block_on(change_registry::<A>(change)),
+    }
+}
+
+async fn change_registry<A: Application>(change: Change) -> anyhow::Result<()> {
+    let (Change::Add { target, .. }
+    | Change::Update { target, .. }
+    | Change::Revoke { target }
+    | Change::Rekey { target, .. }) = &change;
+    let (id, directory) = (target.id, target.cluster.get_directory());
+    let (connection, identity) = target.caller.connect(directory, ADMINISTRATOR_NAME)?;
+    let client = &connection.client;
+    match change {
+        Change::Add { key, profile, .. } => {
+            let name = profile.client_name.as_deref();
+            name.map_or(Ok(()), check_client_name).map_err(anyhow::Error::msg)?;
+            let template = profile.create_template::<A>(id)?;
+            let create_command =
+                |key| AdminCommand::AddClient { client: id, profile: template.into_profile(key) };
+            key.submit_command(client, &identity, id, create_command).await
         }
-    })
+        Change::Rekey { key, .. } => {
+            let create_command = |key| AdminCommand::RekeyClient { client: id, key };
+            key.submit_command(client, &identity, id, create_command).await
+        }
+        Change::Update { update: UpdateArguments { roles, weight, object_quota }, .. } => {
+            let roles = roles.as_deref().map(parse_roles::<A>).transpose()?;
+            let command = AdminCommand::UpdateClient { client: id, roles, weight, object_quota };
+            let accepted = client.call_admin(&identity, command).await?;
+            println!("Client {id} is updated from sequence {} on.", accepted.sequence);
+            Ok(())
+        }
+        Change::Revoke { .. } => {
+            let command = AdminCommand::RevokeClient { client: id };
+            let accepted = client.call_admin(&identity, command).await?;
+            println!("Client {id} is revoked from sequence {} on.", accepted.sequence);
+            Ok(())
+        }
+    }
 }

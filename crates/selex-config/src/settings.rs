@@ -36,6 +36,10 @@ pub struct ReplicaSettings {
     pub receipt_timeout_ms: u32,
     /// A separate worker that is silent for this long has left.
     pub worker_timeout_ms: u32,
+    /// How long the replica keeps ordered requests and their outcomes on disk.
+    pub history_retention_s: u32,
+    /// The most disk space for that. Defaults to a fifth of the space that the history could use.
+    pub history_max_bytes: Option<u64>,
     /// Absent on a dedicated coordinator.
     pub embedded_worker: Option<WorkerSettings>,
     /// The separate worker processes that may connect. A running coordinator rereads this list.
@@ -53,6 +57,8 @@ impl Default for ReplicaSettings {
             protocol_thread_count: None,
             receipt_timeout_ms: 80,
             worker_timeout_ms: 300,
+            history_retention_s: 24 * 3600,
+            history_max_bytes: None,
             embedded_worker: None,
             workers: Vec::new(),
         }
@@ -143,6 +149,13 @@ impl ConfigFile for ReplicaSettings {
         check_thread_count("protocol_thread_count", self.protocol_thread_count)?;
         check_range("receipt_timeout_ms", self.receipt_timeout_ms, 10, 60_000)?;
         check_range("worker_timeout_ms", self.worker_timeout_ms, 100, 60_000)?;
+        check_range("history_retention_s", self.history_retention_s, 10, u32::MAX)?;
+        check_range(
+            "history_max_bytes",
+            self.history_max_bytes.unwrap_or(1 << 20),
+            1 << 20,
+            1 << 50,
+        )?;
         let worker_count = self.list_worker_ids().len();
         check_range("the count of embedded_worker and workers", worker_count, 1, MAX_WORKER_COUNT)?;
         let (mut ids, mut keys) = (BTreeSet::new(), BTreeSet::new());

@@ -1,7 +1,7 @@
 //! Makes values wrong but well-formed. The same `variant` gives the same wrong value everywhere.
 
 use bytes::Bytes;
-use selex_types::{Digest, ObjectDelta, Outcome, RequestResult, SyncResponse};
+use selex_types::{Digest, HistoryChunk, ObjectDelta, Outcome, RequestResult, SyncResponse};
 
 pub(crate) fn corrupt_digest(digest: Digest, variant: u64) -> Digest {
     Digest::of_value("selex corruption", &(digest, variant))
@@ -41,4 +41,8 @@ pub(crate) fn corrupt_sync_response(response: &mut SyncResponse) {
             *bytes = Some(corrupt_bytes(bytes.as_deref().unwrap_or_default(), 0));
         }
     }
+}
+
+pub(crate) fn corrupt_chunks(chunks: &mut [HistoryChunk], variant: u64) {
+    chunks.iter_mut().for_each(|chunk| chunk.records = corrupt_bytes(&chunk.records, variant));
 }

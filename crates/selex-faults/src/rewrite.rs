@@ -8,7 +8,8 @@ use selex_types::{
 };
 
 use crate::corruption::{
-    corrupt_delta, corrupt_digest, corrupt_outcome, corrupt_result, corrupt_sync_response,
+    corrupt_chunks, corrupt_delta, corrupt_digest, corrupt_outcome, corrupt_result,
+    corrupt_sync_response,
 };
 use crate::{Faults, SLOW_MESSAGE_DELAY};
 
@@ -76,6 +77,9 @@ impl FaultContext {
                     *vote = key.sign(cluster, vote.body.clone());
                 }
             }
+            PeerMessage::HistoryResponse { chunks, .. } => {
+                delay += self.serve_data(recipient, || corrupt_chunks(chunks, 0))?;
+            }
             PeerMessage::SyncResponse(response) => {
                 delay += self.serve_data(recipient, || corrupt_sync_response(response))?;
             }
@@ -104,11 +108,11 @@ impl FaultContext {
             }
             (
                 ServerMessage::QueryResponse {
-                    response: QueryResponse::History { records, .. },
+                    response: QueryResponse::History { chunks, .. },
                     ..
                 },
                 Some(variant),
-            ) => records.iter_mut().for_each(|item| corrupt_outcome(&mut item.outcome, variant)),
+            ) => corrupt_chunks(chunks, variant),
             _ => {}
         }
         Some(Delivery { message, delay })

@@ -9,11 +9,11 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 use selex_config::ClusterConfig;
 use selex_replica::StagingDirectory;
 use selex_types::limits::MAX_OBJECT_BYTES;
-use selex_types::{ClusterId, Object, ObjectEntry, Sequence, StableCheckpoint};
+use selex_types::{CheckpointHeader, ClusterId, Object, ObjectEntry, Sequence, StableCheckpoint};
 
 use crate::error::{OperationError, Result};
 use crate::file::{ValueReader, ValueWriter};
-use crate::trust::{CheckpointHeader, select_trusted_cluster};
+use crate::trust::{create_cluster_config, select_trusted_cluster, verify_trust};
 use crate::{CheckpointReader, RemoteCluster};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint.bin";
@@ -52,7 +52,7 @@ pub async fn create_backup(
     let mut file = ValueWriter::create(&path.join(CHECKPOINT_FILE_NAME), CHECKPOINT_FORMAT)?;
     file.write_value(&(&header, checkpoint.snapshot.partitions()))?;
     file.finish()?;
-    staging.directory().save_cluster(&header.to_cluster_config(cluster.id()))?;
+    staging.directory().save_cluster(&create_cluster_config(&header, cluster.id()))?;
     staging.publish()?;
     Ok(checkpoint.clone())
 }
@@ -71,8 +71,7 @@ impl Backup {
         let mut file = ValueReader::open(&directory.join(CHECKPOINT_FILE_NAME), CHECKPOINT_FORMAT)?;
         let trusted = select_trusted_cluster(directory, trusted)?;
         let header: CheckpointHeader = file.read_value()?;
-        header
-            .verify_trust(trusted.id, &trusted.membership)
+        verify_trust(&header, trusted.id, &trusted.membership)
             .map_err(|error| file.reject_file(error))?;
         let checkpoint = header.into_checkpoint(file.read_value()?);
         let checkpoint = checkpoint.map_err(|error| file.reject_file(error))?;

@@ -63,6 +63,10 @@ impl OperationError {
         move |cause| Self::Io { action, path: path.into(), cause }
     }
 
+    pub(crate) fn history_unavailable(after: Sequence, discarded_count: usize) -> Self {
+        Self::HistoryUnavailable { first_missing: after.next(), discarded_count }
+    }
+
     pub(crate) fn invalid_file(path: &Path, cause: impl ToString) -> Self {
         Self::InvalidFile { path: path.into(), cause: cause.to_string() }
     }

@@ -2,5 +2,6 @@
 
 pub(crate) const AGREEMENT_DIRECTORY: &str = "agreement";
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+pub(crate) const HISTORY_DIRECTORY: &str = "history";
 pub(crate) const OBJECT_DIRECTORY: &str = "objects";
 pub(crate) const CRASH_LOG_FILE: &str = "crashed-requests";

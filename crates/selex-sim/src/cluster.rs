@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use selex_protocol::coordinator::{Asker, ConnectionId};
 use selex_types::{
     Block, Membership, ObjectId, ObjectVersion, Placement, PublicKey, Query, QueryResponse,
     ReplicaId, ReplicaSet, ReplicaStatus, Snapshot, Timestamp, WorkerAddress,
@@ -54,6 +55,8 @@ pub struct Cluster {
     pub(crate) agreement: Agreement,
     pub(crate) clients: Clients,
     pub(crate) oracle: Oracle,
+    /// The response that [`Self::query_replica`] waits for.
+    pub(crate) query_response: Option<QueryResponse>,
     /// Each version that a worker received from another replica, with the receiving replica.
     pub(crate) fetches: Vec<(ReplicaId, ObjectVersion)>,
 }
@@ -79,6 +82,7 @@ impl Cluster {
             agreement: Agreement::new(control.membership.clone()),
             clients: Clients::default(),
             oracle: Oracle::new(&genesis),
+            query_response: None,
             fetches: Vec::new(),
             options,
         };
@@ -154,9 +158,18 @@ impl Cluster {
         query: Query,
     ) -> QueryResponse {
         let response = self.call_coordinator(self.members[replica.index()], |coordinator, now| {
-            coordinator.answer_query(now, key, query)
+            let asker = Asker { connection: ConnectionId(u64::MAX), query_id: 0, key };
+            coordinator.answer_query(now, asker, query)
         });
-        response.expect("the replica is running")
+        self.query_response = response.expect("the replica is running");
+        self.run_until(Duration::from_secs(5), |cluster| {
+            cluster
+                .query_response
+                .as_ref()
+                .map(drop)
+                .ok_or_else(|| "the query has no response".into())
+        });
+        self.query_response.take().expect("the response has arrived")
     }
 
     pub fn get_final_blocks(&self) -> &[Block] {

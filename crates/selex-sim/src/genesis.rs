@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use selex_protocol::coordinator::HistoryRetention;
 use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
     ClientId, ClientProfile, ClientRecord, ClusterId, ControlState, Digest, ExecutionMode, Height,
@@ -45,6 +46,7 @@ pub struct Options {
     pub client_weights: Vec<u16>,
     /// The most that a replica's clock is ahead.
     pub max_clock_skew_ms: u64,
+    pub history_retention: HistoryRetention,
     pub hardware: Hardware,
 }
 
@@ -64,6 +66,7 @@ impl Options {
             queue_length: 2000,
             client_weights: vec![1; 4],
             max_clock_skew_ms: 0,
+            history_retention: HistoryRetention::default(),
             hardware: Hardware::UNLIMITED,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{ReplicaId, ReplicaSet, ReplicaStatus, Timestamp};
+use selex_types::{ReplicaId, ReplicaSet, ReplicaStatus, Sequence, Timestamp};
 
 use crate::{Cluster, RequestHandle, Submission};
 
@@ -84,6 +84,11 @@ impl Cluster {
                     + status.pooled_request_count
                     == 0
             })?;
+            cluster.check_statuses(
+                cluster.get_replicas(),
+                "has a gap in its history",
+                |status| status.history.first_sequence == Sequence(1),
+            )?;
             cluster.get_replicas().iter().try_for_each(|replica| cluster.check_disk_usage(replica))
         });
     }

@@ -10,11 +10,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use selex_types::{
-    HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten, decode, encode,
+    HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten, StoredHistory,
+    decode, encode,
 };
 
 use crate::directory::{AppendFile, Directory};
 use crate::error::{FailStop, IoContext, Result, is_damage};
+use crate::fingerprints::FingerprintLog;
 use crate::frame::{HEADER_BYTES, append_frame, extract_payload, replay_file};
 
 const FORMAT: &str = "selex history store 1";
@@ -31,6 +33,7 @@ pub struct HistoryStore {
 
 struct Writer {
     directory: Arc<Directory>,
+    fingerprint_log: FingerprintLog,
     next_segment: u32,
     /// For [`HistoryWrite::items`] and [`HistoryWrite::fetched_items`].
     active_segments: [Option<ActiveSegment>; 2],
@@ -43,9 +46,8 @@ struct ActiveSegment {
 }
 
 impl HistoryStore {
-    /// Opens and locks the store in `directory`, which is created if it is absent. Returns it with
-    /// the entries of its items, oldest segment first.
-    pub fn open(directory: &Path) -> Result<(Self, Vec<HistoryEntry>)> {
+    /// Opens and locks the store in `directory`, which is created if it is absent.
+    pub fn open(directory: &Path) -> Result<(Self, StoredHistory)> {
         let directory = Directory::open(directory, FORMAT)?;
         let segments = directory.list_files(SEGMENT_EXTENSION)?;
         let mut entries = Vec::new();
@@ -59,18 +61,22 @@ impl HistoryStore {
                 directory.remove_file(number, INDEX_EXTENSION)?;
             }
         }
+        let (fingerprint_log, fingerprints) = FingerprintLog::open(directory.clone())?;
+        let stored =
+            StoredHistory { entries, fingerprints, free_bytes: directory.get_free_bytes()? };
         let writer = Writer {
+            fingerprint_log,
             directory: directory.clone(),
             next_segment: segments.last().map_or(0, |(number, _)| number + 1),
             active_segments: [None, None],
         };
-        Ok((Self { directory, writer: Mutex::new(FailStop::new(writer)) }, entries))
+        Ok((Self { directory, writer: Mutex::new(FailStop::new(writer)) }, stored))
     }
 
     /// Performs `write`. Its items are durable once this returns.
     pub fn write(&self, write: &HistoryWrite) -> Result<HistoryWritten> {
         let entries = self.writer.lock().apply_change(|writer| writer.write(write))?;
-        Ok(HistoryWritten { entries, free_bytes: self.get_free_bytes()? })
+        Ok(HistoryWritten { entries, free_bytes: self.directory.get_free_bytes()? })
     }
 
     /// Returns the item at `location`, or `None` if it is damaged or has been removed.
@@ -83,11 +89,6 @@ impl HistoryStore {
             Err(error) if is_damage(&error) => Ok(None),
             Err(error) => Err(error).add_context("read", &path),
         }
-    }
-
-    /// Returns the space that is left on the store's file system.
-    pub fn get_free_bytes(&self) -> Result<u64> {
-        self.directory.get_free_bytes()
     }
 
     /// Returns the bytes written since the store was opened.
@@ -104,6 +105,7 @@ impl Writer {
             }
             remove_segment(&self.directory, number)?;
         }
+        self.fingerprint_log.append(&write.fingerprints, write.restart_sequence)?;
         let segment_bytes = write.segment_bytes.min(MAX_SEGMENT_BYTES).into();
         let mut entries = Vec::new();
         for (index, items) in [&write.items, &write.fetched_items].into_iter().enumerate() {

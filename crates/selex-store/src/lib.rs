@@ -7,6 +7,7 @@
 mod checkpoints;
 mod directory;
 mod error;
+mod fingerprints;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Height, HistoryRecord, Membership, ReplicaStatus, Request, RequestId, RequestResult,
-    Sequence, SyncRequest, SyncResponse, Timestamp, WorkerInfo,
+    CheckpointHeader, Digest, Height, HistoryChunk, Membership, ReplicaStatus, Request, RequestId,
+    RequestResult, Sequence, SyncRequest, SyncResponse, Timestamp, WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,10 +80,17 @@ pub enum Query {
     LeaseObjects(Height),
     /// Asks where the replica's objects can be fetched.
     Workers,
-    /// Asks for records from `first` on, up to the stable checkpoint.
+    /// Asks for records from `first` on, up to the latest certified checkpoint.
     History {
         first: Sequence,
     },
+    /// Asks for a certified checkpoint that covers a record after `after`.
+    HistoryCheckpoint {
+        after: Sequence,
+    },
+    /// Says that an archive has the records through this one, so that the replica protects the
+    /// later ones. `None` says that no archiver will fetch them.
+    AcknowledgeArchive(Option<Sequence>),
     /// Asks for the replica's time of day.
     Clock,
 }
@@ -97,11 +104,15 @@ pub enum QueryResponse {
         is_granted: bool,
     },
     Workers(Vec<WorkerInfo>),
-    /// Consecutive records. `oldest_retained` is past the requested one if that was discarded.
+    /// Consecutive chunks, from the one that has the requested record. `oldest_retained` is past
+    /// that record if the replica has released it or never had it.
     History {
         oldest_retained: Sequence,
-        records: Vec<HistoryRecord>,
+        chunks: Vec<HistoryChunk>,
     },
+    /// An earlier checkpoint if the asker is far behind, else the latest, if that is late enough.
+    HistoryCheckpoint(Option<Box<CheckpointHeader>>),
+    ArchiveAcknowledged,
     Unauthorized,
     Clock(Timestamp),
 }

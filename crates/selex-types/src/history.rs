@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::limits::SYNC_CHUNK_BYTES;
 use crate::{
@@ -90,7 +91,7 @@ impl HistoryChunk {
     pub fn iter_sizes(&self) -> impl Iterator<Item = (ClientId, usize)> {
         split_records(&self.records).filter_map(|record| {
             let (_, _, caller) =
-                <(Sequence, Timestamp, Caller)>::deserialize(&mut &*record).ok()?;
+                <(Sequence, Timestamp, Caller)>::deserialize_reader(&mut &*record).ok()?;
             Some((caller.client, record.len()))
         })
     }
@@ -223,6 +224,23 @@ pub struct HistoryEntry {
     pub location: HistoryLocation,
 }
 
+/// A checksum of a certified outcome, with which a restarted replica compares its new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutcomeFingerprint {
+    pub sequence: Sequence,
+    pub checksum: u32,
+}
+
+/// What a history store has when it is opened.
+#[derive(Debug, Default)]
+pub struct StoredHistory {
+    /// Oldest segment first.
+    pub entries: Vec<HistoryEntry>,
+    pub fingerprints: Vec<OutcomeFingerprint>,
+    /// The space that is left on the store's file system.
+    pub free_bytes: u64,
+}
+
 /// One change to a history store: remove the segments, append the items, and sync.
 #[derive(Debug, Default)]
 pub struct HistoryWrite {
@@ -230,14 +248,26 @@ pub struct HistoryWrite {
     pub items: Vec<HistoryItem>,
     /// Older chunks from peers. They expire before `items`, so they get segments of their own.
     pub fetched_items: Vec<HistoryItem>,
+    /// These need no sync.
+    pub fingerprints: Vec<OutcomeFingerprint>,
+    /// The fingerprints up to this request may be removed.
+    pub restart_sequence: Sequence,
     /// A segment takes no more items once it has this many bytes.
     pub segment_bytes: u32,
 }
 
 impl HistoryWrite {
+    /// Returns whether the write neither adds nor removes anything.
+    pub fn is_empty(&self) -> bool {
+        self.removed_segments.is_empty()
+            && self.items.is_empty()
+            && self.fetched_items.is_empty()
+            && self.fingerprints.is_empty()
+    }
+
     /// Returns about how many bytes the write adds to the disk.
     pub fn get_byte_count(&self) -> usize {
-        self.items.iter().chain(&self.fetched_items).map(get_encoded_length).sum()
+        get_encoded_length(&(&self.items, &self.fetched_items, &self.fingerprints))
     }
 }
 
@@ -248,4 +278,25 @@ pub struct HistoryWritten {
     pub entries: Vec<HistoryEntry>,
     /// The space that is left on the store's file system.
     pub free_bytes: u64,
+}
+
+/// A replica's report on its history.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct HistoryStatus {
+    /// The replica has every certified record from this one on.
+    pub first_sequence: Sequence,
+    /// About how old that record is.
+    pub retained_s: u64,
+    pub byte_count: u64,
+    /// The size limit, which by default follows the disk's free space.
+    pub max_bytes: u64,
+    /// The last record that an archiver has, if one is attached.
+    pub archived_sequence: Option<Sequence>,
+    /// How much of the retention, in time or in size, the archiver's lag has used. At 100 it loses
+    /// records.
+    pub archive_lag_percent: u8,
+    /// Clients whose requests are refused until the archiver has fetched their records.
+    pub over_share_client_count: u32,
 }

@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Certificate, CheckpointVote, Digest, Height, Manifest, Membership, Outcome, Report, Sequence,
-    Signed, WorkerId, WorkerInfo,
+    Certificate, CheckpointVote, Digest, Height, HistoryChunk, Manifest, Membership, Outcome,
+    Report, Sequence, Signed, WorkerId, WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,15 @@ pub enum PeerMessage {
     },
     SyncRequest(SyncRequest),
     SyncResponse(SyncResponse),
+    /// Asks for the history up to the record `last`.
+    HistoryRequest {
+        last: Sequence,
+    },
+    /// Consecutive chunks, newest first, from the one that has `last`. Empty if the sender lacks it.
+    HistoryResponse {
+        last: Sequence,
+        chunks: Vec<HistoryChunk>,
+    },
 }
 
 /// A replica's unverified claim about its progress.

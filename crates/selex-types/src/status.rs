@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, FaultKind, Height, LogicVersion, ReplicaId, ReplicaSet, Sequence, StageHistograms,
-    Timestamp,
+    Digest, FaultKind, Height, HistoryStatus, LogicVersion, ReplicaId, ReplicaSet, Sequence,
+    StageHistograms, Timestamp,
 };
 
 #[derive(
@@ -40,6 +40,7 @@ pub struct ReplicaStatus {
     pub uncertified_request_count: u64,
     pub pooled_request_count: u64,
     pub worker_count: u16,
+    pub history: HistoryStatus,
     pub counters: CoordinatorCounters,
     /// The sum over the replica's workers.
     pub worker_counters: WorkerCounters,
@@ -119,9 +120,13 @@ define_counters! {
         stable_checkpoint_count,
         /// Checkpoints that were adopted from peers.
         state_sync_count,
+        /// Bytes of history that were fetched from peers to fill a gap.
+        fetched_history_bytes,
+        /// Parts of the history on disk that were found damaged.
+        damaged_history_count,
         /// Bytes that the coordinator sent on all links.
         network_sent_bytes,
-        /// Bytes written to the agreement log and the checkpoint store.
+        /// Bytes written to the agreement log, the checkpoint store and the history.
         disk_written_bytes,
     }
 }

@@ -9,8 +9,8 @@ use selex_types::Sequence;
 use crate::connection::AdministratorArguments;
 use crate::runtime::block_on_until_signal;
 
-/// Replicas retain history for a few checkpoints at least, and cut about one a second.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Replicas certify about one checkpoint a second.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,17 +44,16 @@ pub fn run_command(
 }
 
 async fn follow_history(archiver: &mut Archiver, until_sequence: Sequence) -> anyhow::Result<()> {
-    let mut interval = tokio::time::interval(POLL_INTERVAL);
-    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     while archiver.sequence() < until_sequence {
-        interval.tick().await;
         match archiver.archive_records().await {
-            Err(
-                error @ (OperationError::CheckpointUnavailable { .. }
-                | OperationError::HistoryUnavailable { .. }),
-            ) => eprintln!("warning: {error}; trying again"),
-            result => result?,
+            Ok(true) => continue,
+            Ok(false) => {}
+            Err(error @ OperationError::HistoryUnavailable { .. }) => {
+                eprintln!("warning: {error}; trying again");
+            }
+            Err(error) => return Err(error.into()),
         }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
 }

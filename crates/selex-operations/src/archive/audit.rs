@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use selex_config::ClusterConfig;
-use selex_types::{ClusterId, Digest, Sequence};
+use selex_types::{ClusterId, Digest, HistoryPosition, Sequence};
 
-use super::history_file::{HistoryPosition, HistoryReader, list_history_files};
+use super::history_file::{HistoryReader, list_history_files};
 use crate::error::{OperationError, Result};
-use crate::trust::select_trusted_cluster;
+use crate::trust::{select_trusted_cluster, verify_trust};
 
 /// What an archive proves: the requests after `base_sequence` up to `last_sequence`, without a gap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +41,7 @@ pub fn audit_archive(
     let mut position = base;
     for (done_count, path) in (1..).zip(&paths) {
         let mut reader = HistoryReader::open(path)?;
-        let result = reader.header.checkpoint.verify_trust(id, &membership);
+        let result = verify_trust(&reader.header.checkpoint, id, &membership);
         result.map_err(|error| OperationError::invalid_file(path, error))?;
         while reader.read_record()?.is_some() {}
         check_continuity(position, reader.header.base, path)?;

@@ -7,33 +7,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_types::{Digest, HistoryRecord, Manifest, Sequence};
+use selex_types::{CheckpointHeader, HistoryPosition, HistoryRecord, Sequence};
 
 use crate::error::{OperationError, Result};
 use crate::file::ValueReader;
-use crate::trust::CheckpointHeader;
 
 pub(super) const FORMAT: &str = "selex history 2";
 const EXTENSION: &str = "history";
-
-/// A point in the history: the last request before it, and the running hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct HistoryPosition {
-    pub sequence: Sequence,
-    pub digest: Digest,
-}
-
-impl HistoryPosition {
-    pub fn from_manifest(manifest: &Manifest) -> Self {
-        Self { sequence: manifest.position.sequence, digest: manifest.history_digest }
-    }
-
-    /// Returns the position after `record`, or `None` if it is not the next one.
-    pub fn append_record(self, record: &HistoryRecord) -> Option<Self> {
-        let (sequence, digest) = (record.sequence, record.extend_digest(self.digest));
-        (sequence == self.sequence.next()).then_some(Self { sequence, digest })
-    }
-}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct HistoryHeader {

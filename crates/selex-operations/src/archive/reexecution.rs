@@ -11,12 +11,12 @@ use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use selex_service::{Context, Service, ServiceFactory, plan_request, run_request};
 use selex_store::{BulkLoader, Loaded, ObjectStore};
 use selex_types::{
-    Access, AccessMode, Command, Failure, HistoryRecord, Object, ObjectId, ObjectVersion, Plan,
-    Sequence,
+    Access, AccessMode, Command, Failure, HistoryPosition, HistoryRecord, Object, ObjectId,
+    ObjectVersion, Plan, Sequence,
 };
 
 use super::AuditSummary;
-use super::history_file::{HistoryPosition, HistoryReader, list_history_files};
+use super::history_file::{HistoryReader, list_history_files};
 use crate::Backup;
 use crate::error::{OperationError, Result};
 

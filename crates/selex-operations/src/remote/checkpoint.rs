@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use selex_types::{
-    ChunkId, Height, PartitionInfo, Query, QueryResponse, ReplicaId, Sequence, StableCheckpoint,
-    SyncRequest, SyncResponse,
+    CheckpointHeader, ChunkId, Height, PartitionInfo, Query, QueryResponse, ReplicaId, Sequence,
+    StableCheckpoint, SyncRequest, SyncResponse,
 };
 use tokio::time::{sleep, timeout};
 
@@ -12,7 +12,6 @@ use super::cluster::Offers;
 use super::hedging::Hedger;
 use super::{HEDGE_DELAY, RETRY_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
-use crate::trust::CheckpointHeader;
 
 const CONCURRENT_PARTITION_COUNT: usize = 32;
 

@@ -9,13 +9,13 @@ use parking_lot::RwLock;
 use selex_config::ClusterConfig;
 use selex_transport::{Endpoint, Purpose};
 use selex_types::{
-    ClientMessage, ClusterId, Member, Membership, Query, QueryResponse, Quorums, ReplicaId,
-    SecretKey, ServerMessage, SyncRequest, SyncResponse, decode, encode,
+    CheckpointHeader, ClientMessage, ClusterId, Member, Membership, Query, QueryResponse, Quorums,
+    ReplicaId, SecretKey, ServerMessage, SyncRequest, SyncResponse, decode, encode,
 };
 
 use super::channel::Channel;
 use crate::error::{OperationError, Result};
-use crate::trust::CheckpointHeader;
+use crate::trust::verify_trust;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -90,21 +90,34 @@ impl RemoteCluster {
         channel.send_request(|query_id| encode(&ClientMessage::Query { query_id, query })).await
     }
 
-    /// Asks all replicas for their stable checkpoints, and waits for 2f + 1 responses or for the
-    /// timeout. At least f + 1 must respond, so that the result includes a correct replica.
+    /// Asks all replicas for their stable checkpoints. At least f + 1 must respond, so that the
+    /// result includes a correct replica.
     pub(crate) async fn collect_offers(&self) -> Result<Offers> {
-        let trusted = self.coordinators.read().membership.clone();
-        let quorums = trusted.quorums();
-        let query = |replica| self.send_query(replica, Query::Sync(SyncRequest::Checkpoint));
-        let mut responses: FuturesUnordered<_> = quorums.all().iter().map(query).collect();
-        let (mut headers, mut refusal_count) = (Vec::new(), 0);
-        while headers.len() < quorums.strong()
+        let (headers, response_count) =
+            self.collect_headers(Query::Sync(SyncRequest::Checkpoint)).await?;
+        let is_sufficient = response_count >= self.get_quorums().weak();
+        let latest = self.select_trusted(headers.into_iter().rev().filter(|_| is_sufficient));
+        Ok(Offers { latest, response_count })
+    }
+
+    /// Sends `query` to all replicas, and waits for 2f + 1 responses or for the timeout. Returns
+    /// their unverified checkpoints, lowest first, and how many responded.
+    pub(super) async fn collect_headers(
+        &self,
+        query: Query,
+    ) -> Result<(Vec<CheckpointHeader>, usize)> {
+        let quorums = self.get_quorums();
+        let send_query = |replica| self.send_query(replica, query.clone());
+        let mut responses: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
+        let (mut offers, mut refusal_count) = (Vec::new(), 0);
+        while offers.len() < quorums.strong()
             && let Some(response) = responses.next().await
         {
             match response {
                 Some(QueryResponse::Sync(SyncResponse::Checkpoint { certificate, manifest })) => {
-                    headers.push(CheckpointHeader { certificate, manifest: *manifest });
+                    offers.push(Some(CheckpointHeader { certificate, manifest: *manifest }));
                 }
+                Some(QueryResponse::HistoryCheckpoint(header)) => offers.push(header.map(|h| *h)),
                 Some(QueryResponse::Unauthorized) => refusal_count += 1,
                 _ => {}
             }
@@ -112,14 +125,20 @@ impl RemoteCluster {
         if refusal_count >= quorums.strong() {
             return Err(OperationError::Unauthorized);
         }
-        let response_count = headers.len();
+        let response_count = offers.len();
+        let mut headers: Vec<_> = offers.into_iter().flatten().collect();
         headers.sort_by_key(|header| header.manifest.position.height);
-        let is_valid = |header: &CheckpointHeader| {
-            response_count >= quorums.weak() && header.verify_trust(self.id, &trusted).is_ok()
-        };
-        let latest = headers.into_iter().rfind(is_valid);
-        latest.iter().for_each(|header| self.adopt_membership(header.membership()));
-        Ok(Offers { latest, response_count })
+        Ok((headers, response_count))
+    }
+
+    /// Returns the first of `headers` with a valid certificate, and follows its membership.
+    pub(super) fn select_trusted(
+        &self,
+        mut headers: impl Iterator<Item = CheckpointHeader>,
+    ) -> Option<CheckpointHeader> {
+        let trusted = self.coordinators.read().membership.clone();
+        let header = headers.find(|header| verify_trust(header, self.id, &trusted).is_ok());
+        header.inspect(|header| self.adopt_membership(header.membership()))
     }
 }
 

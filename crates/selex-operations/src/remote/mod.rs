@@ -4,13 +4,14 @@ mod channel;
 mod checkpoint;
 mod cluster;
 mod hedging;
+mod history;
 mod lease;
 mod reader;
 
 use std::time::Duration;
 
 pub use cluster::RemoteCluster;
-pub(crate) use hedging::Hedger;
+pub(crate) use history::{HistoryDownloader, RecordSink};
 pub use reader::CheckpointReader;
 
 /// How long a partition or an object may take before another replica is asked too.

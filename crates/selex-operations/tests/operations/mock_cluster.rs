@@ -168,7 +168,14 @@ impl MockState {
         let behavior = self.behaviors[index];
         Some(match query {
             Query::Sync(SyncRequest::Checkpoint) => {
-                QueryResponse::Sync(self.offer_checkpoint(index))
+                let CheckpointHeader { certificate, manifest } = self.offer_checkpoint(index);
+                QueryResponse::Sync(SyncResponse::Checkpoint {
+                    certificate,
+                    manifest: manifest.into(),
+                })
+            }
+            Query::HistoryCheckpoint { .. } => {
+                QueryResponse::HistoryCheckpoint(Some(self.offer_checkpoint(index).into()))
             }
             Query::LeaseObjects(_) => {
                 QueryResponse::LeaseObjects { is_granted: behavior != Behavior::Outdated }
@@ -191,25 +198,38 @@ impl MockState {
                 bytes[0] ^= u8::from(behavior == Behavior::Corrupting);
                 QueryResponse::Sync(SyncResponse::Chunk { id, bytes: Some(bytes.into()) })
             }
-            Query::History { first } => {
-                let rest = self.ledger.history.iter().skip(first.0 as usize - 1);
-                let mut records: Vec<_> = rest.take(HISTORY_CHUNK_RECORD_COUNT).cloned().collect();
-                records[0].time.0 += u64::from(behavior == Behavior::Corrupting);
-                let is_outdated = behavior == Behavior::Outdated;
-                let oldest_retained =
-                    if is_outdated { Sequence(u64::MAX) } else { self.oldest_retained };
-                QueryResponse::History { oldest_retained, records }
-            }
+            Query::History { first } => self.serve_history(behavior, first),
+            Query::AcknowledgeArchive(_) => QueryResponse::ArchiveAcknowledged,
             Query::Status | Query::Membership | Query::Clock => return None,
         })
     }
 
-    fn offer_checkpoint(&self, index: usize) -> SyncResponse {
+    fn serve_history(&self, behavior: Behavior, first: Sequence) -> QueryResponse {
+        let start =
+            (first.0 as usize - 1) / HISTORY_CHUNK_RECORD_COUNT * HISTORY_CHUNK_RECORD_COUNT;
+        let (earlier, later) = self.ledger.history.split_at(start);
+        let digest =
+            earlier.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest));
+        let mut builder = ChunkBuilder::default();
+        for &HistoryRecord { sequence, mut time, caller, ref request, ref outcome } in
+            later.iter().take(HISTORY_CHUNK_RECORD_COUNT)
+        {
+            time.0 += u64::from(behavior == Behavior::Corrupting);
+            builder.push_record(HistoryRecord { sequence, time, caller, request, outcome });
+        }
+        let (chunks, _) =
+            builder.finish(HistoryPosition { sequence: Sequence(start as u64), digest });
+        let is_outdated = behavior == Behavior::Outdated;
+        let oldest_retained = if is_outdated { Sequence(u64::MAX) } else { self.oldest_retained };
+        QueryResponse::History { oldest_retained, chunks }
+    }
+
+    fn offer_checkpoint(&self, index: usize) -> CheckpointHeader {
         let Ledger { checkpoints, keys, cluster, .. } = &self.ledger;
         let is_outdated = self.behaviors[index] == Behavior::Outdated;
         let checkpoint = &checkpoints[if is_outdated { 0 } else { checkpoints.len() - 1 }];
         let mut certificate = Certificate::clone(&checkpoint.certificate);
-        let mut manifest = Box::new(checkpoint.snapshot.manifest().clone());
+        let mut manifest = checkpoint.snapshot.manifest().clone();
         if self.behaviors[index] == Behavior::Forging {
             // The certificate is valid under the forged manifest's own membership.
             manifest.position.height = Height(1000);
@@ -222,6 +242,6 @@ impl MockState {
                 *vote = keys[index].sign(*cluster, vote.body.clone());
             }
         }
-        SyncResponse::Checkpoint { certificate, manifest }
+        CheckpointHeader { certificate, manifest }
     }
 }

@@ -75,11 +75,17 @@ impl<'a> Replica<'a> {
             parameters: control.parameters,
             membership: control.membership,
             expected_worker_count: WORKER_COUNT.into(),
+            history_retention: Default::default(),
             tuning: Tuning::default(),
         };
-        let mut coordinator =
-            Coordinator::new(config, Arc::new(PlanService), Some(genesis), get_time(0))
-                .expect("the initial state is decodable");
+        let mut coordinator = Coordinator::new(
+            config,
+            Arc::new(PlanService),
+            Some(genesis),
+            Default::default(),
+            get_time(0),
+        )
+        .expect("the initial state is decodable");
         coordinator.handle_input(get_time(0), Input::Voting(true));
         for id in (0..WORKER_COUNT).map(WorkerId) {
             let (key, address) = (key.public_key(), String::new());
@@ -194,6 +200,17 @@ impl<'a> Replica<'a> {
             }
             Action::SaveCheckpoint(checkpoint) => {
                 send_input(self.id, Input::CheckpointSaved(checkpoint.certificate.height));
+            }
+            Action::WriteHistory(write) => {
+                let create_entry = |item: &HistoryItem| HistoryEntry {
+                    summary: item.summarize(),
+                    location: HistoryLocation { segment: 0, offset: 0, byte_count: 0 },
+                };
+                let entries = write.items.iter().map(create_entry).collect();
+                send_input(
+                    self.id,
+                    Input::HistoryWritten(HistoryWritten { entries, free_bytes: 0 }),
+                );
             }
             Action::Halt(reason) => panic!("replica {} halted: {reason}", self.id),
             _ => {}

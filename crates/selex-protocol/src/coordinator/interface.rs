@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use selex_types::{
-    Block, ClusterId, Digest, Height, Membership, Parameters, PeerMessage, Position, ReplicaId,
-    ReplicaSet, RequestId, SecretKey, ServerMessage, StableCheckpoint, WorkerCommand, WorkerEvent,
-    WorkerId, WorkerInfo,
+    Block, ClusterId, Digest, Height, HistoryWrite, HistoryWritten, Membership, Parameters,
+    PeerMessage, Position, PublicKey, ReplicaId, ReplicaSet, RequestId, SecretKey, ServerMessage,
+    StableCheckpoint, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
 };
 
-use super::{Job, JobOutput, UnverifiedRequest, VerifiedRequest};
+use super::{
+    HistoryRead, HistoryReadOutput, HistoryRetention, Job, JobOutput, UnverifiedRequest,
+    VerifiedRequest,
+};
 use crate::Tuning;
 
 /// How often the driver gives [`Input::Tick`].
@@ -25,12 +28,22 @@ pub struct CoordinatorConfig {
     pub membership: Membership,
     /// Buckets are assigned once this many workers have joined, or after a grace period.
     pub expected_worker_count: usize,
+    pub history_retention: HistoryRetention,
     pub tuning: Tuning,
 }
 
 /// One client connection. The driver never reuses an identifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+/// Who sent a query, and where its response goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Asker {
+    pub connection: ConnectionId,
+    pub query_id: u64,
+    /// The key with which the connection authenticated.
+    pub key: Option<PublicKey>,
+}
 
 #[derive(Debug)]
 pub enum Input {
@@ -58,6 +71,8 @@ pub enum Input {
     JobFinished(JobOutput),
     /// [`Action::SaveCheckpoint`] for this height is durable.
     CheckpointSaved(Height),
+    HistoryWritten(HistoryWritten),
+    HistoryRead(Box<HistoryReadOutput>),
 }
 
 #[derive(Debug)]
@@ -85,6 +100,10 @@ pub enum Action {
     RunJob(Job),
     /// Make the checkpoint durable, then give [`Input::CheckpointSaved`]. One runs at a time.
     SaveCheckpoint(StableCheckpoint),
+    /// Change the history store, then give [`Input::HistoryWritten`]. One runs at a time.
+    WriteHistory(HistoryWrite),
+    /// Run the read off the protocol thread, then give [`Input::HistoryRead`].
+    ReadHistory(HistoryRead),
     /// The replica's own results contradict certified ones. Stop the process with this message; a
     /// restart discards everything after the stable checkpoint.
     Halt(String),

@@ -1,31 +1,32 @@
-//! Work on checkpoint tables that is too long for the protocol thread.
+//! Work on checkpoint tables and the history that is too long for the protocol thread.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_types::{
-    BucketId, ClientTable, HistoryRecord, Manifest, ObjectEntry, Outcome, Sequence, Snapshot,
-    StableCheckpoint, encode,
+    BucketId, ChunkBuilder, ClientTable, HistoryChunk, HistoryPosition, HistoryRecord, Manifest,
+    ObjectEntry, Outcome, Sequence, Snapshot, StableCheckpoint, encode,
 };
 
-use super::checkpointer::Segment;
+use super::history::FetchedHistory;
 use super::state::Cut;
 use super::tracker::StoredRequest;
 
 /// What a checkpoint needs of the requests since the previous one. Each is added once its outcome
 /// is believed, while it is probably still in the CPU's cache.
 pub(super) struct Interval {
-    segment: Segment,
+    next_sequence: Sequence,
+    records: ChunkBuilder,
     writes: Vec<ObjectEntry>,
 }
 
 impl Interval {
     pub fn new(first: Sequence) -> Self {
-        Self { segment: Segment::new(first), writes: Vec::new() }
+        Self { next_sequence: first, records: ChunkBuilder::default(), writes: Vec::new() }
     }
 
     pub fn get_next_sequence(&self) -> Sequence {
-        self.segment.get_next_sequence()
+        self.next_sequence
     }
 
     pub fn push(&mut self, stored: &StoredRequest, outcome: &Outcome) {
@@ -37,13 +38,13 @@ impl Interval {
             digest,
         }));
         let request = &request.request;
-        self.segment.push(HistoryRecord { sequence, time, caller, request, outcome });
+        self.records.push_record(HistoryRecord { sequence, time, caller, request, outcome });
+        self.next_sequence = sequence.next();
     }
 
     /// Returns the contents, and continues with the next request.
     pub fn take_contents(&mut self) -> Self {
-        let successor = Self { segment: self.segment.create_successor(), writes: Vec::new() };
-        std::mem::replace(self, successor)
+        std::mem::replace(self, Self::new(self.next_sequence))
     }
 }
 
@@ -74,20 +75,21 @@ pub(crate) struct Adoption {
     pub client_tables: Vec<ClientTable>,
 }
 
-/// The snapshot that follows `previous`, and the history between them.
+/// The snapshot that follows `previous`.
 #[derive(Debug)]
 pub(super) struct BuiltSnapshot {
     pub previous: Arc<Snapshot>,
     pub snapshot: Arc<Snapshot>,
     pub changes: Arc<Changes>,
-    pub segment: Segment,
 }
 
 #[derive(Debug)]
 pub(super) enum Output {
-    Built(BuiltSnapshot),
+    /// With the history since the previous snapshot.
+    Built(BuiltSnapshot, Vec<HistoryChunk>),
     /// An error means that a certified checkpoint is in a format that this release cannot read.
     Assembled(Result<Adoption, String>),
+    HistoryFetched(FetchedHistory),
     Dropped,
 }
 
@@ -104,6 +106,10 @@ impl std::fmt::Debug for Job {
 }
 
 impl Job {
+    pub(super) fn new(run: impl FnOnce() -> Output + Send + 'static) -> Self {
+        Self(Box::new(run))
+    }
+
     pub fn run(self) -> JobOutput {
         JobOutput(self.0())
     }
@@ -116,22 +122,17 @@ impl Job {
         stable_sequence: Sequence,
     ) -> Self {
         Self(Box::new(move || {
-            let Interval { mut segment, writes } = interval;
-            segment.shrink_to_fit();
+            let Interval { records, writes, .. } = interval;
+            let (chunks, end) = records.finish(HistoryPosition::from_manifest(previous.manifest()));
             let snapshot = previous.create_successor(
                 cut.position,
-                segment.extend_digest(previous.manifest().history_digest),
+                end.digest,
                 cut.control,
                 writes,
                 cut.client_tables.iter().map(|(index, table)| (*index, encode(table))),
             );
             let changes = Changes::find(&snapshot, stable_sequence);
-            Output::Built(BuiltSnapshot {
-                previous,
-                snapshot: Arc::new(snapshot),
-                changes,
-                segment,
-            })
+            Output::Built(BuiltSnapshot { previous, snapshot: Arc::new(snapshot), changes }, chunks)
         }))
     }
 

@@ -7,6 +7,7 @@
 //! | `admission` | Pools requests, proposes blocks and judges proposals |
 //! | `tracker` | Executes and certifies ordered requests, and starts substitutes |
 //! | `checkpointer` | Builds checkpoints and votes on them |
+//! | `history` | Keeps ordered requests and outcomes on disk, and serves them |
 //! | `replicator` | Keeps checkpointed versions on this replica's disks |
 //! | `state_sync` | Downloads a checkpoint from peers |
 //! | `detector` | Suspects peers, and reports them for demotion |
@@ -20,6 +21,7 @@ mod announcer;
 mod checkpointer;
 mod context;
 mod detector;
+mod history;
 mod interface;
 mod job;
 mod logic_version;
@@ -41,6 +43,7 @@ use std::time::Duration;
 use selex_service::Service;
 use selex_types::{
     Block, ControlState, DecodeError, Height, LocalTime, Now, Sequence, Snapshot, StableCheckpoint,
+    StoredHistory,
 };
 
 use admission::{Admission, PlannedRequest};
@@ -52,6 +55,8 @@ use announcer::Announcer;
 use checkpointer::Checkpointer;
 use context::Context;
 use detector::{FailureDetector, Observation};
+use history::History;
+pub use history::{HistoryRead, HistoryReadOutput, HistoryRetention};
 pub use interface::*;
 pub use job::{Job, JobOutput};
 use outbox::{Event, Outbox};
@@ -76,6 +81,7 @@ pub struct Coordinator {
     admission: Admission,
     tracker: RequestTracker,
     checkpointer: Checkpointer,
+    history: History,
     replicator: Replicator,
     state_sync: StateSync,
     detector: FailureDetector,
@@ -89,6 +95,7 @@ impl Coordinator {
         config: CoordinatorConfig,
         service: Arc<dyn Service>,
         stable: Option<StableCheckpoint>,
+        history: StoredHistory,
         now: Now,
     ) -> Result<Self, DecodeError> {
         let has_state = stable.is_some();
@@ -106,8 +113,13 @@ impl Coordinator {
             last_input_at: now.local,
             blocks: VecDeque::new(),
             admission: Admission::new(service),
-            tracker: RequestTracker::new(&context),
+            tracker: RequestTracker::new(&context, history.fingerprints),
             checkpointer: Checkpointer::new(stable),
+            history: History::new(
+                context.config.history_retention,
+                history.entries,
+                history.free_bytes,
+            ),
             replicator: Replicator::new(&context),
             state_sync: StateSync::default(),
             detector: FailureDetector::new(&context),
@@ -115,6 +127,9 @@ impl Coordinator {
             context,
         };
         coordinator.update_membership();
+        if has_state {
+            coordinator.anchor_history();
+        }
         let demoted = coordinator.context.state.control.get_demoted();
         coordinator.outbox.send_to_agreement(AgreementCommand::AvoidLeaders(demoted));
         coordinator.queue_repairs();
@@ -127,7 +142,8 @@ impl Coordinator {
         let Self { context, outbox, admission, .. } = self;
         match input {
             Input::Tick => self.handle_tick(),
-            Input::Submit(submissions) => {
+            Input::Submit(mut submissions) => {
+                self.history.refuse_over_share(outbox, &mut submissions);
                 admission.handle_submissions(context, outbox, submissions)
             }
             Input::Poll { connection, id, request_digest } => {
@@ -140,6 +156,8 @@ impl Coordinator {
             Input::WorkerLeft(worker) => self.handle_worker_left(worker),
             Input::WorkerEvents(events) => self.handle_worker_events(events),
             Input::JobFinished(output) => self.handle_job_output(output),
+            Input::HistoryWritten(written) => self.handle_history_written(written),
+            Input::HistoryRead(output) => self.history.handle_read(outbox, *output),
             Input::CheckpointSaved(_) => self.handle_checkpoint_saved(),
         }
         self.route_events();
@@ -189,6 +207,7 @@ impl Coordinator {
         self.route_events();
         self.detector.report_peers(&self.context, &mut self.outbox);
         self.advance_checkpoints();
+        self.advance_history();
         self.replicator.start_repairs(&self.context, &mut self.outbox);
         self.state_sync.request_certificates(&self.context, &mut self.outbox);
         self.advance_transfer();

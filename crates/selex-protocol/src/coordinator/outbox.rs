@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
-    CoordinatorCounters, PeerErrorCount, PeerMessage, Receipt, ReplicaId, ReplicaSet, Sequence,
-    ServerMessage, StageHistograms, WorkerCommand, WorkerId, get_encoded_length,
+    CoordinatorCounters, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
+    ReplicaSet, Sequence, ServerMessage, StageHistograms, WorkerCommand, WorkerId,
+    get_encoded_length,
 };
 
-use super::{Action, AgreementCommand, ConnectionId, Observation};
+use super::{Action, AgreementCommand, Asker, ConnectionId, Observation};
 use crate::PeerError;
 
 const MAX_RECEIPT_BATCH_BYTES: usize = 1 << 20;
@@ -82,6 +83,11 @@ impl Outbox {
 
     pub fn send_to_client(&mut self, connection: ConnectionId, message: ServerMessage) {
         self.push(Action::SendToClient { connection, message });
+    }
+
+    pub fn respond_to_query(&mut self, asker: Asker, response: QueryResponse) {
+        let message = ServerMessage::QueryResponse { query_id: asker.query_id, response };
+        self.send_to_client(asker.connection, message);
     }
 
     pub fn send_to_worker(&mut self, worker: WorkerId, command: WorkerCommand) {

@@ -1,21 +1,16 @@
 //! Questions that one replica answers by itself.
 
-use selex_types::{Now, PublicKey, Query, QueryResponse, ReplicaStatus};
+use selex_types::{Now, Query, QueryResponse, ReplicaStatus};
 
-use super::Coordinator;
+use super::{Asker, Coordinator};
 
 impl Coordinator {
-    /// Answers a query from a connection that authenticated with `key`, if any.
-    pub fn answer_query(
-        &mut self,
-        now: Now,
-        key: Option<PublicKey>,
-        query: Query,
-    ) -> QueryResponse {
+    /// Answers a query. `None` means that an [`super::Action::SendToClient`] has the answer later.
+    pub fn answer_query(&mut self, now: Now, asker: Asker, query: Query) -> Option<QueryResponse> {
         self.advance_clock(now);
         let administrator_keys = self.context.state.registry.get_administrator_keys();
-        let is_administrator = key.is_some_and(|key| administrator_keys.contains(&key));
-        match query {
+        let is_administrator = asker.key.is_some_and(|key| administrator_keys.contains(&key));
+        Some(match query {
             Query::Status => QueryResponse::Status(Box::new(self.get_status())),
             Query::Membership => QueryResponse::Membership(self.context.config.membership.clone()),
             _ if !is_administrator => QueryResponse::Unauthorized,
@@ -31,15 +26,16 @@ impl Coordinator {
             Query::Clock => QueryResponse::Clock(now.block),
             Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
             Query::History { first } => {
-                let (history, last) =
-                    (self.checkpointer.get_history(), self.context.state.base.position().sequence);
-                let oldest_retained = history.get_oldest_sequence().unwrap_or(last.next());
-                QueryResponse::History {
-                    oldest_retained,
-                    records: history.read_records(first, last),
-                }
+                self.history.serve_records(&mut self.outbox, asker, first)?
             }
-        }
+            Query::HistoryCheckpoint { after } => {
+                self.history.serve_checkpoint(&mut self.outbox, asker, after)?
+            }
+            Query::AcknowledgeArchive(sequence) => {
+                self.history.acknowledge_archive(sequence);
+                QueryResponse::ArchiveAcknowledged
+            }
+        })
     }
 
     pub fn get_status(&self) -> ReplicaStatus {
@@ -69,6 +65,7 @@ impl Coordinator {
             uncertified_request_count: self.tracker.get_log().uncertified_count,
             pooled_request_count: self.admission.count_pooled_requests() as u64,
             worker_count: self.context.workers.len() as u16,
+            history: self.history.get_status(),
             counters: self.outbox.counters,
             stages: self.outbox.stages.clone(),
             peer_errors: self.outbox.list_peer_errors(),

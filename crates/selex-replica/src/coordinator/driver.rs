@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::StreamExt;
-use selex_protocol::coordinator::{Coordinator, Input, TICK_INTERVAL};
+use selex_protocol::coordinator::{Asker, Coordinator, Input, TICK_INTERVAL};
 use selex_types::{Now, QueryResponse, ServerMessage};
 use tokio::time::Interval;
 
@@ -270,7 +270,10 @@ impl Driver {
         for (query_id, query) in batch.queries {
             // The answer to `Query::Clock` must not predate the query.
             self.now = self.outputs.agreement.read_clocks();
-            let mut response = self.coordinator.answer_query(self.now, key, query);
+            let asker = Asker { connection, query_id, key };
+            let Some(mut response) = self.coordinator.answer_query(self.now, asker, query) else {
+                continue;
+            };
             if let QueryResponse::Status(status) = &mut response {
                 self.outputs.add_io_counters(&mut status.counters);
             }

@@ -22,14 +22,14 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use selex_config::{ClusterConfig, ProcessId, ReplicaSettings};
 use selex_protocol::Tuning;
-use selex_protocol::coordinator::{Coordinator, CoordinatorConfig};
+use selex_protocol::coordinator::{Coordinator, CoordinatorConfig, HistoryRetention};
 use selex_service::ServiceFactory;
-use selex_store::{CheckpointStore, StoreError};
+use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::{Endpoint, Listener, Mesh};
 use selex_types::StableCheckpoint;
 
 use crate::ReplicaArguments;
-use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY};
+use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY};
 use crate::monitoring::MonitoringServer;
 use crate::process::{CriticalTasks, Process, run_on_threads};
 use agreement::AgreementLink;
@@ -76,6 +76,7 @@ async fn start_driver(
     let listeners = Listeners::bind(&endpoint, &cluster, &settings, process.id).await?;
     let data_directory = process.directory.resolve_path(process.id, &settings.data_directory);
     let (store, stable) = open_checkpoint_store(&data_directory, &cluster)?;
+    let (history_store, history) = HistoryStore::open(&data_directory.join(HISTORY_DIRECTORY))?;
     let position = stable.as_ref().map(|stable| stable.snapshot.position());
     let checkpoint_height = position.map(|position| position.height.0);
     tracing::info!(%replica, thread_count, checkpoint_height, "starting");
@@ -84,7 +85,7 @@ async fn start_driver(
         .context("the service's settings in cluster.toml are invalid")?;
     let config = create_coordinator_config(&process, &settings);
     let coordinator =
-        Coordinator::new(config, service.clone(), stable, agreement::read_clocks(None))?;
+        Coordinator::new(config, service.clone(), stable, history, agreement::read_clocks(None))?;
 
     let (events, inbox) = events::create_queues();
     let mut tasks = CriticalTasks::new();
@@ -107,7 +108,7 @@ async fn start_driver(
     if let Some(server) = listeners.monitoring {
         server.start(process.faults.clone(), move || events.clone().request_report());
     }
-    let outputs = Outputs::new(process, endpoint, peers, agreement, store, tasks);
+    let outputs = Outputs::new(process, endpoint, peers, agreement, store, history_store, tasks);
     Ok(Driver::new(coordinator, inbox, verifier, outputs))
 }
 
@@ -118,6 +119,10 @@ fn create_coordinator_config(process: &Process, settings: &ReplicaSettings) -> C
         key: process.key.clone(),
         parameters: process.cluster.parameters.clone(),
         membership: process.cluster.membership.clone(),
+        history_retention: HistoryRetention {
+            max_age: Duration::from_secs(settings.history_retention_s.into()),
+            max_bytes: settings.history_max_bytes,
+        },
         expected_worker_count: settings.list_worker_ids().len(),
         tuning: Tuning {
             min_receipt_timeout: Duration::from_millis(settings.receipt_timeout_ms.into()),

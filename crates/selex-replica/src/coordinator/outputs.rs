@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use selex_faults::Delivery;
 use selex_protocol::coordinator::{Action, ConnectionId, Input};
-use selex_store::CheckpointStore;
+use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::Endpoint;
 use selex_types::{CoordinatorCounters, ServerMessage, StableCheckpoint};
 
@@ -25,6 +25,7 @@ pub(super) struct Outputs {
     process: Process,
     endpoint: Endpoint,
     store: Arc<CheckpointStore>,
+    history_store: Arc<HistoryStore>,
 }
 
 impl Outputs {
@@ -34,10 +35,12 @@ impl Outputs {
         peers: PeerLinks,
         agreement: AgreementLink,
         store: Arc<CheckpointStore>,
+        history_store: HistoryStore,
         tasks: CriticalTasks<ControlEvent>,
     ) -> Self {
         let (clients, workers) = Default::default();
-        Self { peers, agreement, clients, workers, tasks, process, endpoint, store }
+        let history_store = Arc::new(history_store);
+        Self { peers, agreement, clients, workers, tasks, process, endpoint, store, history_store }
     }
 
     pub fn perform_actions(&mut self, actions: Vec<Action>) -> anyhow::Result<()> {
@@ -70,6 +73,12 @@ impl Outputs {
                 self.tasks.spawn_blocking(run_job);
             }
             Action::SaveCheckpoint(checkpoint) => self.save_checkpoint(checkpoint),
+            Action::WriteHistory(write) => {
+                self.use_history_store(move |store| store.write(&write).map(Input::HistoryWritten));
+            }
+            Action::ReadHistory(read) => self.use_history_store(|store| {
+                read.run(|location| store.read_item(location)).map(Input::HistoryRead)
+            }),
             Action::Halt(reason) => anyhow::bail!(reason),
         }
         Ok(())
@@ -81,6 +90,14 @@ impl Outputs {
             store.save(&checkpoint)?;
             Ok(ControlEvent::Input(Input::CheckpointSaved(checkpoint.snapshot.position().height)))
         });
+    }
+
+    fn use_history_store(
+        &mut self,
+        operation: impl FnOnce(&HistoryStore) -> Result<Input, StoreError> + Send + 'static,
+    ) {
+        let store = self.history_store.clone();
+        self.tasks.spawn_blocking(move || Ok(ControlEvent::Input(operation(&store)?)));
     }
 
     pub fn send_to_client(&self, connection: ConnectionId, message: ServerMessage) {
@@ -99,7 +116,8 @@ impl Outputs {
     /// Fills in the counters that the state machine cannot know.
     pub fn add_io_counters(&self, counters: &mut CoordinatorCounters) {
         counters.network_sent_bytes = self.endpoint.get_sent_bytes();
-        counters.disk_written_bytes =
-            self.store.get_written_bytes() + self.agreement.get_status().written_bytes;
+        counters.disk_written_bytes = self.store.get_written_bytes()
+            + self.history_store.get_written_bytes()
+            + self.agreement.get_status().written_bytes;
     }
 }

@@ -46,7 +46,7 @@ impl PeerLinks {
 
     pub fn send_message(&self, recipients: ReplicaSet, message: PeerMessage, is_urgent: bool) {
         let priority = match message {
-            PeerMessage::SyncResponse(_) => Priority::Bulk,
+            PeerMessage::SyncResponse(_) | PeerMessage::HistoryResponse { .. } => Priority::Bulk,
             _ if is_urgent => Priority::Immediate,
             _ => Priority::Deferred,
         };

@@ -5,7 +5,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use selex_types::{
-    PeerErrorCount, ReplicaSet, ReplicaStatus, StageHistograms, Timestamp, WorkerCounters,
+    HistoryStatus, PeerErrorCount, ReplicaSet, ReplicaStatus, StageHistograms, Timestamp,
+    WorkerCounters,
 };
 
 use super::stages::StageMetric;
@@ -49,6 +50,7 @@ impl Report {
             ("client_connections", "Open client connections.", client_count as u64),
             ("agreement_view", "Agreement's current view.", agreement.view),
         ]);
+        gauges.extend(list_history_gauges(&status.history));
         let mut counters = status.counters.list_counters();
         counters.extend([
             ("agreement_timeout_count", "Views that timed out.", agreement.timeout_count),
@@ -139,6 +141,24 @@ fn list_status_gauges(status: &ReplicaStatus) -> Vec<Sample> {
         ("uncertified_requests", "Requests without an outcome.", status.uncertified_request_count),
         ("pooled_requests", "Requests that wait to be ordered.", status.pooled_request_count),
         ("workers", "Connected workers.", status.worker_count.into()),
+    ]
+}
+
+fn list_history_gauges(history: &HistoryStatus) -> [Sample; 7] {
+    let HistoryStatus { archived_sequence, archive_lag_percent, over_share_client_count, .. } =
+        *history;
+    [
+        ("history_bytes", "The history's size on disk.", history.byte_count),
+        ("history_max_bytes", "The history's size limit.", history.max_bytes),
+        ("history_first_sequence", "Where the complete history begins.", history.first_sequence.0),
+        ("history_retained_seconds", "The age of that request.", history.retained_s),
+        ("archiver_attached", "1 if an archiver follows.", archived_sequence.is_some().into()),
+        (
+            "archive_lag_percent",
+            "The retention used by the archiver's lag.",
+            archive_lag_percent.into(),
+        ),
+        ("history_refused_clients", "Clients over their share.", over_share_client_count.into()),
     ]
 }
 

@@ -29,12 +29,15 @@ impl Cluster {
             parameters: self.oracle.get_stable_snapshot().control().parameters.clone(),
             membership: state.disks.membership.clone(),
             expected_worker_count: state.disks.stores.len(),
+            history_retention: self.options.history_retention,
             tuning: Tuning::default(),
         };
         let checkpoint = state.disks.checkpoint.clone();
+        let history = state.disks.history.open();
         let participant = Participant::new(checkpoint.as_ref());
-        let coordinator = Coordinator::new(config, Arc::new(DigestService), checkpoint, now)
-            .expect("a saved checkpoint is decodable");
+        let coordinator =
+            Coordinator::new(config, Arc::new(DigestService), checkpoint, history, now)
+                .expect("a saved checkpoint is decodable");
         state.process = Some(Process {
             id,
             coordinator,
@@ -91,6 +94,11 @@ impl Cluster {
                 }
             }
             Action::FlushPeers(_) => {}
+            Action::SendToClient {
+                message: ServerMessage::QueryResponse { response, .. }, ..
+            } => {
+                self.query_response = Some(response);
+            }
             Action::SendToClient { connection, message } => {
                 if let ServerMessage::Reply { request_digest, answer } = &message {
                     self.oracle.record_answer(*request_digest, answer);
@@ -109,6 +117,8 @@ impl Cluster {
                 let delay = self.draw_delay(MAX_JOB_DURATION);
                 self.schedule_on_node(node, delay, NodeEvent::FinishJob(job));
             }
+            Action::WriteHistory(write) => self.start_history_write(node, write),
+            Action::ReadHistory(read) => self.read_history(node, read),
             Action::SaveCheckpoint(checkpoint) => self.start_save(node, checkpoint),
             Action::Halt(_) if self.is_replaced(node) => self.nodes[node].process = None,
             Action::Halt(message) => panic!("node {node} halted: {message}"),

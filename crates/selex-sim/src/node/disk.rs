@@ -8,6 +8,7 @@ use selex_types::{
     Sequence, StableCheckpoint, WorkerId, WorkerInfo, get_bucket,
 };
 
+use super::history::HistoryDisk;
 use crate::Damage;
 use crate::resources::get_page_bytes;
 
@@ -15,6 +16,7 @@ use crate::resources::get_page_bytes;
 pub(crate) struct Disks {
     pub membership: Membership,
     pub checkpoint: Option<StableCheckpoint>,
+    pub history: HistoryDisk,
     /// The final blocks in the agreement log.
     pub block_heights: BTreeSet<Height>,
     pub stores: BTreeMap<WorkerId, ObjectStore>,
@@ -26,6 +28,7 @@ impl Disks {
         Self {
             membership,
             checkpoint: None,
+            history: HistoryDisk::default(),
             block_heights: BTreeSet::new(),
             stores: BTreeMap::new(),
             next_worker: WorkerId(0),
@@ -59,6 +62,7 @@ impl Disks {
 
     pub fn erase_all(&mut self) {
         self.checkpoint = None;
+        self.history = HistoryDisk::default();
         self.block_heights.clear();
         self.stores.values_mut().for_each(|store| store.versions.clear());
     }

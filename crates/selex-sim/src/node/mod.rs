@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod disk;
+mod history;
 mod machine;
 mod worker;
 
@@ -10,8 +11,8 @@ use std::time::Duration;
 
 use selex_protocol::coordinator::{Coordinator, Input, Job};
 use selex_types::{
-    LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey, ReplicaId, ReplicaSet,
-    ReplicaStatus, SecretKey, StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
+    HistoryWrite, LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey, ReplicaId,
+    ReplicaSet, ReplicaStatus, SecretKey, StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
 };
 
 pub(crate) use self::disk::Disks;
@@ -38,6 +39,7 @@ pub(crate) enum NodeEvent {
     DeliverBlocks,
     FinishJob(Job),
     FinishSave(StableCheckpoint),
+    WriteHistory(HistoryWrite),
     /// Dropped if the worker process `process` has ended.
     Worker {
         worker: WorkerId,
@@ -217,6 +219,7 @@ impl Cluster {
             NodeEvent::Input(input) => self.give_input(node, input),
             NodeEvent::DeliverBlocks => self.deliver_blocks(node),
             NodeEvent::FinishJob(job) => self.give_input(node, Input::JobFinished(job.run())),
+            NodeEvent::WriteHistory(write) => self.finish_history_write(node, write),
             NodeEvent::FinishSave(checkpoint) => self.finish_save(node, checkpoint),
             NodeEvent::Worker { worker, process, step } => {
                 self.handle_worker_step(node, worker, process, step);

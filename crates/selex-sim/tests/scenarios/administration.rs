@@ -2,7 +2,7 @@
 
 use selex_faults::Faults;
 use selex_sim::{Operation, create_profile};
-use selex_types::{AdminCommand, Digest, Failure, Refusal, RequestResult, SecretKey, Sequence};
+use selex_types::{AdminCommand, Failure, Refusal, RequestResult, SecretKey, Sequence};
 
 use crate::*;
 
@@ -56,19 +56,6 @@ fn commands_and_queries_need_an_administrator() {
             cluster.query_replica(ReplicaId(0), key, Query::History { first: Sequence(1) });
         assert_eq!(response, QueryResponse::Unauthorized);
     }
-}
-
-#[test]
-fn history_matches_the_digest_in_the_stable_checkpoint() {
-    let mut cluster = start_cluster(1);
-    cluster.run_workload(3 * SECOND, 50);
-    cluster.wait_until_settled();
-    let response =
-        query_as_administrator(&mut cluster, ReplicaId(0), Query::History { first: Sequence(1) });
-    let QueryResponse::History { records, .. } = response else { panic!("{response:?}") };
-    let digest = records.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest));
-    assert_eq!(records.len(), cluster.get_submissions().len());
-    assert_eq!(digest, cluster.get_stable_snapshot().manifest().history_digest);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod checkpoints;
 mod demotion;
 mod escalation;
 mod execution;
+mod history;
 mod repair;
 mod report_limits;
 mod sessions;

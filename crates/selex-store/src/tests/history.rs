@@ -2,7 +2,7 @@ use std::path::Path;
 
 use selex_types::{
     ChunkRange, Digest, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition, HistoryWrite,
-    Sequence, Timestamp,
+    OutcomeFingerprint, Sequence, StoredHistory, Timestamp,
 };
 
 use super::disk;
@@ -27,7 +27,7 @@ fn read_items(store: &HistoryStore, entries: &[HistoryEntry]) -> Vec<Option<Hist
 }
 
 fn reopen_entries(directory: &Path) -> Vec<HistoryEntry> {
-    HistoryStore::open(directory).unwrap().1
+    HistoryStore::open(directory).unwrap().1.entries
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn written_items_survive_a_power_loss_at_any_point_of_the_next_write() {
         drop(store);
         disk::simulate_power_loss(directory.path(), free_bytes as u64 / 2);
 
-        let (store, entries) = HistoryStore::open(directory.path()).unwrap();
+        let (store, StoredHistory { entries, .. }) = HistoryStore::open(directory.path()).unwrap();
         assert_eq!(entries[..10], written);
         let expected: Vec<_> = (0..entries.len() as u64).map(create_item).map(Some).collect();
         assert_eq!(read_items(&store, &entries), expected);
@@ -91,8 +91,27 @@ fn store_opens_and_frees_space_on_a_full_disk() {
     let written = store.write(&create_write(0..6)).unwrap().entries;
     drop(store);
     disk::set_limits(0, usize::MAX);
-    let (store, entries) = HistoryStore::open(directory.path()).unwrap();
+    let (store, StoredHistory { entries, .. }) = HistoryStore::open(directory.path()).unwrap();
     assert_eq!(entries, written);
     store.write(&HistoryWrite { removed_segments: vec![0], ..create_write(0..0) }).unwrap();
     assert_eq!(disk::list_files(directory.path(), "history").len(), 1);
+}
+
+#[test]
+fn fingerprints_are_kept_until_the_restart_sequence_passes_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = HistoryStore::open(directory.path()).unwrap();
+    let create_fingerprint =
+        |number: u32| OutcomeFingerprint { sequence: Sequence(number.into()), checksum: !number };
+    for number in 1..=1000 {
+        let fingerprints = vec![create_fingerprint(number)];
+        let restart_sequence = Sequence(number.saturating_sub(100).into());
+        store
+            .write(&HistoryWrite { fingerprints, restart_sequence, ..create_write(0..0) })
+            .unwrap();
+    }
+    drop(store);
+    let (_, StoredHistory { fingerprints, .. }) = HistoryStore::open(directory.path()).unwrap();
+    assert!(fingerprints.ends_with(&(901..=1000).map(create_fingerprint).collect::<Vec<_>>()));
+    assert!(fingerprints.len() < 200, "{} are left", fingerprints.len());
 }

@@ -108,7 +108,7 @@ fn backup_of_separate_workers_is_restored_onto_a_host_list() {
 }
 
 #[test]
-fn archive_spans_a_replacement_and_reports_a_gap() {
+fn archive_spans_a_replacement_and_a_restart_of_all_replicas() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut cluster = workspace.start_cluster();
     let archiver = start_archiver(&workspace);
@@ -123,7 +123,6 @@ fn archive_spans_a_replacement_and_reports_a_gap() {
     let output = workspace.run_command("audit --archive archive --backup backup");
     assert!(output.contains("Verified 4 requests") && output.contains("Executed 2"), "{output}");
 
-    // Replicas keep history in memory only, so a restart loses what their checkpoints cover.
     let sequence = &make_deposit(&workspace)["sequence"];
     wait_until("a later checkpoint on every replica", || {
         let status = workspace.get_status();
@@ -133,5 +132,7 @@ fn archive_spans_a_replacement_and_reports_a_gap() {
     let remaining = [0, 2, 3].map(ReplicaId);
     remaining.iter().for_each(|&replica| cluster.kill(replica).unwrap());
     remaining.iter().for_each(|&replica| cluster.restart(replica).unwrap());
-    workspace.assert_error("archive --output archive", "GAP IN THE ARCHIVE");
+    complete_archive(&workspace);
+    let output = workspace.run_command("audit --archive archive --backup backup");
+    assert!(output.contains("Verified 6 requests"), "{output}");
 }

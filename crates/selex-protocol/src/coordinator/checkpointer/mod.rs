@@ -2,7 +2,6 @@
 //!
 //! cut ─all outcomes believed─► built ─changes on disk─► voted ─certificate─► saved ─► stable
 
-mod history;
 mod round;
 
 use std::collections::VecDeque;
@@ -10,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    BucketSet, Certificate, CheckpointVote, Height, Manifest, PeerMessage, ReplicaId, Signed,
-    Snapshot, StableCheckpoint,
+    BucketSet, Certificate, CheckpointVote, Height, Manifest, PeerMessage, ReplicaId, Sequence,
+    Signed, Snapshot, StableCheckpoint,
 };
 
 use super::job::{Adoption, BuiltSnapshot, Changes, Interval};
@@ -20,8 +19,6 @@ use super::state::Cut;
 use super::state_sync::Target;
 use super::tracker::prefetch_history;
 use super::{Action, Context, Job, Outbox, RequestLog};
-use history::History;
-pub(super) use history::Segment;
 pub(super) use round::{Claim, Round, RoundId, Votes};
 
 /// A later checkpoint covers an earlier one, so the oldest are given up beyond this count.
@@ -50,7 +47,6 @@ pub(super) struct Checkpointer {
     round_count: u64,
     votes: Votes,
     saving: Option<Save>,
-    history: History,
 }
 
 impl Checkpointer {
@@ -64,7 +60,6 @@ impl Checkpointer {
             round_count: 0,
             votes: Votes::new(stable.snapshot.control().standings.len()),
             saving: None,
-            history: History::default(),
             stable,
         }
     }
@@ -86,10 +81,6 @@ impl Checkpointer {
     /// Returns the last snapshot built or adopted.
     pub fn get_latest_snapshot(&self) -> &Snapshot {
         &self.latest
-    }
-
-    pub fn get_history(&self) -> &History {
-        &self.history
     }
 
     pub fn get_votes(&self) -> &Votes {
@@ -171,8 +162,15 @@ impl Checkpointer {
         None
     }
 
-    pub fn send_due_votes(&mut self, context: &Context, outbox: &mut Outbox) {
-        for index in 0..self.rounds.len() {
+    /// A vote claims that the checkpoint's history is on disk, which holds through `synced_sequence`.
+    pub fn send_due_votes(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        synced_sequence: Sequence,
+    ) {
+        let is_synced = |round: &Round| round.snapshot.position().sequence <= synced_sequence;
+        for index in 0..self.rounds.partition_point(is_synced) {
             self.send_vote_if_due(context, outbox, index);
         }
     }
@@ -245,11 +243,10 @@ impl Checkpointer {
 
     /// Returns the round of a new snapshot, unless an adoption has made the snapshot obsolete.
     pub fn begin_round(&mut self, context: &Context, built: BuiltSnapshot) -> Option<&mut Round> {
-        let BuiltSnapshot { previous, snapshot, changes, segment } = built;
+        let BuiltSnapshot { previous, snapshot, changes } = built;
         if !Arc::ptr_eq(&previous, &self.latest) {
             return None;
         }
-        self.history.push(snapshot.position().time, segment);
         self.is_building = false;
         self.latest = snapshot.clone();
         self.round_count += 1;

@@ -13,7 +13,7 @@ impl Coordinator {
     pub(crate) fn advance_checkpoints(&mut self) {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
         checkpointer.build_next_snapshot(context, outbox, tracker.get_log());
-        checkpointer.send_due_votes(context, outbox);
+        checkpointer.send_due_votes(context, outbox, self.history.get_synced_sequence());
         if let Some((round, votes)) = checkpointer.begin_substitution(context) {
             replicator.substitute_holders(context, outbox, tracker.get_log(), round, votes);
         }
@@ -33,8 +33,9 @@ impl Coordinator {
     pub(crate) fn handle_job_output(&mut self, output: JobOutput) {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
         match output.0 {
-            Output::Built(built) => {
+            Output::Built(built, chunks) => {
                 if let Some(round) = checkpointer.begin_round(context, built) {
+                    self.history.append_chunks(outbox, chunks);
                     replicator.hold_own_buckets(context, outbox, tracker.get_log(), round);
                     self.advance_checkpoints();
                 }
@@ -45,6 +46,9 @@ impl Coordinator {
             }
             Output::Assembled(Err(reason)) => {
                 outbox.push(Action::Halt(format!("cannot adopt the peers' checkpoint: {reason}")));
+            }
+            Output::HistoryFetched(fetched) => {
+                self.history.handle_fetched(outbox, fetched, context.now)
             }
             Output::Dropped => {}
         }
@@ -65,7 +69,7 @@ impl Coordinator {
             checkpointer.record_claim(claim);
         }
         replicator.start_repairs(context, outbox);
-        checkpointer.send_due_votes(context, outbox);
+        checkpointer.send_due_votes(context, outbox, self.history.get_synced_sequence());
     }
 
     pub(super) fn handle_sync_response(
@@ -151,6 +155,7 @@ impl Coordinator {
             previous,
             changes,
         );
+        self.anchor_history();
         self.state_sync.handle_progress(self.checkpointer.get_stable_height());
         self.queue_repairs();
     }

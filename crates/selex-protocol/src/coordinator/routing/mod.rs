@@ -2,5 +2,6 @@
 
 mod blocks;
 mod checkpoints;
+mod history;
 mod peers;
 mod workers;

@@ -1,5 +1,7 @@
 //! Messages from other coordinators. Their senders' budgets and signatures are checked here.
 
+use std::collections::BTreeSet;
+
 use selex_types::{
     CheckpointVote, Heartbeat, PeerMessage, ReplicaId, ReplicaSet, Report, Sequence, Signed,
     SyncRequest, get_encoded_length,
@@ -45,6 +47,12 @@ impl Coordinator {
                     self.adopt_membership(membership);
                 }
             }
+            PeerMessage::HistoryRequest { last } => {
+                self.history.serve_backfill(outbox, sender, last)?
+            }
+            PeerMessage::HistoryResponse { last, chunks } => {
+                self.history.handle_response(outbox, sender, (last, chunks), context.now);
+            }
             PeerMessage::SyncRequest(request) => self.handle_sync_request(sender, request)?,
             PeerMessage::SyncResponse(response) => self.handle_sync_response(sender, response)?,
         }
@@ -68,20 +76,20 @@ impl Coordinator {
         sender: ReplicaId,
         sequences: Vec<Sequence>,
     ) -> Result<(), PeerError> {
-        let mut receipts = Vec::new();
+        let (mut receipts, mut checkpointed) = (Vec::new(), BTreeSet::new());
         let result = sequences.into_iter().try_for_each(|sequence| {
-            let receipt = match self.tracker.get_log().get(sequence) {
-                Some(stored) => stored.create_receipt(),
-                None => self.checkpointer.get_history().create_receipt(sequence),
-            };
+            let stored = self.tracker.get_log().get(sequence);
+            let receipt = stored.and_then(|stored| stored.create_receipt());
             let byte_count =
                 RECEIPT_QUERY_COST_BYTES + receipt.as_ref().map_or(0, get_encoded_length);
             self.context.peers.charge_budget(sender, byte_count)?;
             receipts.extend(receipt);
+            checkpointed.extend(stored.is_none().then_some(sequence));
             Ok(())
         });
         self.outbox.send_receipts(ReplicaSet::single(sender), receipts, true);
-        result
+        result?;
+        self.history.serve_receipts(&mut self.outbox, sender, checkpointed)
     }
 
     fn handle_checkpoint_vote(

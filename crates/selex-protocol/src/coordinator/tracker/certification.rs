@@ -127,6 +127,12 @@ impl RequestTracker {
     ) {
         let stored = &mut self.log[sequence];
         let outcome = stored.tally.get_believed().expect("the outcome is believed");
+        if self.fingerprints.is_changed(sequence, outcome) {
+            return outbox.push(Action::Halt(format!(
+                "request {sequence} has another outcome than before the restart, so the service's \
+                 logic has changed without a new logic version; start the previous binary"
+            )));
+        }
         let result = stored.result_slot.0.get_or_init(|| outcome.result.clone());
         let executors = stored.assignment.executors;
         let is_replier = executors.is_empty()
@@ -146,6 +152,8 @@ impl RequestTracker {
     fn handle_certification(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
         self.log.record_certification(sequence);
         let stored = &self.log[sequence];
+        let outcome = stored.tally.get_believed().expect("a certified outcome is believed");
+        self.fingerprints.record_certified(sequence, outcome);
         let wait = context.now.duration_since(stored.timing.ordered_at);
         if let Some(executed_at) = stored.timing.executed_at {
             outbox.stages.record_duration(Stage::Reply, context.now.duration_since(executed_at));

@@ -8,6 +8,7 @@ mod crashes;
 mod early_receipts;
 mod escalation;
 mod execution;
+mod fingerprints;
 mod loads;
 mod log;
 mod prefetching;
@@ -15,10 +16,11 @@ mod sequence_set;
 mod tally;
 mod tracking;
 
-use selex_types::{Answer, ReplicaId, Sequence, ServerMessage};
+use selex_types::{Answer, OutcomeFingerprint, ReplicaId, Sequence, ServerMessage};
 
 use super::{Action, ConnectionId, Context, Job, Outbox};
 use early_receipts::EarlyReceipts;
+use fingerprints::Fingerprints;
 pub(super) use log::{RequestLog, StoredRequest};
 pub(super) use prefetching::prefetch_history;
 
@@ -31,6 +33,7 @@ const FREEING_DIVISOR: usize = 32;
 pub(super) struct RequestTracker {
     log: RequestLog,
     early_receipts: EarlyReceipts,
+    fingerprints: Fingerprints,
     loads: loads::WorkerLoads,
     crashes: crashes::OwnCrashes,
     /// How many open requests the next check of their timers may visit.
@@ -40,13 +43,15 @@ pub(super) struct RequestTracker {
 }
 
 impl RequestTracker {
-    pub fn new(context: &Context) -> Self {
+    /// `fingerprints` are of the outcomes that were certified before this start.
+    pub fn new(context: &Context, fingerprints: Vec<OutcomeFingerprint>) -> Self {
         let replica_count = context.quorums.replica_count;
         Self {
             log: RequestLog::new(context.state.position.sequence, replica_count),
             early_receipts: EarlyReceipts::new(replica_count),
             loads: loads::WorkerLoads::default(),
             crashes: crashes::OwnCrashes::default(),
+            fingerprints: Fingerprints::new(fingerprints),
             scan_allowance: 0,
             discarded_chunks: Vec::new(),
         }
@@ -54,6 +59,11 @@ impl RequestTracker {
 
     pub fn get_log(&self) -> &RequestLog {
         &self.log
+    }
+
+    /// Returns the fingerprints of the outcomes that were certified since the last call.
+    pub fn take_fingerprints(&mut self) -> Vec<OutcomeFingerprint> {
+        self.fingerprints.take_unwritten()
     }
 
     /// Checks timers. `window_cost_us` is the uncertified work at which a proposer stops.
@@ -93,6 +103,7 @@ impl RequestTracker {
     pub fn discard_through(&mut self, context: &Context, outbox: &mut Outbox, last: Sequence) {
         // Later tasks must not wait for an execution that the workers are about to drop.
         self.cancel_through(context, outbox, last);
+        self.fingerprints.discard_through(last);
         self.discarded_chunks.extend(self.log.discard_through(last));
     }
 

@@ -1,0 +1,200 @@
+//! Downloads the history, from one certified checkpoint to the next.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use selex_types::limits::{MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES};
+use selex_types::{
+    CheckpointHeader, HistoryPosition, HistoryRecord, Query, QueryResponse, ReplicaId, Sequence,
+    decode,
+};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::hedging::Hedger;
+use super::{RETRY_DELAY, RemoteCluster};
+use crate::error::{OperationError, Result};
+
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A download may take this long, plus the time that its bytes take at `MIN_BYTES_PER_SECOND`.
+const BASE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_BYTES_PER_SECOND: f64 = 100_000.0;
+/// Bounds what a faulty replica makes the reader store before the running hash exposes it.
+const MAX_RECORD_BYTES: usize = 2 * (MAX_PAYLOAD_BYTES + MAX_REPLY_BYTES);
+
+/// Takes the encoded records of one attempt, which are unverified until the attempt succeeds.
+pub(crate) trait RecordSink {
+    fn add_record(&mut self, encoded_record: &[u8]) -> Result<()>;
+}
+
+impl RecordSink for Vec<Vec<u8>> {
+    fn add_record(&mut self, encoded_record: &[u8]) -> Result<()> {
+        self.push(encoded_record.into());
+        Ok(())
+    }
+}
+
+/// Why one replica's history was not downloaded.
+enum DownloadError {
+    /// The replica says that it does not have the next record anymore.
+    Discarded,
+    /// The replica is behind, is silent, or sent records that the checkpoint does not certify.
+    Unavailable,
+    Local(OperationError),
+}
+
+/// Remembers which replicas deliver.
+pub(crate) struct HistoryDownloader {
+    cluster: RemoteCluster,
+    hedger: Hedger,
+}
+
+impl RemoteCluster {
+    /// Passes the verified records after `after` up to `through` to `handle_record`, in order. It
+    /// waits for a checkpoint that covers them, and fails after a timeout without progress.
+    pub async fn read_history(
+        &self,
+        mut after: Sequence,
+        through: Sequence,
+        mut handle_record: impl FnMut(HistoryRecord),
+    ) -> Result<()> {
+        let downloader = HistoryDownloader::new(self);
+        let mut deadline = Instant::now() + self.timeout;
+        while after < through {
+            let download = async {
+                let unavailable = OperationError::history_unavailable(after, 0);
+                let checkpoint =
+                    downloader.fetch_next_checkpoint(after).await?.ok_or(unavailable)?;
+                let end = HistoryPosition::from_manifest(&checkpoint.manifest);
+                Ok((downloader.download_records(after, end, || Ok(Vec::new())).await?.1, end))
+            };
+            match download.await {
+                Ok((records, end)) => {
+                    for bytes in records.iter().take((through.0 - after.0) as usize) {
+                        handle_record(decode(bytes).map_err(anyhow::Error::from)?);
+                    }
+                    (after, deadline) = (end.sequence, Instant::now() + self.timeout);
+                }
+                Err(OperationError::HistoryUnavailable { .. }) if Instant::now() < deadline => {
+                    sleep(RETRY_DELAY).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the replicas that an archive has the records through `archived`, or with `None` that no
+    /// archiver will fetch further records. Returns whether 2f + 1 have confirmed it.
+    pub async fn acknowledge_archive(&self, archived: Option<Sequence>) -> bool {
+        let quorums = self.get_quorums();
+        // The tasks outlive this call, so that the query also reaches the slower replicas.
+        let send_query = |replica| {
+            let (cluster, query) = (self.clone(), Query::AcknowledgeArchive(archived));
+            tokio::spawn(async move { cluster.send_query(replica, query).await })
+        };
+        let responses: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
+        let confirmations = responses.filter(|response| {
+            std::future::ready(matches!(response, Ok(Some(QueryResponse::ArchiveAcknowledged))))
+        });
+        confirmations.take(quorums.strong()).count().await == quorums.strong()
+    }
+}
+
+impl HistoryDownloader {
+    pub fn new(cluster: &RemoteCluster) -> Self {
+        Self { cluster: cluster.clone(), hedger: Hedger::new(HEDGE_DELAY) }
+    }
+
+    /// Returns a verified checkpoint that covers a record after `after`, or `None` if 2f + 1
+    /// replicas offer none.
+    pub async fn fetch_next_checkpoint(&self, after: Sequence) -> Result<Option<CheckpointHeader>> {
+        let query = Query::HistoryCheckpoint { after };
+        let (mut headers, response_count) = self.cluster.collect_headers(query).await?;
+        headers.retain(|header| header.sequence() > after);
+        let is_up_to_date = response_count >= self.cluster.get_quorums().strong()
+            && headers.len() < self.cluster.get_quorums().weak();
+        // Starting at the median keeps faulty replicas from making the steps tiny or huge.
+        let median_index = headers.len() / 2;
+        headers.rotate_left(median_index);
+        match self.cluster.select_trusted(headers.into_iter()) {
+            None if !is_up_to_date => Err(OperationError::history_unavailable(after, 0)),
+            header => Ok(header),
+        }
+    }
+
+    /// Downloads the records after `after` up to the trusted position `end` from any replica, into a
+    /// sink from `create_sink`. Returns the position at `after`, and the sink.
+    pub async fn download_records<Sink: RecordSink>(
+        &self,
+        after: Sequence,
+        end: HistoryPosition,
+        create_sink: impl Fn() -> Result<Sink>,
+    ) -> Result<(HistoryPosition, Sink)> {
+        let quorums = self.cluster.get_quorums();
+        let replicas = self.hedger.rank_replicas(quorums.all().iter());
+        let download = async |replica| {
+            let mut sink = create_sink().map_err(DownloadError::Local)?;
+            Ok((self.download_from(replica, after, end, &mut sink).await?, sink))
+        };
+        let errors = match self.hedger.run_attempts(replicas, &download).await {
+            Ok(result) => return Ok(result),
+            Err(errors) => errors,
+        };
+        let mut discarded_count = 0;
+        for error in errors {
+            match error {
+                DownloadError::Discarded => discarded_count += 1,
+                DownloadError::Unavailable => {}
+                DownloadError::Local(error) => return Err(error),
+            }
+        }
+        Err(if discarded_count >= quorums.strong() {
+            OperationError::HistoryDiscarded { first_missing: after.next() }
+        } else {
+            OperationError::history_unavailable(after, discarded_count)
+        })
+    }
+
+    async fn download_from(
+        &self,
+        replica: ReplicaId,
+        after: Sequence,
+        end: HistoryPosition,
+        sink: &mut impl RecordSink,
+    ) -> Result<HistoryPosition, DownloadError> {
+        let mut deadline = Instant::now() + BASE_DOWNLOAD_TIMEOUT;
+        let (mut first, mut base, mut last_position) = (after.next(), None, None);
+        while first <= end.sequence {
+            let query = self.cluster.send_query(replica, Query::History { first });
+            let Ok(Some(QueryResponse::History { oldest_retained, chunks })) =
+                timeout_at(deadline, query).await
+            else {
+                return Err(DownloadError::Unavailable);
+            };
+            if oldest_retained > first {
+                return Err(DownloadError::Discarded);
+            }
+            // The first chunk may begin earlier. The chain authenticates its base as well.
+            let start = last_position.or(chunks.first().map(|chunk| chunk.range.base));
+            let mut position = start.ok_or(DownloadError::Unavailable)?;
+            for (_, record) in chunks.iter().flat_map(|chunk| chunk.iter_encoded()) {
+                if position.sequence >= end.sequence || record.len() > MAX_RECORD_BYTES {
+                    break;
+                }
+                if position.sequence >= after {
+                    base.get_or_insert(position);
+                    sink.add_record(record).map_err(DownloadError::Local)?;
+                    deadline += Duration::from_secs_f64(record.len() as f64 / MIN_BYTES_PER_SECOND);
+                }
+                position = position.append_encoded(record).ok_or(DownloadError::Unavailable)?;
+            }
+            if !(first..=end.sequence).contains(&position.sequence) {
+                return Err(DownloadError::Unavailable);
+            }
+            (first, last_position) = (position.sequence.next(), Some(position));
+        }
+        let base = base.filter(|base| base.sequence == after && last_position == Some(end));
+        base.ok_or(DownloadError::Unavailable)
+    }
+}

@@ -1,0 +1,255 @@
+//! Which items are on disk, and which chunks the running hash links to a certified checkpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use selex_types::limits::SYNC_CHUNK_BYTES;
+use selex_types::{
+    ChunkRange, HistoryEntry, HistoryLocation, HistoryPosition, HistorySummary, Sequence,
+};
+
+/// The most chunks in one read or response.
+pub(super) const MAX_BATCH_CHUNK_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct StoredChunk {
+    pub range: ChunkRange,
+    pub location: HistoryLocation,
+}
+
+#[derive(Default)]
+pub(super) struct HistoryIndex {
+    /// Disjoint chunks, by their last sequence number.
+    chunks: BTreeMap<Sequence, StoredChunk>,
+    /// Disjoint ranges whose chunks are all on disk and lead to a certified running hash: the base
+    /// of each, by its last sequence number. A range may be empty.
+    verified_ranges: BTreeMap<Sequence, HistoryPosition>,
+    checkpoints: BTreeMap<Sequence, HistoryLocation>,
+    /// The latest [`HistorySummary::Archived`].
+    archive_mark: Option<HistoryLocation>,
+    archived_sequence: Option<Sequence>,
+    /// Chunks up to this one have left the retention.
+    released_sequence: Sequence,
+    segment_item_counts: BTreeMap<u32, usize>,
+    unused_segments: BTreeSet<u32>,
+    byte_count: u64,
+    unarchived_bytes: u64,
+}
+
+impl HistoryIndex {
+    /// Adds an item. It replaces the items that it overlaps.
+    pub fn insert_entry(&mut self, HistoryEntry { summary, location }: HistoryEntry) {
+        *self.segment_item_counts.entry(location.segment).or_default() += 1;
+        self.unused_segments.remove(&location.segment);
+        self.byte_count += u64::from(location.byte_count);
+        let replaced = match summary {
+            HistorySummary::Chunk(range) => {
+                while let Some(other) = self.find_chunk_after(range.base.sequence)
+                    && other.range.base.sequence < range.end.sequence
+                {
+                    self.remove_chunk(other);
+                }
+                let chunk = StoredChunk { range, location };
+                self.unarchived_bytes += self.get_unarchived_bytes_of(chunk);
+                self.chunks.insert(range.end.sequence, chunk);
+                None
+            }
+            HistorySummary::Checkpoint(sequence) => self.checkpoints.insert(sequence, location),
+            HistorySummary::Archived(_) => self.archive_mark.replace(location),
+        };
+        replaced.into_iter().for_each(|location| self.free_location(location));
+    }
+
+    /// Forgets a damaged item, unless it has been replaced meanwhile. Returns whether it did.
+    pub fn remove_entry(&mut self, HistoryEntry { summary, location }: HistoryEntry) -> bool {
+        match summary {
+            HistorySummary::Chunk(range) => {
+                let chunk = self.chunks.get(&range.end.sequence).copied();
+                let chunk = chunk.filter(|chunk| chunk.location == location);
+                chunk.map(|chunk| self.remove_chunk(chunk)).is_some()
+            }
+            HistorySummary::Checkpoint(sequence) => {
+                let location = self.checkpoints.remove(&sequence);
+                location.map(|location| self.free_location(location)).is_some()
+            }
+            HistorySummary::Archived(_) => false,
+        }
+    }
+
+    /// Trusts `position`, which is not before any earlier one.
+    pub fn add_certified_position(&mut self, position: HistoryPosition) {
+        self.verified_ranges.entry(position.sequence).or_insert(position);
+    }
+
+    /// Extends each verified range backwards over the chunks that lead to its base.
+    pub fn extend_verified_ranges(&mut self) {
+        let mut ranges = std::mem::take(&mut self.verified_ranges);
+        while let Some((last, mut base)) = ranges.pop_last() {
+            loop {
+                if let Some(older) =
+                    ranges.last_entry().filter(|older| *older.key() >= base.sequence)
+                {
+                    base = std::cmp::min_by_key(base, older.remove(), |base| base.sequence);
+                } else if let Some(chunk) = self.chunks.get(&base.sequence)
+                    && chunk.range.end == base
+                {
+                    base = chunk.range.base;
+                } else {
+                    break;
+                }
+            }
+            self.verified_ranges.insert(last, base);
+        }
+    }
+
+    /// Returns the newest gap that the retention may still cover: its first record, and the
+    /// position after it.
+    pub fn find_gap(&self) -> Option<(Sequence, HistoryPosition)> {
+        let end = self.get_verified_base()?;
+        let previous = self.chunks.range(..end.sequence).next_back();
+        let first = previous.map_or(self.released_sequence, |(&last, _)| last).next();
+        (!end.is_origin() && end.sequence > self.released_sequence).then_some((first, end))
+    }
+
+    pub fn has_archive_mark(&self) -> bool {
+        self.archive_mark.is_some()
+    }
+
+    /// Returns the position from which on the history is complete.
+    pub fn get_verified_base(&self) -> Option<HistoryPosition> {
+        self.verified_ranges.last_key_value().map(|(_, &base)| base)
+    }
+
+    /// Returns the first record from `first` on that is verified or not yet certified.
+    pub fn find_next_available(&self, first: Sequence) -> Sequence {
+        let range = self.verified_ranges.range(first..).next();
+        range.map_or(first, |(_, base)| first.max(base.sequence.next()))
+    }
+
+    /// Returns the first chunk with a record after `sequence`, verified or not.
+    pub fn find_chunk_after(&self, sequence: Sequence) -> Option<StoredChunk> {
+        self.chunks.range((Excluded(sequence), Unbounded)).next().map(|(_, &chunk)| chunk)
+    }
+
+    /// Iterates over consecutive verified chunks, from the one that has `first` on.
+    pub fn iter_chunks_from(&self, first: Sequence) -> impl Iterator<Item = StoredChunk> {
+        let range = self.find_verified_range(first);
+        range
+            .into_iter()
+            .flat_map(move |(_, last)| self.chunks.range(first..=last).map(|(_, &c)| c))
+    }
+
+    /// Iterates backwards over consecutive verified chunks, from the one that has `last` on.
+    pub fn iter_chunks_back_from(&self, last: Sequence) -> impl Iterator<Item = StoredChunk> {
+        let bounds = self.find_verified_range(last).zip(self.iter_chunks_from(last).next());
+        bounds.into_iter().flat_map(|((base, _), newest)| {
+            let chunks = self.chunks.range((Excluded(base), Included(newest.range.end.sequence)));
+            chunks.rev().map(|(_, &chunk)| chunk)
+        })
+    }
+
+    /// Returns the first stored checkpoint that covers a record after `sequence`.
+    pub fn find_checkpoint_after(&self, sequence: Sequence) -> Option<HistoryEntry> {
+        let (&sequence, &location) =
+            self.checkpoints.range((Excluded(sequence), Unbounded)).next()?;
+        Some(HistoryEntry { summary: HistorySummary::Checkpoint(sequence), location })
+    }
+
+    /// Releases the oldest chunk if `is_expired` holds for it. Returns whether it did.
+    pub fn release_oldest_chunk(&mut self, is_expired: impl Fn(ChunkRange) -> bool) -> bool {
+        let oldest = self.chunks.values().next().copied();
+        let Some(chunk) = oldest.filter(|chunk| is_expired(chunk.range)) else { return false };
+        let last = chunk.range.end.sequence;
+        self.remove_chunk(chunk);
+        self.released_sequence = self.released_sequence.max(last);
+        self.verified_ranges = self.verified_ranges.split_off(&last);
+        while let Some(checkpoint) = self.checkpoints.first_entry().filter(|c| *c.key() <= last) {
+            let location = checkpoint.remove();
+            self.free_location(location);
+        }
+        true
+    }
+
+    /// Returns the segments without items. The caller removes them before it writes more.
+    pub fn take_unused_segments(&mut self) -> Vec<u32> {
+        std::mem::take(&mut self.unused_segments).into_iter().collect()
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    pub fn get_released_sequence(&self) -> Sequence {
+        self.released_sequence
+    }
+
+    pub fn get_archived_sequence(&self) -> Option<Sequence> {
+        self.archived_sequence
+    }
+
+    /// Returns the bytes of the chunks that the archiver lacks, or 0 without an archiver.
+    pub fn get_unarchived_bytes(&self) -> u64 {
+        self.unarchived_bytes
+    }
+
+    /// `sequence` is not less than the previous one.
+    pub fn set_archived_sequence(&mut self, sequence: Option<Sequence>) {
+        let sum_bytes = |after, end| -> u64 {
+            let chunks = self.chunks.range((Excluded(after), end));
+            chunks.map(|(_, chunk)| u64::from(chunk.location.byte_count)).sum()
+        };
+        self.unarchived_bytes = match (self.archived_sequence, sequence) {
+            (Some(old), Some(new)) => self.unarchived_bytes - sum_bytes(old, Included(new)),
+            (None, Some(new)) => sum_bytes(new, Unbounded),
+            (_, None) => 0,
+        };
+        self.archived_sequence = sequence;
+    }
+
+    /// Returns the sequence numbers before and at the end of the verified range that has `sequence`.
+    fn find_verified_range(&self, sequence: Sequence) -> Option<(Sequence, Sequence)> {
+        let (&last, base) = self.verified_ranges.range(sequence..).next()?;
+        (base.sequence < sequence).then_some((base.sequence, last))
+    }
+
+    fn remove_chunk(&mut self, chunk: StoredChunk) {
+        let ChunkRange { base, end, .. } = chunk.range;
+        if let Some((_, last)) = self.find_verified_range(end.sequence)
+            && let Some(older_base) = self.verified_ranges.insert(last, end)
+            && older_base.sequence < base.sequence
+        {
+            self.verified_ranges.insert(base.sequence, older_base);
+        }
+        self.chunks.remove(&end.sequence);
+        self.unarchived_bytes -= self.get_unarchived_bytes_of(chunk);
+        self.free_location(chunk.location);
+    }
+
+    fn get_unarchived_bytes_of(&self, chunk: StoredChunk) -> u64 {
+        let is_unarchived =
+            self.archived_sequence.is_some_and(|last| last < chunk.range.end.sequence);
+        if is_unarchived { chunk.location.byte_count.into() } else { 0 }
+    }
+
+    fn free_location(&mut self, HistoryLocation { segment, byte_count, .. }: HistoryLocation) {
+        self.byte_count -= u64::from(byte_count);
+        let item_count = self.segment_item_counts.get_mut(&segment).expect("the item is counted");
+        *item_count -= 1;
+        if *item_count == 0 {
+            self.segment_item_counts.remove(&segment);
+            self.unused_segments.insert(segment);
+        }
+    }
+}
+
+/// Returns the entries of as many of `chunks` as make one response, and at least one if any.
+pub(super) fn take_batch(chunks: impl Iterator<Item = StoredChunk>) -> Vec<HistoryEntry> {
+    let mut byte_count = 0;
+    let batch = chunks.take(MAX_BATCH_CHUNK_COUNT).map_while(|StoredChunk { range, location }| {
+        let is_first = byte_count == 0;
+        byte_count += location.byte_count as usize;
+        let entry = HistoryEntry { summary: HistorySummary::Chunk(range), location };
+        (is_first || byte_count <= SYNC_CHUNK_BYTES).then_some(entry)
+    });
+    batch.collect()
+}

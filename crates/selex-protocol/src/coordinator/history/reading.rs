@@ -1,0 +1,94 @@
+//! Reads from the history store, and what is done with the items, off the protocol thread.
+
+use std::collections::BTreeSet;
+
+use selex_types::{
+    HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation, HistoryRecord, PeerMessage,
+    QueryResponse, Receipt, ReplicaId, Sequence, decode,
+};
+
+use crate::coordinator::Asker;
+
+/// Who needs the items, and in which form.
+#[derive(Debug)]
+pub(super) enum Reader {
+    /// An administrator who asked for records.
+    Records { asker: Asker, first: Sequence },
+    /// An archiver who asked for its next checkpoint.
+    Checkpoint(Asker),
+    /// A peer that fills a gap.
+    Backfill { peer: ReplicaId, last: Sequence },
+    /// A peer that lacks the outcomes of requests that the stable checkpoint covers.
+    Receipts { peer: ReplicaId, sequences: BTreeSet<Sequence> },
+}
+
+#[derive(Debug)]
+pub(super) enum Response {
+    Client(Asker, QueryResponse),
+    Peer(ReplicaId, PeerMessage),
+    Receipts(ReplicaId, Vec<Receipt>),
+}
+
+/// Work for a thread that may block on the history store.
+#[derive(Debug)]
+pub struct HistoryRead {
+    pub(super) entries: Vec<HistoryEntry>,
+    pub(super) reader: Reader,
+}
+
+/// The result of a [`HistoryRead`].
+#[derive(Debug)]
+pub struct HistoryReadOutput {
+    pub(super) damaged_entry: Option<HistoryEntry>,
+    pub(super) response: Response,
+}
+
+impl HistoryRead {
+    /// Returns how many bytes the read takes from the disk.
+    pub fn get_byte_count(&self) -> usize {
+        self.entries.iter().map(|entry| entry.location.byte_count as usize).sum()
+    }
+
+    /// Reads the items with `read_item`, which returns `None` for one that is damaged or removed.
+    pub fn run<E>(
+        self,
+        mut read_item: impl FnMut(HistoryLocation) -> Result<Option<HistoryItem>, E>,
+    ) -> Result<Box<HistoryReadOutput>, E> {
+        let (mut chunks, mut checkpoint, mut damaged_entry) = (Vec::new(), None, None);
+        for entry in self.entries {
+            match read_item(entry.location)?.filter(|item| item.summarize() == entry.summary) {
+                Some(HistoryItem::Chunk(chunk)) => chunks.push(chunk),
+                Some(HistoryItem::Checkpoint(header)) => checkpoint = Some(header),
+                Some(HistoryItem::Archived(_)) | None => {
+                    damaged_entry = Some(entry);
+                    break;
+                }
+            }
+        }
+        let response = match self.reader {
+            Reader::Records { asker, first } => {
+                Response::Client(asker, QueryResponse::History { oldest_retained: first, chunks })
+            }
+            Reader::Checkpoint(asker) => {
+                Response::Client(asker, QueryResponse::HistoryCheckpoint(checkpoint))
+            }
+            Reader::Backfill { peer, last } => {
+                Response::Peer(peer, PeerMessage::HistoryResponse { last, chunks })
+            }
+            Reader::Receipts { peer, sequences } => {
+                Response::Receipts(peer, create_receipts(&chunks, &sequences))
+            }
+        };
+        Ok(Box::new(HistoryReadOutput { damaged_entry, response }))
+    }
+}
+
+fn create_receipts(chunks: &[HistoryChunk], sequences: &BTreeSet<Sequence>) -> Vec<Receipt> {
+    let records = chunks.iter().flat_map(HistoryChunk::iter_encoded);
+    let requested = records.filter(|(sequence, _)| sequences.contains(sequence));
+    let receipts = requested.filter_map(|(sequence, bytes)| {
+        let HistoryRecord { request, outcome, .. }: HistoryRecord = decode(bytes).ok()?;
+        Some(Receipt { sequence, request_digest: request.compute_digest(), outcome, worker: None })
+    });
+    receipts.collect()
+}

@@ -1,0 +1,147 @@
+use selex_faults::Faults;
+use selex_protocol::coordinator::HistoryRetention;
+use selex_sim::Operation;
+use selex_types::{AdminCommand, ClientProfile, Digest, HistoryStatus, Refusal, Sequence};
+
+use super::*;
+
+const REPLICA: ReplicaId = ReplicaId(0);
+const MAX_BYTES: u64 = 16 << 20;
+
+fn get_history_status(cluster: &Cluster) -> HistoryStatus {
+    cluster.get_status(REPLICA).history
+}
+
+/// Reads the history of `replica` from the first request on. Returns the record count and the
+/// running hash.
+fn read_history(cluster: &mut Cluster, replica: ReplicaId) -> (usize, Digest) {
+    let mut records = Vec::new();
+    loop {
+        let query = Query::History { first: Sequence(records.len() as u64 + 1) };
+        match query_as_administrator(cluster, replica, query) {
+            QueryResponse::History { chunks, .. } if !chunks.is_empty() => {
+                records.extend(chunks.iter().flat_map(|chunk| chunk.iter_records().flatten()));
+            }
+            _ => break,
+        }
+    }
+    (
+        records.len(),
+        records.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest)),
+    )
+}
+
+fn assert_history_is_complete(cluster: &mut Cluster, replica: ReplicaId) {
+    let digest = cluster.get_stable_snapshot().manifest().history_digest;
+    let expected = (cluster.get_submissions().len(), digest);
+    assert_eq!(read_history(cluster, replica), expected, "replica {replica}");
+}
+
+fn acknowledge_archive(cluster: &mut Cluster, archived: Option<Sequence>) {
+    for replica in cluster.get_replicas().iter() {
+        query_as_administrator(cluster, replica, Query::AcknowledgeArchive(archived));
+    }
+}
+
+fn start_with_retention(max_age: Duration) -> Cluster {
+    let history_retention = HistoryRetention { max_age, max_bytes: Some(MAX_BYTES) };
+    Cluster::start(Options { history_retention, ..Options::new(1) })
+}
+
+/// Sends 2 MB/s of administrative commands that fail. Returns whether the last one was refused.
+fn flood_history(cluster: &mut Cluster, duration: Duration) -> bool {
+    let (end, mut is_refused) = (cluster.now() + duration, false);
+    while cluster.now() < end {
+        let profile = ClientProfile {
+            name: "x".repeat(60_000),
+            key: create_client_key(CLIENT).public_key(),
+            roles: 0,
+            is_administrator: false,
+            weight: 1,
+            object_quota: 0,
+        };
+        let handle =
+            cluster.submit_admin(CLIENT, AdminCommand::AddClient { client: CLIENT, profile });
+        cluster.run_for(30 * MILLISECOND);
+        let refusals = &cluster.get_submission(handle).refusals;
+        is_refused = refusals.iter().any(|(_, reason)| *reason == Refusal::Overloaded);
+        cluster.abandon_request(handle);
+    }
+    is_refused
+}
+
+#[test]
+fn history_has_no_gap_after_power_losses_under_load() {
+    let mut cluster = start_cluster(1);
+    for step in 0..12 {
+        cluster.run_workload(SECOND + step * 83 * MILLISECOND, 50);
+        cut_power(&mut cluster);
+    }
+    cluster.wait_until_settled();
+    for replica in cluster.get_replicas().iter() {
+        assert_history_is_complete(&mut cluster, replica);
+    }
+}
+
+#[test]
+fn wiped_replica_refills_its_history_while_a_peer_sends_wrong_records() {
+    let mut cluster = start_cluster(2);
+    cluster.run_workload(5 * SECOND, 50);
+    cluster.add_behavior(ReplicaId(1), Faults { wrong_object: true, ..Faults::default() });
+    restart_replicas(&mut cluster, ReplicaSet::single(REPLICA), DataLoss::Wipe);
+    cluster.wait_until_repaired();
+    cluster.run_for(5 * SECOND);
+    assert_history_is_complete(&mut cluster, REPLICA);
+    assert!(cluster.get_status(REPLICA).counters.fetched_history_bytes > 0);
+}
+
+#[test]
+fn damaged_records_are_fetched_again() {
+    let mut cluster = start_cluster(1);
+    cluster.run_workload(5 * SECOND, 50);
+    cluster.wait_until_settled();
+    cluster.damage_history(REPLICA);
+    read_history(&mut cluster, REPLICA);
+    cluster.run_for(SECOND);
+    assert_history_is_complete(&mut cluster, REPLICA);
+    assert_eq!(cluster.get_status(REPLICA).counters.damaged_history_count, 1);
+}
+
+#[test]
+fn old_records_are_released_and_the_archive_lag_warns_before() {
+    let mut cluster = start_with_retention(10 * SECOND);
+    acknowledge_archive(&mut cluster, Some(Sequence(0)));
+    cluster.run_workload(8 * SECOND, 20);
+    cut_power(&mut cluster);
+    let status = get_history_status(&cluster);
+    assert_eq!((status.first_sequence, status.archived_sequence), (Sequence(1), Some(Sequence(0))));
+    assert!((50..100).contains(&status.archive_lag_percent), "{status:?}");
+
+    cluster.run_workload(10 * SECOND, 20);
+    let status = get_history_status(&cluster);
+    assert!(status.first_sequence > Sequence(100) && status.retained_s <= 10, "{status:?}");
+    let response =
+        query_as_administrator(&mut cluster, REPLICA, Query::History { first: Sequence(1) });
+    let expected =
+        QueryResponse::History { oldest_retained: status.first_sequence, chunks: vec![] };
+    assert_eq!(response, expected);
+    assert_eq!(cluster.sum_statuses(|status| status.counters.fetched_history_bytes), 0);
+}
+
+#[test]
+fn one_client_cannot_displace_the_records_that_an_archiver_lacks() {
+    let mut cluster = start_with_retention(3600 * SECOND);
+    acknowledge_archive(&mut cluster, Some(Sequence(0)));
+    assert!(flood_history(&mut cluster, 12 * SECOND));
+    cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
+    let status = get_history_status(&cluster);
+    assert_eq!((status.first_sequence, status.over_share_client_count), (Sequence(1), 1));
+    assert!(status.byte_count < MAX_BYTES * 2 / 3, "{status:?}");
+
+    acknowledge_archive(&mut cluster, Some(Sequence(u64::MAX)));
+    assert!(!flood_history(&mut cluster, SECOND));
+    acknowledge_archive(&mut cluster, None);
+    assert!(!flood_history(&mut cluster, 8 * SECOND));
+    let status = get_history_status(&cluster);
+    assert!(status.first_sequence > Sequence(1) && status.byte_count <= MAX_BYTES, "{status:?}");
+}

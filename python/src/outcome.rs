@@ -19,7 +19,7 @@ pub fn encode_outcome(result: Result<Accepted, CallError>) -> String {
         CallError::Rejected(Rejection::Failed { sequence, .. }) => ("rejected", Some(sequence)),
         CallError::Rejected(_) => ("rejected", None),
         CallError::Unauthorized { .. } => ("unauthorized", None),
-        CallError::Overloaded { .. } => ("overloaded", None),
+        CallError::Overloaded { .. } | CallError::Expired { .. } => ("overloaded", None),
         CallError::OutcomeUnknown(_) => ("outcome_unknown", None),
     };
     json!({"error": kind, "message": error.to_string(), "sequence": sequence}).to_string()

@@ -101,8 +101,11 @@ impl RequestSender {
             }
             Some(Err(error)) => match timeout_at.filter(|_| is_caused_by_timeout(&error)) {
                 Some(timeout_at) => {
-                    let attempt = Some((call.prepared.id(), selex_types::Timestamp(timeout_at.0)));
-                    failure = Some(CallFailure { timeout_at, attempt, is_final: false });
+                    let attempt = call
+                        .prepared
+                        .get_attempt()
+                        .map(|request| (request.body.id, selex_types::Timestamp(timeout_at.0)));
+                    failure = Some(CallFailure { timeout_at, attempt, is_final: error.is_final() });
                     (None, None)
                 }
                 None => (None, Some(error)),
@@ -227,6 +230,8 @@ impl RequestSender {
 fn is_caused_by_timeout(error: &CallError) -> bool {
     matches!(
         error,
-        CallError::Overloaded { .. } | CallError::OutcomeUnknown(Uncertainty::Timeout { .. })
+        CallError::Overloaded { .. }
+            | CallError::Expired { .. }
+            | CallError::OutcomeUnknown(Uncertainty::Timeout { .. })
     )
 }

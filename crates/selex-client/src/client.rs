@@ -1,29 +1,32 @@
 //! The handle that callers use.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_transport::Endpoint;
-use selex_types::limits::MAX_PAYLOAD_BYTES;
+use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 use selex_types::{
-    AdminCommand, ClusterId, Membership, Query, QueryResponse, ReplicaId, ReplicaStatus, SecretKey,
-    Sequence,
+    AdminCommand, ClusterId, Membership, Query, QueryResponse, ReplicaId, ReplicaStatus,
+    RequestOptions, SecretKey, Sequence, Timestamp, get_encoded_length,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::Instant;
 
 use crate::driver::{Command, Driver, Shared};
-use crate::pending::Waiter;
+use crate::waiter::get_ordering_timeout;
 use crate::{
     CallError, ClusterStatus, Identity, PreparedRequest, QueryError, Rejection, Statistics,
-    Uncertainty,
+    Uncertainty, Waiter,
 };
+
+/// What a submission needs besides its command.
+const MAX_ENVELOPE_BYTES: usize = 256;
 
 /// A reply that f + 1 replicas have sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Accepted {
-    /// The request's position in the total order.
+    /// The request's position in the total order. For a repeated idempotency key, it and `reply`
+    /// are those of the first request.
     pub sequence: Sequence,
     pub reply: Bytes,
     /// f + 1 replicas refused the request at first, because of overload or catch-up.
@@ -67,6 +70,7 @@ impl Client {
         let shared = Arc::new(Shared {
             membership: watch::Sender::new(membership),
             statistics: Default::default(),
+            time_sample: Default::default(),
             connection_failed: Notify::new(),
         });
         let (commands, receiver) = mpsc::unbounded_channel();
@@ -86,6 +90,16 @@ impl Client {
         self.send_request(&identity.prepare_request(payload), self.timeout).await
     }
 
+    /// Does what [`Self::call`] does, with an idempotency key or a low priority.
+    pub async fn call_with(
+        &self,
+        identity: &Identity,
+        payload: Bytes,
+        options: RequestOptions,
+    ) -> Result<Accepted, CallError> {
+        self.send_request(&identity.prepare_request_with(payload, options), self.timeout).await
+    }
+
     pub async fn call_admin(
         &self,
         identity: &Identity,
@@ -94,24 +108,59 @@ impl Client {
         self.send_request(&identity.prepare_admin_request(command), self.timeout).await
     }
 
-    /// Sends `request`, and retries until it is answered or `timeout` has passed.
-    /// [`Duration::MAX`] never passes. Dropping the future ends the retries.
+    /// Sends `request`, and retries until it is answered or `timeout` has passed. It is never
+    /// ordered later. [`Duration::MAX`] never passes. Dropping the future ends the retries, and the
+    /// request then expires within 10 s.
     pub async fn send_request(
         &self,
         request: &PreparedRequest,
         timeout: Duration,
     ) -> Result<Accepted, CallError> {
         // Replicas would close the connection, which other requests share.
-        if request.submit_frame().len() > selex_types::limits::MAX_CLIENT_MESSAGE_BYTES {
-            let byte_count = request.submit_frame().len();
+        let byte_count = request.get_command().map_or(0, get_encoded_length);
+        if byte_count + MAX_ENVELOPE_BYTES > MAX_CLIENT_MESSAGE_BYTES {
             let cause =
                 format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
             return Err(Rejection::Invalid(cause).into());
         }
-        let (result, receiver) = oneshot::channel();
-        let waiter = Waiter { result, timeout, deadline: Instant::now().checked_add(timeout) };
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter::for_sending(sender, timeout, Instant::now());
+        self.sign_request(request, timeout);
+        self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await
+    }
+
+    /// Learns the outcome of a request that was sent, without extending its deadline. While the
+    /// cluster is reachable, it gives a reply or a final error soon after that deadline.
+    pub async fn resolve_request(
+        &self,
+        request: &PreparedRequest,
+        timeout: Duration,
+    ) -> Result<Accepted, CallError> {
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter::for_resolving(sender, timeout, Instant::now());
+        self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await
+    }
+
+    /// Signs `request` on the calling thread for a call with `timeout` that starts now or soon, if
+    /// the cluster's time is known. [`Self::send_request`] otherwise does that itself.
+    pub fn sign_request(&self, request: &PreparedRequest, timeout: Duration) {
+        if let Some(time) = self.get_cluster_time() {
+            request.sign_attempt(time, get_ordering_timeout(timeout));
+        }
+    }
+
+    /// Returns the time of the cluster's blocks, if 2f + 1 connected replicas have reported it.
+    pub fn get_cluster_time(&self) -> Option<Timestamp> {
+        self.shared.time_sample.lock().map(|sample| sample.get_time(Instant::now()))
+    }
+
+    async fn wait_for_result(
+        &self,
+        command: Command,
+        receiver: oneshot::Receiver<Result<Accepted, CallError>>,
+    ) -> Result<Accepted, CallError> {
         // If the driver is gone, the command is dropped and the receiver fails.
-        let _ = self.commands.send(Command::Send(request.clone(), waiter));
+        let _ = self.commands.send(command);
         receiver.await.unwrap_or(Err(Uncertainty::Stopped.into()))
     }
 

@@ -1,7 +1,7 @@
 //! The task that owns a client's connections, and feeds the tracker and the queries.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::{AbortHandle, BoxStream, SelectAll};
@@ -9,14 +9,13 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Priority, Purpose};
 use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
-use selex_types::{Member, Membership, Query, ReplicaId, ReplicaSet, ServerMessage, decode};
-use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::Instant;
+use selex_types::{Member, Membership, Query, ReplicaId, ServerMessage, decode};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use crate::pending::Waiter;
+use crate::clock::TimeSample;
 use crate::queries::{Queries, Responder};
 use crate::tracker::Tracker;
-use crate::{PreparedRequest, QueryError, Statistics};
+use crate::{CallResult, PreparedRequest, QueryError, Statistics, Waiter};
 
 /// The queue holds a resubmission of about 100,000 small requests. Polls recover what it drops.
 const LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 32 << 20);
@@ -26,7 +25,7 @@ const IDLE_SLEEP: Duration = Duration::from_secs(3600);
 
 /// Each command belongs to a waiting caller, which bounds the channel.
 pub(crate) enum Command {
-    Send(PreparedRequest, Waiter),
+    Send(PreparedRequest, Waiter<oneshot::Sender<CallResult>>),
     Query(ReplicaId, Query, Responder),
     SetMembership(Membership),
 }
@@ -35,6 +34,7 @@ pub(crate) enum Command {
 pub(crate) struct Shared {
     pub membership: watch::Sender<Membership>,
     pub statistics: Mutex<Statistics>,
+    pub time_sample: Mutex<Option<TimeSample>>,
     pub connection_failed: Notify,
 }
 
@@ -43,7 +43,7 @@ pub(crate) struct Driver {
     shared: Arc<Shared>,
     peers: Vec<Peer>,
     events: SelectAll<BoxStream<'static, (ReplicaId, LinkEvent)>>,
-    tracker: Tracker,
+    tracker: Tracker<oneshot::Sender<CallResult>>,
     queries: Queries,
 }
 
@@ -52,10 +52,18 @@ struct Peer {
     events: AbortHandle,
 }
 
+impl Peer {
+    fn send_frame(&self, frame: Bytes) {
+        // Links are lossy, and polls recover a dropped frame.
+        let _ = self.sender.send(frame, Priority::Immediate);
+    }
+}
+
 impl Driver {
     pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
         let membership = shared.membership.borrow().clone();
-        let (tracker, queries) = (Tracker::new(membership.quorums()), Queries::default());
+        let (tracker, queries) =
+            (Tracker::new(membership.quorums(), Instant::now()), Queries::default());
         let mut driver = Self {
             endpoint,
             shared,
@@ -91,16 +99,16 @@ impl Driver {
                     batch.drain(..).for_each(|command| self.handle_command(command, now));
                 }
                 Some(event) = self.events.next() => self.handle_ready_events(event),
-                () = &mut timer => timer.as_mut().reset(Instant::now() + IDLE_SLEEP),
+                () = &mut timer => timer.as_mut().reset((Instant::now() + IDLE_SLEEP).into()),
             }
             self.tracker.handle_timeouts(Instant::now());
             self.flush_outbox();
-            *self.shared.statistics.lock() = self.tracker.statistics;
+            *self.shared.statistics.lock() = self.tracker.get_statistics();
+            *self.shared.time_sample.lock() = self.tracker.get_time_sample();
             // A timer that fires early costs less than moving it for each request.
-            if let Some(deadline) = self.tracker.get_next_deadline()
-                && deadline < timer.deadline()
-            {
-                timer.as_mut().reset(deadline);
+            let timeout = self.tracker.get_next_timeout().into();
+            if timeout < timer.deadline() {
+                timer.as_mut().reset(timeout);
             }
         }
     }
@@ -114,7 +122,9 @@ impl Driver {
             }
             Command::Query(replica, query, responder) => {
                 let frame = self.queries.start_query(replica, query, responder);
-                self.tracker.outbox.push((ReplicaSet::single(replica), frame));
+                if self.tracker.get_connected().contains(replica) {
+                    self.peers[replica.index()].send_frame(frame);
+                }
             }
             Command::SetMembership(membership) => self.set_membership(membership),
         }
@@ -147,10 +157,8 @@ impl Driver {
             LinkEvent::Connected => {
                 // Frames for a disconnected replica are discarded, and must not be sent twice.
                 self.flush_outbox();
-                let frames = self.queries.iter_frames(replica);
-                self.tracker
-                    .outbox
-                    .extend(frames.map(|frame| (ReplicaSet::single(replica), frame)));
+                let peer = &self.peers[replica.index()];
+                self.queries.iter_frames(replica).for_each(|frame| peer.send_frame(frame));
                 self.tracker.handle_connected(replica);
             }
             LinkEvent::Disconnected(error) => {
@@ -168,26 +176,17 @@ impl Driver {
 
     fn handle_frame(&mut self, replica: ReplicaId, frame: &Bytes, now: Instant) {
         match decode(frame) {
-            Ok(ServerMessage::Reply { request_digest, answer }) => {
-                self.tracker.handle_answer(replica, request_digest, answer, now);
-            }
-            Ok(ServerMessage::Refusal { request_digest, reason }) => {
-                self.tracker.handle_refusal(replica, request_digest, reason, now);
-            }
             Ok(ServerMessage::QueryResponse { query_id, response }) => {
                 self.queries.handle_response(replica, query_id, response);
             }
+            Ok(message) => self.tracker.handle_message(replica, message, now),
             Err(error) => tracing::debug!(%replica, %error, "ignored a frame"),
         }
     }
 
     fn flush_outbox(&mut self) {
-        let connected = self.tracker.get_connected();
-        for (recipients, frame) in self.tracker.outbox.drain(..) {
-            for replica in recipients.intersection(connected).iter() {
-                // Links are lossy, and polls recover a dropped frame.
-                let _ = self.peers[replica.index()].sender.send(frame.clone(), Priority::Immediate);
-            }
+        for (recipients, frame) in self.tracker.drain_frames() {
+            recipients.iter().for_each(|id| self.peers[id.index()].send_frame(frame.clone()));
         }
     }
 }

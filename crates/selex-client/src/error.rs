@@ -8,21 +8,33 @@ pub enum CallError {
     /// The request changed nothing, and never will.
     #[error("rejected: {0}")]
     Rejected(Rejection),
-    /// 2f + 1 replicas do not accept the key.
+    /// The cluster refused the key until the request expired. It has not taken effect, and cannot
+    /// unless it is sent again.
     #[error(
         "unauthorized: client {client} is unregistered or revoked, or this is not its current key"
     )]
     Unauthorized { client: ClientId },
-    /// f + 1 replicas still refused the request at the timeout. Another may have queued it, so it
-    /// may take effect. Send the same [`PreparedRequest`](crate::PreparedRequest) again.
+    /// The request has not taken effect, and cannot unless it is sent again.
+    #[error("expired: the request had no effect within {timeout:?}, and never will; {cause}")]
+    Expired { timeout: Duration, cause: String },
+    /// The cluster refuses the request, but a replica may order it until the call's timeout. Send
+    /// the same [`PreparedRequest`](crate::PreparedRequest) again, or learn its outcome with
+    /// [`Client::resolve_request`](crate::Client::resolve_request).
     #[error(
-        "overloaded: the cluster refused the request for {timeout:?}; it may still take effect, \
-         so repeat the same request later"
+        "overloaded: the cluster cannot order the request within {timeout:?}; it may still take \
+         effect in that time, so repeat the same request later"
     )]
     Overloaded { timeout: Duration },
-    /// The request may have taken effect, or not.
+    /// The request may have taken effect, or not. It is not ordered after the call's timeout.
     #[error("outcome unknown: {0}")]
     OutcomeUnknown(Uncertainty),
+}
+
+impl CallError {
+    /// Returns whether the error proves that the request changed nothing.
+    pub fn is_final(&self) -> bool {
+        !matches!(self, Self::Overloaded { .. } | Self::OutcomeUnknown(_))
+    }
 }
 
 // Not `#[from]`, which would repeat the message as the error's source.

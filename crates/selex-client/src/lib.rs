@@ -2,8 +2,8 @@
 //!
 //! A [`Client`] keeps one connection to each replica, and carries the requests of any number of
 //! [`Identity`] values. It sends a request to all replicas, and accepts an answer once f + 1
-//! distinct replicas have sent it. It retries until the timeout, and a request takes effect at most
-//! once however often it is sent.
+//! distinct replicas have sent it. It retries until the timeout. A request takes effect at most
+//! once however often it is sent, and is never ordered after the timeout.
 //!
 //! ```no_run
 //! # use selex_client::{CallError, Client, Identity};
@@ -19,6 +19,7 @@
 //! ```
 
 mod client;
+mod clock;
 mod directory;
 mod driver;
 mod error;
@@ -29,9 +30,11 @@ mod queries;
 mod refresh;
 mod status;
 mod tracker;
+mod waiter;
 
 pub use client::{Accepted, Client, ClientOptions};
 pub use error::{CallError, QueryError, Rejection, Uncertainty};
 pub use identity::{Identity, PreparedRequest};
 pub use status::{ClusterStatus, ReplicaReport, ReplicaState};
-pub use tracker::Statistics;
+pub use tracker::{Statistics, Tracker};
+pub use waiter::{CallResult, ResultSender, Waiter};

@@ -1,33 +1,39 @@
 //! One outstanding request: who waits for it, and what each replica has said.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use selex_types::{Answer, Digest, Quorums, Refusal, ReplicaId, ReplicaSet};
-use tokio::sync::oneshot;
-use tokio::time::Instant;
+use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
-use crate::{Accepted, CallError, PreparedRequest, Rejection, Uncertainty};
+use crate::identity::Attempt;
+use crate::{Accepted, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter};
 
-pub(crate) type CallResult = Result<Accepted, CallError>;
+/// How often replicas are asked whether the last attempt has expired, once it should have.
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(crate) struct Waiter {
-    pub result: oneshot::Sender<CallResult>,
-    pub timeout: Duration,
-    pub deadline: Option<Instant>,
-}
-
-pub(crate) struct Pending {
+pub(crate) struct Pending<S> {
     pub request: PreparedRequest,
-    pub waiters: Vec<Waiter>,
+    /// The attempt that was last sent, and when the cluster's time passes its deadline.
+    pub attempt: Attempt,
+    pub expires_at: Instant,
+    /// The replicas that have answered `Expired` for that attempt.
+    pub expired: ReplicaSet,
+    pub expiry_polled_at: Option<Instant>,
+    pub waiters: Vec<Waiter<S>>,
     pub submitted_at: Instant,
     /// The digest of each distinct answer, with its senders. A replica is in at most one entry.
     answers: Vec<(Digest, ReplicaSet)>,
     pub first_answer_at: Option<Instant>,
     /// Replicas that must be sent the request again.
     pub refusing: ReplicaSet,
-    /// Replicas that have refused because of overload or catch-up, at any time.
+    /// Those of them that are overloaded.
+    pub overloaded: ReplicaSet,
+    /// Whether a replica has asked for a newer acknowledgement since the last retry.
+    pub is_over_quota: bool,
+    /// Replicas that have refused because of overload, the quota or catch-up, at any time.
     busy: ReplicaSet,
     unauthorized: ReplicaSet,
+    /// Replicas that have said that the request needs a newer version of the logic.
+    unsupported: ReplicaSet,
     /// Replicas that were sent the request again since the last retry, after `UnknownRequest`.
     resubmitted: ReplicaSet,
     pub polled: ReplicaSet,
@@ -42,17 +48,30 @@ pub(crate) struct Pending {
     pub timer: Instant,
 }
 
-impl Pending {
-    pub fn new(request: PreparedRequest, now: Instant, poll_due_at: Instant) -> Self {
+impl<S: ResultSender> Pending<S> {
+    pub fn new(
+        request: PreparedRequest,
+        attempt: Attempt,
+        expires_at: Instant,
+        now: Instant,
+        poll_due_at: Instant,
+    ) -> Self {
         Self {
             request,
+            attempt,
+            expires_at,
+            expired: ReplicaSet::EMPTY,
+            expiry_polled_at: None,
             waiters: Vec::with_capacity(1),
             submitted_at: now,
             answers: Vec::new(),
             first_answer_at: None,
             refusing: ReplicaSet::EMPTY,
+            overloaded: ReplicaSet::EMPTY,
+            is_over_quota: false,
             busy: ReplicaSet::EMPTY,
             unauthorized: ReplicaSet::EMPTY,
+            unsupported: ReplicaSet::EMPTY,
             resubmitted: ReplicaSet::EMPTY,
             polled: ReplicaSet::EMPTY,
             polled_at: None,
@@ -62,6 +81,33 @@ impl Pending {
             retried_at: None,
             timer: now,
         }
+    }
+
+    /// Switches to `attempt` if it is newer, and returns whether its deadline is later.
+    pub fn adopt_attempt(&mut self, attempt: Attempt, expires_at: Instant) -> bool {
+        let is_extended = attempt.deadline > self.attempt.deadline;
+        if is_extended {
+            self.expired = ReplicaSet::EMPTY;
+            self.unauthorized = ReplicaSet::EMPTY;
+            self.expires_at = expires_at;
+        }
+        if attempt.deadline >= self.attempt.deadline {
+            self.attempt = attempt;
+        }
+        is_extended
+    }
+
+    /// Returns the latest time at which a new attempt may expire. A refused key gets no new attempt,
+    /// so that the refusal becomes final.
+    pub fn get_order_by(&self, quorums: Quorums) -> Option<Instant> {
+        let is_renewable = !self.request.is_restored() && !self.is_unauthorized(quorums);
+        self.waiters.iter().filter_map(|waiter| waiter.order_by).max().filter(|_| is_renewable)
+    }
+
+    /// Returns when to ask whether the last attempt has expired.
+    pub fn get_expiry_poll_time(&self, quorums: Quorums) -> Instant {
+        let repeat_at = self.expiry_polled_at.map(|polled_at| polled_at + EXPIRY_POLL_INTERVAL);
+        repeat_at.into_iter().chain(self.get_order_by(quorums)).fold(self.expires_at, Instant::max)
     }
 
     pub fn get_answered(&self) -> ReplicaSet {
@@ -92,6 +138,8 @@ impl Pending {
             !senders.is_empty()
         });
         self.refusing.remove(replica);
+        self.overloaded.remove(replica);
+        self.expired.remove(replica);
         self.unauthorized.remove(replica);
     }
 
@@ -101,9 +149,13 @@ impl Pending {
             Refusal::UnknownRequest if self.resubmitted.insert(replica) => return true,
             Refusal::UnknownRequest => {}
             Refusal::Unauthorized => drop(self.unauthorized.insert(replica)),
-            Refusal::Overloaded | Refusal::NotReady | Refusal::UnsupportedLogicVersion => {
-                self.busy.insert(replica);
-            }
+            Refusal::Overloaded => drop(self.overloaded.insert(replica)),
+            Refusal::ReplyQuotaExceeded => self.is_over_quota = true,
+            Refusal::UnsupportedLogicVersion => drop(self.unsupported.insert(replica)),
+            Refusal::NotReady => {}
+        }
+        if !matches!(reason, Refusal::UnknownRequest | Refusal::Unauthorized) {
+            self.busy.insert(replica);
         }
         self.refusing.insert(replica);
         false
@@ -114,11 +166,14 @@ impl Pending {
         self.retry_due_at = None;
         self.retried_at = Some(now);
         self.resubmitted = ReplicaSet::EMPTY;
+        self.overloaded = ReplicaSet::EMPTY;
+        self.is_over_quota = false;
         std::mem::take(&mut self.refusing)
     }
 
+    /// At least one correct replica has refused the key for the current attempt.
     pub fn is_unauthorized(&self, quorums: Quorums) -> bool {
-        self.unauthorized.len() >= quorums.strong()
+        self.unauthorized.len() >= quorums.weak()
     }
 
     /// At least one correct replica was too busy for the request.
@@ -126,15 +181,29 @@ impl Pending {
         self.busy.len() >= quorums.weak()
     }
 
-    pub fn get_next_deadline(&self) -> Instant {
-        let deadlines = self.waiters.iter().filter_map(|waiter| waiter.deadline);
-        deadlines.chain(self.retry_due_at).fold(self.poll_due_at, Instant::min)
+    pub fn describe_expiry(&self, quorums: Quorums) -> &'static str {
+        if self.unsupported.len() >= quorums.weak() {
+            "it needs a newer version of the service's logic than the one in force"
+        } else if self.was_refused(quorums) {
+            "the cluster was overloaded or catching up"
+        } else {
+            "it was not ordered in time"
+        }
     }
 
-    /// Interprets an answer that f + 1 replicas have sent.
+    pub fn get_next_timeout(&self, quorums: Quorums) -> Instant {
+        let timeouts = self.waiters.iter().map(|waiter| waiter.ends_at).chain(self.retry_due_at);
+        timeouts.fold(self.poll_due_at.min(self.get_expiry_poll_time(quorums)), Instant::min)
+    }
+
+    /// Interprets an answer other than `Expired` that f + 1 replicas have sent.
     pub fn convert_answer(&self, answer: Answer, quorums: Quorums) -> CallResult {
+        if matches!(answer, Answer::Ordered { .. }) {
+            self.request.set_key_accepted(true);
+        }
         match answer {
-            Answer::Ordered { sequence, result: Ok(reply) } => {
+            Answer::Ordered { sequence, result: Ok(reply) }
+            | Answer::Ordered { result: Err(Failure::Repeated { sequence, reply }), .. } => {
                 Ok(Accepted { sequence, reply, was_refused: self.was_refused(quorums) })
             }
             Answer::Ordered { sequence, result: Err(failure) } => {
@@ -149,6 +218,7 @@ impl Pending {
                 self.request.expire_session();
                 Err(Uncertainty::SessionExpired.into())
             }
+            Answer::Expired { .. } => unreachable!("expiry is counted apart from other answers"),
         }
     }
 
@@ -156,8 +226,7 @@ impl Pending {
         // Release the number first, so that the caller's next request acknowledges it.
         drop(self.request);
         for waiter in self.waiters {
-            // A caller that is gone needs no result.
-            let _ = waiter.result.send(result.clone());
+            waiter.sender.send_result(result.clone());
         }
     }
 }

@@ -9,10 +9,9 @@
 //! requests do not wait long for it.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use selex_types::{Digest, ReplicaId, ReplicaSet};
-use tokio::time::Instant;
 
 const MIN_DELAY: Duration = Duration::from_millis(10);
 const MAX_DELAY: Duration = Duration::from_millis(100);

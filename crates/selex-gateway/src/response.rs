@@ -70,7 +70,9 @@ impl From<CallError> for ErrorBody {
                 (ErrorCode::Rejected, Some(sequence.0))
             }
             CallError::Unauthorized { .. } => (ErrorCode::Unauthorized, None),
-            CallError::Overloaded { .. } => (ErrorCode::Overloaded, None),
+            CallError::Overloaded { .. } | CallError::Expired { .. } => {
+                (ErrorCode::Overloaded, None)
+            }
             CallError::OutcomeUnknown(_) => (ErrorCode::OutcomeUnknown, None),
         };
         Self { sequence, ..code.with_message(error) }

@@ -105,11 +105,11 @@ impl Cluster {
             candidates.reverse();
         }
         let Some(&proposer) = candidates.first() else { return Some(ROUND_TIMEOUT) };
-        let payload = self.propose_payload(proposer)?;
         let parent = self.agreement.chain.last();
         let height = self.agreement.get_height().next();
         let time =
             self.get_clock(proposer).max(Timestamp(parent.map_or(0, |block| block.time.0 + 1)));
+        let payload = self.propose_payload(proposer, time)?;
         let digest = Digest::of_value("block", &(height, time, &payload));
         let block = Block { height, time, digest, payload };
         let accepting: Vec<NodeId> = voters
@@ -124,14 +124,15 @@ impl Cluster {
         Some(interval + self.draw_delay(self.conditions.max_message_delay))
     }
 
-    fn propose_payload(&mut self, node: NodeId) -> Option<Bytes> {
+    fn propose_payload(&mut self, node: NodeId, time: Timestamp) -> Option<Bytes> {
         let is_due = self.now() >= self.agreement.last_block_at + EMPTY_BLOCK_INTERVAL;
         if !is_due && !self.get_participant(node).has_work {
             return None;
         }
         let ancestors = self.get_ancestors(node).to_vec();
-        let payload =
-            self.call_coordinator(node, |coordinator, now| coordinator.propose(now, &ancestors))?;
+        let payload = self.call_coordinator(node, |coordinator, now| {
+            coordinator.propose(now, time, &ancestors)
+        })?;
         self.get_process(node).participant.has_work = !payload.is_empty();
         (is_due || !payload.is_empty()).then(|| self.rewrite_proposal(node, payload))
     }

@@ -80,7 +80,7 @@ impl Cluster {
             process_count: 0,
             placement: control.create_placement(),
             agreement: Agreement::new(control.membership.clone()),
-            clients: Clients::default(),
+            clients: Clients::new(control.membership.quorums()),
             oracle: Oracle::new(&genesis),
             query_response: None,
             fetches: Vec::new(),
@@ -93,7 +93,9 @@ impl Cluster {
             cluster.start_node(node);
         }
         cluster.schedule_event(Duration::ZERO, Event::AgreementRound);
+        cluster.flush_client(None);
         cluster.wait_until_ready(cluster.get_replicas());
+        cluster.run_until(Duration::from_secs(1), |cluster| cluster.check_client_time());
         cluster
     }
 

@@ -129,8 +129,8 @@ impl Cluster {
     }
 
     fn check_answer(&self, handle: RequestHandle) -> Result<(), String> {
-        let Submission { request, accepted, replies, refusals, .. } = self.get_submission(handle);
-        check_condition(accepted.is_some(), || {
+        let Submission { request, result, replies, refusals, .. } = self.get_submission(handle);
+        check_condition(result.is_some(), || {
             let (id, refusal) = (request.body.id, refusals.last());
             format!("{id:?} has no answer; replies: {replies:?}; last refusal: {refusal:?}")
         })

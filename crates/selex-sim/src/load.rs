@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rand::Rng;
-use selex_types::{Access, AccessMode, ClientId, ObjectId};
+use selex_types::{Access, AccessMode, ClientId, ObjectId, RequestOptions, RequestPriority};
 
-use crate::{Cluster, DiskSpeed, Hardware, Operation, Options, SHARED_OBJECT};
+use crate::{Cluster, DiskSpeed, Hardware, Operation, Options, RequestHandle, SHARED_OBJECT};
 
 /// Requests that arrive at random times, whether or not earlier ones are answered.
 #[derive(Clone, Debug)]
@@ -20,6 +20,11 @@ pub struct Load {
     pub transfer_share: f64,
     pub group_read_share: f64,
     pub max_group_size: usize,
+    /// When a caller gives up. [`Duration::MAX`] never passes.
+    pub timeout: Duration,
+    pub priority: RequestPriority,
+    /// The only sender, in place of all clients.
+    pub client: Option<ClientId>,
 }
 
 impl Load {
@@ -33,6 +38,9 @@ impl Load {
             transfer_share: 0.12,
             group_read_share: 0.03,
             max_group_size: 4,
+            timeout: Duration::MAX,
+            priority: RequestPriority::Normal,
+            client: None,
         }
     }
 }
@@ -90,7 +98,7 @@ pub struct LoadReport {
     pub accepted_per_second: f64,
     /// The latency of each of those answers, in ascending order.
     pub latencies: Vec<Duration>,
-    /// Requests that had no accepted answer at the end.
+    /// Requests whose calls had not ended at the end.
     pub unanswered_count: usize,
     pub executions_per_request: f64,
     /// Means over the replicas.
@@ -133,10 +141,7 @@ impl Cluster {
         let (start, initial_usage) = (self.now(), self.usage);
         let (end, mut max_checkpoint_age) = (start + duration, Duration::ZERO);
         while self.now() < end {
-            let client_count = self.options.client_weights.len() as u32;
-            let client = ClientId(self.random.random_range(0..client_count));
-            let operation = self.draw_load_operation(load);
-            self.submit_operation(client, operation);
+            self.submit_load_request(load);
             let gap_s = -(1.0 - self.random.random::<f64>()).ln();
             let gap = Duration::from_secs_f64(gap_s / f64::from(load.requests_per_second));
             self.run_for(gap.min(end.duration_since(self.now())));
@@ -157,7 +162,7 @@ impl Cluster {
         LoadReport {
             accepted_per_second: accepted_count / duration.as_secs_f64(),
             latencies,
-            unanswered_count: submissions.filter(|sent| sent.get_latency().is_none()).count(),
+            unanswered_count: submissions.filter(|sent| sent.result.is_none()).count(),
             executions_per_request: (usage.execution_count - initial_usage.execution_count) as f64
                 / accepted_count,
             fetched_bytes_per_second: compute_rate(
@@ -171,6 +176,16 @@ impl Cluster {
             ),
             max_checkpoint_age,
         }
+    }
+
+    /// Sends one request of `load`.
+    pub fn submit_load_request(&mut self, load: &Load) -> RequestHandle {
+        let client_count = self.options.client_weights.len() as u32;
+        let client = load.client.unwrap_or(ClientId(self.random.random_range(0..client_count)));
+        let operation = self.draw_load_operation(load);
+        let options = RequestOptions { priority: load.priority, idempotency_key: None };
+        let request = self.prepare_operation(client, operation, options);
+        self.send_request(&request, load.timeout)
     }
 
     fn draw_load_operation(&mut self, load: &Load) -> Operation {

@@ -15,11 +15,15 @@ pub enum ClientMessage {
     Poll {
         id: RequestId,
         request_digest: Digest,
+        /// The deadline of the request's latest attempt.
+        deadline: Timestamp,
     },
     Query {
         query_id: u64,
         query: Query,
     },
+    /// Asks for [`ServerMessage::Time`]. Only a replica that votes answers.
+    GetTime,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +42,8 @@ pub enum ServerMessage {
         query_id: u64,
         response: QueryResponse,
     },
+    /// The replica's estimate of the time that a block proposed now would have.
+    Time(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,12 +58,17 @@ pub enum Answer {
     Acknowledged,
     /// The session was evicted. The request no longer executes, but may have earlier.
     SessionExpired,
+    /// The replica has applied a block that is later than `deadline`, and the request was not
+    /// ordered up to there. So only an attempt with a later deadline can take effect.
+    Expired { deadline: Timestamp },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Refusal {
-    /// Send the same request again later.
+    /// The request would wait too long for its deadline.
     Overloaded,
+    /// The client retains too many replies. Send an attempt that acknowledges more of them.
+    ReplyQuotaExceeded,
     /// The replica is catching up. Send the same request again later.
     NotReady,
     /// A poll named a request that the replica does not have. Send the request again.

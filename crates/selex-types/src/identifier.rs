@@ -37,7 +37,8 @@ define_identifiers! {
     WorkerId(u16);
     /// A registered client.
     ClientId(u32);
-    /// A client's session: the time of its creation in microseconds, made unique by the client.
+    /// A client's session: [`crate::limits::SESSION_ID_OFFSET`] plus the block time of its creation,
+    /// made unique by the client.
     SessionId(u64);
     /// The position of a request within its session, from 0.
     RequestNumber(u64);

@@ -1,5 +1,7 @@
 //! Limits and format versions. They are part of the protocol: all replicas must agree on them.
 
+use std::time::Duration;
+
 /// Version of every message on client, replica and worker links.
 pub const WIRE_VERSION: u16 = 3;
 /// Version of the replicated state inside a checkpoint.
@@ -32,6 +34,12 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_OBJECT_BYTES + (1 << 20);
 /// Largest part of a checkpoint partition or of the history in one response.
 pub const SYNC_CHUNK_BYTES: usize = 1 << 20;
 
+/// How far an attempt's deadline, and the time in its session's identifier, may be ahead of the
+/// block that orders it.
+pub const MAX_DEADLINE_LEAD: Duration = Duration::from_secs(60);
+/// A session's identifier is this plus the block time of its creation. Release 0.1 used the client's
+/// own clock without an offset, so no floor that a wrong clock raised then excludes a session now.
+pub const SESSION_ID_OFFSET: u64 = 1 << 52;
 /// A session's request numbers must be less than this far past its acknowledged number.
 pub const SESSION_WINDOW: u64 = 16_384;
 /// Open sessions per client. One more evicts the client's least recently used session.

@@ -143,8 +143,8 @@ pub enum Command {
     /// A payload for the service, which derives the objects that it names.
     Service(Bytes),
     Admin(Box<AdminCommand>),
-    /// Only delivers [`RequestBody::acknowledged`], to free the reply quota for requests that were
-    /// signed earlier. It uses neither its number nor a sequence number.
+    /// Only delivers [`RequestBody::acknowledged`], and uses neither its number nor a sequence
+    /// number. It is valid only in the legacy format, which had one attempt per request.
     Acknowledge,
 }
 

@@ -4,76 +4,129 @@ mod request;
 mod session;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use selex_types::{AdminCommand, ClientId, ClusterId, Command, SecretKey};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use selex_types::{AdminCommand, ClientId, ClusterId, Command, RequestOptions, SecretKey};
 
+use self::request::Contents;
 pub use self::request::PreparedRequest;
+pub(crate) use self::request::{Attempt, MIN_DEADLINE_EXTENSION};
 use self::session::{Session, Signer};
 
 /// A registered client with its key. Clones share one session.
 #[derive(Clone)]
 pub struct Identity {
     signer: Arc<Signer>,
-    session: Arc<Mutex<Option<Arc<Session>>>>,
+    sessions: Arc<Mutex<Sessions>>,
+}
+
+struct Sessions {
+    current: Option<Arc<Session>>,
+    /// Draws each session's first number.
+    random: StdRng,
 }
 
 impl Identity {
     pub fn new(cluster: ClusterId, client: ClientId, key: SecretKey) -> Self {
+        // Processes that start together have nearby identifiers, and so get different tags. The odd
+        // stride gives the identities of one process different tags too.
+        static TAG_OFFSET: AtomicU64 = AtomicU64::new(0);
+        let tag = u64::from(std::process::id()) + TAG_OFFSET.fetch_add(389, Ordering::Relaxed);
+        Self::with_random(cluster, client, key, tag, StdRng::from_os_rng())
+    }
+
+    /// Returns an identity whose sessions and numbers follow from `seed`, for simulations.
+    pub fn with_seed(cluster: ClusterId, client: ClientId, key: SecretKey, seed: u64) -> Self {
+        Self::with_random(cluster, client, key, seed, StdRng::seed_from_u64(seed))
+    }
+
+    fn with_random(
+        cluster: ClusterId,
+        client: ClientId,
+        key: SecretKey,
+        tag: u64,
+        random: StdRng,
+    ) -> Self {
         let public_key = key.public_key();
         let key = Ed25519KeyPair::from_seed_unchecked(&key.to_seed())
             .expect("any 32 bytes are an Ed25519 seed");
-        Self {
-            signer: Arc::new(Signer { cluster, client, key, public_key }),
-            session: Arc::default(),
-        }
+        let (next_tick, is_key_accepted) = Default::default();
+        let signer = Signer { cluster, client, key, public_key, tag, next_tick, is_key_accepted };
+        let sessions = Sessions { current: None, random };
+        Self { signer: Arc::new(signer), sessions: Arc::new(Mutex::new(sessions)) }
     }
 
     pub fn client_id(&self) -> ClientId {
         self.signer.client
     }
 
-    /// Numbers and signs a request for the service.
+    /// Numbers a request for the service. It is signed when it is sent.
     pub fn prepare_request(&self, payload: Bytes) -> PreparedRequest {
-        self.prepare_command(Command::Service(payload))
+        self.prepare_request_with(payload, RequestOptions::default())
     }
 
-    /// Numbers and signs an administrative command.
+    /// Numbers a request for the service that has an idempotency key or a low priority.
+    pub fn prepare_request_with(&self, payload: Bytes, options: RequestOptions) -> PreparedRequest {
+        self.prepare_command(Command::Service(payload), options, Instant::now())
+    }
+
+    /// Numbers an administrative command.
     pub fn prepare_admin_request(&self, command: AdminCommand) -> PreparedRequest {
-        self.prepare_command(Command::Admin(Box::new(command)))
+        let command = Command::Admin(Box::new(command));
+        self.prepare_command(command, RequestOptions::default(), Instant::now())
     }
 
-    fn prepare_command(&self, command: Command) -> PreparedRequest {
-        let mut current = self.session.lock();
-        let (session, number, acknowledged) = loop {
-            match current.as_ref().and_then(Session::allocate_number) {
-                Some(allocation) => break allocation,
-                None => *current = Some(Session::open(self.signer.clone())),
+    /// Numbers any command, on the caller's own clock.
+    pub fn prepare_command(
+        &self,
+        command: Command,
+        options: RequestOptions,
+        now: Instant,
+    ) -> PreparedRequest {
+        let sessions = &mut *self.sessions.lock();
+        loop {
+            if let Some(session) = &sessions.current
+                && let Some(number) = session.allocate_number(now)
+            {
+                let session = session.clone();
+                return PreparedRequest::new(Contents { session, number, options, command });
             }
-        };
-        drop(current);
-        PreparedRequest::new(session.sign_command(number, acknowledged, command), Some(session))
+            let first_number = sessions.random.random::<u64>() >> 2;
+            sessions.current = Some(Session::open(self.signer.clone(), first_number, now));
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::session::MAX_NUMBER_SPAN;
+    use std::time::Duration;
+
+    use selex_types::limits::SESSION_WINDOW;
+    use selex_types::{RequestBody, Timestamp};
+
     use super::*;
 
     fn create_identity() -> Identity {
         Identity::new(ClusterId([0; 16]), ClientId(1), SecretKey::generate())
     }
 
+    fn sign_body(request: &PreparedRequest) -> RequestBody {
+        request.sign_attempt(Timestamp(1 << 40), Duration::from_secs(1));
+        request.get_attempt().unwrap().body
+    }
+
     #[test]
     fn held_request_holds_back_the_acknowledgement() {
         let identity = create_identity();
-        let get_acknowledged =
-            || identity.prepare_request(Bytes::new()).request().body.acknowledged;
+        let get_acknowledged = || sign_body(&identity.prepare_request(Bytes::new())).acknowledged;
         let held = identity.prepare_request(Bytes::new());
-        let first = held.id().number;
+        let first = sign_body(&held).id.number;
         assert_eq!([get_acknowledged(), get_acknowledged()], [first, first]);
         drop(held);
         assert_eq!(get_acknowledged().0, first.0 + 3);
@@ -82,10 +135,10 @@ mod tests {
     #[test]
     fn full_window_opens_a_new_session() {
         let identity = create_identity();
+        let get_next_session = || sign_body(&identity.prepare_request(Bytes::new())).id.session;
         let held = identity.prepare_request(Bytes::new());
-        for _ in 1..MAX_NUMBER_SPAN {
-            assert_eq!(identity.prepare_request(Bytes::new()).id().session, held.id().session);
-        }
-        assert!(identity.prepare_request(Bytes::new()).id().session > held.id().session);
+        (2..SESSION_WINDOW).for_each(|_| drop(identity.prepare_request(Bytes::new())));
+        assert_eq!(get_next_session(), sign_body(&held).id.session);
+        assert!(get_next_session() > sign_body(&held).id.session);
     }
 }

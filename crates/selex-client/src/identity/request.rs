@@ -1,14 +1,28 @@
-//! A signed request, which holds its number in its session.
+//! A numbered request, and its latest signed attempt.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
-use selex_types::{ClientMessage, Digest, Request, RequestId, encode};
+use parking_lot::Mutex;
+use selex_types::{
+    ClientMessage, Command, Digest, Request, RequestId, RequestNumber, RequestOptions,
+    RequestTerms, Timestamp, decode, encode,
+};
 
 use super::session::Session;
 
-/// A signed request. Sending it any number of times executes it at most once, and gives the same
-/// answer.
+/// The longest time from signing an attempt to its deadline. A longer call signs further attempts,
+/// so the cluster does little work for a caller that has gone.
+const MAX_ATTEMPT_LIFETIME: Duration = Duration::from_secs(10);
+/// The same for a key that the cluster may refuse. A refusal is final only once the attempt expires.
+const MAX_UNCONFIRMED_ATTEMPT_LIFETIME: Duration = Duration::from_secs(2);
+/// A new attempt is signed only if it extends the deadline by more than this.
+pub(crate) const MIN_DEADLINE_EXTENSION: Duration = Duration::from_millis(50);
+
+/// A request with a number in its session. Sending it any number of times executes it at most once,
+/// and gives the same reply.
 ///
 /// Replicas retain its reply, and those of all later requests of the session, until every clone is
 /// dropped. Retained replies count against the client's quota, so drop it when it is settled.
@@ -16,70 +30,136 @@ use super::session::Session;
 pub struct PreparedRequest(Arc<Prepared>);
 
 struct Prepared {
-    request: Request,
-    digest: Digest,
-    submit_frame: Bytes,
-    session: Option<Arc<Session>>,
+    /// `None` for a restored request.
+    contents: Option<Contents>,
+    /// No earlier attempt has a later deadline.
+    attempt: Mutex<Option<Attempt>>,
 }
 
-impl Drop for Prepared {
+/// What attempts are signed from.
+pub(super) struct Contents {
+    pub session: Arc<Session>,
+    pub number: RequestNumber,
+    pub options: RequestOptions,
+    pub command: Command,
+}
+
+impl Drop for Contents {
     fn drop(&mut self) {
-        if let Some(session) = &self.session {
-            session.release_number(self.request.body.id.number);
+        self.session.release_number(self.number);
+    }
+}
+
+/// A signed request, encoded as [`ClientMessage::Submit`].
+#[derive(Clone)]
+pub(crate) struct Attempt {
+    pub id: RequestId,
+    pub digest: Digest,
+    pub deadline: Timestamp,
+    pub acknowledged: RequestNumber,
+    pub frame: Bytes,
+}
+
+impl Attempt {
+    fn new(request: Request) -> Self {
+        Self {
+            id: request.body.id,
+            digest: request.compute_digest(),
+            deadline: request.body.get_deadline().unwrap_or_default(),
+            acknowledged: request.body.acknowledged,
+            frame: encode(&ClientMessage::Submit(request)),
         }
+    }
+
+    pub fn encode_poll(&self) -> Bytes {
+        let Self { id, digest: request_digest, deadline, .. } = *self;
+        encode(&ClientMessage::Poll { id, request_digest, deadline })
     }
 }
 
 impl PreparedRequest {
-    pub(super) fn new(request: Request, session: Option<Arc<Session>>) -> Self {
-        let submit_frame = encode(&ClientMessage::Submit(request.clone()));
-        Self(Arc::new(Prepared {
-            digest: request.compute_digest(),
-            request,
-            submit_frame,
-            session,
-        }))
+    pub(super) fn new(contents: Contents) -> Self {
+        Self(Arc::new(Prepared { contents: Some(contents), attempt: Mutex::new(None) }))
     }
 
-    /// Wraps a request that an earlier process prepared and stored, to learn its outcome.
+    /// Wraps the last attempt that an earlier process signed, to learn the request's outcome. It
+    /// keeps its deadline.
     pub fn restore(request: Request) -> Self {
-        Self::new(request, None)
+        let attempt = Mutex::new(Some(Attempt::new(request)));
+        Self(Arc::new(Prepared { contents: None, attempt }))
     }
 
-    pub fn request(&self) -> &Request {
-        &self.0.request
+    /// Returns the latest signed attempt. There is none before the request is first sent.
+    pub fn get_attempt(&self) -> Option<Request> {
+        match decode(&self.get_encoded_attempt()?.frame) {
+            Ok(ClientMessage::Submit(request)) => Some(request),
+            _ => unreachable!("an attempt's frame is an encoded submission"),
+        }
     }
 
-    pub fn id(&self) -> RequestId {
-        self.0.request.body.id
+    /// Signs an attempt that expires at most `lifetime` after `time`, the cluster's current time,
+    /// unless the latest attempt lasts at least half as long.
+    pub fn sign_attempt(&self, time: Timestamp, lifetime: Duration) {
+        let Some(contents) = &self.0.contents else { return };
+        let lifetime = match contents.session.signer.is_key_accepted.load(Ordering::Relaxed) {
+            true => lifetime.min(MAX_ATTEMPT_LIFETIME),
+            false => lifetime.min(MAX_UNCONFIRMED_ATTEMPT_LIFETIME),
+        };
+        let mut latest = self.0.attempt.lock();
+        let tolerance = MIN_DEADLINE_EXTENSION.max(lifetime / 2);
+        if latest.as_ref().is_none_or(|attempt| attempt.deadline + tolerance < time + lifetime) {
+            *latest = Some(contents.sign_attempt(time + lifetime, time));
+        }
     }
 
-    pub fn digest(&self) -> Digest {
-        self.0.digest
+    /// Signs the latest attempt again if it can acknowledge more replies now. Without that, a burst
+    /// that exceeds the reply quota would be refused until its attempts expire.
+    pub(crate) fn update_acknowledgement(&self, time: Timestamp) {
+        if let (Some(contents), Some(attempt)) = (&self.0.contents, &mut *self.0.attempt.lock())
+            && attempt.acknowledged < contents.session.get_acknowledged()
+        {
+            *attempt = contents.sign_attempt(attempt.deadline, time);
+        }
     }
 
-    pub(crate) fn submit_frame(&self) -> &Bytes {
-        &self.0.submit_frame
+    pub(crate) fn get_encoded_attempt(&self) -> Option<Attempt> {
+        self.0.attempt.lock().clone()
     }
 
-    /// Returns a frame that frees the replies which the session has dropped since this request was
-    /// signed. Without it, a burst that exceeds the reply quota would be refused forever.
-    pub(crate) fn prepare_acknowledgement(&self) -> Option<Bytes> {
-        let session = self.0.session.as_ref()?;
-        let request = session.sign_acknowledgement(self.request().body.acknowledged)?;
-        Some(encode(&ClientMessage::Submit(request)))
+    pub(crate) fn is_restored(&self) -> bool {
+        self.0.contents.is_none()
+    }
+
+    /// Returns the command, unless the request was restored.
+    pub(crate) fn get_command(&self) -> Option<&Command> {
+        self.0.contents.as_ref().map(|contents| &contents.command)
+    }
+
+    /// Records the cluster's judgement of the identity's key.
+    pub(crate) fn set_key_accepted(&self, is_accepted: bool) {
+        if let Some(contents) = &self.0.contents {
+            contents.session.signer.is_key_accepted.store(is_accepted, Ordering::Relaxed);
+        }
     }
 
     /// Makes the identity's later requests use a new session.
     pub(crate) fn expire_session(&self) {
-        if let Some(session) = &self.0.session {
-            session.mark_expired();
+        if let Some(contents) = &self.0.contents {
+            contents.session.mark_expired();
         }
+    }
+}
+
+impl Contents {
+    fn sign_attempt(&self, deadline: Timestamp, time: Timestamp) -> Attempt {
+        let terms = RequestTerms { deadline, options: self.options };
+        Attempt::new(self.session.sign_command(self.number, terms, self.command.clone(), time))
     }
 }
 
 impl std::fmt::Debug for PreparedRequest {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_tuple("PreparedRequest").field(&self.id()).finish()
+        let id = self.get_encoded_attempt().map(|attempt| attempt.id);
+        formatter.debug_tuple("PreparedRequest").field(&id).finish()
     }
 }

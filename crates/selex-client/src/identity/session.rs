@@ -1,27 +1,23 @@
 //! A session: numbers and signs requests, and tracks which replies replicas must retain.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use parking_lot::Mutex;
-use selex_types::limits::SESSION_WINDOW;
+use selex_types::limits::{SESSION_ID_OFFSET, SESSION_WINDOW};
 use selex_types::{
     ClientId, ClusterId, Command, PublicKey, Request, RequestBody, RequestId, RequestNumber,
-    SessionId, Signable, Signature, Timestamp,
+    RequestTerms, SessionId, Signable, Signature, Timestamp,
 };
 
 /// Replicas evict idle sessions, and a request in an evicted session has an unknown outcome. So an
 /// idle session is not used again.
 const MAX_SESSION_IDLE_TIME: Duration = Duration::from_secs(20);
-/// How often an acknowledgement is repeated while a request of its session is refused.
-const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// The last number of the window stays free for an acknowledgement.
-pub(super) const MAX_NUMBER_SPAN: u64 = SESSION_WINDOW - 1;
-/// The low bits of a session identifier that come from the process identifier.
-const PROCESS_BITS: u32 = 10;
+/// The low bits of a session identifier, which hold [`Signer::tag`].
+const TAG_BITS: u32 = 10;
 
 pub(super) struct Signer {
     pub cluster: ClusterId,
@@ -29,11 +25,26 @@ pub(super) struct Signer {
     /// It signs faster than [`selex_types::SecretKey`], with the same result.
     pub key: Ed25519KeyPair,
     pub public_key: PublicKey,
+    /// Separates the sessions that different holders of the key open in the same millisecond.
+    pub tag: u64,
+    /// The least time part of the next session's identifier.
+    pub next_tick: AtomicU64,
+    /// Whether the cluster accepted the key when it last judged it.
+    pub is_key_accepted: AtomicBool,
+}
+
+impl Signer {
+    fn generate_session_id(&self, time: Timestamp) -> SessionId {
+        self.next_tick.fetch_max(time.0 >> TAG_BITS, Ordering::Relaxed);
+        let tick = self.next_tick.fetch_add(1, Ordering::Relaxed);
+        SessionId(SESSION_ID_OFFSET.saturating_add(tick << TAG_BITS | (self.tag % (1 << TAG_BITS))))
+    }
 }
 
 pub(super) struct Session {
-    signer: Arc<Signer>,
-    id: SessionId,
+    pub signer: Arc<Signer>,
+    /// Chosen with the first signature, because it needs the cluster's time.
+    id: OnceLock<SessionId>,
     numbers: Mutex<Numbers>,
 }
 
@@ -41,9 +52,6 @@ struct Numbers {
     next: u64,
     /// The numbers of the live [`super::PreparedRequest`] values.
     held: BTreeSet<u64>,
-    /// The highest acknowledgement that was signed, and when.
-    announced: u64,
-    announced_at: Instant,
     last_used: Instant,
     is_expired: bool,
 }
@@ -52,67 +60,61 @@ impl Numbers {
     fn get_lowest_held(&self) -> u64 {
         self.held.first().copied().unwrap_or(self.next)
     }
-
-    fn is_usable(&self) -> bool {
-        !self.is_expired
-            && self.next - self.get_lowest_held() < MAX_NUMBER_SPAN
-            && self.last_used.elapsed() < MAX_SESSION_IDLE_TIME
-    }
 }
 
 impl Session {
-    pub fn open(signer: Arc<Signer>) -> Arc<Self> {
-        // Two machines may still choose the same identifier. With random numbers, replicas then
-        // expire one side's requests, instead of merging two equal requests into one.
-        let next = rand::random::<u64>() >> 2;
-        let (held, last_used) = (BTreeSet::new(), Instant::now());
+    /// Two machines may choose the same identifier. With a random `first_number`, replicas then
+    /// expire one side's requests, instead of merging two equal requests into one.
+    pub fn open(signer: Arc<Signer>, first_number: u64, now: Instant) -> Arc<Self> {
         let numbers = Numbers {
-            next,
-            held,
-            announced: next,
-            announced_at: last_used,
-            last_used,
+            next: first_number,
+            held: BTreeSet::new(),
+            last_used: now,
             is_expired: false,
         };
-        Arc::new(Self { signer, id: generate_session_id(), numbers: Mutex::new(numbers) })
+        Arc::new(Self { signer, id: OnceLock::new(), numbers: Mutex::new(numbers) })
     }
 
-    /// Returns the next number and the acknowledgement for it, unless a new session is needed.
-    pub fn allocate_number(self: &Arc<Self>) -> Option<(Arc<Self>, u64, u64)> {
+    /// Returns the next number, unless a new session is needed.
+    pub fn allocate_number(&self, now: Instant) -> Option<RequestNumber> {
         let numbers = &mut *self.numbers.lock();
-        numbers.is_usable().then(|| {
+        let is_usable = !numbers.is_expired
+            && numbers.next - numbers.get_lowest_held() < SESSION_WINDOW
+            && now.saturating_duration_since(numbers.last_used) < MAX_SESSION_IDLE_TIME;
+        is_usable.then(|| {
             let number = numbers.next;
             numbers.next += 1;
             numbers.held.insert(number);
-            numbers.last_used = Instant::now();
-            (numbers.announced, numbers.announced_at) =
-                (numbers.get_lowest_held(), numbers.last_used);
-            (self.clone(), number, numbers.announced)
+            numbers.last_used = now;
+            RequestNumber(number)
         })
     }
 
-    pub fn sign_command(&self, number: u64, acknowledged: u64, command: Command) -> Request {
-        let Signer { cluster, client, key, public_key } = &*self.signer;
-        let id = RequestId { client: *client, session: self.id, number: RequestNumber(number) };
-        let acknowledged = RequestNumber(acknowledged);
-        let body = RequestBody { id, key: *public_key, acknowledged, terms: None, command };
+    /// Returns the lowest number whose reply is still needed.
+    pub fn get_acknowledged(&self) -> RequestNumber {
+        RequestNumber(self.numbers.lock().get_lowest_held())
+    }
+
+    /// `time` is the cluster's current time.
+    pub fn sign_command(
+        &self,
+        number: RequestNumber,
+        terms: RequestTerms,
+        command: Command,
+        time: Timestamp,
+    ) -> Request {
+        let Signer { cluster, client, key, public_key, .. } = &*self.signer;
+        let session = *self.id.get_or_init(|| self.signer.generate_session_id(time));
+        let body = RequestBody {
+            id: RequestId { client: *client, session, number },
+            key: *public_key,
+            acknowledged: self.get_acknowledged(),
+            terms: Some(terms),
+            command,
+        };
         let signature = key.sign(&body.compute_signed_digest(*cluster).0);
         let signature = signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
         Request { body, signature: Signature(signature) }
-    }
-
-    /// Signs the current acknowledgement, unless it is `acknowledged` or was signed recently.
-    pub fn sign_acknowledgement(&self, acknowledged: RequestNumber) -> Option<Request> {
-        let mut numbers = self.numbers.lock();
-        let lowest = numbers.get_lowest_held();
-        let is_recent = numbers.announced_at.elapsed() < ACKNOWLEDGEMENT_INTERVAL;
-        if lowest == acknowledged.0 || (lowest == numbers.announced && is_recent) {
-            return None;
-        }
-        (numbers.announced, numbers.announced_at) = (lowest, Instant::now());
-        let unused_number = numbers.next;
-        drop(numbers);
-        Some(self.sign_command(unused_number, lowest, Command::Acknowledge))
     }
 
     pub fn release_number(&self, number: RequestNumber) {
@@ -122,12 +124,4 @@ impl Session {
     pub fn mark_expired(&self) {
         self.numbers.lock().is_expired = true;
     }
-}
-
-/// Returns about the current time in microseconds, unique among this machine's processes.
-fn generate_session_id() -> SessionId {
-    static NEXT_TICK: AtomicU64 = AtomicU64::new(0);
-    NEXT_TICK.fetch_max(Timestamp::now().0 >> PROCESS_BITS, Ordering::Relaxed);
-    let tick = NEXT_TICK.fetch_add(1, Ordering::Relaxed);
-    SessionId((tick << PROCESS_BITS) | (u64::from(std::process::id()) % (1 << PROCESS_BITS)))
 }

@@ -8,20 +8,26 @@
 //! | too few answers | poll after the delay of [`PollPolicy`] |
 //! | no answer for several typical latencies | poll, with backoff |
 //! | `UnknownRequest` | submit to that replica at once, the first time |
+//! | `Overloaded` from every replica | end the calls with little time left, and back off |
 //! | any other refusal | submit to that replica again, with backoff |
+//! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 
+mod attempts;
 mod timeouts;
 
-use std::collections::{BTreeSet, HashMap};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use selex_types::{Answer, ClientMessage, Digest, Quorums, Refusal, ReplicaId, ReplicaSet, encode};
-use tokio::time::Instant;
+use selex_types::{
+    Answer, ClientMessage, Digest, Quorums, Refusal, ReplicaId, ReplicaSet, ServerMessage,
+    Timestamp, encode,
+};
 
-use crate::pending::{CallResult, Pending, Waiter};
+use crate::clock::{ClusterClock, TimeSample};
+use crate::pending::Pending;
 use crate::polling::PollPolicy;
-use crate::{CallError, PreparedRequest};
+use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -42,9 +48,15 @@ pub struct Statistics {
     pub wrong_answer_count: u64,
 }
 
-pub(crate) struct Tracker {
+/// The client's state machine. [`Client`](crate::Client) drives it with connections and a clock,
+/// and a simulation with its own.
+pub struct Tracker<S> {
     quorums: Quorums,
-    pending: HashMap<Digest, Pending>,
+    clock: ClusterClock,
+    /// The calls that wait for the cluster's time, by their end and their arrival number.
+    unsigned: BTreeMap<(Instant, u64), (PreparedRequest, Waiter<S>)>,
+    unsigned_count: u64,
+    pending: HashMap<Digest, Pending<S>>,
     timers: BTreeSet<(Instant, Digest)>,
     policy: PollPolicy,
     /// A moving average of the time to acceptance.
@@ -55,15 +67,17 @@ pub(crate) struct Tracker {
     connected: ReplicaSet,
     /// Describes the latest failure of a connection.
     connection_error: String,
-    pub statistics: Statistics,
-    /// Frames for the driver to send.
-    pub outbox: Vec<(ReplicaSet, Bytes)>,
+    statistics: Statistics,
+    outbox: Vec<(ReplicaSet, Bytes)>,
 }
 
-impl Tracker {
-    pub fn new(quorums: Quorums) -> Self {
+impl<S: ResultSender> Tracker<S> {
+    pub fn new(quorums: Quorums, now: Instant) -> Self {
         Self {
             quorums,
+            clock: ClusterClock::new(quorums, now),
+            unsigned: BTreeMap::new(),
+            unsigned_count: 0,
             pending: HashMap::new(),
             timers: BTreeSet::new(),
             policy: PollPolicy::new(),
@@ -82,36 +96,71 @@ impl Tracker {
         self.connected
     }
 
-    pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.timers.first().map(|&(deadline, _)| deadline)
+    pub fn get_statistics(&self) -> Statistics {
+        self.statistics
     }
 
-    pub fn submit_request(&mut self, request: PreparedRequest, waiter: Waiter, now: Instant) {
-        let digest = request.digest();
-        let poll_due_at = now + MIN_SILENCE_DELAY;
-        let pending = self.pending.entry(digest).or_insert_with(|| {
-            self.outbox.push((self.connected, request.submit_frame().clone()));
-            Pending::new(request, now, poll_due_at)
+    /// Returns the cluster's time, if 2f + 1 connected replicas have reported theirs.
+    pub fn get_cluster_time(&self, now: Instant) -> Option<Timestamp> {
+        Some(self.get_time_sample()?.get_time(now))
+    }
+
+    pub(crate) fn get_time_sample(&self) -> Option<TimeSample> {
+        self.clock.get_median()
+    }
+
+    /// Returns when to call [`Self::handle_timeouts`].
+    pub fn get_next_timeout(&self) -> Instant {
+        let request_timeout = self.timers.first().map(|&(time, _)| time);
+        let unsigned_timeout = self.unsigned.keys().next().map(|&(time, _)| time);
+        let timeouts = request_timeout.into_iter().chain(unsigned_timeout);
+        timeouts.fold(self.clock.get_refresh_time(), Instant::min)
+    }
+
+    /// Returns each encoded [`ClientMessage`] to send, with its connected recipients.
+    pub fn drain_frames(&mut self) -> impl Iterator<Item = (ReplicaSet, Bytes)> {
+        let connected = self.connected;
+        let frames = self.outbox.drain(..);
+        frames.map(move |(recipients, frame)| (recipients.intersection(connected), frame))
+    }
+
+    pub fn submit_request(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
+        let time = self.get_cluster_time(now);
+        if let Some((time, lifetime)) = time.zip(waiter.get_lifetime(now)) {
+            request.sign_attempt(time, lifetime);
+        }
+        let Some(attempt) = request.get_encoded_attempt() else {
+            return self.defer_request(request, waiter, now);
+        };
+        let expires_at = attempts::get_expiry_time(&attempt, time, now);
+        let pending = self.pending.entry(attempt.digest).or_insert_with(|| {
+            self.outbox.push((self.connected, attempt.frame.clone()));
+            Pending::new(request, attempt.clone(), expires_at, now, now + MIN_SILENCE_DELAY)
         });
+        if pending.adopt_attempt(attempt, expires_at) {
+            self.outbox.push((self.connected, pending.attempt.frame.clone()));
+        }
         pending.waiters.push(waiter);
-        update_timer(&mut self.timers, pending);
+        update_timer(&mut self.timers, pending, self.quorums);
     }
 
     pub fn handle_connected(&mut self, replica: ReplicaId) {
         self.connected.insert(replica);
+        let recipient = ReplicaSet::single(replica);
+        self.outbox.push((recipient, encode(&ClientMessage::GetTime)));
         let mut requests: Vec<_> = self.pending.values().collect();
-        requests.sort_unstable_by_key(|pending| pending.submitted_at);
+        requests.sort_unstable_by_key(|pending| (pending.submitted_at, pending.attempt.digest));
         for pending in requests {
-            let recipient = ReplicaSet::single(replica);
-            self.outbox.push((recipient, pending.request.submit_frame().clone()));
+            self.outbox.push((recipient, pending.attempt.frame.clone()));
             if pending.polled_at.is_some() {
-                self.outbox.push((recipient, encode_poll(&pending.request)));
+                self.outbox.push((recipient, pending.attempt.encode_poll()));
             }
         }
     }
 
     pub fn handle_disconnected(&mut self, replica: ReplicaId, cause: &str) {
         self.connected.remove(replica);
+        self.clock.forget_replica(replica);
         self.connection_error = format!(" (replica {replica}: {cause})");
     }
 
@@ -120,13 +169,24 @@ impl Tracker {
         self.pending.values_mut().for_each(|pending| pending.forget_replica(replica));
     }
 
-    pub fn handle_answer(
-        &mut self,
-        replica: ReplicaId,
-        digest: Digest,
-        answer: Answer,
-        now: Instant,
-    ) {
+    /// Handles any message but the response to a query.
+    pub fn handle_message(&mut self, replica: ReplicaId, message: ServerMessage, now: Instant) {
+        match message {
+            ServerMessage::Reply { request_digest, answer: Answer::Expired { deadline } } => {
+                self.handle_expiry(replica, request_digest, deadline, now);
+            }
+            ServerMessage::Reply { request_digest, answer } => {
+                self.handle_answer(replica, request_digest, answer, now);
+            }
+            ServerMessage::Refusal { request_digest, reason } => {
+                self.handle_refusal(replica, request_digest, reason, now);
+            }
+            ServerMessage::Time(time) => self.handle_time(replica, time, now),
+            ServerMessage::QueryResponse { .. } => {}
+        }
+    }
+
+    fn handle_answer(&mut self, replica: ReplicaId, digest: Digest, answer: Answer, now: Instant) {
         let Some(pending) = self.pending.get_mut(&digest) else {
             return self.policy.handle_late_message(replica, digest);
         };
@@ -149,7 +209,7 @@ impl Tracker {
             };
             pending.poll_due_at =
                 if is_first_answer { due_at } else { pending.poll_due_at.min(due_at) };
-            update_timer(&mut self.timers, pending);
+            update_timer(&mut self.timers, pending, self.quorums);
         }
     }
 
@@ -191,7 +251,7 @@ impl Tracker {
         pending.notify_waiters(result);
     }
 
-    pub fn handle_refusal(
+    fn handle_refusal(
         &mut self,
         replica: ReplicaId,
         digest: Digest,
@@ -204,36 +264,55 @@ impl Tracker {
         pending.polled.remove(replica);
         if pending.record_refusal(replica, reason) {
             let recipient = ReplicaSet::single(replica);
-            self.outbox.push((recipient, pending.request.submit_frame().clone()));
-            self.outbox.push((recipient, encode_poll(&pending.request)));
-        } else if pending.is_unauthorized(self.quorums) {
-            let client = pending.request.id().client;
-            if let Some(pending) = self.remove_request(digest) {
-                pending.notify_waiters(Err(CallError::Unauthorized { client }));
-            }
-        } else if pending.retry_due_at.is_none() {
-            let delay = (now - pending.submitted_at).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-            pending.retry_due_at = Some(now + add_jitter(delay, digest));
-            update_timer(&mut self.timers, pending);
+            self.outbox.push((recipient, pending.attempt.frame.clone()));
+            self.outbox.push((recipient, pending.attempt.encode_poll()));
+            return;
+        }
+        // The other replicas may have queued the request, so it is likely to be ordered anyway.
+        let min_delay =
+            if reason == Refusal::Overloaded { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };
+        schedule_retry(pending, min_delay, now);
+        update_timer(&mut self.timers, pending, self.quorums);
+        if self.connected.difference(pending.overloaded).is_empty() {
+            self.modify_request(digest, |this, pending| _ = this.shed_calls(pending, now));
         }
     }
 
-    fn remove_request(&mut self, digest: Digest) -> Option<Pending> {
+    fn remove_request(&mut self, digest: Digest) -> Option<Pending<S>> {
         let pending = self.pending.remove(&digest)?;
         self.timers.remove(&(pending.timer, digest));
         Some(pending)
     }
+
+    /// Applies `modify` to a request, and keeps the request if a caller still waits for it.
+    fn modify_request(&mut self, digest: Digest, modify: impl FnOnce(&mut Self, &mut Pending<S>)) {
+        let Some(mut pending) = self.remove_request(digest) else { return };
+        modify(self, &mut pending);
+        if !pending.waiters.is_empty() {
+            pending.timer = pending.get_next_timeout(self.quorums);
+            self.timers.insert((pending.timer, digest));
+            self.pending.insert(digest, pending);
+        }
+    }
 }
 
-fn update_timer(timers: &mut BTreeSet<(Instant, Digest)>, pending: &mut Pending) {
-    let digest = pending.request.digest();
-    timers.remove(&(pending.timer, digest));
-    pending.timer = pending.get_next_deadline();
-    timers.insert((pending.timer, digest));
+fn update_timer<S: ResultSender>(
+    timers: &mut BTreeSet<(Instant, Digest)>,
+    pending: &mut Pending<S>,
+    quorums: Quorums,
+) {
+    let (digest, timer) = (pending.attempt.digest, pending.get_next_timeout(quorums));
+    if timer != pending.timer {
+        timers.remove(&(pending.timer, digest));
+        pending.timer = timer;
+    }
+    timers.insert((timer, digest));
 }
 
-fn encode_poll(request: &PreparedRequest) -> Bytes {
-    encode(&ClientMessage::Poll { id: request.id(), request_digest: request.digest() })
+/// Schedules a retry unless one is due, with a backoff that grows with the request's age.
+fn schedule_retry<S>(pending: &mut Pending<S>, min_delay: Duration, now: Instant) {
+    let delay = (now - pending.submitted_at).clamp(min_delay, MAX_RETRY_DELAY);
+    pending.retry_due_at.get_or_insert(now + add_jitter(delay, pending.attempt.digest));
 }
 
 /// Scales `delay` by 0.75 to 1.25, so that requests refused together do not return together.

@@ -4,10 +4,12 @@ use selex_types::{ClientId, ClusterId, SecretKey, Sequence, decode};
 use tokio::sync::oneshot;
 
 use super::*;
-use crate::Identity;
+use crate::{CallError, Identity};
+
+const SECOND: Duration = Duration::from_secs(1);
 
 struct Fixture {
-    tracker: Tracker,
+    tracker: Tracker<oneshot::Sender<CallResult>>,
     identity: Identity,
     now: Instant,
     receivers: Vec<oneshot::Receiver<CallResult>>,
@@ -16,18 +18,36 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let identity = Identity::new(ClusterId([0; 16]), ClientId(1), SecretKey::generate());
-        let mut tracker = Tracker::new(Quorums { replica_count: 4 });
-        ReplicaSet::all(4).iter().for_each(|replica| tracker.handle_connected(replica));
-        Self { tracker, identity, now: Instant::now(), receivers: Vec::new() }
+        let now = Instant::now();
+        let mut tracker = Tracker::new(Quorums { replica_count: 4 }, now);
+        for replica in ReplicaSet::all(4).iter() {
+            tracker.handle_connected(replica);
+            tracker.handle_time(replica, Timestamp(0), now);
+        }
+        identity.prepare_request(Bytes::new()).set_key_accepted(true);
+        Self { tracker, identity, now, receivers: Vec::new() }
     }
 
     fn submit_request(&mut self) -> Digest {
-        let request = self.identity.prepare_request(Bytes::new());
-        let (result, receiver) = oneshot::channel();
+        self.send_request(&self.identity.prepare_request(Bytes::new()), Duration::MAX)
+    }
+
+    fn send_request(&mut self, request: &PreparedRequest, timeout: Duration) -> Digest {
+        let (sender, receiver) = oneshot::channel();
         self.receivers.push(receiver);
-        let waiter = Waiter { result, timeout: Duration::MAX, deadline: None };
+        let waiter = Waiter::for_sending(sender, timeout, self.now);
         self.tracker.submit_request(request.clone(), waiter, self.now);
-        request.digest()
+        request.get_encoded_attempt().unwrap().digest
+    }
+
+    fn deliver_expiry(&mut self, replicas: std::ops::Range<u8>, digest: Digest, time: Duration) {
+        for replica in replicas.map(ReplicaId) {
+            self.tracker.handle_expiry(replica, digest, Timestamp(0) + time, self.now);
+        }
+    }
+
+    fn take_error(&mut self, index: usize) -> Option<CallError> {
+        self.receivers[index].try_recv().ok().map(Result::unwrap_err)
     }
 
     fn deliver_answer(&mut self, replica: u8, digest: Digest, sequence: u64) {
@@ -40,11 +60,12 @@ impl Fixture {
         self.tracker.outbox.clear();
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);
-            while self.tracker.get_next_deadline().is_some_and(|deadline| deadline <= self.now) {
+            while self.tracker.get_next_timeout() <= self.now {
                 self.tracker.handle_timeouts(self.now);
             }
         }
-        self.tracker.outbox.iter().map(|(_, frame)| decode(frame).unwrap()).collect()
+        let messages = self.tracker.outbox.iter().map(|(_, frame)| decode(frame).unwrap());
+        messages.filter(|message| *message != ClientMessage::GetTime).collect()
     }
 }
 
@@ -66,13 +87,13 @@ fn expired_timers_of_a_backlog_are_handled_in_bounded_batches() {
     for _ in 0..3 * timeouts::MAX_TIMEOUT_BATCH_LENGTH {
         fixture.submit_request();
     }
-    let now = fixture.now + Duration::from_secs(60);
+    let now = fixture.now + 4 * SECOND;
     for _ in 0..3 {
         fixture.tracker.outbox.clear();
         fixture.tracker.handle_timeouts(now);
         assert_eq!(fixture.tracker.outbox.len(), timeouts::MAX_TIMEOUT_BATCH_LENGTH);
     }
-    assert!(fixture.tracker.get_next_deadline() > Some(now));
+    assert!(fixture.tracker.get_next_timeout() > now);
 }
 
 #[test]
@@ -147,4 +168,53 @@ fn large_backlog_of_lost_requests_does_not_wait_for_its_pacing() {
         }
     }
     assert_eq!(fixture.tracker.statistics.answered_count, REQUEST_COUNT);
+}
+
+#[test]
+fn expiry_is_final_only_with_a_weak_quorum_for_the_latest_attempt() {
+    let mut fixture = Fixture::new();
+    let request = fixture.identity.prepare_request(Bytes::new());
+    let digest = fixture.send_request(&request, 12 * SECOND);
+    let get_deadline = || request.get_encoded_attempt().unwrap().deadline;
+    assert_eq!(get_deadline(), Timestamp(0) + 10 * SECOND);
+    fixture.advance_clock(10_100);
+    fixture.deliver_expiry(0..2, digest, 10 * SECOND);
+    fixture.advance_clock(1500);
+    let last_deadline = Duration::from_millis(11_500);
+    assert_eq!(get_deadline(), Timestamp(0) + last_deadline);
+
+    fixture.deliver_expiry(0..4, digest, 10 * SECOND);
+    fixture.deliver_expiry(0..1, digest, last_deadline);
+    assert_eq!(fixture.take_error(0), None);
+    fixture.deliver_expiry(1..2, digest, last_deadline);
+    assert!(matches!(fixture.take_error(0), Some(CallError::Expired { .. })));
+}
+
+#[test]
+fn expiry_is_not_final_after_a_later_attempt_was_signed_elsewhere() {
+    let mut fixture = Fixture::new();
+    let request = fixture.identity.prepare_request(Bytes::new());
+    let digest = fixture.send_request(&request, 2 * SECOND);
+    fixture.advance_clock(1600);
+    request.sign_attempt(Timestamp(0) + 2 * SECOND, SECOND);
+    fixture.deliver_expiry(0..4, digest, Duration::from_millis(1500));
+    fixture.advance_clock(500);
+    assert!(!fixture.take_error(0).unwrap().is_final());
+}
+
+#[test]
+fn overload_ends_a_short_call_at_once_and_a_long_one_retries_later() {
+    let mut fixture = Fixture::new();
+    for timeout in [2 * SECOND, 30 * SECOND] {
+        let digest = fixture.send_request(&fixture.identity.prepare_request(Bytes::new()), timeout);
+        for replica in ReplicaSet::all(4).iter() {
+            fixture.tracker.handle_refusal(replica, digest, Refusal::Overloaded, fixture.now);
+        }
+    }
+    let errors = [0, 1].map(|index| fixture.take_error(index));
+    assert_eq!(errors, [Some(CallError::Overloaded { timeout: 2 * SECOND }), None]);
+    let count_submissions = |messages: Vec<ClientMessage>| {
+        messages.iter().filter(|message| matches!(message, ClientMessage::Submit(_))).count()
+    };
+    assert_eq!([1400, 1200].map(|ms| count_submissions(fixture.advance_clock(ms))), [0, 1]);
 }

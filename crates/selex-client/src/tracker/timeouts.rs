@@ -1,13 +1,12 @@
 //! What the tracker does when a timer expires: ends calls, and paces retries and polls.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use selex_types::ReplicaSet;
-use tokio::time::Instant;
+use selex_types::{ClientMessage, ReplicaSet, encode};
 
-use super::{MAX_RETRY_DELAY, MIN_SILENCE_DELAY, Tracker, add_jitter, encode_poll, update_timer};
-use crate::pending::{Pending, Waiter};
-use crate::{CallError, Uncertainty};
+use super::{MAX_RETRY_DELAY, MIN_SILENCE_DELAY, Tracker, add_jitter};
+use crate::pending::Pending;
+use crate::{CallError, ResultSender, Uncertainty, Waiter};
 
 const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
 /// With many outstanding requests, repeated retries and polls are each postponed to stay near this
@@ -24,53 +23,59 @@ const MIN_EARLY_POLL_DELAY: Duration = Duration::from_secs(3);
 /// limit, the driver would have no time left for the replies.
 pub(super) const MAX_TIMEOUT_BATCH_LENGTH: usize = 64;
 
-impl Tracker {
-    /// Handles the oldest of the expired timers. Call it again while the next deadline has passed.
+impl<S: ResultSender> Tracker<S> {
+    /// Handles the oldest of the expired timers. Call it again while the next timeout has passed.
     pub fn handle_timeouts(&mut self, now: Instant) {
+        if self.clock.start_refresh(now) {
+            self.outbox.push((self.connected, encode(&ClientMessage::GetTime)));
+            self.unsigned.retain(|_, (_, waiter)| !waiter.sender.is_closed());
+        }
+        self.end_unsigned_calls(now);
         for _ in 0..MAX_TIMEOUT_BATCH_LENGTH {
-            let Some(&(_, digest)) = self.timers.first().filter(|(deadline, _)| *deadline <= now)
-            else {
+            let Some(&(_, digest)) = self.timers.first().filter(|(time, _)| *time <= now) else {
                 return;
             };
-            let mut pending = self.remove_request(digest).expect("a timer has a request");
-            self.expire_waiters(&mut pending, now);
-            if !pending.waiters.is_empty() {
-                self.send_due_messages(&mut pending, now);
-                update_timer(&mut self.timers, &mut pending);
-                self.pending.insert(digest, pending);
-            }
+            self.modify_request(digest, |this, pending| {
+                this.end_timed_out_calls(pending, now);
+                if !pending.waiters.is_empty() {
+                    this.send_due_messages(pending, now);
+                }
+            });
         }
     }
 
-    fn expire_waiters(&self, pending: &mut Pending, now: Instant) {
+    fn end_timed_out_calls(&self, pending: &mut Pending<S>, now: Instant) {
         let is_overloaded = pending.was_refused(self.quorums)
             && pending.get_answered().len() < self.quorums.max_faults().max(1);
-        let has_ended = |waiter: &mut Waiter| {
-            waiter.result.is_closed() || waiter.deadline.is_some_and(|deadline| deadline <= now)
+        let key_note = match pending.is_unauthorized(self.quorums) {
+            true => "; replicas refuse the key",
+            false => "",
         };
-        for Waiter { result, timeout, .. } in pending.waiters.extract_if(.., has_ended) {
-            let error = if is_overloaded {
+        let has_ended = |waiter: &mut Waiter<S>| waiter.sender.is_closed() || waiter.ends_at <= now;
+        for Waiter { sender, timeout, .. } in pending.waiters.extract_if(.., has_ended) {
+            sender.send_result(Err(if is_overloaded {
                 CallError::Overloaded { timeout }
             } else {
-                Uncertainty::Timeout { timeout, connectivity: self.describe_connectivity() }.into()
-            };
-            // A caller that is gone needs no result.
-            let _ = result.send(Err(error));
+                let connectivity = self.describe_connectivity() + key_note;
+                Uncertainty::Timeout { timeout, connectivity }.into()
+            }));
         }
     }
 
-    fn describe_connectivity(&self) -> String {
+    pub(super) fn describe_connectivity(&self) -> String {
         let (count, total) = (self.connected.len(), self.quorums.replica_count);
         let cause = if count < total { self.connection_error.as_str() } else { "" };
         format!("{count} of {total} replicas are connected{cause}")
     }
 
-    fn send_due_messages(&mut self, pending: &mut Pending, now: Instant) {
-        let digest = pending.request.digest();
+    fn send_due_messages(&mut self, pending: &mut Pending<S>, now: Instant) {
+        let digest = pending.attempt.digest;
         let backlog = Duration::from_secs(self.pending.len() as u64);
         let pace = add_jitter(backlog / RETRIES_PER_SECOND, digest);
         let min_timer_delay = backlog / TIMEOUTS_PER_SECOND;
-        if pending.retry_due_at.is_some_and(|due_at| due_at <= now) {
+        if pending.retry_due_at.is_some_and(|due_at| due_at <= now)
+            && !self.shed_calls(pending, now)
+        {
             // The first retry is not paced, so one client's backlog barely delays the others.
             match pending.retried_at.map(|retried_at| retried_at + pace).filter(|&time| time > now)
             {
@@ -80,6 +85,10 @@ impl Tracker {
                 }
                 None => self.send_retry(pending, now),
             }
+        }
+        if pending.get_expiry_poll_time(self.quorums) <= now {
+            pending.expiry_polled_at = Some(now);
+            self.outbox.push((self.connected, pending.attempt.encode_poll()));
         }
         if pending.poll_due_at <= now {
             let is_missing_answers =
@@ -107,32 +116,33 @@ impl Tracker {
         is_available
     }
 
-    fn send_retry(&mut self, pending: &mut Pending, now: Instant) {
+    fn send_retry(&mut self, pending: &mut Pending<S>, now: Instant) {
         self.statistics.retry_count += 1;
-        if pending.was_refused(self.quorums) {
-            let acknowledgement = pending.request.prepare_acknowledgement();
-            self.outbox.extend(acknowledgement.map(|frame| (self.connected, frame)));
-        }
-        let recipients = pending.start_retry(now);
-        self.outbox.push((recipients, pending.request.submit_frame().clone()));
+        let is_extended = self.renew_attempt(pending, now);
+        let refusing = pending.start_retry(now);
+        let recipients = if is_extended { self.connected } else { refusing };
+        self.outbox.push((recipients, pending.attempt.frame.clone()));
         if pending.polled_at.is_some() {
-            self.outbox.push((recipients, encode_poll(&pending.request)));
+            self.outbox.push((recipients, pending.attempt.encode_poll()));
         }
     }
 
     /// Returns whether other requests are being accepted after similar waits.
-    fn is_probably_queued(&self, pending: &Pending, now: Instant) -> bool {
+    fn is_probably_queued(&self, pending: &Pending<S>, now: Instant) -> bool {
         pending.first_answer_at.is_none()
             && now - pending.submitted_at < 4 * self.typical_latency
             && self.last_accepted_at.is_some_and(|time| now - time < MIN_SILENCE_DELAY)
     }
 
-    fn send_poll(&mut self, pending: &mut Pending, now: Instant) {
+    fn send_poll(&mut self, pending: &mut Pending<S>, now: Instant) {
         // Later polls include the replicas that have answered, since their answers can change.
         let is_first = pending.polled_at.is_none();
         let skipped = if is_first { pending.get_answered() } else { ReplicaSet::EMPTY };
-        let recipients = self.connected.difference(skipped).difference(pending.refusing);
-        self.outbox.push((recipients, encode_poll(&pending.request)));
+        // A replica that refused the request still learns it from its block.
+        let is_ordered = pending.first_answer_at.is_some();
+        let skipped = if is_ordered { skipped } else { skipped.union(pending.refusing) };
+        let recipients = self.connected.difference(skipped);
+        self.outbox.push((recipients, pending.attempt.encode_poll()));
         pending.polled = pending.polled.union(recipients);
         pending.last_polled_at = now;
         pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));

@@ -108,18 +108,26 @@ async fn overloaded_request_can_be_sent_again() {
 }
 
 #[tokio::test]
-async fn unauthorized_needs_a_strong_quorum() {
-    for refusing_count in [2, 3] {
-        let cluster = MockCluster::start(move |index, message| match message {
-            _ if index < refusing_count => Response::Refusal(Refusal::Unauthorized),
-            Poll { .. } => reply_with("right"),
-            _ => Response::Nothing,
-        })
-        .await;
-        let expected =
-            (refusing_count == 3).then_some(CallError::Unauthorized { client: ClientId(5) });
-        assert_eq!(cluster.call(LONG_TIMEOUT).await.err(), expected);
-    }
+async fn refused_key_is_reported_only_once_its_attempt_has_expired() {
+    let refuse = || Response::Refusal(Refusal::Unauthorized);
+    let cluster = MockCluster::start(move |_, message| expire_or(message, refuse())).await;
+    let request = cluster.identity.prepare_request("payload".into());
+    let error = cluster.client.send_request(&request, LONG_TIMEOUT).await.unwrap_err();
+    assert_eq!(error, CallError::Unauthorized { client: ClientId(5) });
+    assert!(request.get_attempt().unwrap().body.get_deadline() < Some(get_cluster_time()));
+
+    let cluster = MockCluster::start(move |_, _| refuse()).await;
+    assert!(!cluster.call(SHORT_TIMEOUT).await.unwrap_err().is_final());
+}
+
+#[tokio::test]
+async fn call_without_the_clusters_time_sends_nothing_and_is_final() {
+    let cluster = MockCluster::start(|_, _| reply_with("right")).await;
+    cluster.replicas[..2].iter().for_each(|replica| replica.abort());
+    let request = cluster.identity.prepare_request("payload".into());
+    let error = cluster.client.send_request(&request, SHORT_TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, CallError::Expired { .. }), "{error}");
+    assert_eq!(request.get_attempt(), None);
 }
 
 #[tokio::test]
@@ -135,7 +143,11 @@ async fn answers_map_to_errors_and_an_expired_session_is_replaced() {
     ];
     for (answer, expected, is_session_replaced) in cases {
         let cluster = MockCluster::start(move |_, _| Response::Answers(vec![answer.clone()])).await;
-        let get_session = || cluster.identity.prepare_request("".into()).id().session;
+        let get_session = || {
+            let request = cluster.identity.prepare_request("".into());
+            request.sign_attempt(get_cluster_time(), LONG_TIMEOUT);
+            request.get_attempt().unwrap().body.id.session
+        };
         let session = get_session();
         assert_eq!(cluster.call(LONG_TIMEOUT).await, Err(expected));
         assert_eq!(get_session() > session, is_session_replaced);
@@ -157,7 +169,7 @@ async fn burst_over_the_reply_quota_completes() {
         acknowledged[index] = request.body.acknowledged.0.max(acknowledged[index]);
         match request.body.id.number.0 < acknowledged[index] + 8 {
             true => reply_with("right"),
-            false => Response::Refusal(Refusal::Overloaded),
+            false => Response::Refusal(Refusal::ReplyQuotaExceeded),
         }
     })
     .await;

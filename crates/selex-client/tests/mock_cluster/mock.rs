@@ -1,7 +1,7 @@
 //! Four replicas on loopback, each of which answers as a closure says.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use selex_client::{Accepted, CallError, Client, Identity};
@@ -22,6 +22,22 @@ pub enum Response {
 
 /// Takes a replica's index and a message to it.
 type Behavior = Arc<Mutex<dyn FnMut(usize, &ClientMessage) -> Response + Send>>;
+
+/// Returns the replicas' time, which is years away from the wall clock.
+pub fn get_cluster_time() -> Timestamp {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    Timestamp(1 << 40) + START.elapsed()
+}
+
+/// Returns `Expired` for a poll after its deadline, and otherwise `response`.
+pub fn expire_or(message: &ClientMessage, response: Response) -> Response {
+    match *message {
+        ClientMessage::Poll { deadline, .. } if deadline < get_cluster_time() => {
+            Response::Answers(vec![Answer::Expired { deadline }])
+        }
+        _ => response,
+    }
+}
 
 pub fn create_answer(reply: &'static str) -> Answer {
     Answer::Ordered { sequence: Sequence(7), result: Ok(reply.into()) }
@@ -87,6 +103,10 @@ async fn serve_connection(connection: Connection, index: usize, behavior: Behavi
             ClientMessage::Submit(request) => (request.compute_digest(), 0),
             ClientMessage::Poll { request_digest, .. } => (*request_digest, 0),
             ClientMessage::Query { query_id, .. } => (Digest::ZERO, *query_id),
+            ClientMessage::GetTime => {
+                send(ServerMessage::Time(get_cluster_time()));
+                continue;
+            }
         };
         let response = behavior.lock()(index, &message);
         match response {

@@ -104,7 +104,11 @@ impl IdempotentCalls {
             }
             None => (self.identity.prepare_request(payload.clone()), now),
         };
-        let progress = Progress::Prepared(Box::new(request.request().clone()));
+        self.client.sign_request(&request, Duration::MAX);
+        let attempt = request.get_attempt().ok_or_else(|| {
+            ErrorCode::Overloaded.with_message("too few replicas are serving; nothing was sent")
+        })?;
+        let progress = Progress::Prepared(Box::new(attempt));
         let record = Record { key, payload_digest, created_at, progress };
         let durability = self.log.append_record(&record, Urgency::Immediate);
         table.insert_record(record.clone()).running =

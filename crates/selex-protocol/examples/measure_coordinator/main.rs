@@ -155,7 +155,7 @@ impl<'a> Replica<'a> {
         match step % STEPS_PER_BLOCK {
             0 if self.id == LEADER => {
                 let height = coordinator.get_applied_height().next();
-                let payload = coordinator.propose(now, &[]);
+                let payload = coordinator.propose(now, now.block, &[]);
                 let block = Block { height, time: now.block, digest: Digest::ZERO, payload };
                 *self.network.latest_block.lock().unwrap() = Some(block);
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use selex_types::{
     Block, ClusterId, Digest, Height, HistoryWrite, HistoryWritten, Membership, Parameters,
     PeerMessage, Position, PublicKey, ReplicaId, ReplicaSet, RequestId, SecretKey, ServerMessage,
-    StableCheckpoint, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
+    StableCheckpoint, Timestamp, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
 };
 
 use super::{
@@ -54,7 +54,10 @@ pub enum Input {
         connection: ConnectionId,
         id: RequestId,
         request_digest: Digest,
+        deadline: Timestamp,
     },
+    /// A connection asks for [`ServerMessage::Time`].
+    GetTime(ConnectionId),
     Peer {
         sender: ReplicaId,
         message: PeerMessage,

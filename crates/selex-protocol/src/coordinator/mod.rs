@@ -42,8 +42,8 @@ use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
-    Block, ControlState, DecodeError, Height, LocalTime, Now, Sequence, Snapshot, StableCheckpoint,
-    StoredHistory,
+    Block, ControlState, DecodeError, Height, LocalTime, Now, Sequence, ServerMessage, Snapshot,
+    StableCheckpoint, StoredHistory,
 };
 
 use admission::{Admission, PlannedRequest};
@@ -146,9 +146,14 @@ impl Coordinator {
                 self.history.refuse_over_share(outbox, &mut submissions);
                 admission.handle_submissions(context, outbox, submissions)
             }
-            Input::Poll { connection, id, request_digest } => {
-                admission.handle_poll(context, outbox, connection, id, request_digest);
+            Input::Poll { connection, id, request_digest, deadline } => {
+                admission.handle_poll(context, outbox, connection, (id, request_digest, deadline));
             }
+            Input::GetTime(connection) if context.is_voting => {
+                let time = context.block_clock.max(context.state.position.time);
+                outbox.send_to_client(connection, ServerMessage::Time(time));
+            }
+            Input::GetTime(_) => {}
             Input::Peer { sender, message } => self.handle_peer_message(sender, message),
             Input::Block(block) => self.handle_block(block),
             Input::Voting(is_voting) => context.is_voting = is_voting,
@@ -163,8 +168,8 @@ impl Coordinator {
         self.route_events();
     }
 
-    /// Returns the submitted requests whose signatures must be checked. One that is pooled or was
-    /// ordered needs no second check, and counts as a poll.
+    /// Returns the submitted requests whose signatures must be checked, and answers the others.
+    /// One that is pooled or was ordered counts as a poll.
     pub fn filter_new_requests(
         &mut self,
         now: Now,
@@ -212,6 +217,7 @@ impl Coordinator {
         self.state_sync.request_certificates(&self.context, &mut self.outbox);
         self.advance_transfer();
         self.admission.update_pacing(&self.context, &mut self.outbox, self.tracker.get_log());
+        self.admission.drop_expired_requests(&self.context, &mut self.outbox);
         if self.admission.count_pooled_requests() > 0 {
             self.outbox.notify_work();
         }
@@ -223,6 +229,9 @@ impl Coordinator {
             match event {
                 Event::Observed(peer, observation) => {
                     self.detector.record_observation(peer, observation, self.context.now);
+                }
+                Event::Executed { client, declared_us, measured_us } => {
+                    self.admission.record_execution(client, declared_us, measured_us);
                 }
                 Event::Subscribed { sequence, connection, has_polled } => {
                     self.tracker.add_subscriber(&mut self.outbox, sequence, connection, has_polled);

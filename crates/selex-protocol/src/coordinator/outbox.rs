@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
-    CoordinatorCounters, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
+    ClientId, CoordinatorCounters, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
     ReplicaSet, Sequence, ServerMessage, StageHistograms, WorkerCommand, WorkerId,
     get_encoded_length,
 };
@@ -18,6 +18,8 @@ const MAX_RECEIPT_BATCH_BYTES: usize = 1 << 20;
 pub(crate) enum Event {
     /// For the failure detector.
     Observed(ReplicaId, Observation),
+    /// For admission: what this replica's execution of a request cost, beside its charge.
+    Executed { client: ClientId, declared_us: u32, measured_us: u64 },
     /// For the request tracker: `connection` waits for the reply to an ordered request.
     Subscribed { sequence: Sequence, connection: ConnectionId, has_polled: bool },
 }

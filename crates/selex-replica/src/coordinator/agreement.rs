@@ -167,12 +167,15 @@ impl Application for DriverApplication {
     fn propose(
         &mut self,
         _height: Height,
-        _time: Timestamp,
+        time: Timestamp,
         ancestors: Vec<Block>,
     ) -> BoxFuture<'static, Bytes> {
         let (payload, receiver) = oneshot::channel();
-        self.0
-            .send_control_event(ControlEvent::Call(AgreementCall::Propose { ancestors, payload }));
+        self.0.send_control_event(ControlEvent::Call(AgreementCall::Propose {
+            time,
+            ancestors,
+            payload,
+        }));
         receiver.map(Result::unwrap_or_default).boxed()
     }
 

@@ -18,9 +18,7 @@ use selex_transport::{
     FrameReceiver, FrameSender, Limits, Listener, Priority, Purpose, TransportError,
 };
 use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
-use selex_types::{
-    Answer, ClientMessage, Digest, PublicKey, Refusal, ServerMessage, decode, encode,
-};
+use selex_types::{Answer, ClientMessage, Digest, PublicKey, ServerMessage, decode, encode};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::events::{ClientBatch, ClientEvent, ControlEvent, EventSender};
@@ -35,7 +33,7 @@ const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 const BATCH_BYTES: usize = 32 << 10;
 /// Beyond this many unsent bytes in all, the connection that has the most is closed.
 const MAX_UNSENT_BYTES: usize = 256 << 20;
-/// How long a connection is not read after each invalid or unauthorized request. Anyone can send
+/// How long a connection is not read after each invalid request. Anyone can send
 /// those, and a wrong signature makes its whole batch be checked one by one.
 const INVALID_REQUEST_DELAY: Duration = Duration::from_millis(5);
 const MAX_INVALID_REQUEST_DELAY: Duration = Duration::from_secs(1);
@@ -59,9 +57,7 @@ impl ClientConnection {
     /// A full queue closes the connection, and the reader reports that.
     pub fn send_message(&self, message: &ServerMessage) {
         let _ = self.sender.send(encode(message), Priority::Immediate);
-        if let ServerMessage::Reply { answer: Answer::Invalid(_), .. }
-        | ServerMessage::Refusal { reason: Refusal::Unauthorized, .. } = message
-        {
+        if let ServerMessage::Reply { answer: Answer::Invalid(_), .. } = message {
             self.invalid_request_count.fetch_add(1, Ordering::Relaxed);
         }
     }
@@ -183,7 +179,10 @@ impl Reader {
                     Err(invalid) => batch.invalid_requests.push(invalid),
                 }
             }
-            ClientMessage::Poll { id, request_digest } => batch.polls.push((id, request_digest)),
+            ClientMessage::Poll { id, request_digest, deadline } => {
+                batch.polls.push((id, request_digest, deadline))
+            }
+            ClientMessage::GetTime => batch.is_time_requested = true,
             ClientMessage::Query { query_id, query } => batch.queries.push((query_id, query)),
         }
     }

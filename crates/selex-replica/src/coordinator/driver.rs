@@ -166,8 +166,8 @@ impl Driver {
 
     fn answer_call(&mut self, call: AgreementCall) {
         match call {
-            AgreementCall::Propose { ancestors, payload } if !payload.is_closed() => {
-                drop(payload.send(self.coordinator.propose(self.now, &ancestors)));
+            AgreementCall::Propose { time, ancestors, payload } if !payload.is_closed() => {
+                drop(payload.send(self.coordinator.propose(self.now, time, &ancestors)));
             }
             AgreementCall::CheckBlock { block, ancestors, verdict } if !verdict.is_closed() => {
                 let result = self.coordinator.check_block(self.now, &block, &ancestors);
@@ -264,8 +264,11 @@ impl Driver {
         for invalid in batch.invalid_requests {
             self.outputs.send_to_client(connection, invalid.into_reply());
         }
-        for (id, request_digest) in batch.polls {
-            self.handle_input(Input::Poll { connection, id, request_digest });
+        for (id, request_digest, deadline) in batch.polls {
+            self.handle_input(Input::Poll { connection, id, request_digest, deadline });
+        }
+        if batch.is_time_requested {
+            self.handle_input(Input::GetTime(connection));
         }
         for (query_id, query) in batch.queries {
             // The answer to `Query::Clock` must not predate the query.

@@ -10,8 +10,8 @@ use selex_protocol::coordinator::{
     BlockVerdict, DecodedBlock, Input, InvalidRequest, UnverifiedRequest,
 };
 use selex_types::{
-    Block, Digest, PeerMessage, Query, ReplicaId, RequestId, WorkerCommand, WorkerEvent, WorkerId,
-    WorkerInfo,
+    Block, Digest, PeerMessage, Query, ReplicaId, RequestId, Timestamp, WorkerCommand, WorkerEvent,
+    WorkerId, WorkerInfo,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -29,6 +29,7 @@ pub(super) enum ControlEvent {
 
 pub(super) enum AgreementCall {
     Propose {
+        time: Timestamp,
         ancestors: Vec<Block>,
         payload: oneshot::Sender<Bytes>,
     },
@@ -59,7 +60,8 @@ pub(super) enum ClientEvent {
 pub(super) struct ClientBatch {
     pub requests: Vec<UnverifiedRequest>,
     pub invalid_requests: Vec<InvalidRequest>,
-    pub polls: Vec<(RequestId, Digest)>,
+    pub polls: Vec<(RequestId, Digest, Timestamp)>,
+    pub is_time_requested: bool,
     /// Each with its `query_id`.
     pub queries: Vec<(u64, Query)>,
 }

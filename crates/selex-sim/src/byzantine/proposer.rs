@@ -1,11 +1,13 @@
 //! Behaviors of a leader.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use selex_types::{
     BlockPayload, ClientId, Command, ObjectId, Request, RequestBody, RequestId, RequestNumber,
-    SessionId, encode,
+    RequestTerms, SessionId, encode,
 };
 
 use super::{Behavior, Sender};
@@ -77,7 +79,10 @@ fn create_impersonation(sender: &mut Sender) -> Request {
         id: RequestId { client, session, number: RequestNumber(0) },
         key: sender.key.public_key(),
         acknowledged: RequestNumber(0),
-        terms: None,
+        terms: Some(RequestTerms {
+            deadline: sender.now + Duration::from_secs(1),
+            options: Default::default(),
+        }),
         command: Command::Service(payload),
     })
 }

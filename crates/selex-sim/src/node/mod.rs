@@ -36,6 +36,7 @@ pub(crate) struct ProcessId(u64);
 pub(crate) enum NodeEvent {
     Tick,
     Input(Input),
+    Submitted(crate::client::Submitted),
     DeliverBlocks,
     FinishJob(Job),
     FinishSave(StableCheckpoint),
@@ -217,6 +218,7 @@ impl Cluster {
         match event {
             NodeEvent::Tick => self.handle_tick(node),
             NodeEvent::Input(input) => self.give_input(node, input),
+            NodeEvent::Submitted(submitted) => self.handle_submitted(node, submitted),
             NodeEvent::DeliverBlocks => self.deliver_blocks(node),
             NodeEvent::FinishJob(job) => self.give_input(node, Input::JobFinished(job.run())),
             NodeEvent::WriteHistory(write) => self.finish_history_write(node, write),
@@ -241,7 +243,8 @@ impl NodeEvent {
     fn is_from_network(&self) -> bool {
         matches!(
             self,
-            Self::Input(Input::Peer { .. } | Input::Submit(_) | Input::Poll { .. })
+            Self::Input(Input::Peer { .. } | Input::Poll { .. })
+                | Self::Submitted(_)
                 | Self::Worker { step: WorkerStep::Arrival(..), .. }
         )
     }

@@ -2,7 +2,8 @@
 //!
 //! All statements about one sequence number or one checkpoint must agree with each other and with
 //! the serial [`Model`]. Sequence numbers must follow the final blocks, and no request identifier
-//! may have two of them.
+//! may have two of them. No request may be ordered after its attempt's deadline or its caller's
+//! timeout, before the time up to which a replica called it expired, or after a final refusal.
 
 mod model;
 
@@ -35,7 +36,7 @@ struct Record {
 /// A request in the final blocks.
 struct FinalRequest {
     request: Request,
-    /// The block time and the index in the block of each occurrence.
+    /// The block time and the index in the block of each attempt that had not expired.
     positions: Vec<(Timestamp, usize)>,
 }
 
@@ -50,6 +51,10 @@ pub(crate) struct Oracle {
     sequences: BTreeMap<RequestId, Option<Sequence>>,
     /// For each request with a negative answer, the last block time at which it may take effect.
     deadlines: BTreeMap<Digest, Timestamp>,
+    /// For each request that a client sent, the last block time that its calls allow.
+    call_timeouts: BTreeMap<Digest, Timestamp>,
+    /// For each request with the answer `Expired`, the block time up to which it was not ordered.
+    expiries: BTreeMap<Digest, Timestamp>,
     /// The last sequence of each block.
     positions: BTreeMap<Height, Sequence>,
     roots: BTreeMap<Height, Option<Digest>>,
@@ -77,6 +82,8 @@ impl Oracle {
             latest_block_time: Timestamp(0),
             sequences: BTreeMap::new(),
             deadlines: BTreeMap::new(),
+            call_timeouts: BTreeMap::new(),
+            expiries: BTreeMap::new(),
             positions: BTreeMap::from([(Height(0), Sequence(0))]),
             roots: BTreeMap::new(),
             stable: genesis.checkpoint.snapshot.clone(),
@@ -94,9 +101,10 @@ impl Oracle {
             if let Command::Service(payload) = &request.body.command {
                 self.digests_by_payload.insert(payload.clone(), digest);
             }
+            let is_in_time = request.body.get_deadline().is_some_and(|time| block.time <= time);
             let entry = self.final_requests.entry(digest);
             let entry = entry.or_insert(FinalRequest { request, positions: Vec::new() });
-            entry.positions.push((block.time, index));
+            entry.positions.extend(is_in_time.then_some((block.time, index)));
         }
     }
 
@@ -141,11 +149,27 @@ impl Oracle {
                 let record = self.records.entry(*sequence).or_default();
                 return check_agreement(&mut record.result, result, sequence);
             }
+            Answer::Expired { deadline } => {
+                let known = self.expiries.entry(request_digest).or_default();
+                return *known = *deadline.max(known);
+            }
             Answer::Invalid(_) | Answer::NumberReused => Timestamp(0),
             Answer::Acknowledged | Answer::SessionExpired => self.latest_block_time,
         };
         let known = self.deadlines.entry(request_digest).or_insert(deadline);
         *known = deadline.min(*known);
+    }
+
+    /// Records that a caller sends a request, and waits until the block time `timeout_at`.
+    pub fn record_call(&mut self, request_digest: Digest, timeout_at: Timestamp) {
+        let known = self.call_timeouts.entry(request_digest).or_default();
+        *known = timeout_at.max(*known);
+    }
+
+    /// Records that a client reported a request as without effect, unless it is sent again.
+    pub fn record_final_refusal(&mut self, request_digest: Digest) {
+        self.call_timeouts.insert(request_digest, Timestamp(0));
+        self.record_answer(request_digest, &Answer::Expired { deadline: self.latest_block_time });
     }
 
     fn record_request(&mut self, sequence: Sequence, digest: Digest) {
@@ -212,11 +236,13 @@ impl Oracle {
                 Some(position) > previous
                     && record.task.as_ref().is_none_or(|task| task.time == position.0)
                     && self.deadlines.get(&digest).is_none_or(|deadline| position.0 <= *deadline)
+                    && self.call_timeouts.get(&digest).is_none_or(|timeout| position.0 <= *timeout)
+                    && self.expiries.get(&digest).is_none_or(|expiry| position.0 > *expiry)
             };
             previous = positions.iter().copied().find(is_possible);
             assert!(
                 previous.is_some(),
-                "request {sequence} is out of order, or follows its rejection"
+                "request {sequence} is out of order, late, or contradicts its rejection"
             );
             if let (None, Some(result)) = (&record.task, &record.result) {
                 let is_justified = self.is_result_of_order(sequence, request, result);

@@ -18,10 +18,9 @@ fn assert_unauthorized(cluster: &mut Cluster, client: ClientId) {
     cluster.abandon_request(request);
     let submission = cluster.get_submission(request);
     assert_eq!(submission.get_answer(), None);
-    assert_eq!(
-        submission.refusals.iter().filter(|(_, reason)| *reason == Refusal::Unauthorized).count(),
-        4
-    );
+    let refusals =
+        submission.refusals.iter().filter(|(_, reason)| *reason == Refusal::Unauthorized);
+    assert_eq!(refusals.map(|(replica, _)| *replica).collect::<ReplicaSet>(), ReplicaSet::all(4));
 }
 
 #[test]

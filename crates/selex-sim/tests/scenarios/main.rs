@@ -5,6 +5,7 @@ mod administration;
 mod admission;
 mod catch_up;
 mod checkpoints;
+mod deadlines;
 mod demotion;
 mod escalation;
 mod execution;

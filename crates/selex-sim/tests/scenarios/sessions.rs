@@ -5,7 +5,7 @@ use selex_sim::{Conditions, Operation};
 use selex_types::limits::{
     BASE_SESSION_COUNT, MAX_ACCESS_COUNT, MAX_REPLY_BYTES, MAX_SESSION_COUNT,
 };
-use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody, RequestNumber};
+use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody};
 
 use crate::*;
 
@@ -159,18 +159,13 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
         Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
     let requests: Vec<_> =
         (0..70).map(|_| cluster.submit_operation(CLIENT, operation.clone())).collect();
-    cluster.run_for(SECOND);
-    let refused = requests.iter().map(|&request| cluster.get_submission(request));
-    let refused: Vec<_> = refused.filter(|submission| submission.accepted.is_none()).collect();
-    assert!(refused.len() >= 6 && refused[0].refusals[0].1 == Refusal::Overloaded);
-    let first_refused: RequestNumber = refused[0].request.body.id.number;
-    let body = RequestBody {
-        acknowledged: first_refused,
-        command: Command::Acknowledge,
-        ..refused[0].request.body.clone()
-    };
-    cluster.submit_body(body);
     cluster.wait_for_all_answers();
+    let submissions = requests.iter().map(|&request| cluster.get_submission(request));
+    let is_refused = |submission: &&Submission| {
+        submission.refusals.iter().any(|(_, reason)| *reason == Refusal::ReplyQuotaExceeded)
+    };
+    assert!(submissions.clone().filter(is_refused).count() >= 6);
+    assert!(submissions.into_iter().all(|submission| submission.get_result().is_ok()));
 }
 
 #[test]

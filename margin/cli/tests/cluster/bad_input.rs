@@ -88,14 +88,25 @@ async fn bad_requests_are_rejected_without_being_ordered() {
     let cluster = workspace.get_directory().load_cluster().unwrap();
     let key = workspace.get_directory().load_client_key("firm-100").unwrap();
     let identity = selex_client::Identity::new(cluster.id, key.client, key.key);
-    let sign_request = |payload: Bytes| identity.prepare_request(payload).request().clone();
+    let client = selex_client::Client::new(cluster.id, cluster.membership.clone());
+    let time = loop {
+        match client.get_cluster_time() {
+            Some(time) => break time,
+            None => tokio::time::sleep(std::time::Duration::from_millis(10)).await,
+        }
+    };
+    let sign_request = |payload: Bytes| {
+        let request = identity.prepare_request(payload);
+        request.sign_attempt(time, std::time::Duration::from_secs(2));
+        request.get_attempt().unwrap()
+    };
     let mut unsigned = sign_request(Operation::GetMargin { portfolio: 0 }.encode());
     unsigned.signature.0 = [0; 64];
     let submit = |request| encode(&ClientMessage::Submit(request));
     for (frame, expected_reason) in [
+        (submit(unsigned), "the signature is not valid"),
         (Bytes::from_static(b"\xff not a message"), "malformed"),
         (vec![0; MAX_CLIENT_MESSAGE_BYTES + 1].into(), "the limit is"),
-        (submit(unsigned), "the signature is not valid"),
         (submit(sign_request(vec![1; MAX_PAYLOAD_BYTES + 1].into())), "payload size"),
         (submit(sign_request(Bytes::from_static(b"\x01\xff"))), "malformed"),
     ] {

@@ -47,7 +47,7 @@ fn up_serves_every_operation_and_interrupt_leaves_no_process() {
     assert!(up.0.wait().unwrap().success());
     assert_eq!(count_listening_replicas(&workspace), 0);
     workspace.assert_error("status", "fewer than 3 replicas vote");
-    workspace.assert_error("call --timeout 1 get_margin 0", "outcome unknown");
+    workspace.assert_error("call --timeout 1 get_margin 0", "it was not sent");
 }
 
 #[test]

@@ -143,8 +143,8 @@ impl Admission {
         request: &Request,
         digest: Digest,
     ) -> Result<Arc<PlannedRequest>, String> {
-        if let Some(pooled) = self.pool.get(digest) {
-            return Ok(pooled.request.clone());
+        if let Some(pooled) = self.pool.find_attempt(digest, request) {
+            return Ok(pooled.clone());
         }
         let planned = PlannedRequest::new(self.service.as_ref(), request.clone());
         planned.map(Arc::new).map_err(|error| error.to_string())

@@ -1,6 +1,6 @@
 //! Verified requests that wait to be ordered, in weighted fair order across clients.
 //!
-//! Each request gets a start-time fair queueing tag. A client's requests for one object form a
+//! Within its class, each request gets a start-time fair queueing tag. A client's requests for one object form a
 //! lane, and only lane heads are ranked, so a blocked object costs a proposer one step. Requests
 //! are ranked only when a proposer visits them, so other replicas spend nothing on the order.
 //!
@@ -11,60 +11,78 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use selex_types::{ClientId, Digest, LocalTime, ObjectId, prefetch};
+use selex_types::{ClientId, Digest, LocalTime, ObjectId, Request, Timestamp, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::PlannedRequest;
 use super::prefetching::Group;
-use super::{ConnectionId, PlannedRequest};
 use crate::RandomHashMap;
+use crate::coordinator::ConnectionId;
 
 /// Beyond this, only clients that hold less than an equal share are admitted.
 const POOL_BYTES: usize = 128 << 20;
 const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
-const MAX_SUBSCRIBER_COUNT: usize = 4;
+const MAX_SUBSCRIBER_COUNT: usize = 8;
 /// Requests are ranked after this many arrivals even without a proposal.
 const MAX_UNRANKED_COUNT: usize = 16_384;
-/// Keeps the integer division of a cost by a weight precise.
-const TAG_SCALE: u64 = 1024;
-/// A request does not advance its client's tags while the client's pooled cost and the whole pool's
-/// cost are below these limits.
-const CLIENT_BURST_COST_US: u64 = 64_000;
-const POOL_BURST_COST_US: u64 = 1_500_000;
+/// A request does not advance its client's tags while the time for the client's pooled requests,
+/// and for all of its class, is below these limits.
+const CLIENT_BURST_NS: u64 = 8_000_000;
+const CLASS_BURST_NS: u64 = 200_000_000;
 
 /// The connections that wait for one request's reply, each with whether it has polled.
 #[derive(Default)]
 pub(crate) struct Subscribers(pub SmallVec<[(ConnectionId, bool); 1]>);
 
 impl Subscribers {
+    /// Never displaces a subscriber. A connection beyond the limit gets the reply by a later poll.
     pub fn add(&mut self, connection: ConnectionId, has_polled: bool) {
         if let Some(known) = self.0.iter_mut().find(|(known, _)| *known == connection) {
             known.1 |= has_polled;
-            return;
+        } else if self.0.len() < MAX_SUBSCRIBER_COUNT {
+            self.0.push((connection, has_polled));
         }
-        if self.0.len() == MAX_SUBSCRIBER_COUNT {
-            self.0.remove(0);
-        }
-        self.0.push((connection, has_polled));
     }
 }
 
-/// The virtual start time, then the arrival number.
-type Tag = (u64, u64);
-type Lane = (ClientId, Option<ObjectId>);
+/// Each class is served before the next one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Class {
+    /// An administrator's command.
+    Administration,
+    Normal,
+    Low,
+}
+
+/// How a request is queued.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub client: ClientId,
+    pub class: Class,
+    pub weight: u16,
+    /// The cluster's time for the request.
+    pub time_ns: u64,
+}
+
+/// The class, the virtual start time, and the arrival number.
+type Tag = (Class, u64, u64);
+type Lane = (ClientId, Class, Option<ObjectId>);
 
 pub(super) struct PooledRequest {
+    /// The latest attempt.
     pub request: Arc<PlannedRequest>,
     pub subscribers: Subscribers,
     pub arrived_at: LocalTime,
+    pub demand: Demand,
     tag: Tag,
-    /// The request's cost divided by its client's weight.
-    virtual_duration: u64,
-    /// A copy, so that a lookup need not read `request`.
+    /// Copies, so that lookups and scans need not read `request`.
     digest: Digest,
+    deadline: Timestamp,
     /// `None` until the request is ranked.
     lane: Option<Lane>,
     /// The indexes of its neighbors in its lane.
@@ -72,17 +90,39 @@ pub(super) struct PooledRequest {
     next: Option<usize>,
 }
 
+/// What one client has in one class.
 #[derive(Default)]
 struct ClientUsage {
     byte_count: usize,
-    cost_us: u64,
+    time_ns: u64,
+    /// What the client adds to [`ClassUsage::weight`].
+    weight: u64,
     next_start: u64,
+}
+
+#[derive(Default)]
+struct ClassUsage {
+    byte_count: usize,
+    time_ns: u64,
+    /// The sum of the weights of the clients that have a request here.
+    weight: u64,
+    virtual_time: u64,
+}
+
+impl PooledRequest {
+    /// Replaces the attempt by `request` if that is newer, and keeps its position.
+    pub fn update_attempt(&mut self, request: Arc<PlannedRequest>) {
+        if request.supersedes(&self.request) {
+            self.deadline = request.get_deadline();
+            self.request = request;
+        }
+    }
 }
 
 /// A proposer's decision on one pooled request.
 pub(super) enum Visit {
-    /// The request is in this block or an ancestor, so its lane goes on.
-    Included,
+    /// The request is in this block or an ancestor, or has expired, so its lane goes on.
+    Continue,
     SkipLane,
     Stop,
 }
@@ -98,10 +138,10 @@ pub(super) struct Pool {
     /// The indexes of the first and the last request of each lane.
     heads: BTreeMap<Tag, usize>,
     tails: RandomHashMap<Lane, usize>,
-    clients: RandomHashMap<ClientId, ClientUsage>,
-    byte_count: usize,
-    cost_us: u64,
-    virtual_time: u64,
+    clients: RandomHashMap<(ClientId, Class), ClientUsage>,
+    classes: [ClassUsage; 3],
+    /// No request has an earlier deadline.
+    earliest_deadline: Timestamp,
     arrival_count: u64,
 }
 
@@ -119,8 +159,10 @@ impl Pool {
         Some(&mut self.requests[index])
     }
 
-    pub fn contains(&self, digest: Digest) -> bool {
-        self.find_index(digest).is_some()
+    /// Returns the pooled request if it is the attempt `request`, whose signature is then checked.
+    pub fn find_attempt(&self, digest: Digest, request: &Request) -> Option<&Arc<PlannedRequest>> {
+        let pooled = &self.get(digest)?.request;
+        pooled.is_same_attempt(request).then_some(pooled)
     }
 
     /// Prefetches the entries that probably have `digests`.
@@ -131,41 +173,79 @@ impl Pool {
     }
 
     pub fn prefetch_usage(&self, client: ClientId) {
-        self.clients.get(&client).inspect(|&usage| prefetch(usage));
+        self.clients.get(&(client, Class::Normal)).inspect(|&usage| prefetch(usage));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PooledRequest> {
         self.requests.iter().map(|(_, pooled)| pooled)
     }
 
-    /// Adds a request that is not in the pool, unless its client's quota or the pool is full.
-    pub fn insert(
-        &mut self,
-        request: Arc<PlannedRequest>,
-        weight: u16,
-        client_count: usize,
-        now: LocalTime,
-    ) -> Option<&mut PooledRequest> {
-        let (client, digest) = (request.request.body.id.client, request.digest);
-        let usage = self.clients.entry(client).or_default();
-        let client_limit = if self.byte_count < POOL_BYTES {
-            CLIENT_BYTES_PER_WEIGHT * usize::from(weight)
+    /// Returns an upper bound on the cluster's time for the pooled requests that would be served
+    /// before a new one.
+    pub fn estimate_wait(&self, demand: Demand) -> Duration {
+        let (earlier, own) = self.classes.split_at(demand.class as usize);
+        let own_wait_ns = match self.clients.get(&(demand.client, demand.class)) {
+            // While its client's queue drains, every other client gets at most its share.
+            Some(usage) if usage.weight > 0 => {
+                usage.time_ns.saturating_mul(own[0].weight) / usage.weight
+            }
+            _ => demand.time_ns.saturating_mul(own[0].weight) / u64::from(demand.weight),
+        };
+        let earlier_ns: u64 = earlier.iter().map(|class| class.time_ns).sum();
+        Duration::from_nanos(earlier_ns + own_wait_ns.min(own[0].time_ns))
+    }
+
+    /// Returns whether the client's and its class's limits on memory allow another request.
+    pub fn has_space(&self, demand: Demand, client_count: usize) -> bool {
+        let limit = if self.classes[demand.class as usize].byte_count < POOL_BYTES {
+            CLIENT_BYTES_PER_WEIGHT * usize::from(demand.weight)
         } else {
             POOL_BYTES / client_count.max(1)
         };
-        if usage.byte_count >= client_limit {
-            return None;
+        let usage = self.clients.get(&(demand.client, demand.class));
+        usage.is_none_or(|usage| usage.byte_count < limit)
+    }
+
+    /// Returns the requests whose deadlines precede `time`. The caller must remove them.
+    pub fn list_expired(&mut self, time: Timestamp) -> Vec<Digest> {
+        let mut expired = Vec::new();
+        if self.earliest_deadline < time {
+            self.earliest_deadline = Timestamp(u64::MAX);
+            for (_, pooled) in &self.requests {
+                if pooled.deadline < time {
+                    expired.push(pooled.digest);
+                } else {
+                    self.earliest_deadline = self.earliest_deadline.min(pooled.deadline);
+                }
+            }
+        }
+        expired
+    }
+
+    /// Adds a request that is not in the pool.
+    pub fn insert(
+        &mut self,
+        request: Arc<PlannedRequest>,
+        demand: Demand,
+        now: LocalTime,
+    ) -> &mut PooledRequest {
+        let (digest, deadline) = (request.digest, request.get_deadline());
+        let usage = self.clients.entry((demand.client, demand.class)).or_default();
+        let class = &mut self.classes[demand.class as usize];
+        if usage.weight == 0 {
+            usage.weight = demand.weight.into();
+            class.weight += usage.weight;
         }
         usage.byte_count += request.get_charged_bytes();
-        self.byte_count += request.get_charged_bytes();
-        usage.cost_us += request.get_charged_cost_us();
-        self.cost_us += request.get_charged_cost_us();
-        let is_burst = usage.cost_us <= CLIENT_BURST_COST_US && self.cost_us <= POOL_BURST_COST_US;
-        let start = usage.next_start.max(self.virtual_time);
-        let virtual_duration = request.get_charged_cost_us() * TAG_SCALE / u64::from(weight.max(1));
-        usage.next_start = if is_burst { start } else { start + virtual_duration };
+        class.byte_count += request.get_charged_bytes();
+        usage.time_ns += demand.time_ns;
+        class.time_ns += demand.time_ns;
+        let is_burst = usage.time_ns <= CLIENT_BURST_NS && class.time_ns <= CLASS_BURST_NS;
+        let start = usage.next_start.max(class.virtual_time);
+        usage.next_start = if is_burst { start } else { start + get_virtual_duration(demand) };
+        self.earliest_deadline = self.earliest_deadline.min(deadline);
         self.arrival_count += 1;
-        let tag = (start, self.arrival_count);
+        let tag = (demand.class, start, self.arrival_count);
         if self.unranked.len() == MAX_UNRANKED_COUNT {
             self.rank_requests();
         }
@@ -174,8 +254,9 @@ impl Pool {
             subscribers: Subscribers::default(),
             arrived_at: now,
             tag,
-            virtual_duration,
+            demand,
             digest,
+            deadline,
             lane: None,
             previous: None,
             next: None,
@@ -183,7 +264,7 @@ impl Pool {
         let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
         self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
         self.unranked.push(index);
-        Some(&mut self.requests[index])
+        &mut self.requests[index]
     }
 
     pub fn remove(&mut self, digest: Digest) -> Option<PooledRequest> {
@@ -194,13 +275,18 @@ impl Pool {
         self.unlink_request(&pooled);
         // A request that passes its client's blocked lane has a late tag. A jump to that tag would
         // put other clients' next requests behind the whole lane.
-        self.virtual_time =
-            pooled.tag.0.clamp(self.virtual_time, self.virtual_time + pooled.virtual_duration);
-        self.byte_count -= pooled.request.get_charged_bytes();
-        self.cost_us -= pooled.request.get_charged_cost_us();
-        let usage = self.clients.entry(pooled.request.request.body.id.client).or_default();
+        let demand = pooled.demand;
+        let class = &mut self.classes[demand.class as usize];
+        let latest = class.virtual_time + get_virtual_duration(demand);
+        class.virtual_time = pooled.tag.1.clamp(class.virtual_time, latest);
+        let usage = self.clients.entry((demand.client, demand.class)).or_default();
         usage.byte_count -= pooled.request.get_charged_bytes();
-        usage.cost_us -= pooled.request.get_charged_cost_us();
+        class.byte_count -= pooled.request.get_charged_bytes();
+        usage.time_ns -= demand.time_ns;
+        class.time_ns -= demand.time_ns;
+        if usage.byte_count == 0 {
+            class.weight -= std::mem::take(&mut usage.weight);
+        }
         Some(pooled)
     }
 
@@ -216,7 +302,7 @@ impl Pool {
             let Some((_, index)) = next else { return };
             let pooled = &self.requests[index];
             match visit(pooled) {
-                Visit::Included => successors.extend(self.find_next(pooled).map(Reverse)),
+                Visit::Continue => successors.extend(self.find_next(pooled).map(Reverse)),
                 Visit::SkipLane => {}
                 Visit::Stop => return,
             }
@@ -243,7 +329,7 @@ impl Pool {
         // A client's tags increase, so each request is last in its lane.
         for (tag, index) in unranked {
             let pooled = &mut self.requests[index];
-            let lane = *pooled.lane.insert(get_lane(&pooled.request));
+            let lane = *pooled.lane.insert(get_lane(pooled));
             pooled.previous = self.tails.insert(lane, index);
             match pooled.previous {
                 Some(previous) => self.requests[previous].next = Some(index),
@@ -270,9 +356,13 @@ impl Pool {
     }
 }
 
-fn get_lane(request: &PlannedRequest) -> Lane {
-    let mut objects = request.plan.accesses.iter().map(|access| access.object);
-    (request.request.body.id.client, objects.find(|object| !object.is_shared()))
+fn get_lane(pooled: &PooledRequest) -> Lane {
+    let mut objects = pooled.request.plan.accesses.iter().map(|access| access.object);
+    (pooled.demand.client, pooled.demand.class, objects.find(|object| !object.is_shared()))
+}
+
+fn get_virtual_duration(demand: Demand) -> u64 {
+    demand.time_ns / u64::from(demand.weight)
 }
 
 #[cfg(test)]
@@ -280,49 +370,56 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
     use selex_types::{
-        Access, AccessMode, Command, Plan, PublicKey, Request, RequestBody, RequestId,
-        RequestNumber, SessionId, Signature,
+        Access, AccessMode, Command, Plan, PublicKey, RequestBody, RequestId, RequestNumber,
+        SessionId, Signature,
     };
 
     use super::*;
 
-    fn create_request(client: ClientId, number: u64, object: ObjectId) -> Arc<PlannedRequest> {
+    const REQUEST_TIME: Duration = Duration::from_millis(3);
+
+    fn create_demand(client: u32, class: Class) -> Demand {
+        let time_ns = REQUEST_TIME.as_nanos() as u64;
+        Demand { client: ClientId(client), class, weight: 1, time_ns }
+    }
+
+    fn insert_request(pool: &mut Pool, demand: Demand, object: u64) -> &mut PooledRequest {
+        let number = RequestNumber(pool.arrival_count);
         let body = RequestBody {
-            id: RequestId { client, session: SessionId(0), number: RequestNumber(number) },
+            id: RequestId { client: demand.client, session: SessionId(0), number },
             key: PublicKey([0; 32]),
             acknowledged: RequestNumber(0),
             terms: None,
             command: Command::Acknowledge,
         };
         let request = Request { body, signature: Signature([0; 64]) };
-        let accesses = vec![Access { object, mode: AccessMode::Write }];
+        let accesses = vec![Access { object: ObjectId(object), mode: AccessMode::Write }];
         let plan = Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 };
-        Arc::new(PlannedRequest {
-            digest: request.compute_digest(),
-            request,
-            plan,
-            byte_count: 0,
-            required_logic_version: selex_types::LogicVersion::INITIAL,
-        })
+        let digest = request.compute_digest();
+        let required_logic_version = selex_types::LogicVersion::INITIAL;
+        let planned =
+            PlannedRequest { digest, request, plan, byte_count: 0, required_logic_version };
+        pool.insert(Arc::new(planned), demand, LocalTime(0))
     }
 
     #[test]
     fn requests_are_visited_by_tag_and_a_skipped_lane_only_once() {
         let (mut random, mut pool) = (StdRng::seed_from_u64(1), Pool::default());
         let mut expected: BTreeMap<Tag, (Digest, Lane)> = BTreeMap::new();
-        for number in 0..3000 {
-            let (client, object) = (random.random_range(0..3), random.random_range(0..3));
-            let request = create_request(ClientId(client), number, ObjectId(object));
-            let pooled = pool.insert(request, 1, 3, LocalTime(0)).unwrap();
-            expected.insert(pooled.tag, (pooled.digest, get_lane(&pooled.request)));
+        for _ in 0..3000 {
+            let class = [Class::Normal, Class::Low][random.random_range(0..2)];
+            let demand = create_demand(random.random_range(0..3), class);
+            let pooled = insert_request(&mut pool, demand, random.random_range(0..3));
+            let skipped = get_lane(pooled);
+            expected.insert(pooled.tag, (pooled.digest, skipped));
             while let Some(&tag) = expected.keys().nth(random.random_range(0..200)) {
                 pool.remove(expected.remove(&tag).unwrap().0).unwrap();
             }
             if random.random_ratio(1, 10) {
-                let (skipped, mut visited) = ((ClientId(client), Some(ObjectId(object))), vec![]);
+                let mut visited = Vec::new();
                 pool.visit_requests(|pooled| {
                     visited.push(pooled.digest);
-                    if pooled.lane == Some(skipped) { Visit::SkipLane } else { Visit::Included }
+                    if pooled.lane == Some(skipped) { Visit::SkipLane } else { Visit::Continue }
                 });
                 let mut is_first = true;
                 let reachable = (expected.values())
@@ -330,5 +427,25 @@ mod tests {
                 assert_eq!(visited, reachable.map(|(digest, _)| *digest).collect::<Vec<_>>());
             }
         }
+    }
+
+    #[test]
+    fn backlog_adds_to_the_wait_of_its_own_client_and_of_later_classes() {
+        let mut pool = Pool::default();
+        (0..100).for_each(|_| _ = insert_request(&mut pool, create_demand(1, Class::Normal), 0));
+        let get_wait = |client, class| pool.estimate_wait(create_demand(client, class));
+        assert_eq!(get_wait(1, Class::Normal), 100 * REQUEST_TIME);
+        assert_eq!(get_wait(2, Class::Normal), REQUEST_TIME);
+        assert_eq!(get_wait(2, Class::Low), 100 * REQUEST_TIME);
+        assert_eq!(get_wait(1, Class::Administration), Duration::ZERO);
+    }
+
+    #[test]
+    fn polls_do_not_displace_a_subscriber() {
+        let mut subscribers = Subscribers::default();
+        subscribers.add(ConnectionId(0), false);
+        (1..100).for_each(|connection| subscribers.add(ConnectionId(connection), true));
+        assert_eq!(subscribers.0.len(), MAX_SUBSCRIBER_COUNT);
+        assert_eq!(subscribers.0[0], (ConnectionId(0), false));
     }
 }

@@ -10,7 +10,7 @@ use crate::coordinator::{Context, RequestLog};
 
 impl Admission {
     /// Prefetches `requests`, and what classifying them reads. Returns their sessions.
-    pub(super) fn prefetch_sessions<'a>(
+    fn prefetch_sessions<'a>(
         &self,
         context: &'a Context,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_COST_US};
 use selex_types::{
     Block, Digest, ExecutionMode, LocalTime, ObjectId, Plan, ReplicaId, Report, Sequence, Signed,
+    Timestamp,
 };
 
 use super::planning::{DecodedBlock, PlannedBlock};
@@ -108,19 +109,20 @@ impl Backlog {
 }
 
 impl Admission {
-    /// Returns the payload of a block that follows `ancestors`, the blocks not yet applied.
+    /// Returns the payload of a block at `block_time` that follows `ancestors`, the blocks not yet applied.
     pub fn propose<'a>(
         &mut self,
         context: &Context,
         log: &RequestLog,
         reports: impl Iterator<Item = &'a Signed<Report>>,
+        block_time: Timestamp,
         ancestors: &[Block],
     ) -> Bytes {
         if !context.has_state {
             return Bytes::new();
         }
         let ancestors = self.plan_ancestors(context, ancestors);
-        let block = self.fill_block(context, log, reports, &ancestors);
+        let block = self.fill_block(context, log, reports, block_time, &ancestors);
         self.planned_blocks.encode_block(block)
     }
 
@@ -129,6 +131,7 @@ impl Admission {
         context: &Context,
         log: &RequestLog,
         reports: impl Iterator<Item = &'a Signed<Report>>,
+        block_time: Timestamp,
         ancestors: &[std::sync::Arc<PlannedBlock>],
     ) -> PlannedBlock {
         let mut payload = PlannedBlock::default();
@@ -162,8 +165,8 @@ impl Admission {
         let mut byte_count = REPORT_BYTES_RESERVE;
         self.pool.visit_requests(|pooled| {
             let request = &pooled.request;
-            if proposed.contains_key(&request.digest) {
-                return Visit::Included;
+            if proposed.contains_key(&request.digest) || request.get_deadline() < block_time {
+                return Visit::Continue;
             }
             if backlog.cost_us >= window_cost_us
                 || payload.requests.len() == max_request_count
@@ -181,7 +184,7 @@ impl Admission {
             backlog.add_request(request);
             byte_count += request.byte_count;
             payload.requests.push(request.clone());
-            Visit::Included
+            Visit::Continue
         });
         if !payload.requests.is_empty() {
             payload.load_corrections_us = self.compute_load_corrections(context, log);
@@ -239,6 +242,9 @@ impl Admission {
         if planned.requests.is_empty() {
             return BlockVerdict::Valid { unverified: Vec::new() };
         }
+        if planned.requests.iter().any(|planned| planned.request.body.is_legacy_format()) {
+            return BlockVerdict::Invalid("a request has no deadline".into());
+        }
         let mut own_backlog = Backlog::default();
         own_backlog.add_block(&planned);
         if own_backlog.longest_chain_us > MAX_BLOCK_CHAIN_US {
@@ -254,8 +260,8 @@ impl Admission {
         if context.has_state && !self.has_capacity_for(context, log, &planned, ancestors) {
             return BlockVerdict::Abstain;
         }
-        let unverified =
-            planned.requests.iter().filter(|request| !self.pool.contains(request.digest));
+        let unverified = (planned.requests.iter())
+            .filter(|planned| self.pool.find_attempt(planned.digest, &planned.request).is_none());
         BlockVerdict::Valid { unverified: unverified.cloned().map(UnverifiedRequest).collect() }
     }
 
@@ -270,6 +276,7 @@ impl Admission {
 
     /// Adapts the block interval to the load of the past period.
     pub fn update_pacing(&mut self, context: &Context, outbox: &mut Outbox, log: &RequestLog) {
+        self.costs.update_capacity(context);
         let backlog_us = log.uncertified_cost_us;
         self.pacing.period_min_backlog_us = self.pacing.period_min_backlog_us.min(backlog_us);
         let elapsed = context.now.duration_since(self.pacing.period_start);
@@ -313,13 +320,8 @@ impl Admission {
 
     /// Returns the cost of the requests that the cluster can execute in `duration_us`.
     fn compute_capacity_us(&self, context: &Context, duration_us: u64) -> u64 {
-        let replica_cost_us = duration_us * context.peers.get_median_thread_count();
-        if context.config.parameters.execution == ExecutionMode::Full {
-            return replica_cost_us;
-        }
-        let active_count =
-            context.quorums.replica_count - context.state.control.get_demoted().len();
-        replica_cost_us * active_count as u64 / context.quorums.weak() as u64
+        let _ = context;
+        self.costs.compute_capacity_us(Duration::from_micros(duration_us))
     }
 
     fn is_log_full(&self, context: &Context, log: &RequestLog, tolerance: u64) -> bool {

@@ -1,18 +1,22 @@
 //! Clients' submissions and polls, and the replies to them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use selex_types::{Answer, Digest, Refusal, RequestId, ServerMessage};
+use selex_types::{Answer, ClientRecord, Digest, Refusal, RequestId, ServerMessage, Timestamp};
 
-use super::pool::Subscribers;
+use super::pool::PooledRequest;
 use super::{Admission, PlannedRequest, UnverifiedRequest, VerifiedRequest};
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::state::session::{Disposition, classify_request, find_request};
 use crate::coordinator::{ConnectionId, Context, Event, Outbox};
 
+/// The pool is scanned for expired requests at most this often.
+const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_millis(40);
+
 impl Admission {
-    /// Returns the submitted requests whose signatures must be checked. One that is pooled or was
-    /// ordered needs no second check, and counts as a poll.
+    /// Returns the submitted requests whose signatures must be checked, and answers the others.
+    /// One that is pooled or was ordered counts as a poll.
     pub fn filter_new_requests(
         &mut self,
         context: &Context,
@@ -25,19 +29,36 @@ impl Admission {
             self,
             requests,
             |this, group| {
-                _ = this.prefetch_sessions(context, group.iter().map(|request| &*request.0))
+                _ = this.prefetch_clients(context, group.iter().map(|request| &*request.0))
             },
             |this, request| {
-                let (id, digest) = (request.0.request.body.id, request.0.digest);
-                if this.pool.contains(digest)
-                    || matches!(this.find_request(context, id, digest), Disposition::Duplicate(..))
-                {
-                    return this.handle_poll(context, outbox, connection, id, digest);
+                if this.screen_request(context, outbox, connection, &request.0) {
+                    new_requests.push(request);
                 }
-                new_requests.push(request);
             },
         );
         new_requests
+    }
+
+    /// Returns whether to verify `request`.
+    fn screen_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        request: &PlannedRequest,
+    ) -> bool {
+        if let Some(pooled) = self.pool.get_mut(request.digest) {
+            pooled.subscribers.add(connection, true);
+            return request.supersedes(&pooled.request);
+        }
+        let disposition = match find_new_request_client(context, request) {
+            Ok(record) if !self.should_shed_request(context, record, request) => return true,
+            Ok(_) => Disposition::Refused(Refusal::Overloaded),
+            Err(disposition) => disposition,
+        };
+        self.answer_when_ready(context, outbox, connection, true, request.digest, &disposition);
+        false
     }
 
     pub fn handle_submissions(
@@ -67,25 +88,20 @@ impl Admission {
     ) {
         let digest = request.digest;
         if let Some(pooled) = self.pool.get_mut(digest) {
+            pooled.update_attempt(request);
             return pooled.subscribers.add(connection, false);
         }
-        let registry = &context.state.registry;
-        let record = registry.get(request.request.body.id.client);
-        // Before the first block, the order has no time.
-        let time = context.state.position.time.max(context.block_clock);
-        let disposition = match (classify_request(record, &request, time), record) {
-            (Disposition::New, _) if !context.is_logic_version_supported(&request) => {
-                Disposition::Refused(Refusal::UnsupportedLogicVersion)
-            }
-            (Disposition::New, Some(record)) => {
-                let (weight, client_count) = (record.profile.weight, registry.get_client_count());
-                if let Some(pooled) = self.pool.insert(request, weight, client_count, context.now) {
+        let disposition = match find_new_request_client(context, &request) {
+            Ok(record) => {
+                let demand = self.compute_demand(record, &request);
+                if self.pool.has_space(demand, context.state.registry.get_client_count()) {
+                    let pooled = self.pool.insert(request, demand, context.now);
                     pooled.subscribers.add(connection, false);
                     return outbox.notify_work();
                 }
                 Disposition::Refused(Refusal::Overloaded)
             }
-            (disposition, _) => disposition,
+            Err(disposition) => disposition,
         };
         self.answer_when_ready(context, outbox, connection, false, digest, &disposition);
     }
@@ -95,54 +111,59 @@ impl Admission {
         context: &Context,
         outbox: &mut Outbox,
         connection: ConnectionId,
-        id: RequestId,
-        digest: Digest,
+        (id, digest, deadline): (RequestId, Digest, Timestamp),
     ) {
-        match self.pool.get_mut(digest) {
-            Some(pooled) => pooled.subscribers.add(connection, true),
-            None => self.answer_when_ready(
-                context,
-                outbox,
-                connection,
-                true,
-                digest,
-                &self.find_request(context, id, digest),
-            ),
+        let disposition = match self.pool.get_mut(digest) {
+            Some(pooled) if pooled.request.get_deadline() >= deadline => {
+                return pooled.subscribers.add(connection, true);
+            }
+            _ => find_ordered_request(context, id, digest, deadline),
+        };
+        self.answer_when_ready(context, outbox, connection, true, digest, &disposition);
+    }
+
+    /// Handles an attempt of a final block that got no sequence number. Another attempt stays
+    /// pooled, or a faulty leader could remove it with an expired one.
+    pub fn handle_skipped_request(
+        &mut self,
+        outbox: &mut Outbox,
+        request: &PlannedRequest,
+        disposition: &Disposition,
+    ) {
+        if self.pool.find_attempt(request.digest, &request.request).is_some() {
+            self.drop_request(outbox, request.digest, disposition);
         }
     }
 
-    /// Answers the subscribers of a request that left the pool without a sequence number.
-    pub fn answer_subscribers(
-        &mut self,
-        outbox: &mut Outbox,
-        digest: Digest,
-        subscribers: Subscribers,
-        disposition: Disposition,
-    ) {
-        for (connection, has_polled) in subscribers.0 {
-            self.answer_connection(outbox, connection, has_polled, digest, &disposition);
+    /// Removes the pooled requests whose deadlines the order has passed.
+    pub fn drop_expired_requests(&mut self, context: &Context, outbox: &mut Outbox) {
+        if context.now < self.expiry_scanned_at + EXPIRY_SCAN_INTERVAL {
+            return;
+        }
+        self.expiry_scanned_at = context.now;
+        for digest in self.pool.list_expired(context.state.position.time) {
+            let pooled = self.pool.get(digest).expect("a listed request is pooled");
+            self.drop_request(outbox, digest, &find_pooled_request(context, pooled));
         }
     }
 
     /// Removes the pooled requests that an adopted checkpoint has settled.
     pub fn purge_pool(&mut self, context: &Context, outbox: &mut Outbox) {
-        let dispositions = self.pool.iter().map(|pooled| {
-            let request = &pooled.request;
-            (request.digest, self.find_request(context, request.request.body.id, request.digest))
-        });
-        let settled: Vec<_> = dispositions
+        let settled: Vec<_> = (self.pool.iter())
+            .map(|pooled| (pooled.request.digest, find_pooled_request(context, pooled)))
             .filter(|(_, disposition)| !matches!(disposition, Disposition::New))
             .collect();
         for (digest, disposition) in settled {
-            if let Some(pooled) = self.pool.remove(digest) {
-                self.answer_subscribers(outbox, digest, pooled.subscribers, disposition);
-            }
+            self.drop_request(outbox, digest, &disposition);
         }
     }
 
-    fn find_request(&self, context: &Context, id: RequestId, digest: Digest) -> Disposition {
-        let record = context.state.registry.get(id.client);
-        record.map_or(Disposition::New, |record| find_request(record, id, digest))
+    /// Removes a request from the pool, and answers its subscribers.
+    fn drop_request(&mut self, outbox: &mut Outbox, digest: Digest, disposition: &Disposition) {
+        let pooled = self.pool.remove(digest).expect("the request is pooled");
+        for (connection, has_polled) in pooled.subscribers.0 {
+            self.answer_connection(outbox, connection, has_polled, digest, disposition);
+        }
     }
 
     fn answer_when_ready(
@@ -191,4 +212,38 @@ impl Admission {
         };
         outbox.send_to_client(connection, message);
     }
+}
+
+/// Returns the client of a request that could be ordered now, or else the request's disposition.
+fn find_new_request_client<'a>(
+    context: &'a Context,
+    request: &PlannedRequest,
+) -> Result<&'a ClientRecord, Disposition> {
+    let (id, time) = (request.request.body.id, context.state.position.time);
+    if request.request.body.is_legacy_format() {
+        return Err(find_ordered_request(context, id, request.digest, request.get_deadline()));
+    }
+    let record = context.state.registry.get(id.client);
+    match (classify_request(record, request, time, time.max(context.block_clock)), record) {
+        (Disposition::New, _) if !context.is_logic_version_supported(request) => {
+            Err(Disposition::Refused(Refusal::UnsupportedLogicVersion))
+        }
+        (Disposition::New, Some(record)) => Ok(record),
+        (disposition, _) => Err(disposition),
+    }
+}
+
+fn find_ordered_request(
+    context: &Context,
+    id: RequestId,
+    digest: Digest,
+    deadline: Timestamp,
+) -> Disposition {
+    let record = context.state.registry.get(id.client);
+    find_request(record, id, digest, Some(deadline), context.state.position.time)
+}
+
+fn find_pooled_request(context: &Context, pooled: &PooledRequest) -> Disposition {
+    let request = &pooled.request;
+    find_ordered_request(context, request.request.body.id, request.digest, request.get_deadline())
 }

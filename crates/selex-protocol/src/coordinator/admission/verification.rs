@@ -5,8 +5,8 @@ use std::sync::Arc;
 use selex_service::{Service, add_key_table, plan_request};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
-    Answer, ClusterId, Command, Digest, LogicVersion, Plan, Request, ServerMessage,
-    get_encoded_length, verify_batch,
+    Answer, ClusterId, Command, Digest, LogicVersion, Plan, Request, ServerMessage, Timestamp,
+    compute_cost_us, get_encoded_length, verify_batch,
 };
 
 /// What a request is charged at least, for the work of ordering it.
@@ -53,6 +53,9 @@ impl PlannedRequest {
             Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(
                 "the request has {byte_count} bytes; the limit is {MAX_CLIENT_MESSAGE_BYTES}"
             )),
+            Command::Acknowledge if !request.body.is_legacy_format() => {
+                Err("only the legacy format has separate acknowledgements".into())
+            }
             Command::Admin(_) | Command::Acknowledge => {
                 Ok(Plan { accesses: Vec::new(), cost_us: 0, max_reply_bytes: 0 })
             }
@@ -63,6 +66,24 @@ impl PlannedRequest {
         }
     }
 
+    /// Returns the attempt's deadline. That of a legacy request has always passed.
+    pub fn get_deadline(&self) -> Timestamp {
+        self.request.body.get_deadline().unwrap_or_default()
+    }
+
+    /// Returns whether `request`, which has this request's digest, is the same attempt.
+    pub fn is_same_attempt(&self, request: &Request) -> bool {
+        let (own, other) = (&self.request.body, &request.body);
+        (own.terms, own.acknowledged) == (other.terms, other.acknowledged)
+            && self.request.signature == request.signature
+    }
+
+    /// Returns whether this attempt was signed after `other`, another attempt of the request.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let get_key = |this: &Self| (this.get_deadline(), this.request.body.acknowledged);
+        get_key(self) > get_key(other)
+    }
+
     pub fn get_charge(&self) -> Charge {
         Charge {
             cost_us: self.get_charged_cost_us() as u32,
@@ -71,7 +92,8 @@ impl PlannedRequest {
     }
 
     pub fn get_charged_cost_us(&self) -> u64 {
-        self.plan.cost_us.max(MIN_COST_US).into()
+        let byte_count = self.byte_count as u64 + u64::from(self.plan.max_reply_bytes);
+        compute_cost_us(self.plan.cost_us.max(MIN_COST_US).into(), byte_count)
     }
 
     pub fn get_charged_bytes(&self) -> usize {

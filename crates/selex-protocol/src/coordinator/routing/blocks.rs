@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_types::{Block, Membership, Now, ReplicaSet};
+use selex_types::{Block, Membership, Now, ReplicaSet, Timestamp};
 
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::{
@@ -16,11 +16,11 @@ const MAX_BLOCK_AGE: Duration = Duration::from_secs(2);
 const MAX_HEIGHT_LAG: u64 = 32;
 
 impl Coordinator {
-    /// Returns the payload of a block that follows `ancestors`, the blocks not yet applied.
-    pub fn propose(&mut self, now: Now, ancestors: &[Block]) -> Bytes {
+    /// Returns the payload of a block at `time` that follows `ancestors`, the blocks not yet applied.
+    pub fn propose(&mut self, now: Now, time: Timestamp, ancestors: &[Block]) -> Bytes {
         self.advance_clock(now);
         let (log, reports) = (self.tracker.get_log(), self.detector.iter_reports());
-        self.admission.propose(&self.context, log, reports, ancestors)
+        self.admission.propose(&self.context, log, reports, time, ancestors)
     }
 
     /// Decides whether to vote for `block`, which follows `ancestors`.
@@ -98,14 +98,12 @@ impl Coordinator {
 
     fn apply_request(&mut self, request: Arc<PlannedRequest>, is_late: bool) {
         let Self { context, outbox, admission, tracker, .. } = self;
-        let subscribers = admission.remove_request(request.digest);
         match context.state.apply_request(&request) {
             Ok(ordered) => {
+                let subscribers = admission.remove_request(context, outbox, request.digest);
                 tracker.store_request(context, outbox, request, ordered, subscribers, is_late)
             }
-            Err(disposition) => {
-                admission.answer_subscribers(outbox, request.digest, subscribers, disposition)
-            }
+            Err(disposition) => admission.handle_skipped_request(outbox, &request, &disposition),
         }
     }
 

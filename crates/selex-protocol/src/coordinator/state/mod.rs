@@ -112,7 +112,7 @@ impl ReplicatedState {
     ) -> Result<OrderedRequest, Disposition> {
         let (sequence, time) = (self.position.sequence.next(), self.position.time);
         let client = request.request.body.id.client;
-        match session::classify_request(self.registry.get(client), request, time) {
+        match session::classify_request(self.registry.get(client), request, time, time) {
             Disposition::New => {}
             disposition => return Err(disposition),
         }

@@ -2,10 +2,16 @@
 //!
 //! A session opens with its first ordered request. Evicting one raises its client's floor past its
 //! identifier, so it never opens again. Only a client's own requests evict its sessions.
+//!
+//! A session thus shows whether each of its requests was ordered, or else that this is no longer
+//! known. Block time never decreases, so a request that was not ordered by its deadline never is.
 
 use std::time::Duration;
 
-use selex_types::limits::{BASE_SESSION_COUNT, MAX_SESSION_COUNT, RETAINED_REPLY_BYTES_PER_WEIGHT};
+use selex_types::limits::{
+    BASE_SESSION_COUNT, MAX_DEADLINE_LEAD, MAX_SESSION_COUNT, RETAINED_REPLY_BYTES_PER_WEIGHT,
+    SESSION_ID_OFFSET,
+};
 use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestBody, RequestId, RequestNumber, ResultSlot,
     RetainedReply, Sequence, Session, SessionId, Timestamp,
@@ -13,9 +19,8 @@ use selex_types::{
 
 use crate::coordinator::PlannedRequest;
 
-/// A session waits until the order's time is this near its identifier. Otherwise a client with a
-/// wrong clock could raise its floor past all the identifiers that it will choose later.
-const MAX_SESSION_LEAD: Duration = Duration::from_secs(24 * 3600);
+/// How far the identifier of a legacy request's session may be ahead of the block that orders it.
+const MAX_LEGACY_SESSION_LEAD: Duration = Duration::from_secs(24 * 3600);
 /// A session that was used more recently is evicted only beyond the limits on session counts.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(30);
 /// What a retained reply costs beyond its declared size.
@@ -31,8 +36,24 @@ pub(crate) enum Disposition {
     Refused(Refusal),
 }
 
-/// Classifies a request by its session alone.
-pub(crate) fn find_request(record: &ClientRecord, id: RequestId, digest: Digest) -> Disposition {
+/// Classifies a request by its session and its deadline. `time` is that of the latest block.
+pub(crate) fn find_request(
+    record: Option<&ClientRecord>,
+    id: RequestId,
+    digest: Digest,
+    deadline: Option<Timestamp>,
+    time: Timestamp,
+) -> Disposition {
+    let disposition = record.map_or(Disposition::New, |record| find_in_session(record, id, digest));
+    match (disposition, deadline) {
+        (Disposition::New, Some(deadline)) if deadline < time => {
+            Disposition::Answered(Answer::Expired { deadline })
+        }
+        (disposition, _) => disposition,
+    }
+}
+
+fn find_in_session(record: &ClientRecord, id: RequestId, digest: Digest) -> Disposition {
     let Some(session) = record.sessions.get(id.session) else {
         let is_expired = id.session < record.session_floor;
         return if is_expired {
@@ -51,25 +72,37 @@ pub(crate) fn find_request(record: &ClientRecord, id: RequestId, digest: Digest)
     }
 }
 
-/// Classifies a request by its client's registration and its session. A request that was ordered
-/// keeps its outcome after its key is revoked.
+/// Classifies a request by its client's registration, its session and its deadline. A request that
+/// was ordered keeps its outcome after its key is revoked.
+///
+/// `time` is that of the latest block, and `ordering_time` that of the block which would order it.
 pub(crate) fn classify_request(
     record: Option<&ClientRecord>,
     request: &PlannedRequest,
     time: Timestamp,
+    ordering_time: Timestamp,
 ) -> Disposition {
     let body = &request.request.body;
-    let Some(record) = record else { return Disposition::Refused(Refusal::Unauthorized) };
-    match find_request(record, body.id, request.digest) {
-        duplicate @ Disposition::Duplicate(..) => duplicate,
-        _ if record.is_revoked || record.profile.key != body.key => {
-            Disposition::Refused(Refusal::Unauthorized)
+    let is_authorized =
+        |record: &ClientRecord| !record.is_revoked && record.profile.key == body.key;
+    match find_request(record, body.id, request.digest, body.get_deadline(), time) {
+        settled @ (Disposition::Duplicate(..) | Disposition::Answered(Answer::Expired { .. })) => {
+            settled
         }
-        _ if Timestamp(body.id.session.0) > time + MAX_SESSION_LEAD => {
-            Disposition::Refused(Refusal::NotReady)
-        }
+        _ if !record.is_some_and(is_authorized) => Disposition::Refused(Refusal::Unauthorized),
+        _ if is_premature(body, ordering_time) => Disposition::Refused(Refusal::NotReady),
         disposition => disposition,
     }
+}
+
+/// A request waits while its deadline or its session's identifier is far ahead. The eviction of such
+/// a session would raise the client's floor past the identifiers that it chooses next.
+fn is_premature(body: &RequestBody, time: Timestamp) -> bool {
+    let Some(deadline) = body.get_deadline() else {
+        return Timestamp(body.id.session.0) > time + MAX_LEGACY_SESSION_LEAD;
+    };
+    let opened_at = Timestamp(body.id.session.0.saturating_sub(SESSION_ID_OFFSET));
+    deadline.max(opened_at) > time + MAX_DEADLINE_LEAD
 }
 
 /// Retains a new request in its session, unless the client is over its quota of reply bytes.
@@ -99,7 +132,7 @@ pub(super) fn record_request(
     }
     while !is_exempt && sum_reserved_bytes(record) + u64::from(reserved_bytes) > quota {
         if !evict_session(record, body.id.session, idle_before) {
-            return Err(Disposition::Refused(Refusal::Overloaded));
+            return Err(Disposition::Refused(Refusal::ReplyQuotaExceeded));
         }
     }
 
@@ -112,7 +145,7 @@ pub(super) fn record_request(
     Ok(result)
 }
 
-/// Applies a [`Command::Acknowledge`](selex_types::Command::Acknowledge), and returns its answer.
+/// Applies a legacy [`Command::Acknowledge`](selex_types::Command::Acknowledge), and returns its answer.
 pub(super) fn record_acknowledgement(record: &mut ClientRecord, body: &RequestBody) -> Disposition {
     if let Some(session) = record.sessions.get_mut(body.id.session) {
         release_replies(session, body.acknowledged);
@@ -139,4 +172,30 @@ fn evict_session(record: &mut ClientRecord, current: SessionId, used_by: Timesta
     record.sessions.remove(id);
     record.session_floor = record.session_floor.max(SessionId(id.0 + 1));
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{ClientId, ClientProfile, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn floor_that_a_legacy_client_raised_excludes_no_new_session() {
+        let (time, key) = (Timestamp(1_800_000_000_000_000), PublicKey([0; 32]));
+        let (name, is_administrator) = (String::new(), false);
+        let profile =
+            ClientProfile { name, key, roles: 0, is_administrator, weight: 1, object_quota: 0 };
+        let session_floor = SessionId((time + MAX_LEGACY_SESSION_LEAD).0 + 1);
+        let record = ClientRecord { session_floor, ..ClientRecord::new(profile) };
+        let find_in = |session| {
+            let id = RequestId { client: ClientId(1), session, number: RequestNumber(0) };
+            find_in_session(&record, id, Digest::ZERO)
+        };
+        assert!(matches!(
+            find_in(SessionId(time.0)),
+            Disposition::Answered(Answer::SessionExpired)
+        ));
+        assert!(matches!(find_in(SessionId(SESSION_ID_OFFSET + time.0)), Disposition::New));
+    }
 }

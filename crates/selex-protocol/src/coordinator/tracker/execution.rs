@@ -10,7 +10,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose};
-use crate::coordinator::{Context, Outbox};
+use crate::coordinator::{Context, Event, Outbox};
 
 impl RequestTracker {
     /// Moves the tasks of a worker that has left to the remaining ones.
@@ -129,6 +129,11 @@ impl RequestTracker {
         }
         let Some(stored) = stored else { return };
         let is_first = !matches!(stored.execution, Execution::Finished(_));
+        outbox.emit(Event::Executed {
+            client: stored.caller.client,
+            declared_us: stored.charge.cost_us,
+            measured_us: selex_types::compute_cost_us(usage.cpu_us.into(), usage.acquired_bytes),
+        });
         record_stages(outbox, context.now.duration_since(stored.timing.dispatched_at), usage);
         self.log[sequence].timing.executed_at.get_or_insert(context.now);
         self.count_receipt(

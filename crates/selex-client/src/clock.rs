@@ -1,0 +1,106 @@
+//! The cluster's time, from which deadlines and session identifiers derive.
+//!
+//! It is the median of what at least 2f + 1 replicas report, so it lies between the times of two
+//! correct ones. A report counts from its arrival, so a delay only makes deadlines earlier. Between
+//! reports it advances with the monotonic clock. The client's wall clock is never read.
+
+use std::time::{Duration, Instant};
+
+use selex_types::{Quorums, ReplicaId, Timestamp};
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The interval of requests while the time is unknown or doubtful.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The cluster's time at one instant of the monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TimeSample {
+    time: Timestamp,
+    received_at: Instant,
+}
+
+impl TimeSample {
+    pub fn get_time(self, now: Instant) -> Timestamp {
+        self.time + now.saturating_duration_since(self.received_at)
+    }
+}
+
+pub(crate) struct ClusterClock {
+    quorums: Quorums,
+    /// The latest report of each connected replica.
+    samples: Vec<Option<TimeSample>>,
+    median: Option<TimeSample>,
+    requested_at: Instant,
+    is_doubtful: bool,
+}
+
+impl ClusterClock {
+    pub fn new(quorums: Quorums, now: Instant) -> Self {
+        let samples = vec![None; quorums.replica_count];
+        Self { quorums, samples, median: None, requested_at: now, is_doubtful: false }
+    }
+
+    pub fn get_median(&self) -> Option<TimeSample> {
+        self.median
+    }
+
+    pub fn record_time(&mut self, replica: ReplicaId, time: Timestamp, now: Instant) {
+        self.samples[replica.index()] = Some(TimeSample { time, received_at: now });
+        self.update_median();
+    }
+
+    pub fn forget_replica(&mut self, replica: ReplicaId) {
+        self.samples[replica.index()] = None;
+        self.update_median();
+    }
+
+    /// Makes the next refresh early, after a sign that the time is wrong.
+    pub fn mark_doubtful(&mut self) {
+        self.is_doubtful = true;
+    }
+
+    pub fn get_refresh_time(&self) -> Instant {
+        let is_urgent = self.is_doubtful || self.median.is_none();
+        self.requested_at + if is_urgent { MIN_REFRESH_INTERVAL } else { REFRESH_INTERVAL }
+    }
+
+    /// Returns whether to ask the replicas for their times now.
+    pub fn start_refresh(&mut self, now: Instant) -> bool {
+        let is_due = self.get_refresh_time() <= now;
+        if is_due {
+            self.requested_at = now;
+            self.is_doubtful = false;
+        }
+        is_due
+    }
+
+    fn update_median(&mut self) {
+        let mut samples: Vec<TimeSample> = self.samples.iter().flatten().copied().collect();
+        if let Some(latest) = samples.iter().map(|sample| sample.received_at).max() {
+            samples.sort_by_key(|sample| sample.get_time(latest));
+        }
+        let has_quorum = samples.len() >= self.quorums.strong();
+        self.median = has_quorum.then(|| samples[(samples.len() - 1) / 2]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_needs_a_quorum_and_ignores_a_faulty_report() {
+        for faulty_time in [0, u64::MAX] {
+            let now = Instant::now();
+            let mut clock = ClusterClock::new(Quorums { replica_count: 4 }, now);
+            for (replica, time) in [faulty_time, 1000, 1010].into_iter().enumerate() {
+                assert!(clock.get_median().is_none());
+                clock.record_time(ReplicaId(replica as u8), Timestamp(time), now);
+            }
+            let time = clock.get_median().unwrap().get_time(now + Duration::from_micros(500));
+            assert!((1500..=1510).contains(&time.0), "the time is {time}");
+            clock.forget_replica(ReplicaId(1));
+            assert!(clock.get_median().is_none());
+        }
+    }
+}

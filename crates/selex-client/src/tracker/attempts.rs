@@ -1,0 +1,156 @@
+//! When a request is signed, signed again, and reported as expired or shed.
+//!
+//! A replica's refusal is never final, because a faulty leader can order the attempt until its
+//! deadline. Only `Expired` from f + 1 replicas, for the latest attempt that was signed, proves that
+//! the request has not taken effect and cannot.
+
+use std::time::{Duration, Instant};
+
+use selex_types::{Digest, ReplicaId, Timestamp};
+
+use super::{MIN_RETRY_DELAY, Tracker, add_jitter, schedule_retry};
+use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
+use crate::pending::Pending;
+use crate::{CallError, PreparedRequest, ResultSender, Waiter};
+
+/// The delay of the retry after the whole cluster has refused a request. An overload lasts seconds,
+/// and earlier retries would only add to it.
+const OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
+
+/// Returns when the cluster's time, which is `time` at `now`, passes the deadline of `attempt`.
+pub(super) fn get_expiry_time(attempt: &Attempt, time: Option<Timestamp>, now: Instant) -> Instant {
+    now + time.map_or(Duration::ZERO, |time| attempt.deadline.duration_since(time))
+}
+
+impl<S: ResultSender> Tracker<S> {
+    /// Holds a call whose request has no attempt, until the cluster's time is known.
+    pub(super) fn defer_request(
+        &mut self,
+        request: PreparedRequest,
+        waiter: Waiter<S>,
+        now: Instant,
+    ) {
+        if waiter.order_by.is_none_or(|order_by| order_by <= now) {
+            return self.fail_unsent_call(waiter);
+        }
+        self.unsigned_count += 1;
+        self.unsigned.insert((waiter.ends_at, self.unsigned_count), (request, waiter));
+    }
+
+    pub(super) fn handle_time(&mut self, replica: ReplicaId, time: Timestamp, now: Instant) {
+        self.clock.record_time(replica, time, now);
+        if self.clock.get_median().is_some() {
+            for (request, waiter) in std::mem::take(&mut self.unsigned).into_values() {
+                if !waiter.sender.is_closed() {
+                    self.submit_request(request, waiter, now);
+                }
+            }
+        }
+    }
+
+    pub(super) fn end_unsigned_calls(&mut self, now: Instant) {
+        while let Some(entry) = self.unsigned.first_entry().filter(|entry| entry.key().0 <= now) {
+            // Another call may have signed the request since, so its outcome is decided anew.
+            let (request, waiter) = entry.remove();
+            self.submit_request(request, Waiter { order_by: None, ..waiter }, now);
+        }
+    }
+
+    fn fail_unsent_call(&self, waiter: Waiter<S>) {
+        let cause = match waiter.order_by.is_some() || self.clock.get_median().is_none() {
+            true => format!(
+                "it was not sent, because fewer than {} replicas are serving; {}",
+                self.quorums.strong(),
+                self.describe_connectivity()
+            ),
+            false => "it was not sent".into(),
+        };
+        waiter.sender.send_result(Err(CallError::Expired { timeout: waiter.timeout, cause }));
+    }
+
+    /// Signs a new attempt if the calls need one, and returns whether the deadline is later now.
+    pub(super) fn renew_attempt(&self, pending: &mut Pending<S>, now: Instant) -> bool {
+        let time = self.get_cluster_time(now);
+        if let Some(time) = time {
+            if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
+                pending.request.sign_attempt(time, order_by - now);
+            }
+            if pending.is_over_quota {
+                pending.request.update_acknowledgement(time);
+            }
+        }
+        let attempt = pending.request.get_encoded_attempt().expect("a sent request is signed");
+        let expires_at = get_expiry_time(&attempt, time, now);
+        pending.adopt_attempt(attempt, expires_at)
+    }
+
+    pub(super) fn handle_expiry(
+        &mut self,
+        replica: ReplicaId,
+        digest: Digest,
+        deadline: Timestamp,
+        now: Instant,
+    ) {
+        let Some(pending) = self.pending.get_mut(&digest) else {
+            return self.policy.handle_late_message(replica, digest);
+        };
+        if deadline < pending.attempt.deadline {
+            return;
+        }
+        pending.polled.remove(replica);
+        pending.expired.insert(replica);
+        if pending.expired.len() >= self.quorums.weak() {
+            self.modify_request(digest, |this, pending| this.handle_proven_expiry(pending, now));
+        }
+    }
+
+    fn handle_proven_expiry(&mut self, pending: &mut Pending<S>, now: Instant) {
+        if now < pending.expires_at {
+            self.clock.mark_doubtful();
+        }
+        // A call on another thread or connection may have signed an attempt that was not sent here.
+        let latest = pending.request.get_encoded_attempt();
+        if latest.is_some_and(|latest| latest.deadline <= pending.attempt.deadline) {
+            self.end_expired_calls(pending, now);
+        }
+        pending.refusing = self.quorums.all();
+        schedule_retry(pending, MIN_RETRY_DELAY, now);
+    }
+
+    /// Ends the calls unless one of them has time for a new attempt.
+    fn end_expired_calls(&self, pending: &mut Pending<S>, now: Instant) {
+        let order_by = pending.get_order_by(self.quorums);
+        if order_by.is_some_and(|order_by| order_by > now + MIN_DEADLINE_EXTENSION) {
+            return;
+        }
+        let is_unauthorized = pending.is_unauthorized(self.quorums);
+        let cause = pending.describe_expiry(self.quorums);
+        if is_unauthorized {
+            pending.request.set_key_accepted(false);
+        }
+        for Waiter { sender, timeout, .. } in pending.waiters.drain(..) {
+            sender.send_result(Err(match is_unauthorized {
+                true => CallError::Unauthorized { client: pending.attempt.id.client },
+                false => CallError::Expired { timeout, cause: cause.into() },
+            }));
+        }
+    }
+
+    /// If 2f + 1 replicas are too loaded for the request, postpones its retry, ends the calls that
+    /// would wait for that retry in vain, and returns true.
+    pub(super) fn shed_calls(&self, pending: &mut Pending<S>, now: Instant) -> bool {
+        if pending.overloaded.len() < self.quorums.strong() || pending.first_answer_at.is_some() {
+            return false;
+        }
+        // Replicas check the key before their load.
+        pending.request.set_key_accepted(true);
+        let retry_at = now + add_jitter(OVERLOAD_BACKOFF, pending.attempt.digest);
+        let is_shed = |waiter: &mut Waiter<S>| waiter.order_by.is_some_and(|end| end <= retry_at);
+        for Waiter { sender, timeout, .. } in pending.waiters.extract_if(.., is_shed) {
+            sender.send_result(Err(CallError::Overloaded { timeout }));
+        }
+        pending.overloaded = Default::default();
+        pending.retry_due_at = Some(retry_at);
+        true
+    }
+}

@@ -1,0 +1,83 @@
+//! Which new requests a replica refuses, before it checks their signatures.
+//!
+//! A request is refused if its estimated wait in the pool would use up too much of its time. The
+//! replicas decide without talking to each other, and a request that only some of them pool is
+//! ordered late, or after its caller has given up. So the limit is not sharp. Each attempt draws its
+//! own limit from its signature, and replicas with similar queues then refuse the same attempts.
+
+use std::time::Duration;
+
+use selex_types::{
+    Caller, ClientId, ClientRecord, Command, RateLimiter, RequestPriority, Signature,
+};
+
+use super::pool::{Class, Demand};
+use super::{Admission, PlannedRequest};
+use crate::RandomHashMap;
+use crate::coordinator::Context;
+
+/// The share of the time to its deadline that every request may wait.
+const MIN_WAIT_SHARE: f64 = 1.0 / 8.0;
+/// Each further wait of this share of that time admits fewer requests by a factor of e.
+const WAIT_SHARE_SCALE: f64 = 1.0 / 16.0;
+/// A client may have one request per interval ordered that the service forbids it to send, so that
+/// a mistaken caller gets the service's error.
+const FORBIDDEN_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+const FORBIDDEN_REQUEST_BURST: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct ForbiddenRequestLimits(RandomHashMap<ClientId, RateLimiter>);
+
+impl Admission {
+    pub(super) fn compute_demand(&self, record: &ClientRecord, request: &PlannedRequest) -> Demand {
+        let (body, profile) = (&request.request.body, &record.profile);
+        let class = match (&body.command, body.get_options().priority) {
+            (Command::Admin(_), _) if profile.is_administrator => Class::Administration,
+            (_, RequestPriority::Normal) => Class::Normal,
+            (_, RequestPriority::Low) => Class::Low,
+        };
+        let time_ns = self.costs.estimate_time_ns(body.id.client, request.get_charge());
+        Demand { client: body.id.client, class, weight: profile.weight.max(1), time_ns }
+    }
+
+    pub(super) fn should_shed_request(
+        &mut self,
+        context: &Context,
+        record: &ClientRecord,
+        request: &PlannedRequest,
+    ) -> bool {
+        let demand = self.compute_demand(record, request);
+        let remaining = request.get_deadline().duration_since(context.block_clock);
+        let max_wait = remaining.mul_f64(draw_wait_share(&request.request.signature));
+        self.pool.estimate_wait(demand) > max_wait
+            || !self.pool.has_space(demand, context.state.registry.get_client_count())
+            || self.is_forbidden_too_often(context, record, request)
+    }
+
+    fn is_forbidden_too_often(
+        &mut self,
+        context: &Context,
+        record: &ClientRecord,
+        request: &PlannedRequest,
+    ) -> bool {
+        let body = &request.request.body;
+        let caller = Caller { client: body.id.client, roles: record.profile.roles };
+        let is_allowed = match &body.command {
+            Command::Service(payload) => self.service.authorize(caller, payload).is_ok(),
+            _ => record.profile.is_administrator,
+        };
+        if is_allowed {
+            return false;
+        }
+        let limiter = self.forbidden_request_limits.0.entry(caller.client);
+        let limiter = limiter.or_insert_with(|| RateLimiter::new(FORBIDDEN_REQUEST_BURST));
+        !limiter.try_charge(context.now, FORBIDDEN_REQUEST_INTERVAL)
+    }
+}
+
+/// Returns the share of its remaining time that an attempt may wait. It is below 0.82, so a client
+/// that searches for a favorable signature gains little.
+fn draw_wait_share(signature: &Signature) -> f64 {
+    let uniform = (f64::from(u16::from_le_bytes([signature.0[0], signature.0[1]])) + 1.0) / 65536.0;
+    MIN_WAIT_SHARE - WAIT_SHARE_SCALE * uniform.ln()
+}

@@ -1,0 +1,203 @@
+//! Carries messages between the client's tracker and the replicas, and runs its timer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use selex_protocol::coordinator::{
+    ConnectionId, Input, InvalidRequest, UnverifiedRequest, VerifiedRequest, verify_requests,
+};
+use selex_types::{
+    Answer, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, Request, ServerMessage,
+    Timestamp, decode,
+};
+
+use super::Clients;
+use crate::Cluster;
+use crate::cluster::Event;
+use crate::genesis::CLUSTER;
+use crate::node::{NodeEvent, NodeId, ProcessId};
+use crate::service::DigestService;
+
+const CONNECTION: ConnectionId = ConnectionId(0);
+/// How soon the client notices that a replica has stopped or started.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) enum ClientEvent {
+    Message { sender: ReplicaId, message: ServerMessage },
+    Timeout,
+}
+
+/// A submission on its way. Its signature is checked once for all replicas.
+#[derive(Clone, Debug)]
+pub(crate) struct Submitted {
+    unverified: UnverifiedRequest,
+    verified: Result<VerifiedRequest, InvalidRequest>,
+}
+
+pub(super) struct Links {
+    /// The member and the process that each connection leads to.
+    peers: Vec<(NodeId, Option<ProcessId>)>,
+    timeout_at: Timestamp,
+    /// The digests of the whole attempts whose signatures are valid.
+    signed: BTreeSet<Digest>,
+}
+
+impl Links {
+    pub fn new(quorums: Quorums) -> Self {
+        let peers = (0..quorums.replica_count).map(|node| (node, None)).collect();
+        Self { peers, timeout_at: Timestamp(u64::MAX), signed: BTreeSet::new() }
+    }
+}
+
+impl Clients {
+    /// Checks the signature only of an attempt that no client has sent.
+    pub fn is_signed(&self, request: &Request) -> bool {
+        self.links.signed.contains(&Digest::of_value("attempt", request))
+            || request.is_signed_by(CLUSTER, request.body.key)
+    }
+}
+
+impl Cluster {
+    pub(crate) fn handle_client_event(&mut self, event: ClientEvent) {
+        let now = self.get_instant();
+        match event {
+            ClientEvent::Timeout if self.now() == self.clients.links.timeout_at => {
+                self.clients.links.timeout_at = Timestamp(u64::MAX);
+                self.update_connections();
+                while self.clients.tracker.get_next_timeout() <= now {
+                    self.clients.tracker.handle_timeouts(now);
+                }
+                self.flush_client(None);
+            }
+            ClientEvent::Message { sender, message }
+                if self.clients.tracker.get_connected().contains(sender) =>
+            {
+                let answer = self.record_server_message(sender, &message);
+                self.clients.tracker.handle_message(sender, message, now);
+                self.flush_client(answer.as_ref());
+            }
+            _ => {}
+        }
+    }
+
+    /// Performs the tracker's outputs, and sets its timer. `answer` was its latest input, if any.
+    pub(crate) fn flush_client(&mut self, answer: Option<&Answer>) {
+        for (recipients, frame) in Vec::from_iter(self.clients.tracker.drain_frames()) {
+            self.send_client_frame(recipients, &frame);
+        }
+        while let Ok((handle, result)) = self.clients.results.try_recv() {
+            self.finish_call(handle, result, answer);
+        }
+        let delay = self.clients.tracker.get_next_timeout() - self.get_instant();
+        let delay = (delay + Duration::from_micros(1)).min(RECONNECT_INTERVAL);
+        if self.now() + delay < self.clients.links.timeout_at {
+            self.clients.links.timeout_at = self.now() + delay;
+            self.schedule_event(delay, Event::Client(ClientEvent::Timeout));
+        }
+    }
+
+    pub(crate) fn check_client_time(&self) -> Result<(), String> {
+        let time = self.clients.tracker.get_cluster_time(self.get_instant());
+        time.map(drop).ok_or_else(|| "the client does not know the cluster's time".into())
+    }
+
+    /// Does what a replica's driver does with a submission.
+    pub(crate) fn handle_submitted(&mut self, node: NodeId, submitted: Submitted) {
+        let new_requests = self.call_coordinator(node, |coordinator, now| {
+            coordinator.filter_new_requests(now, CONNECTION, vec![submitted.unverified])
+        });
+        match submitted.verified {
+            _ if new_requests.is_none_or(|requests| requests.is_empty()) => {}
+            Ok(request) => self.give_input(node, Input::Submit(vec![(CONNECTION, request)])),
+            Err(invalid) => self.send_to_client(node, CONNECTION, invalid.into_reply()),
+        }
+    }
+
+    fn update_connections(&mut self) {
+        for replica in self.get_replicas().iter() {
+            let node = self.members[replica.index()];
+            let peer = (node, self.nodes[node].process.as_ref().map(|process| process.id));
+            let previous = std::mem::replace(&mut self.clients.links.peers[replica.index()], peer);
+            let tracker = &mut self.clients.tracker;
+            if previous != peer {
+                tracker.handle_disconnected(replica, "its process has ended");
+                if previous.0 != node {
+                    tracker.handle_replaced(replica);
+                }
+                if peer.1.is_some() {
+                    tracker.handle_connected(replica);
+                }
+            }
+        }
+    }
+
+    /// Adds a message to its request's record, and returns its answer if it has one.
+    fn record_server_message(
+        &mut self,
+        sender: ReplicaId,
+        message: &ServerMessage,
+    ) -> Option<Answer> {
+        let Clients { handles, submissions, .. } = &mut self.clients;
+        match message {
+            ServerMessage::Refusal { request_digest, reason } => {
+                submissions[handles.get(request_digest)?.0].refusals.push((sender, *reason));
+                None
+            }
+            ServerMessage::Reply { request_digest, answer } => {
+                let replies = &mut submissions[handles.get(request_digest)?.0].replies;
+                match replies.iter_mut().find(|(known, _)| known == answer) {
+                    Some((_, senders)) => _ = senders.insert(sender),
+                    None => replies.push((answer.clone(), ReplicaSet::single(sender))),
+                }
+                Some(answer.clone())
+            }
+            _ => None,
+        }
+    }
+
+    fn send_client_frame(&mut self, recipients: ReplicaSet, frame: &Bytes) {
+        let message = decode(frame).expect("the client's frames are decodable");
+        let submitted = match &message {
+            ClientMessage::Submit(request) => Some(self.check_submission(request)),
+            _ => None,
+        };
+        for node in 0..self.nodes.len() {
+            if self.is_replaced(node) || !recipients.contains(self.nodes[node].replica) {
+                continue;
+            }
+            for delay in self.draw_arrivals() {
+                let event = match (&message, submitted.clone()) {
+                    (_, Some(Ok(submitted))) => NodeEvent::Submitted(submitted),
+                    (_, Some(Err(invalid))) => {
+                        if self.nodes[node].get_active_process().is_some() {
+                            self.send_to_client(node, CONNECTION, invalid.into_reply());
+                        }
+                        continue;
+                    }
+                    (&ClientMessage::Poll { id, request_digest, deadline }, _) => {
+                        NodeEvent::Input(Input::Poll {
+                            connection: CONNECTION,
+                            id,
+                            request_digest,
+                            deadline,
+                        })
+                    }
+                    _ => NodeEvent::Input(Input::GetTime(CONNECTION)),
+                };
+                self.schedule_on_node(node, delay, event);
+            }
+        }
+    }
+
+    fn check_submission(&mut self, request: &Request) -> Result<Submitted, InvalidRequest> {
+        let clients = &mut self.clients;
+        clients.submissions[clients.handles[&request.compute_digest()].0].request = request.clone();
+        let unverified = UnverifiedRequest::new(&DigestService, request.clone())?;
+        let verified = verify_requests(CLUSTER, vec![unverified.clone()]).remove(0);
+        if verified.is_ok() {
+            clients.links.signed.insert(Digest::of_value("attempt", request));
+        }
+        Ok(Submitted { unverified, verified })
+    }
+}

@@ -36,6 +36,11 @@ pub fn run_command<A: Application>(
     );
     let (mut is_ready, mut warned_at) = (false, Instant::now());
     while check_interrupt().is_ok() {
+        if is_ready {
+            for process in cluster.restart_crashed_processes()? {
+                eprintln!("warning: {process} crashed and was restarted; its log names the request");
+            }
+        }
         if let Err(error) = cluster.check_processes() {
             ensure!(is_ready && !cluster.list_running_processes().is_empty(), error);
             eprintln!("warning: {error:#}");

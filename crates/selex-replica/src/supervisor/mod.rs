@@ -9,7 +9,7 @@ mod spawner;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -21,6 +21,8 @@ use selex_types::ReplicaId;
 
 pub use control::{check_readiness, get_metrics, set_faults};
 use spawner::Spawner;
+
+use crate::worker::FATAL_SIGNALS;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const LOG_TAIL_BYTES: u64 = 1024;
@@ -175,6 +177,22 @@ impl LocalCluster {
             }
         }
         Ok(())
+    }
+
+    /// Starts again each process that a crash or hang of its service has ended, and returns them.
+    /// The process has recorded the request, so it does not end for that one again.
+    pub fn restart_crashed_processes(&mut self) -> anyhow::Result<Vec<ProcessId>> {
+        let mut crashed = Vec::new();
+        for (&process, child) in &mut self.children {
+            let exit_status = child.as_mut().map(Child::try_wait).transpose()?.flatten();
+            let signal = exit_status.and_then(|exit_status| exit_status.signal());
+            if signal.is_some_and(|signal| FATAL_SIGNALS.contains(&signal)) {
+                *child = None;
+                crashed.push(process);
+            }
+        }
+        crashed.iter().try_for_each(|&process| self.start_process(process))?;
+        Ok(crashed)
     }
 
     /// Fails unless `/readyz` succeeds on every running process that has a metrics address.

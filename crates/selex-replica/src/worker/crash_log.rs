@@ -19,7 +19,8 @@ use selex_types::{Digest, Task};
 
 /// 100 times the highest cost that a request may declare.
 const EXECUTION_TIMEOUT: Duration = Duration::from_secs(10);
-const FATAL_SIGNALS: [libc::c_int; 6] =
+/// The signals with which a crash or a hang ends the process.
+pub(crate) const FATAL_SIGNALS: [libc::c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT];
 /// The fingerprint of no task.
 const IDLE: u64 = 0;

@@ -29,6 +29,7 @@ use selex_types::{SecretKey, WorkerAddress, WorkerCommand, WorkerEvent, WorkerIn
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use crash_log::CrashLog;
+pub(crate) use crash_log::FATAL_SIGNALS;
 use disk::DiskThreads;
 use session::Session;
 

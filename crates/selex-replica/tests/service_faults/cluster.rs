@@ -1,0 +1,111 @@
+//! Four replicas of the counter service, and a client.
+
+use std::time::{Duration, Instant};
+
+use selex_client::{CallError, Client, ClientOptions, Identity};
+use selex_config::{ADMINISTRATOR_NAME, ProcessId};
+use selex_replica::{ClusterBuilder, LocalCluster, LocalClusterOptions, Topology};
+use selex_types::{
+    AdminCommand, ClientId, ClientProfile, ClientRecord, ExecutionMode, LogicVersion, Parameters,
+    ReplicaId, SecretKey, Sequence,
+};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::service::BUILD_FILE;
+
+/// Only a failing test waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+pub const REPLICAS: [ReplicaId; 4] = [ReplicaId(0), ReplicaId(1), ReplicaId(2), ReplicaId(3)];
+
+pub struct TestCluster {
+    pub processes: LocalCluster,
+    /// How often a process has ended by itself, and has been restarted.
+    pub restart_count: usize,
+    client: Client,
+    identity: Identity,
+    runtime: Runtime,
+    _directory: TempDir,
+}
+
+impl TestCluster {
+    pub fn start(checkpoint_interval_ms: u32) -> Self {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("cluster");
+        let topology = Topology::create_local(REPLICAS.len(), 0, None).unwrap();
+        let parameters = Parameters::new(ExecutionMode::Selective, 0, Default::default());
+        let parameters = Parameters { checkpoint_interval_ms, ..parameters };
+        let mut builder = ClusterBuilder::create(&path, &topology, parameters).unwrap();
+        let key = SecretKey::generate();
+        let profile = ClientProfile {
+            name: ADMINISTRATOR_NAME.into(),
+            key: key.public_key(),
+            roles: 0,
+            is_administrator: true,
+            weight: 1,
+            object_quota: 256,
+        };
+        builder.add_client(ClientId(0), ClientRecord::new(profile), Some(key));
+        let cluster_directory = builder.finish(Sequence(0)).unwrap();
+        let key_path = cluster_directory.get_client_key_path(ADMINISTRATOR_NAME);
+        let mut processes =
+            LocalCluster::start(cluster_directory, LocalClusterOptions::default()).unwrap();
+        processes.wait_until_ready(TIMEOUT).unwrap();
+        let runtime = Runtime::new().unwrap();
+        let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+        let client = runtime.block_on(async { Client::open(&path, options).unwrap() });
+        let identity = client.load_identity(&key_path).unwrap();
+        Self { processes, restart_count: 0, client, identity, runtime, _directory: directory }
+    }
+
+    /// Restarts `replica` as another build.
+    pub fn install_build(&mut self, replica: ReplicaId, build: &str) {
+        let path = self.processes.directory().get_process_path(ProcessId::coordinator(replica));
+        std::fs::write(path.join(BUILD_FILE), build).unwrap();
+        self.processes.restart(replica).unwrap();
+    }
+
+    /// Sends a request, and meanwhile restarts each process that crashes, as a supervisor does.
+    pub fn call(&mut self, payload: [u8; 2], timeout: Duration) -> Result<u64, CallError> {
+        let (client, request) =
+            (self.client.clone(), self.identity.prepare_request(payload.to_vec().into()));
+        let call = self.runtime.spawn(async move { client.send_request(&request, timeout).await });
+        while !call.is_finished() {
+            self.restart_count += self.processes.restart_crashed_processes().unwrap().len();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let accepted = self.runtime.block_on(call).unwrap()?;
+        Ok(u64::from_le_bytes(accepted.reply[..].try_into().unwrap()))
+    }
+
+    pub fn set_logic_version(&self, version: u32, timeout: Duration) -> Result<(), CallError> {
+        let command = AdminCommand::SetLogicVersion { version: LogicVersion(version) };
+        let request = self.identity.prepare_admin_request(command);
+        self.runtime.block_on(self.client.send_request(&request, timeout)).map(drop)
+    }
+
+    /// Waits until a process ends, and returns the error that reports it with its log's end.
+    pub fn wait_for_exit(&mut self) -> String {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            if let Err(error) = self.processes.check_processes() {
+                return error.to_string();
+            }
+            assert!(Instant::now() < deadline, "no process has ended");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    pub fn read_logs(&self) -> [String; 4] {
+        let get_path = |replica| self.processes.get_log_path(ProcessId::coordinator(replica));
+        REPLICAS.map(|replica| std::fs::read_to_string(get_path(replica)).unwrap())
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.read_logs().join("---\n"));
+        }
+    }
+}

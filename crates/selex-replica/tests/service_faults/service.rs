@@ -1,0 +1,94 @@
+//! Counters, in several builds. A payload is an operation's tag and the counter's index.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use selex_service::{Access, AccessMode, Context, LogicVersion, ObjectId, ObjectView, Plan, Service};
+
+/// Adds 1 under logic version 1, and 100 under version 2. Returns the sum.
+pub const INCREMENT: u8 = 0;
+/// Returns the sum. Only builds with version 2 know it.
+pub const READ: u8 = 1;
+pub const SEGFAULT: u8 = 2;
+pub const OVERFLOW_STACK: u8 = 3;
+pub const EXIT: u8 = 4;
+pub const HANG: u8 = 5;
+
+pub const BUILD_FILE: &str = "build";
+pub const BUILD_WITH_VERSION_2: &str = "version 2";
+/// Adds 7 under logic version 1.
+pub const BUILD_WITH_UNVERSIONED_CHANGE: &str = "unversioned change";
+/// Crashes on every request, as a faulty machine might.
+pub const BROKEN_BUILD: &str = "broken";
+
+static BUILD: OnceLock<String> = OnceLock::new();
+
+/// Makes this process the build that its directory names.
+pub fn load_build(process_directory: &Path) {
+    BUILD.get_or_init(|| std::fs::read_to_string(process_directory.join(BUILD_FILE)).unwrap_or_default());
+}
+
+pub fn create_service(_settings: &[u8]) -> Result<Arc<dyn Service>, String> {
+    Ok(Arc::new(Counters { build: BUILD.get().unwrap() }))
+}
+
+struct Counters {
+    build: &'static str,
+}
+
+impl Service for Counters {
+    fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
+        if payload[0] == READ && self.build != BUILD_WITH_VERSION_2 {
+            return Err("unknown operation".into());
+        }
+        let access = Access { object: ObjectId(payload[1].into()), mode: AccessMode::Create };
+        Ok(Plan { accesses: vec![access], cost_us: 100, max_reply_bytes: 8 })
+    }
+
+    fn execute(
+        &self,
+        context: &Context,
+        payload: &[u8],
+        objects: &mut [ObjectView],
+    ) -> Result<Vec<u8>, String> {
+        let addend = match (payload[0], self.build) {
+            (_, BROKEN_BUILD) => std::process::abort(),
+            (SEGFAULT, _) => write_to_unmapped_address(),
+            (OVERFLOW_STACK, _) => recurse_forever(0),
+            (EXIT, _) => std::process::exit(0),
+            (HANG, _) => loop {
+                std::thread::park();
+            },
+            (READ, _) => 0,
+            _ if context.logic_version >= LogicVersion(2) => 100,
+            (_, BUILD_WITH_UNVERSIONED_CHANGE) => 7,
+            _ => 1,
+        };
+        let mut bytes = [0; 8];
+        objects[0].resize(8);
+        objects[0].read_at(0, &mut bytes);
+        bytes = (u64::from_le_bytes(bytes) + addend).to_le_bytes();
+        objects[0].write_at(0, &bytes);
+        Ok(bytes.into())
+    }
+
+    fn get_max_logic_version(&self) -> LogicVersion {
+        LogicVersion(if self.build == BUILD_WITH_VERSION_2 { 2 } else { 1 })
+    }
+
+    fn get_required_logic_version(&self, payload: &[u8]) -> LogicVersion {
+        LogicVersion(if payload[0] == READ { 2 } else { 1 })
+    }
+}
+
+#[allow(unsafe_code)]
+fn write_to_unmapped_address() -> u64 {
+    // SAFETY: none. The first page is never mapped, so this is the crash under test.
+    unsafe { std::ptr::without_provenance_mut::<u64>(8).write_volatile(1) };
+    0
+}
+
+#[allow(unconditional_recursion)]
+fn recurse_forever(depth: u64) -> u64 {
+    std::hint::black_box(recurse_forever(std::hint::black_box([depth + 1; 64])[0]))
+}

@@ -16,6 +16,7 @@ mod init;
 mod keygen;
 mod load;
 mod logic;
+mod migrate;
 mod replace;
 mod restore;
 mod status;
@@ -57,6 +58,8 @@ pub enum Command<A: Application> {
     Replace(replace::Arguments),
     /// Show or change the version of the service's logic that is in force
     Logic(logic::Arguments),
+    /// Bring the data of stopped processes from an earlier release's formats to the current ones
+    Migrate(crate::connection::ClusterArgument),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory
@@ -99,6 +102,7 @@ impl<A: Application> Command<A> {
             Self::Load(arguments) => load::run_command(arguments),
             Self::Replace(arguments) => replace::run_command(arguments),
             Self::Logic(arguments) => logic::run_command(arguments),
+            Self::Migrate(arguments) => migrate::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),
             Self::Backup(arguments) => backup::run_command(arguments),

@@ -38,7 +38,9 @@ pub fn run_command<A: Application>(
     while check_interrupt().is_ok() {
         if is_ready {
             for process in cluster.restart_crashed_processes()? {
-                eprintln!("warning: {process} crashed and was restarted; its log names the request");
+                eprintln!(
+                    "warning: {process} crashed and was restarted; its log names the request"
+                );
             }
         }
         if let Err(error) = cluster.check_processes() {

@@ -127,7 +127,7 @@ impl StateLoader {
 }
 
 /// Returns the data directories of the process's coordinator and worker, where it has them.
-fn find_data_directories(
+pub(crate) fn find_data_directories(
     directory: &ClusterDirectory,
     process: ProcessId,
     replacement: Option<&Path>,

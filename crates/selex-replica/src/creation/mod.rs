@@ -11,3 +11,5 @@ pub use loader::StateLoader;
 pub use ports::allocate_ports;
 pub use staging::StagingDirectory;
 pub use topology::*;
+
+pub(crate) use loader::find_data_directories;

@@ -8,7 +8,8 @@ use crate::service::{BROKEN_BUILD, EXIT, HANG, INCREMENT, OVERFLOW_STACK, SEGFAU
 
 fn assert_aborted(cluster: &mut TestCluster, operation: u8) {
     let error = cluster.call([operation, 0], TIMEOUT).unwrap_err();
-    let CallError::Rejected(Rejection::Failed { sequence, failure: Failure::Aborted }) = error else {
+    let CallError::Rejected(Rejection::Failed { sequence, failure: Failure::Aborted }) = error
+    else {
         panic!("operation {operation} ended with {error:?}");
     };
     let message = format!("crashed or hung the service sequence={sequence} client=0");

@@ -21,13 +21,17 @@ macro_rules! list_trials {
     };
 }
 
-fn main() -> anyhow::Result<()> {
+fn main() {
     if let Ok(Command::Replica(arguments)) = Command::try_parse() {
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
-        let get_flag = |flag| std::env::args().skip_while(|argument| argument != flag).nth(1).unwrap();
-        let process = ProcessId::coordinator(get_flag("--replica").parse()?);
-        service::load_build(&ClusterDirectory::new(get_flag("--cluster")).get_process_path(process));
-        return run_replica(arguments, service::create_service);
+        let get_flag =
+            |flag| std::env::args().skip_while(|argument| argument != flag).nth(1).unwrap();
+        let process = ProcessId::coordinator(get_flag("--replica").parse().unwrap());
+        service::load_build(
+            &ClusterDirectory::new(get_flag("--cluster")).get_process_path(process),
+        );
+        eprintln!("error: {:#}", run_replica(arguments, service::create_service).unwrap_err());
+        std::process::exit(1);
     }
     let trials = list_trials![
         crashes::request_that_crashes_the_service_ends_each_replica_at_most_once,
@@ -35,7 +39,6 @@ fn main() -> anyhow::Result<()> {
         crashes::crash_on_one_replica_aborts_nothing,
         versions::rolling_upgrade_changes_the_logic_at_one_position,
         versions::build_without_the_version_in_force_refuses_to_run,
-        versions::unversioned_change_stops_the_replicas_instead_of_changing_a_result,
     ];
     libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit()
 }

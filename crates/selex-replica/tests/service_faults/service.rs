@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use selex_service::{Access, AccessMode, Context, LogicVersion, ObjectId, ObjectView, Plan, Service};
+use selex_service::{
+    Access, AccessMode, Context, LogicVersion, ObjectId, ObjectView, Plan, Service,
+};
 
 /// Adds 1 under logic version 1, and 100 under version 2. Returns the sum.
 pub const INCREMENT: u8 = 0;
@@ -25,7 +27,9 @@ static BUILD: OnceLock<String> = OnceLock::new();
 
 /// Makes this process the build that its directory names.
 pub fn load_build(process_directory: &Path) {
-    BUILD.get_or_init(|| std::fs::read_to_string(process_directory.join(BUILD_FILE)).unwrap_or_default());
+    BUILD.get_or_init(|| {
+        std::fs::read_to_string(process_directory.join(BUILD_FILE)).unwrap_or_default()
+    });
 }
 
 pub fn create_service(_settings: &[u8]) -> Result<Arc<dyn Service>, String> {

@@ -1,0 +1,108 @@
+//! Data that release 0.1 wrote opens whole. `create_fixture.sh` describes the data.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::fs::File;
+use std::process::Command;
+
+use common::Workspace;
+use selex_types::ReplicaId;
+use serde_json::Value;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/migration/release-0.1.tar.gz");
+
+fn unpack_fixture() -> Workspace {
+    let workspace = Workspace::new();
+    let status =
+        Command::new("tar").args(["-xzf", FIXTURE, "-C"]).arg(workspace.get_path("")).status();
+    assert!(status.unwrap().success());
+    workspace
+}
+
+/// The members' addresses are replicated state, so only one copy of the cluster can run at a time.
+fn lock_addresses() -> File {
+    let file = File::create(std::env::temp_dir().join("selex-migration-test.lock")).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+fn read_old_reply(workspace: &Workspace, name: &str) -> Value {
+    let path = workspace.get_path(format!("replies/{name}.json"));
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+fn assert_same_positions(workspace: &Workspace) {
+    for portfolio in 1..=3 {
+        let expected = read_old_reply(workspace, &format!("positions_{portfolio}"));
+        let actual = workspace.call_operation(&format!("get_positions {portfolio}"));
+        for field in ["owner", "collateral", "lot_count", "lots"] {
+            assert_eq!(actual[field], expected[field], "{field} of portfolio {portfolio}");
+        }
+    }
+}
+
+#[test]
+fn stopped_cluster_continues_with_everything_that_it_accepted() {
+    let (workspace, _lock) = (unpack_fixture(), lock_addresses());
+    let last_sequence = read_old_reply(&workspace, "positions_3")["sequence"].as_u64().unwrap();
+    let output = workspace.run_command("migrate");
+    assert_eq!(workspace.run_command("migrate"), output);
+    let get_sequence = |line: &str| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap();
+    let sequences: Vec<_> = output.lines().map(get_sequence).collect();
+    let last_deposit = read_old_reply(&workspace, "last_deposit")["sequence"].as_u64().unwrap();
+    assert!(sequences[3] < sequences[0] && sequences[0] < last_deposit, "{output}");
+
+    let mut cluster = workspace.start_cluster();
+    workspace.assert_error("migrate", "locked by another process");
+    assert_eq!(workspace.call_operation("get_margin 1")["sequence"], last_sequence + 1);
+    assert_same_positions(&workspace);
+    workspace.assert_error("call --key-file firm-500.key open_portfolio 9", "unauthorized");
+
+    // The replica with the oldest checkpoint is needed for a checkpoint in the new format.
+    workspace.wait_until_healthy();
+    cluster.kill(ReplicaId(0)).unwrap();
+    let sequence = workspace.call_operation("get_margin 2")["sequence"].as_u64();
+    workspace
+        .wait_for_status("a checkpoint", |status| status["stable_sequence"].as_u64() >= sequence);
+    drop(cluster);
+    let _cluster = workspace.start_cluster();
+    assert_same_positions(&workspace);
+}
+
+#[test]
+fn archive_is_audited_and_executed_again() {
+    let workspace = unpack_fixture();
+    let output =
+        workspace.run_command("audit --archive archive --backup backup --source-cluster cluster");
+    assert!(output.contains("Verified 7 requests"), "{output}");
+    assert!(output.contains("Executed 5 requests"), "{output}");
+}
+
+#[test]
+fn backup_is_restored() {
+    let workspace = unpack_fixture();
+    std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
+    workspace.run_command("restore --backup backup --source-cluster old --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let reply = workspace.call_operation("--as firm-100 get_margin 1");
+    assert_eq!(reply["sequence"], 2);
+    assert_eq!(
+        reply["margin"]["collateral"],
+        read_old_reply(&workspace, "first")["margin"]["collateral"]
+    );
+}
+
+#[test]
+fn export_is_imported() {
+    let workspace = unpack_fixture();
+    std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
+    workspace.run_command("init --import export --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let reply = workspace.call_operation("--as firm-100 get_positions 2");
+    let expected = read_old_reply(&workspace, "positions_2");
+    assert_eq!(
+        [&reply["collateral"], &reply["lots"]],
+        [&expected["collateral"], &expected["lots"]]
+    );
+}

@@ -171,7 +171,7 @@ pub(crate) mod tests {
 
     impl Generator for TestGenerator {
         fn list_clients(&self) -> Vec<ClientTemplate> {
-            Vec::new()
+            vec![ClientTemplate::administrator()]
         }
 
         fn get_object_count(&self) -> u64 {

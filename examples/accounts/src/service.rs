@@ -100,11 +100,15 @@ impl Service for AccountService {
     fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
         let (accounts, mode) = match decode_value(payload)? {
             Operation::Open { account } => (vec![account], AccessMode::Create),
-            Operation::Deposit { account, .. } | Operation::PayInterest { account, .. } => (vec![account], AccessMode::Write),
+            Operation::Deposit { account, .. } | Operation::PayInterest { account, .. } => {
+                (vec![account], AccessMode::Write)
+            }
             Operation::Transfer { source, destination, .. } => {
                 (vec![source, destination], AccessMode::Write)
             }
-            Operation::GetBalance { account } | Operation::ForecastBalance { account, .. } => (vec![account], AccessMode::Read),
+            Operation::GetBalance { account } | Operation::ForecastBalance { account, .. } => {
+                (vec![account], AccessMode::Read)
+            }
         };
         let accesses = accounts.into_iter().map(|id| Access { object: ObjectId(id.into()), mode });
         Ok(Plan { accesses: accesses.collect(), cost_us: 10, max_reply_bytes: 16 })
@@ -122,7 +126,9 @@ impl Service for AccountService {
                 return Err(format!("account {account} is already open"));
             }
             Operation::Open { .. } => Account { owner: client, balance: 0 }.store(&mut objects[0]),
-            Operation::Deposit { .. } | Operation::PayInterest { .. } if context.caller.roles & ROLE_BANK == 0 => {
+            Operation::Deposit { .. } | Operation::PayInterest { .. }
+                if context.caller.roles & ROLE_BANK == 0 =>
+            {
                 return Err(format!("client {client} is not the bank, so it cannot add money"));
             }
             Operation::Deposit { amount, .. } => credit_account(&mut objects[0], amount)?,

@@ -40,7 +40,8 @@ struct ChildGuard(Child);
 impl ChildGuard {
     /// Returns the process once it has printed its first line, and that line.
     fn start(directory: &Path, arguments: &str) -> (Self, String) {
-        let mut child = Self(create_command(directory, arguments).stdout(Stdio::piped()).spawn().unwrap());
+        let mut child =
+            Self(create_command(directory, arguments).stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(child.0.stdout.as_mut().unwrap()).lines().next();
         (child, line.unwrap().unwrap())
     }
@@ -57,8 +58,11 @@ fn transfers_are_atomic_and_survive_crashes() {
     let directory = tempfile::tempdir().unwrap();
     let mut cluster = start_cluster(directory.path());
     let call = |arguments: &str| {
-        let reply = run_command(directory.path(), &format!("call --json --timeout 60 --as {arguments}"))?;
-        Ok::<_, String>(serde_json::from_str::<serde_json::Value>(&reply).unwrap()["balance"].as_u64().unwrap())
+        let reply =
+            run_command(directory.path(), &format!("call --json --timeout 60 --as {arguments}"))?;
+        Ok::<_, String>(
+            serde_json::from_str::<serde_json::Value>(&reply).unwrap()["balance"].as_u64().unwrap(),
+        )
     };
     let assert_error = |arguments, expected| {
         let error = call(arguments).unwrap_err();
@@ -92,16 +96,23 @@ fn request_through_the_gateway_is_archived_and_audited() {
     let (path, _cluster) = (directory.path(), start_cluster(directory.path()));
     let _archiver = ChildGuard::start(path, "archive --output archive");
     run_command(path, "backup --output backup").unwrap();
-    let (_gateway, line) = ChildGuard::start(path, "gateway --key-file cluster/clients/bank.key --listen 127.0.0.1:0");
+    let (_gateway, line) =
+        ChildGuard::start(path, "gateway --key-file cluster/clients/bank.key --listen 127.0.0.1:0");
     let send_request = |target: &str, body: &str| {
         let mut socket = TcpStream::connect(line.split('/').nth(2).unwrap()).unwrap();
         let headers = "Host: localhost\r\nConnection: close\r\nContent-Type: application/json";
-        write!(socket, "{target} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+        write!(
+            socket,
+            "{target} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        )
+        .unwrap();
         let mut response = String::new();
         socket.read_to_string(&mut response).map(|_| response).unwrap()
     };
     assert!(send_request("GET /openapi.json", "").contains("forecast_balance"));
-    let operation = r#"{"operation": "pay_interest", "account": 0, "rate_bp": 500, "day_count": 365}"#;
+    let operation =
+        r#"{"operation": "pay_interest", "account": 0, "rate_bp": 500, "day_count": 365}"#;
     assert!(send_request("POST /v1/call", operation).contains(r#""balance":1051267"#));
 
     let deadline = Instant::now() + TIMEOUT;

@@ -51,9 +51,7 @@ pub(crate) fn verify_trust(
         let (actual, epoch) = (signers.len(), trusted.epoch);
         return Err(TrustError::TooFewTrustedVotes { actual, required, epoch, cluster });
     }
-    let verify_under = |membership| {
-        certificate.verify(cluster, membership, manifest.control.parameters.bucket_count)
-    };
+    let verify_under = |membership| certificate.verify_root(cluster, membership);
     // The votes may have been cast after an ordered replacement took effect.
     let next_membership = manifest.control.next_membership.as_ref();
     Ok(verify_under(header.membership())

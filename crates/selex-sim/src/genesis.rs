@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use selex_protocol::Tuning;
 use selex_protocol::coordinator::HistoryRetention;
 use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
@@ -48,6 +49,7 @@ pub struct Options {
     pub max_clock_skew_ms: u64,
     pub history_retention: HistoryRetention,
     pub hardware: Hardware,
+    pub tuning: Tuning,
 }
 
 impl Options {
@@ -68,6 +70,7 @@ impl Options {
             max_clock_skew_ms: 0,
             history_retention: HistoryRetention::default(),
             hardware: Hardware::UNLIMITED,
+            tuning: Tuning::default(),
         }
     }
 

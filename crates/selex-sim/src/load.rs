@@ -119,6 +119,9 @@ impl LoadReport {
 
 impl std::fmt::Display for LoadReport {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.latencies.is_empty() {
+            return write!(formatter, "0/s, {} unanswered", self.unanswered_count);
+        }
         let [p50, p99, max] = [50, 99, 100].map(|percent| self.get_latency(percent).as_millis());
         write!(
             formatter,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use selex_protocol::Tuning;
 use selex_types::{Digest, ExecutionMode};
 
 use crate::random_faults::FaultClass;
@@ -92,6 +93,11 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         thread_count: random.random_range(1..=3),
         cache_bytes: if random.random() { 1 << 20 } else { 1 << 10 },
         max_clock_skew_ms: if random.random() { 0 } else { 100 },
+        // These states are so small that substitutes would otherwise never wait.
+        tuning: Tuning {
+            max_prompt_copy_count: if random.random() { 0 } else { 256 },
+            ..Tuning::default()
+        },
         ..Options::new(1 + (seed % 3) as usize)
     }
 }

@@ -1,4 +1,4 @@
-//! Checkpoint votes, and the certificate that makes a checkpoint stable.
+//! Checkpoint votes, and the certificates that they form.
 
 use std::sync::Arc;
 
@@ -24,6 +24,24 @@ impl BucketSet {
 
     pub fn contains(&self, bucket: BucketId) -> bool {
         self.0.get(bucket.index() / 8).is_some_and(|byte| byte >> (bucket.0 % 8) & 1 == 1)
+    }
+
+    /// Removes `bucket`, and returns whether it was present.
+    pub fn remove(&mut self, bucket: BucketId) -> bool {
+        let was_present = self.contains(bucket);
+        if was_present {
+            self.0[bucket.index() / 8] &= !(1 << (bucket.0 % 8));
+        }
+        was_present
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&byte| byte == 0)
+    }
+
+    pub fn is_superset(&self, other: &Self) -> bool {
+        let bytes = self.0.iter().chain(std::iter::repeat(&0));
+        other.0.iter().zip(bytes).all(|(other, own)| other & !own == 0)
     }
 
     pub fn count_members(&self) -> usize {
@@ -61,7 +79,8 @@ pub enum CertificateError {
     InvalidSignature { epoch: u64 },
 }
 
-/// At least 2f + 1 votes for one root, among which the changes of each bucket have f + 1 holders.
+/// At least 2f + 1 votes for one root, which make the checkpoint *certified*. It is also *stable* if
+/// the changes of each bucket have f + 1 holders among them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate {
     pub height: Height,
@@ -70,12 +89,8 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// Checks everything except the signatures.
-    pub fn check_quorums(
-        &self,
-        quorums: Quorums,
-        bucket_count: u16,
-    ) -> Result<(), CertificateError> {
+    /// Checks that 2f + 1 distinct members vote for the root, but not their signatures.
+    pub fn check_votes(&self, quorums: Quorums) -> Result<(), CertificateError> {
         let mut voters = ReplicaSet::EMPTY;
         for Signed { body: vote, .. } in &self.votes {
             let is_expected = (vote.height, vote.root) == (self.height, self.root)
@@ -88,6 +103,15 @@ impl Certificate {
             let (actual, required) = (voters.len(), quorums.strong());
             return Err(CertificateError::TooFewVotes { actual, required });
         }
+        Ok(())
+    }
+
+    /// Checks that f + 1 votes claim the changes of each bucket.
+    pub fn check_holders(
+        &self,
+        quorums: Quorums,
+        bucket_count: u16,
+    ) -> Result<(), CertificateError> {
         let lacks_holders = |&bucket: &BucketId| {
             let holders = self.votes.iter().filter(|vote| vote.body.holds_changes.contains(bucket));
             holders.count() < quorums.weak()
@@ -98,13 +122,25 @@ impl Certificate {
         }
     }
 
+    /// Checks that the checkpoint is stable.
     pub fn verify(
         &self,
         cluster: ClusterId,
         membership: &Membership,
         bucket_count: u16,
     ) -> Result<(), CertificateError> {
-        self.check_quorums(membership.quorums(), bucket_count)?;
+        self.verify_root(cluster, membership)?;
+        self.check_holders(membership.quorums(), bucket_count)
+    }
+
+    /// Checks that the checkpoint is certified. That proves its state and its history, but not that
+    /// its objects are on any disk.
+    pub fn verify_root(
+        &self,
+        cluster: ClusterId,
+        membership: &Membership,
+    ) -> Result<(), CertificateError> {
+        self.check_votes(membership.quorums())?;
         let votes = self.votes.iter();
         let items = votes.map(|vote| (vote, membership.members[vote.body.voter.index()].key));
         if verify_batch(cluster, items) {

@@ -49,15 +49,18 @@ pub enum WorkerCommand {
     },
     /// Drop the task unless it is already running.
     Cancel(Sequence),
-    Hold(HoldJob),
+    Persist(PersistJob),
     /// A checkpoint through `sequence` is stable and on disk. Tasks up to it are dropped, and
-    /// outputs up to it need not stay in memory once no hold job needs them. `changes` has the
+    /// outputs up to it need not stay in memory once no persist job needs them. `changes` has the
     /// checkpoint's versions that are newer than the previous stable checkpoint (possibly spread
-    /// over several commands): hold jobs no longer need older versions of those objects.
+    /// over several commands): persist jobs no longer need older versions of those objects.
     Stabilize {
         sequence: Sequence,
         changes: Vec<ObjectVersion>,
     },
+    /// The maintainers have written a checkpoint through this sequence, so outputs up to it need not
+    /// stay in memory.
+    ReleaseOutputs(Sequence),
     /// Delete from disk every older version of each of these objects.
     Prune(Vec<ObjectVersion>),
     /// Delete from disk every version up to `sequence` of every object in `bucket`.
@@ -99,16 +102,30 @@ pub struct Location {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct HoldJobId(pub u64);
+pub struct PersistJobId(pub u64);
 
-/// Put these versions durably on disk, fetching them if need be, then report [`WorkerEvent::Held`].
-/// A version that a stable checkpoint has superseded counts as held. A job never fails: it is
+/// Why a worker puts versions on disk, in descending priority. Requests' inputs precede them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum PersistPriority {
+    /// A checkpoint's changes to a bucket that this replica keeps.
+    Maintainer,
+    /// A checkpoint's changes to a bucket that lacks holders.
+    Substitute,
+    /// What is missing of the stable checkpoint.
+    Repair,
+}
+
+impl PersistPriority {
+    pub const ALL: [Self; 3] = [Self::Maintainer, Self::Substitute, Self::Repair];
+}
+
+/// Put these versions durably on disk, fetching them if need be, then report [`WorkerEvent::Persisted`].
+/// A version that a stable checkpoint has superseded counts as persisted. A job never fails: it is
 /// tried until it completes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HoldJob {
-    pub id: HoldJobId,
-    /// Repair runs rate-limited and behind the jobs that a checkpoint waits for.
-    pub is_repair: bool,
+pub struct PersistJob {
+    pub id: PersistJobId,
+    pub priority: PersistPriority,
     /// Each version with its [`Location::producers`].
     pub entries: Vec<(ObjectEntry, Vec<WorkerAddress>)>,
 }
@@ -136,9 +153,13 @@ pub enum WorkerEvent {
     /// No source delivered this version. The worker keeps trying, and also takes the output of a
     /// later execution of the version's request.
     Unavailable(ObjectVersion),
-    Held(Vec<HoldJobId>),
+    Persisted(Vec<PersistJobId>),
     /// The task is dropped, because it ended an earlier process of this worker.
     Crashed(Sequence),
+    /// The outputs that must stay in memory now take this much of their limit.
+    OutputMemory {
+        percent: u16,
+    },
     /// A stored version of this object was damaged and has been removed.
     Damaged(ObjectId),
     /// A worker of this replica served bytes that do not match their digest.

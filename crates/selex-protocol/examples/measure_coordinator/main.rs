@@ -188,7 +188,7 @@ impl<'a> Replica<'a> {
                         outcome: workload::create_outcome(&task),
                         usage: Default::default(),
                     },
-                    WorkerCommand::Hold(job) => WorkerEvent::Held(vec![job.id]),
+                    WorkerCommand::Persist(job) => WorkerEvent::Persisted(vec![job.id]),
                     _ => return,
                 };
                 self.worker_events.push_back((step + STEPS_PER_EXECUTION, (worker, event)));

@@ -19,7 +19,7 @@ pub(crate) struct Context {
     pub block_clock: Timestamp,
     /// Monotonic, and without this replica's pauses. All local timers use it.
     pub now: LocalTime,
-    /// `false` from an empty disk until a checkpoint is adopted; `state` is a placeholder.
+    /// `false` from an empty disk until a checkpoint is installed; `state` is a placeholder.
     pub has_state: bool,
     pub is_voting: bool,
     /// The last applied block was recent.
@@ -28,6 +28,9 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub workers: Workers,
     pub suspicion: Suspicion,
+    /// The work that no stable checkpoint covers, where 1 is its limit. It is the only way in which
+    /// disks slow down admission.
+    pub checkpoint_backlog: f64,
 }
 
 impl Context {
@@ -52,6 +55,7 @@ impl Context {
             peers: Peers::new(quorums),
             workers: Workers::default(),
             suspicion: Suspicion::default(),
+            checkpoint_backlog: 0.0,
         }
     }
 

@@ -51,7 +51,6 @@ impl Interval {
 /// For each bucket, a snapshot's entries that are newer than an earlier stable checkpoint.
 #[derive(Debug)]
 pub(crate) struct Changes {
-    pub after: Sequence,
     pub buckets: Vec<Vec<ObjectEntry>>,
 }
 
@@ -59,7 +58,7 @@ impl Changes {
     fn find(snapshot: &Snapshot, after: Sequence) -> Arc<Self> {
         let buckets = (0..snapshot.bucket_count())
             .map(|bucket| snapshot.iter_changes(BucketId(bucket), after).collect());
-        Arc::new(Self { after, buckets: buckets.collect() })
+        Arc::new(Self { buckets: buckets.collect() })
     }
 
     pub fn count_entries(&self) -> usize {
@@ -67,12 +66,13 @@ impl Changes {
     }
 }
 
-/// A checkpoint from peers, ready to replace the replica's state.
+/// A checkpoint that is ready to be saved and to become the stable one.
 #[derive(Debug)]
-pub(crate) struct Adoption {
+pub(crate) struct PreparedCheckpoint {
     pub checkpoint: StableCheckpoint,
     pub changes: Arc<Changes>,
-    pub client_tables: Vec<ClientTable>,
+    /// Present if it came from peers, and so replaces the replica's state.
+    pub client_tables: Option<Vec<ClientTable>>,
 }
 
 /// The snapshot that follows `previous`.
@@ -80,7 +80,6 @@ pub(crate) struct Adoption {
 pub(super) struct BuiltSnapshot {
     pub previous: Arc<Snapshot>,
     pub snapshot: Arc<Snapshot>,
-    pub changes: Arc<Changes>,
 }
 
 #[derive(Debug)]
@@ -88,7 +87,8 @@ pub(super) enum Output {
     /// With the history since the previous snapshot.
     Built(BuiltSnapshot, Vec<HistoryChunk>),
     /// An error means that a certified checkpoint is in a format that this release cannot read.
-    Assembled(Result<Adoption, String>),
+    Assembled(Result<PreparedCheckpoint, String>),
+    Prepared(PreparedCheckpoint),
     HistoryFetched(FetchedHistory),
     Dropped,
 }
@@ -115,12 +115,7 @@ impl Job {
     }
 
     /// Builds the snapshot at `cut` from the one before it and the `interval` between them.
-    pub(super) fn build_snapshot(
-        previous: Arc<Snapshot>,
-        cut: Cut,
-        interval: Interval,
-        stable_sequence: Sequence,
-    ) -> Self {
+    pub(super) fn build_snapshot(previous: Arc<Snapshot>, cut: Cut, interval: Interval) -> Self {
         Self(Box::new(move || {
             let Interval { records, writes, .. } = interval;
             let (chunks, end) = records.finish(HistoryPosition::from_manifest(previous.manifest()));
@@ -131,9 +126,19 @@ impl Job {
                 writes,
                 cut.client_tables.iter().map(|(index, table)| (*index, encode(table))),
             );
-            let changes = Changes::find(&snapshot, stable_sequence);
-            Output::Built(BuiltSnapshot { previous, snapshot: Arc::new(snapshot), changes }, chunks)
+            Output::Built(BuiltSnapshot { previous, snapshot: Arc::new(snapshot) }, chunks)
         }))
+    }
+
+    /// Lists the changes of a checkpoint that this replica built.
+    pub(super) fn prepare_checkpoint(
+        checkpoint: StableCheckpoint,
+        stable_sequence: Sequence,
+    ) -> Self {
+        Self::new(move || {
+            let changes = Changes::find(&checkpoint.snapshot, stable_sequence);
+            Output::Prepared(PreparedCheckpoint { checkpoint, changes, client_tables: None })
+        })
     }
 
     /// Turns the partitions of a certified manifest into a checkpoint.
@@ -150,10 +155,10 @@ impl Job {
                 snapshot.decode_client_tables().map_err(|error| error.to_string())?;
             let changes = Changes::find(&snapshot, stable_sequence);
             let (snapshot, certificate) = (Arc::new(snapshot), Arc::new(certificate));
-            Ok(Adoption {
+            Ok(PreparedCheckpoint {
                 checkpoint: StableCheckpoint { snapshot, certificate },
                 changes,
-                client_tables,
+                client_tables: Some(client_tables),
             })
         };
         Self(Box::new(move || Output::Assembled(assemble())))

@@ -75,7 +75,7 @@ pub struct Coordinator {
     context: Context,
     outbox: Outbox,
     last_input_at: LocalTime,
-    /// The applied blocks after the stable checkpoint, to apply again after an adoption.
+    /// The applied blocks after the stable checkpoint, to apply again after a state sync.
     blocks: VecDeque<Block>,
 
     admission: Admission,

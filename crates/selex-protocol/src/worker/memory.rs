@@ -1,7 +1,7 @@
 //! The trusted versions in memory.
 //!
-//! Outputs of own executions stay until a stable checkpoint covers them; admission bounds their
-//! number. The cache has the newest other version of each object, whether or not this replica
+//! Outputs of own executions stay until their maintainers have written a checkpoint that covers
+//! them; admission bounds their bytes. The cache has the newest other version of each object, whether or not this replica
 //! maintains it, since an old version is the base for fetching a new one.
 
 use std::collections::BTreeMap;
@@ -18,6 +18,11 @@ const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// The memory of a page besides its bytes: its digest, its handle and allocation headers.
 const PAGE_OVERHEAD_BYTES: usize = 128;
 
+/// Outputs may take as much memory as the cache, or this much if that is more.
+const MIN_OUTPUT_LIMIT_BYTES: u64 = 1 << 30;
+/// The coordinator is told the outputs' share of their limit in steps of this size.
+const OUTPUT_PERCENT_STEP: u64 = 5;
+
 type VersionCache = Cache<ObjectId, (Sequence, Object), MemoryWeighter, FixedState>;
 
 #[derive(Clone)]
@@ -25,12 +30,26 @@ struct MemoryWeighter;
 
 impl Weighter<ObjectId, (Sequence, Object)> for MemoryWeighter {
     fn weight(&self, _: &ObjectId, (_, object): &(Sequence, Object)) -> u64 {
-        (ENTRY_OVERHEAD_BYTES + object.pages().len() * PAGE_OVERHEAD_BYTES + object.len()) as u64
+        count_added_bytes(object, None)
     }
+}
+
+/// Returns the memory that `object` takes besides an `older` version, whose pages it shares.
+fn count_added_bytes(object: &Object, older: Option<&Object>) -> u64 {
+    let older_pages = older.map_or(&[][..], Object::pages);
+    let pages = object.pages().iter().enumerate();
+    let added = pages.filter(|(index, page)| {
+        older_pages.get(*index).is_none_or(|older| older.digest() != page.digest())
+    });
+    let page_bytes: usize = added.map(|(_, page)| page.bytes().len()).sum();
+    (ENTRY_OVERHEAD_BYTES + object.pages().len() * PAGE_OVERHEAD_BYTES + page_bytes) as u64
 }
 
 pub struct Memory {
     outputs: BTreeMap<ObjectVersion, Object>,
+    output_bytes: u64,
+    output_limit_bytes: u64,
+    reported_percent: u64,
     stable_sequence: Sequence,
     /// Indexed by [`ObjectId::is_shared`].
     caches: [VersionCache; 2],
@@ -46,7 +65,14 @@ impl Memory {
                 DefaultLifecycle::default(),
             )
         });
-        Self { outputs: BTreeMap::new(), stable_sequence: Sequence(0), caches }
+        Self {
+            outputs: BTreeMap::new(),
+            output_bytes: 0,
+            output_limit_bytes: cache_bytes.max(MIN_OUTPUT_LIMIT_BYTES),
+            reported_percent: 0,
+            stable_sequence: Sequence(0),
+            caches,
+        }
     }
 
     /// Returns the version unless it contradicts `digest`, and counts it as used.
@@ -74,6 +100,12 @@ impl Memory {
 
     pub fn insert_output(&mut self, key: ObjectVersion, object: Object) {
         if key.version > self.stable_sequence {
+            let older = self
+                .outputs
+                .range(..=key)
+                .next_back()
+                .filter(|(older, _)| older.object == key.object);
+            self.output_bytes += count_added_bytes(&object, older.map(|(_, older)| older));
             self.outputs.insert(key, object);
         } else {
             self.insert_cached(key, object);
@@ -88,12 +120,24 @@ impl Memory {
         }
     }
 
+    /// Returns the outputs' share of their limit, if it has changed since the last call.
+    pub fn take_output_percent(&mut self) -> Option<u16> {
+        let percent = 100 * self.output_bytes / self.output_limit_bytes / OUTPUT_PERCENT_STEP
+            * OUTPUT_PERCENT_STEP;
+        (std::mem::replace(&mut self.reported_percent, percent) != percent)
+            .then(|| percent.try_into().unwrap_or(u16::MAX))
+    }
+
+    /// Releases the outputs up to `sequence`, also those of later executions.
+    pub fn set_stable_sequence(&mut self, sequence: Sequence) {
+        if sequence > self.stable_sequence {
+            self.stable_sequence = sequence;
+            self.release_outputs_through(sequence);
+        }
+    }
+
     /// Moves the newest output of each object up to `sequence` to the cache, and drops the others.
     pub fn release_outputs_through(&mut self, sequence: Sequence) {
-        if sequence <= self.stable_sequence {
-            return;
-        }
-        self.stable_sequence = sequence;
         let mut released: Vec<_> =
             self.outputs.extract_if(.., |key, _| key.version <= sequence).collect();
         released.reverse();
@@ -101,6 +145,15 @@ impl Memory {
         for (key, object) in released {
             self.insert_cached(key, object);
         }
+        let predecessors = std::iter::once(None).chain(self.outputs.iter().map(Some));
+        let count_bytes = |((key, object), older): (_, Option<(&ObjectVersion, _)>)| {
+            let key: &ObjectVersion = key;
+            count_added_bytes(
+                object,
+                older.filter(|(older, _)| older.object == key.object).map(|(_, older)| older),
+            )
+        };
+        self.output_bytes = self.outputs.iter().zip(predecessors).map(count_bytes).sum();
     }
 
     fn get_cache(&self, object: ObjectId) -> &VersionCache {

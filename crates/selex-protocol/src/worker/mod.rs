@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `scheduler` | collects each task's inputs, and executes the oldest ready task first |
-//! | `holding` | puts the versions of hold jobs on disk |
+//! | `persistence` | puts the versions of persist jobs on disk, within the budgets for background work |
 //! | `serving` | answers fetches |
 //! | `memory` | own outputs and the cache |
 //! | `acquisition` | gets a version from disk or from a peer, and verifies it |
@@ -12,10 +12,11 @@
 //! Bytes reach a task or the disk only from an own execution or through `acquisition`.
 
 mod acquisition;
-mod holding;
+mod budget;
 mod interface;
 mod memory;
 mod outbox;
+mod persistence;
 mod scheduler;
 mod serving;
 mod sources;
@@ -28,10 +29,10 @@ use selex_types::{
 };
 
 use acquisition::{Acquirer, Progress};
-use holding::Holder;
 pub use interface::*;
 use memory::Memory;
 use outbox::Outbox;
+use persistence::Persister;
 use scheduler::Scheduler;
 use serving::Server;
 
@@ -39,7 +40,7 @@ use serving::Server;
 /// call that at [`Worker::get_deadline`]. The time must not decrease.
 pub struct Worker {
     scheduler: Scheduler,
-    holder: Holder,
+    persister: Persister,
     server: Server,
     acquirer: Acquirer,
     context: Context,
@@ -57,7 +58,7 @@ impl Worker {
         let memory = Memory::new(config.cache_bytes);
         Self {
             scheduler: Scheduler::new(config.thread_count),
-            holder: Holder::new(config.repair_bytes_per_second),
+            persister: Persister::new(config.repair_bytes_per_second),
             server: Server::default(),
             acquirer: Acquirer::new(config.address),
             context: Context { now: LocalTime(0), memory, outbox: Outbox::default() },
@@ -73,7 +74,7 @@ impl Worker {
             Input::Unreachable(source) => self.acquirer.handle_unreachable(context, source),
             Input::Executed { output, cpu_us } => self.handle_execution(output, cpu_us),
             Input::Loaded { id, result } => self.handle_load(id, result),
-            Input::Stored(result) => self.holder.handle_store_result(context, result),
+            Input::Stored(result) => self.persister.handle_store_result(context, result),
             Input::Damaged(object) => context.outbox.report_damage(object),
         }
         self.handle_progress();
@@ -86,17 +87,20 @@ impl Worker {
         loop {
             self.handle_progress();
             self.scheduler.start_work(&mut self.context, &mut self.acquirer);
-            self.holder.start_work(&mut self.context, &mut self.acquirer);
+            self.persister.start_work(&mut self.context, &mut self.acquirer);
             if !self.acquirer.has_progress() {
                 break;
             }
+        }
+        if let Some(percent) = self.context.memory.take_output_percent() {
+            self.context.outbox.report_event(WorkerEvent::OutputMemory { percent });
         }
         self.context.outbox.drain_into(actions);
     }
 
     /// Returns when to call [`Worker::poll_actions`] if no input arrives first.
     pub fn get_deadline(&self) -> Option<LocalTime> {
-        self.acquirer.get_deadline().into_iter().chain(self.holder.get_deadline()).min()
+        self.acquirer.get_deadline().into_iter().chain(self.persister.get_deadline()).min()
     }
 
     /// Returns the counters, except the bytes sent and written, which the driver knows.
@@ -108,7 +112,7 @@ impl Worker {
         let context = &mut self.context;
         match command {
             WorkerCommand::Directory(directory) => {
-                self.holder.set_bucket_count(directory.parameters.bucket_count);
+                self.persister.set_bucket_count(directory.parameters.bucket_count);
                 self.acquirer.set_directory(*directory);
             }
             WorkerCommand::Execute(task) => self.scheduler.add_task(context.now, task),
@@ -116,15 +120,18 @@ impl Worker {
                 self.scheduler.resolve_input(key, &location)
             }
             WorkerCommand::Cancel(sequence) => self.scheduler.cancel_task(sequence),
-            WorkerCommand::Hold(job) => self.holder.add_job(context, job),
+            WorkerCommand::Persist(job) => self.persister.add_job(context.now, job),
             WorkerCommand::Stabilize { sequence, changes } => {
                 self.scheduler.cancel_tasks_through(sequence);
-                self.holder.supersede_versions(context, &changes);
-                context.memory.release_outputs_through(sequence);
+                self.persister.supersede_versions(context, &changes);
+                context.memory.set_stable_sequence(sequence);
             }
-            WorkerCommand::Prune(keys) => self.holder.prune_versions(context, keys),
+            WorkerCommand::ReleaseOutputs(sequence) => {
+                context.memory.release_outputs_through(sequence)
+            }
+            WorkerCommand::Prune(keys) => self.persister.prune_versions(context, keys),
             WorkerCommand::Release { bucket, sequence } => {
-                self.holder.release_bucket(context, bucket, sequence);
+                self.persister.release_bucket(context, bucket, sequence);
             }
         }
     }
@@ -189,7 +196,7 @@ impl Worker {
                 }
                 Progress::Unavailable(key) => self.acquirer.cancel_acquisition(key),
                 Progress::RetryDue(key) => {
-                    self.holder.postpone_entries(key);
+                    self.persister.postpone_entries(key);
                     if self.is_needed(key) {
                         self.acquirer.retry_acquisition(&mut self.context, key);
                     } else {
@@ -202,10 +209,10 @@ impl Worker {
 
     fn supply_version(&mut self, key: ObjectVersion, object: &Object, acquired_bytes: usize) {
         self.scheduler.supply_version(self.context.now, key, object, acquired_bytes);
-        self.holder.supply_version(&mut self.context, key, object);
+        self.persister.supply_version(&mut self.context, key, object);
     }
 
     fn is_needed(&self, key: ObjectVersion) -> bool {
-        self.scheduler.is_waiting_for(key) || self.holder.is_waiting_for(key)
+        self.scheduler.is_waiting_for(key) || self.persister.is_waiting_for(key)
     }
 }

@@ -3,65 +3,96 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use selex_types::{HoldJobId, LocalTime, Object, ObjectEntry, ObjectVersion, WorkerEvent};
+use selex_types::{
+    LocalTime, Object, ObjectEntry, ObjectVersion, PersistJobId, PersistPriority, WorkerEvent,
+};
 
+use super::budget::Budget;
 use super::{Action, Context, StoreOperation, StoreResult};
 
-/// Syncing after this many acquired bytes keeps the sync that a checkpoint waits for short.
+/// Syncing after this many copied bytes keeps the sync that a checkpoint waits for short.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
 /// Deleted bytes return to the file system at a sync, which a checkpoint usually brings earlier.
 const DELETION_SYNC_DELAY: Duration = Duration::from_secs(5);
+/// How long a finished job waits for others to share its sync, and also how many times the duration
+/// of the last sync, so that syncs take a small part of a slow disk's time.
+const MIN_SYNC_DELAY: Duration = Duration::from_millis(30);
+const SYNC_DELAY_FACTOR: u32 = 8;
+/// How long a maintainer's write may wait behind background writes.
+const TARGET_WRITE_DELAY: Duration = Duration::from_millis(50);
+
+/// Bytes, indexed by [`PersistPriority`]. They count whole objects, although the store writes only
+/// the pages that it lacks.
+type ByteCounts = [usize; PersistPriority::ALL.len()];
 
 /// What to do when an operation finishes. `T` is the caller's state of a presence check.
 enum Completion<T> {
     Check(T),
-    Write { acquired_bytes: usize },
-    Sync(Vec<HoldJobId>),
+    Write { byte_counts: ByteCounts, submitted_at: LocalTime },
+    Sync(Vec<PersistJobId>),
     Deletion,
 }
 
 pub struct StoreQueue<T> {
     completions: VecDeque<Completion<T>>,
+    /// When the running operation started.
+    started_at: LocalTime,
     /// The next write operation.
     writes: Vec<(ObjectVersion, Object)>,
-    acquired_bytes_in_writes: usize,
-    unwritten_bytes: usize,
+    bytes_in_writes: ByteCounts,
+    unwritten_bytes: ByteCounts,
+    budget: Budget,
     unsynced_bytes: usize,
     /// Jobs that wait only for a sync that has not started.
-    unsynced_jobs: Vec<HoldJobId>,
+    unsynced_jobs: Vec<PersistJobId>,
     sync_deadline: Option<LocalTime>,
     is_syncing: bool,
+    last_sync: std::ops::Range<LocalTime>,
 }
 
 impl<T> StoreQueue<T> {
     pub fn new() -> Self {
         Self {
             completions: VecDeque::new(),
+            started_at: LocalTime(0),
             writes: Vec::new(),
-            acquired_bytes_in_writes: 0,
-            unwritten_bytes: 0,
+            bytes_in_writes: ByteCounts::default(),
+            unwritten_bytes: ByteCounts::default(),
+            budget: Budget::new(TARGET_WRITE_DELAY),
             unsynced_bytes: 0,
             unsynced_jobs: Vec::new(),
             sync_deadline: None,
             is_syncing: false,
+            last_sync: LocalTime(0)..LocalTime(0),
         }
     }
 
-    /// Returns the bytes of acquired versions that are in memory only because they await a write.
-    pub fn get_unwritten_bytes(&self) -> usize {
-        self.unwritten_bytes
+    pub fn get_unwritten_bytes(&self, priority: PersistPriority) -> usize {
+        self.unwritten_bytes[priority as usize]
+    }
+
+    /// Returns whether the disk's budget allows another background write.
+    pub fn has_background_room(&self) -> bool {
+        self.budget.has_room(sum_background_bytes(self.unwritten_bytes))
     }
 
     pub fn get_deadline(&self) -> Option<LocalTime> {
         self.sync_deadline.filter(|_| !self.is_syncing)
     }
 
-    /// `is_acquired` is false for a version that is in memory anyway.
-    pub fn write_version(&mut self, key: ObjectVersion, object: &Object, is_acquired: bool) {
-        let acquired_bytes = if is_acquired { object.len() } else { 0 };
-        self.acquired_bytes_in_writes += acquired_bytes;
-        self.unwritten_bytes += acquired_bytes;
-        self.unsynced_bytes += acquired_bytes;
+    pub fn write_version(
+        &mut self,
+        key: ObjectVersion,
+        object: &Object,
+        priority: PersistPriority,
+    ) {
+        // An empty object takes time too, and must not look like no work in flight.
+        let byte_count = object.len().max(1);
+        self.bytes_in_writes[priority as usize] += byte_count;
+        self.unwritten_bytes[priority as usize] += byte_count;
+        if priority != PersistPriority::Maintainer {
+            self.unsynced_bytes += byte_count;
+        }
         self.writes.push((key, object.clone()));
     }
 
@@ -74,11 +105,14 @@ impl<T> StoreQueue<T> {
         self.schedule_sync(context.now + DELETION_SYNC_DELAY);
     }
 
-    /// Reports `job` as held after a sync that follows all writes so far. Versions that were
+    /// Reports `job` as persisted after a sync that follows all writes so far. Versions that were
     /// already present need that too: their writes may not be durable yet.
-    pub fn report_after_sync(&mut self, job: HoldJobId, deadline: LocalTime) {
+    pub fn report_after_sync(&mut self, job: PersistJobId, now: LocalTime) {
         self.unsynced_jobs.push(job);
-        self.schedule_sync(deadline);
+        let sync_time = self.last_sync.end.duration_since(self.last_sync.start);
+        self.schedule_sync(
+            (now + MIN_SYNC_DELAY).max(self.last_sync.end + sync_time * SYNC_DELAY_FACTOR),
+        );
     }
 
     /// Submits the collected writes, and a sync if one is due.
@@ -86,7 +120,9 @@ impl<T> StoreQueue<T> {
         self.submit_writes(context);
         let is_due = self.sync_deadline.is_some_and(|deadline| deadline <= context.now);
         if !self.is_syncing && (is_due || self.unsynced_bytes >= MAX_UNSYNCED_BYTES) {
-            (self.is_syncing, self.sync_deadline, self.unsynced_bytes) = (true, None, 0);
+            self.is_syncing = true;
+            self.sync_deadline = None;
+            self.unsynced_bytes = 0;
             let jobs = std::mem::take(&mut self.unsynced_jobs);
             self.submit(context, StoreOperation::Sync, Completion::Sync(jobs));
         }
@@ -98,17 +134,26 @@ impl<T> StoreQueue<T> {
         context: &mut Context,
         result: StoreResult,
     ) -> Option<(T, Vec<bool>)> {
+        let started_at = std::mem::replace(&mut self.started_at, context.now);
         match (self.completions.pop_front().expect("an operation is pending"), result) {
             (Completion::Check(state), StoreResult::Presence(presence)) => {
                 return Some((state, presence));
             }
-            (Completion::Write { acquired_bytes }, StoreResult::Done) => {
-                self.unwritten_bytes -= acquired_bytes;
+            (Completion::Write { byte_counts, submitted_at }, StoreResult::Done) => {
+                // A smaller window would not shorten a sync, so the wait for one does not count.
+                let latency = context.now.duration_since(submitted_at.max(self.last_sync.end));
+                let [finished, in_flight] =
+                    [byte_counts, self.unwritten_bytes].map(sum_background_bytes);
+                self.budget.record_completion(finished, in_flight, latency);
+                for (unwritten, written) in self.unwritten_bytes.iter_mut().zip(byte_counts) {
+                    *unwritten -= written;
+                }
             }
             (Completion::Sync(jobs), StoreResult::Done) => {
                 self.is_syncing = false;
+                self.last_sync = started_at..context.now;
                 if !jobs.is_empty() {
-                    context.outbox.report_event(WorkerEvent::Held(jobs));
+                    context.outbox.report_event(WorkerEvent::Persisted(jobs));
                 }
             }
             (Completion::Deletion, StoreResult::Done) => {}
@@ -125,8 +170,9 @@ impl<T> StoreQueue<T> {
     fn submit_writes(&mut self, context: &mut Context) {
         if !self.writes.is_empty() {
             let operation = StoreOperation::Write(std::mem::take(&mut self.writes));
-            let acquired_bytes = std::mem::take(&mut self.acquired_bytes_in_writes);
-            self.submit(context, operation, Completion::Write { acquired_bytes });
+            let byte_counts = std::mem::take(&mut self.bytes_in_writes);
+            let completion = Completion::Write { byte_counts, submitted_at: context.now };
+            self.submit(context, operation, completion);
         }
     }
 
@@ -137,7 +183,14 @@ impl<T> StoreQueue<T> {
         completion: Completion<T>,
     ) {
         self.submit_writes(context);
+        if self.completions.is_empty() {
+            self.started_at = context.now;
+        }
         self.completions.push_back(completion);
         context.outbox.push(Action::Store(operation));
     }
+}
+
+fn sum_background_bytes(byte_counts: ByteCounts) -> usize {
+    byte_counts.iter().sum::<usize>() - byte_counts[PersistPriority::Maintainer as usize]
 }

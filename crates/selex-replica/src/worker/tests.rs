@@ -92,14 +92,15 @@ impl TestWorker {
         .await
     }
 
-    fn start_hold_job(&self, entries: &[ObjectEntry], is_repair: bool) {
+    fn start_persist_job(&self, entries: &[ObjectEntry], priority: PersistPriority) {
         let entries = entries.iter().map(|&entry| (entry, Vec::new())).collect();
-        let job = HoldJob { id: HoldJobId(0), is_repair, entries };
-        self.commands.send(vec![WorkerCommand::Hold(job)]).unwrap();
+        let job = PersistJob { id: PersistJobId(0), priority, entries };
+        self.commands.send(vec![WorkerCommand::Persist(job)]).unwrap();
     }
 
-    async fn wait_until_held(&mut self) {
-        self.collect_events(1, |event| matches!(event, WorkerEvent::Held(_)).then_some(())).await;
+    async fn wait_until_persisted(&mut self) {
+        self.collect_events(1, |event| matches!(event, WorkerEvent::Persisted(_)).then_some(()))
+            .await;
     }
 }
 
@@ -135,18 +136,19 @@ async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWo
 async fn repair_rejects_wrong_bytes_and_finishes_after_the_fault() {
     let (_root, [mut producer, mut repairer]) = start_workers(&SecretKey::generate()).await;
     producer.faults.set_faults(Faults { wrong_object: true, ..Faults::default() });
-    let select_result =
-        |event| matches!(event, WorkerEvent::WrongBytes(_) | WorkerEvent::Held(_)).then_some(event);
+    let select_result = |event| {
+        matches!(event, WorkerEvent::WrongBytes(_) | WorkerEvent::Persisted(_)).then_some(event)
+    };
     // In half of its 700 ms periods, the fault sends correct bytes 1 s late instead of wrong ones.
     // A job that falls entirely into such periods finishes, so jobs follow until one does not.
     for first_number in (1..2000).step_by(50) {
         let entries = producer.create_objects(first_number..first_number + 50).await;
         let started_at = Instant::now();
-        repairer.start_hold_job(&entries, true);
+        repairer.start_persist_job(&entries, PersistPriority::Repair);
         let events = repairer.collect_events(1, select_result).await;
         if events[0] == WorkerEvent::WrongBytes(ReplicaId(0)) {
             producer.faults.set_faults(Faults::default());
-            return repairer.wait_until_held().await;
+            return repairer.wait_until_persisted().await;
         }
         assert!(started_at.elapsed() >= Duration::from_secs(1), "{events:?} without late bytes");
     }

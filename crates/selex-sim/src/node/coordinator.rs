@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_protocol::Tuning;
 use selex_protocol::coordinator::{Action, Coordinator, CoordinatorConfig, Input, TICK_INTERVAL};
 use selex_types::{Now, PeerMessage, ServerMessage, StableCheckpoint, WorkerCommand};
 
@@ -30,7 +29,7 @@ impl Cluster {
             membership: state.disks.membership.clone(),
             expected_worker_count: state.disks.stores.len(),
             history_retention: self.options.history_retention,
-            tuning: Tuning::default(),
+            tuning: self.options.tuning.clone(),
         };
         let checkpoint = state.disks.checkpoint.clone();
         let history = state.disks.history.open();

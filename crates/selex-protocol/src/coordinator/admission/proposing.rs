@@ -23,9 +23,6 @@ use crate::coordinator::{AgreementCommand, BlockVerdict, Context, Outbox, Reques
 const BASE_WINDOW: Duration = Duration::from_millis(60);
 const MAX_ORDERING_DELAY: Duration = Duration::from_millis(200);
 const VOTER_TOLERANCE: u64 = 8;
-/// The work and the bytes that may be ordered past the stable checkpoint.
-const MAX_STORED_WORK: Duration = Duration::from_secs(12);
-const MAX_STORED_BYTES: usize = 640 << 20;
 /// The longest chain of dependent requests in a valid block.
 const MAX_BLOCK_CHAIN_US: u64 = 1_000_000;
 /// A blocked request that has waited this long keeps later requests off its objects.
@@ -153,7 +150,7 @@ impl Admission {
         let max_request_count = self.count_admissible_requests(log, ancestors);
         if self.pool.len() == 0
             || max_request_count == 0
-            || self.is_log_full(context, log, 1)
+            || context.checkpoint_backlog >= 1.0
             || log.uncertified_cost_us > window_cost_us
         {
             return payload;
@@ -324,12 +321,6 @@ impl Admission {
         self.costs.compute_capacity_us(Duration::from_micros(duration_us))
     }
 
-    fn is_log_full(&self, context: &Context, log: &RequestLog, tolerance: u64) -> bool {
-        let max_cost_us = self.compute_capacity_us(context, MAX_STORED_WORK.as_micros() as u64);
-        log.stored_cost_us > max_cost_us * tolerance
-            || log.stored_bytes > MAX_STORED_BYTES * tolerance as usize
-    }
-
     fn has_capacity_for(
         &mut self,
         context: &Context,
@@ -360,7 +351,7 @@ impl Admission {
         backlog.add_block(block);
         backlog.cost_us <= max_cost_us
             && backlog.longest_chain_us <= VOTER_TOLERANCE * self.get_window_us() + slack_us
-            && !self.is_log_full(context, log, 2)
+            && context.checkpoint_backlog < 2.0
     }
 
     /// Returns the unfinished work of the log and of `ancestors`.

@@ -1,52 +1,56 @@
-//! Builds checkpoints, votes on them, and makes them stable.
+//! Builds checkpoints, votes on them, and saves those that become stable.
 //!
-//! cut ─all outcomes believed─► built ─changes on disk─► voted ─certificate─► saved ─► stable
+//! ```text
+//! cut ─all outcomes known─► built ─history on disk─► voted ─2f + 1 votes─► certified
+//!                             └─changes on disk─► voted again ─f + 1 holders─► saved ─► stable
+//! ```
+//!
+//! A certified checkpoint proves the state and the history up to it, and needs no object's bytes. Only
+//! a stable one lets a replica discard anything, so the blocks after it can rebuild every result
+//! however far the disks lag. No request waits for either. docs/checkpoints.md has the argument.
 
-mod round;
+mod pending;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use selex_types::{
-    BucketSet, Certificate, CheckpointVote, Height, Manifest, PeerMessage, ReplicaId, Sequence,
-    Signed, Snapshot, StableCheckpoint,
+    CheckpointHeader, CheckpointVote, Height, Manifest, PeerMessage, ReplicaId, Sequence, Signed,
+    Snapshot, StableCheckpoint,
 };
 
-use super::job::{Adoption, BuiltSnapshot, Changes, Interval};
+use super::job::{BuiltSnapshot, Interval, PreparedCheckpoint};
 use super::prefetching::GROUP_LENGTH;
 use super::state::Cut;
 use super::state_sync::Target;
 use super::tracker::prefetch_history;
 use super::{Action, Context, Job, Outbox, RequestLog};
-pub(super) use round::{Claim, Round, RoundId, Votes};
+pub(super) use pending::{Claims, PendingCheckpoint};
 
-/// A later checkpoint covers an earlier one, so the oldest are given up beyond this count.
-const MAX_ROUND_COUNT: usize = 6;
-/// A vote goes out with the buckets held so far once it has waited this long for the rest.
-const PARTIAL_VOTE_DELAY: Duration = Duration::from_millis(250);
-/// The most that this replica's own writes postpone substitution.
-const MAX_WRITE_TIME: Duration = Duration::from_secs(4);
+const MAX_EARLY_VOTES_PER_VOTER: usize = 16;
 
-/// A checkpoint on its way to disk.
-pub(super) enum Save {
-    Own(StableCheckpoint, Arc<Changes>),
-    Adopted(Adoption),
+/// The way of one checkpoint to the disk.
+enum Save {
+    Preparing,
+    Writing(PreparedCheckpoint),
 }
 
 pub(super) struct Checkpointer {
     stable: StableCheckpoint,
-    /// The last snapshot built or adopted.
+    /// The last snapshot built or installed.
     latest: Arc<Snapshot>,
     cuts: VecDeque<Cut>,
-    /// The consecutive believed requests after `latest`, or after the snapshot being built.
+    /// The consecutive requests with known outcomes after `latest`, or after the snapshot being built.
     interval: Interval,
     is_building: bool,
     /// In order of height. The first stays after it is stable, to collect late votes.
-    rounds: VecDeque<Round>,
-    round_count: u64,
-    votes: Votes,
-    saving: Option<Save>,
+    pending: Vec<PendingCheckpoint>,
+    /// Each replica's votes for checkpoints after `latest`, one per height. They are in order of
+    /// arrival, so that votes for false heights do not displace the voter's later ones.
+    early_votes: Vec<VecDeque<Signed<CheckpointVote>>>,
+    /// The last checkpoint that [`Self::take_certified`] returned.
+    certified_height: Height,
+    save: Option<Save>,
 }
 
 impl Checkpointer {
@@ -56,18 +60,17 @@ impl Checkpointer {
             cuts: VecDeque::new(),
             interval: Interval::new(stable.snapshot.position().sequence.next()),
             is_building: false,
-            rounds: VecDeque::new(),
-            round_count: 0,
-            votes: Votes::new(stable.snapshot.control().standings.len()),
-            saving: None,
+            pending: Vec::new(),
+            early_votes: vec![VecDeque::new(); stable.snapshot.control().membership.members.len()],
+            certified_height: stable.certificate.height,
+            save: None,
             stable,
         }
     }
 
     /// Drops all progress, and continues from `stable`.
     pub fn reset(&mut self, stable: StableCheckpoint) {
-        let previous = std::mem::replace(self, Self::new(stable));
-        (self.votes, self.round_count) = (previous.votes, previous.round_count);
+        self.early_votes = std::mem::replace(self, Self::new(stable)).early_votes;
     }
 
     pub fn get_stable_height(&self) -> Height {
@@ -78,139 +81,29 @@ impl Checkpointer {
         &self.stable
     }
 
-    /// Returns the last snapshot built or adopted.
+    /// Returns the last snapshot built or installed.
     pub fn get_latest_snapshot(&self) -> &Snapshot {
         &self.latest
     }
 
-    pub fn get_votes(&self) -> &Votes {
-        &self.votes
+    pub fn get_pending(&self) -> &[PendingCheckpoint] {
+        &self.pending
     }
 
     pub fn is_saving(&self) -> bool {
-        self.saving.is_some()
+        self.save.is_some()
     }
 
     pub fn push_cut(&mut self, cut: Cut) {
         self.cuts.push_back(cut);
     }
 
-    /// Returns the checkpoint that is now on disk.
-    pub fn finish_save(&mut self) -> Option<Save> {
-        self.saving.take()
-    }
-
-    /// Makes a checkpoint that this replica built and saved the stable one. Returns the previous
-    /// one, and its round if this replica built it.
-    pub fn stabilize(&mut self, checkpoint: StableCheckpoint) -> (StableCheckpoint, Option<Round>) {
-        let previous = std::mem::replace(&mut self.stable, checkpoint);
-        let superseded_count =
-            self.rounds.partition_point(|round| round.height() < self.stable.certificate.height);
-        let round = self
-            .rounds
-            .drain(..superseded_count)
-            .find(|round| round.height() == previous.certificate.height);
-        (previous, round)
-    }
-
-    /// Adds a bucket whose hold job has finished to its round's vote.
-    pub fn record_claim(&mut self, claim: Claim) {
-        if let Some(round) = self.rounds.iter_mut().find(|round| round.id == claim.round) {
-            round.open_job_count -= 1;
-            round.claim_bucket(claim.bucket, claim.holds_all);
-        }
-    }
-
     pub fn forget_voter(&mut self, voter: ReplicaId) {
-        self.votes.forget_voter(voter);
+        self.early_votes[voter.index()].clear();
+        self.pending.iter_mut().for_each(|pending| pending.forget_voter(voter));
     }
 
-    /// While this replica is still writing, its peers probably are too, and substitutes would only
-    /// add writes to the disks. Returns whether that is a reason to wait.
-    fn should_postpone_substitution(&self, context: &Context) -> bool {
-        let stable_height = self.get_stable_height();
-        let rounds = &self.rounds;
-        let oldest = rounds.iter().find(|round| round.height() > stable_height);
-        if rounds.len() == MAX_ROUND_COUNT
-            || oldest.is_none_or(|round| context.now > round.built_at + MAX_WRITE_TIME)
-        {
-            return false;
-        }
-        rounds.iter().any(|round| round.open_job_count > 0)
-    }
-
-    /// Returns the round that needs more substitute holders now, if any, and all votes.
-    pub fn begin_substitution(&mut self, context: &Context) -> Option<(&mut Round, &Votes)> {
-        for round in self.rounds.iter_mut().filter(|round| round.open_job_count > 0) {
-            round.written_at = context.now.min(round.built_at + MAX_WRITE_TIME);
-        }
-        if self.should_postpone_substitution(context) {
-            return None;
-        }
-        // Substitutes for the newest overdue checkpoint also cover the changes of older ones.
-        let stable_height = self.get_stable_height();
-        let is_overdue = |round: &Round| context.now > round.get_substitution_time(1);
-        if let Some(index) = self.rounds.iter().rposition(is_overdue) {
-            let round = &mut self.rounds[index];
-            let due_at = round.get_substitution_time(round.substitution_count + 1);
-            if round.height() > stable_height && round.certificate.is_none() && context.now > due_at
-            {
-                round.substitution_count += 1;
-                return Some((round, &self.votes));
-            }
-        }
-        None
-    }
-
-    /// A vote claims that the checkpoint's history is on disk, which holds through `synced_sequence`.
-    pub fn send_due_votes(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        synced_sequence: Sequence,
-    ) {
-        let is_synced = |round: &Round| round.snapshot.position().sequence <= synced_sequence;
-        for index in 0..self.rounds.partition_point(is_synced) {
-            self.send_vote_if_due(context, outbox, index);
-        }
-    }
-
-    fn send_vote_if_due(&mut self, context: &Context, outbox: &mut Outbox, index: usize) {
-        let round = &mut self.rounds[index];
-        let is_due = round.open_job_count == 0 || context.now > round.voted_at + PARTIAL_VOTE_DELAY;
-        if round.has_unsent_claims && is_due {
-            (round.has_unsent_claims, round.voted_at) = (false, context.now);
-            let vote = context.config.key.sign(context.config.cluster, round.vote.clone());
-            outbox.broadcast(PeerMessage::CheckpointVote(vote.clone()), false);
-            self.count_vote(context, vote);
-        }
-    }
-
-    /// Saves the newest certified checkpoint or `adoption`, whichever is later. No save may be running.
-    pub fn save_next_checkpoint(&mut self, outbox: &mut Outbox, adoption: Option<Adoption>) {
-        assert!(self.saving.is_none(), "one save runs at a time");
-        let stable_height = self.get_stable_height();
-        let own = self.rounds.iter().rev().find_map(|round| {
-            let certificate =
-                round.certificate.as_ref().filter(|_| round.height() > stable_height)?;
-            let (snapshot, certificate) = (round.snapshot.clone(), Arc::new(certificate.clone()));
-            Some((StableCheckpoint { snapshot, certificate }, round.changes.clone()))
-        });
-        let own_height = own.as_ref().map_or(stable_height, |(own, _)| own.certificate.height);
-        let adoption =
-            adoption.filter(|adoption| adoption.checkpoint.certificate.height > own_height);
-        let (checkpoint, save) = match (adoption, own) {
-            (Some(adoption), _) => (adoption.checkpoint.clone(), Save::Adopted(adoption)),
-            (None, Some((checkpoint, changes))) => {
-                (checkpoint.clone(), Save::Own(checkpoint, changes))
-            }
-            (None, None) => return,
-        };
-        outbox.push(Action::SaveCheckpoint(checkpoint));
-        self.saving = Some(save);
-    }
-
-    /// Collects believed outcomes, and starts a build once they reach the next cut.
+    /// Collects known outcomes, and starts a build once they reach the next cut.
     pub fn build_next_snapshot(
         &mut self,
         context: &Context,
@@ -230,77 +123,167 @@ impl Checkpointer {
             && let Some(cut) = self.cuts.pop_front()
         {
             self.is_building = true;
-            let (previous, interval) = (self.latest.clone(), self.interval.take_contents());
-            let job = Job::build_snapshot(
-                previous,
-                cut,
-                interval,
-                context.state.base.position().sequence,
-            );
+            let job = Job::build_snapshot(self.latest.clone(), cut, self.interval.take_contents());
             outbox.push(Action::RunJob(job));
         }
     }
 
-    /// Returns the round of a new snapshot, unless an adoption has made the snapshot obsolete.
-    pub fn begin_round(&mut self, context: &Context, built: BuiltSnapshot) -> Option<&mut Round> {
-        let BuiltSnapshot { previous, snapshot, changes } = built;
+    /// Returns the checkpoint of a new snapshot, unless one from peers has made it obsolete.
+    pub fn add_snapshot(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        built: BuiltSnapshot,
+    ) -> Option<&PendingCheckpoint> {
+        let BuiltSnapshot { previous, snapshot } = built;
         if !Arc::ptr_eq(&previous, &self.latest) {
             return None;
         }
         self.is_building = false;
         self.latest = snapshot.clone();
-        self.round_count += 1;
-        if self.rounds.len() == MAX_ROUND_COUNT {
-            self.rounds.pop_front();
+        let (position, stable_height) = (snapshot.position(), self.get_stable_height());
+        // Substitutes finish this one first, so it stays however long they take.
+        let next_height = (self.pending.iter())
+            .filter(|pending| pending.alignment >= context.config.tuning.substitution_delay)
+            .map(PendingCheckpoint::get_height)
+            .find(|&height| height > stable_height);
+        let is_expired = |pending: &mut PendingCheckpoint| {
+            pending.get_height() > stable_height
+                && Some(pending.get_height()) != next_height
+                && !pending.has_enough_holders()
+                && pending.is_expired(position)
+        };
+        let expired: Vec<_> = self.pending.extract_if(.., is_expired).collect();
+        if !expired.is_empty() {
+            outbox.push(Action::RunJob(Job::drop_value(expired)));
         }
-        self.rounds.push_back(Round {
-            id: RoundId(self.round_count),
-            vote: CheckpointVote {
-                voter: context.config.replica,
-                height: snapshot.position().height,
-                root: snapshot.root(),
-                holds_changes: BucketSet::default(),
-                holds_all: BucketSet::default(),
-            },
-            snapshot,
-            changes,
-            built_at: context.now,
-            written_at: context.now,
-            requested: BucketSet::default(),
-            open_job_count: 0,
-            has_unsent_claims: true,
-            voted_at: context.now,
-            substitution_count: 0,
-            certificate: None,
-        });
-        let index = self.rounds.len() - 1;
-        self.certify_round(context, index);
-        self.rounds.back_mut()
+        let mut checkpoint = PendingCheckpoint::new(previous.position(), snapshot);
+        for votes in &mut self.early_votes {
+            let index = votes.iter().position(|vote| vote.body.height == position.height);
+            if let Some(vote) = index.and_then(|index| votes.remove(index)) {
+                checkpoint.count_vote(context, vote);
+            }
+        }
+        self.pending.push(checkpoint);
+        self.pending.last()
+    }
+
+    /// Sets what this replica's next vote for a pending checkpoint claims.
+    pub fn set_claims(&mut self, height: Height, claims: Claims) {
+        if let Some(checkpoint) = self.find_pending(height) {
+            checkpoint.unsent_claims = Some(claims);
+        }
+    }
+
+    /// A vote states that the checkpoint's history is on disk, which holds through `synced_sequence`.
+    pub fn send_due_votes(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        synced_sequence: Sequence,
+    ) {
+        for checkpoint in &mut self.pending {
+            let (position, root) = (checkpoint.snapshot.position(), checkpoint.snapshot.root());
+            if position.sequence <= synced_sequence
+                && let Some(Claims { holds_changes, holds_all }) = checkpoint.unsent_claims.take()
+            {
+                let (voter, height) = (context.config.replica, position.height);
+                let vote = CheckpointVote { voter, height, root, holds_changes, holds_all };
+                let vote = context.config.key.sign(context.config.cluster, vote);
+                outbox.broadcast(PeerMessage::CheckpointVote(vote.clone()), false);
+                checkpoint.count_vote(context, vote);
+            }
+        }
     }
 
     /// Counts a vote whose signature is verified.
     pub fn count_vote(&mut self, context: &Context, vote: Signed<CheckpointVote>) {
-        let index = self.rounds.iter().position(|round| round.vote.root == vote.body.root);
-        self.votes.insert(vote);
-        if let Some(index) = index {
-            self.certify_round(context, index);
+        let height = vote.body.height;
+        if let Some(checkpoint) = self.find_pending(height) {
+            checkpoint.count_vote(context, vote);
+        } else if height > self.latest.position().height {
+            let votes = &mut self.early_votes[vote.body.voter.index()];
+            match votes.iter_mut().find(|known| known.body.height == height) {
+                Some(known) if pending::is_newer_vote(&vote, Some(known)) => *known = vote,
+                Some(_) => {}
+                None => votes.push_back(vote),
+            }
+            if votes.len() > MAX_EARLY_VOTES_PER_VOTER {
+                votes.pop_front();
+            }
         }
     }
 
-    fn certify_round(&mut self, context: &Context, index: usize) {
-        let round = &self.rounds[index];
-        if round.certificate.is_some() {
-            return;
+    /// Returns the newest certified checkpoint, once.
+    pub fn take_certified(&mut self, context: &Context) -> Option<CheckpointHeader> {
+        let newest = self.pending.iter().rfind(|pending| pending.is_certified())?;
+        if newest.get_height() <= self.certified_height {
+            return None;
         }
-        // Votes have present members' signatures, and a certificate needs those of its own epoch.
-        let signers =
-            context.config.membership.find_common_replicas(&round.snapshot.control().membership);
-        let votes = self.votes.iter_matching(round);
-        let votes = votes.filter(|vote| signers.contains(vote.body.voter)).cloned().collect();
-        let certificate = Certificate { height: round.height(), root: round.vote.root, votes };
-        if certificate.check_quorums(context.quorums, round.snapshot.bucket_count()).is_ok() {
-            self.rounds[index].certificate = Some(certificate);
+        self.certified_height = newest.get_height();
+        let certificate = newest.create_certificate(context);
+        // A voter may have been replaced since it voted.
+        certificate.check_votes(context.quorums).ok()?;
+        Some(CheckpointHeader { certificate, manifest: newest.snapshot.manifest().clone() })
+    }
+
+    /// Starts to save the newest checkpoint with enough holders or `fetched`, whichever is later. No
+    /// save may be running.
+    pub fn save_next_checkpoint(
+        &mut self,
+        outbox: &mut Outbox,
+        fetched: Option<PreparedCheckpoint>,
+    ) {
+        assert!(self.save.is_none(), "one save runs at a time");
+        let stable = self.stable.snapshot.position();
+        let own = self.pending.iter().rfind(|pending| pending.has_enough_holders());
+        let own = own.filter(|own| own.get_height() > stable.height);
+        let own_height = own.map_or(stable.height, PendingCheckpoint::get_height);
+        if let Some(fetched) =
+            fetched.filter(|fetched| fetched.checkpoint.certificate.height > own_height)
+        {
+            self.write_checkpoint(outbox, fetched);
+        } else if let Some(PendingCheckpoint {
+            snapshot,
+            stable_certificate: Some(certificate),
+            ..
+        }) = own
+        {
+            let checkpoint = StableCheckpoint {
+                snapshot: snapshot.clone(),
+                certificate: Arc::new(certificate.clone()),
+            };
+            outbox.push(Action::RunJob(Job::prepare_checkpoint(checkpoint, stable.sequence)));
+            self.save = Some(Save::Preparing);
         }
+    }
+
+    pub fn write_checkpoint(&mut self, outbox: &mut Outbox, prepared: PreparedCheckpoint) {
+        outbox.push(Action::SaveCheckpoint(prepared.checkpoint.clone()));
+        self.save = Some(Save::Writing(prepared));
+    }
+
+    /// Returns the checkpoint that is now on disk.
+    pub fn finish_save(&mut self) -> PreparedCheckpoint {
+        let Some(Save::Writing(prepared)) = self.save.take() else {
+            panic!("no checkpoint is being written")
+        };
+        prepared
+    }
+
+    /// Makes a checkpoint that this replica built and saved the stable one. Returns the previous one,
+    /// and the pending checkpoints that it supersedes.
+    pub fn stabilize(
+        &mut self,
+        checkpoint: StableCheckpoint,
+    ) -> (StableCheckpoint, Vec<PendingCheckpoint>) {
+        let height = checkpoint.certificate.height;
+        let superseded_count =
+            self.pending.partition_point(|pending| pending.get_height() < height);
+        (
+            std::mem::replace(&mut self.stable, checkpoint),
+            self.pending.drain(..superseded_count).collect(),
+        )
     }
 
     /// Uses a peer's certificate for a checkpoint that this replica has built or is about to build.
@@ -312,10 +295,12 @@ impl Checkpointer {
         target: Target,
     ) -> Option<Target> {
         let root = target.certificate.root;
-        if let Some(round) = self.rounds.iter_mut().find(|round| round.vote.root == root) {
-            round.certificate.get_or_insert(target.certificate);
+        if let Some(pending) =
+            self.pending.iter_mut().find(|pending| pending.snapshot.root() == root)
+        {
+            pending.stable_certificate.get_or_insert(target.certificate);
         } else if self.is_about_to_build(context, log, &target.manifest) {
-            target.certificate.votes.into_iter().for_each(|vote| self.votes.insert(vote));
+            target.certificate.votes.into_iter().for_each(|vote| self.count_vote(context, vote));
         } else {
             return Some(target);
         }
@@ -328,5 +313,9 @@ impl Checkpointer {
         self.latest.position().height < position.height
             && position.height <= context.state.position.height
             && covered.all(|stored| stored.tally.get_believed().is_some())
+    }
+
+    fn find_pending(&mut self, height: Height) -> Option<&mut PendingCheckpoint> {
+        self.pending.iter_mut().find(|pending| pending.get_height() == height)
     }
 }

@@ -1,27 +1,61 @@
 //! Keeps checkpointed object versions on this replica's disks.
 //!
-//! It gives hold jobs to the workers, tells the checkpointer what a vote may claim, repairs what is
-//! missing, and deletes what no checkpoint or lease needs.
+//! | Module | Job |
+//! |---|---|
+//! | `flush` | writes pending checkpoints, and tells the checkpointer what a vote may claim |
+//! | `repair` | fetches what is missing of the stable checkpoint, and releases buckets |
+//! | `retention` | deletes what no checkpoint or lease needs |
+//! | `inventory` | what is known to be on disk |
 
-mod holding;
-mod holdings;
+mod flush;
+mod inventory;
+mod repair;
 mod retention;
 
-use selex_types::{BucketId, Height, LocalTime, ReplicaSet, WorkerId};
+use std::collections::{BTreeMap, VecDeque};
 
-use super::Context;
+use selex_types::{
+    BucketId, BucketSet, ExecutionMode, Height, LocalTime, ObjectEntry, PersistJob, PersistJobId,
+    ReplicaSet, WorkerAddress, WorkerCommand, WorkerId,
+};
+
+use super::{Context, Outbox, RequestLog};
+use inventory::{Inventory, Job};
 
 pub(super) struct Replicator {
-    holdings: holdings::Holdings,
+    inventory: Inventory,
     retention: retention::Retention,
+    /// The buckets of each replica while none is demoted.
+    maintained: Vec<BucketSet>,
+    /// Replicas that have been demoted for so long that their substitutes keep their buckets.
+    absent: ReplicaSet,
+    flushes: BTreeMap<Height, flush::Flush>,
+    /// The workers may evict their outputs up to this checkpoint.
+    released_height: Height,
+    /// How much of its limit for unwritten outputs each worker uses.
+    output_percents: BTreeMap<WorkerId, u16>,
+    repair_queue: VecDeque<BucketId>,
     repairing: ReplicaSet,
 }
 
 impl Replicator {
     pub fn new(context: &Context) -> Self {
+        let (placement, stable) = (&context.state.placement, &context.state.base);
+        let mut maintained = vec![BucketSet::default(); context.quorums.replica_count];
+        for bucket in placement.iter_buckets() {
+            for replica in placement.get_maintainers(bucket, ReplicaSet::EMPTY).iter() {
+                maintained[replica.index()].insert(bucket);
+            }
+        }
         Self {
-            holdings: holdings::Holdings::new(context.config.parameters.bucket_count),
-            retention: retention::Retention::new(context.state.base.clone()),
+            inventory: Inventory::new(placement.bucket_count(), stable.position().sequence),
+            retention: retention::Retention::new(stable.clone()),
+            maintained,
+            absent: ReplicaSet::EMPTY,
+            flushes: BTreeMap::new(),
+            released_height: Height(0),
+            output_percents: BTreeMap::new(),
+            repair_queue: VecDeque::new(),
             repairing: ReplicaSet::EMPTY,
         }
     }
@@ -31,21 +65,70 @@ impl Replicator {
         self.repairing
     }
 
+    /// Returns how much of its limit the work that no stable checkpoint covers has reached: 1 at the
+    /// limit on the time to execute it again, on the stored requests' bytes, or on a worker's outputs.
+    pub fn compute_backlog(&self, context: &Context, log: &RequestLog) -> f64 {
+        let (tuning, quorums) = (&context.config.tuning, context.quorums);
+        let is_full = context.config.parameters.execution == ExecutionMode::Full;
+        let executor_count = if is_full { quorums.replica_count } else { quorums.weak() };
+        let thread_count = context.peers.get_median_thread_count() * quorums.replica_count as u64;
+        let replay_time_s =
+            log.stored_cost_us as f64 / 1e6 * executor_count as f64 / thread_count as f64;
+        let output_percent = self.output_percents.values().copied().max().unwrap_or(0);
+        (replay_time_s / tuning.max_replay_time.as_secs_f64())
+            .max(log.stored_bytes as f64 / tuning.max_stored_request_bytes as f64)
+            .max(f64::from(output_percent) / 100.0)
+    }
+
+    pub fn record_output_percent(&mut self, worker: WorkerId, percent: u16) {
+        self.output_percents.insert(worker, percent);
+    }
+
     pub fn add_worker(&mut self, worker: WorkerId) {
-        self.holdings.add_worker(worker);
+        self.inventory.add_worker(worker);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerId) {
-        self.holdings.remove_worker(worker);
+        self.inventory.remove_worker(worker);
+        self.output_percents.remove(&worker);
     }
 
     /// Forgets what is known of a bucket that was damaged or has a new owner.
     pub fn invalidate_bucket(&mut self, bucket: BucketId) {
-        self.holdings.invalidate_bucket(bucket);
+        self.inventory.invalidate_bucket(bucket);
+    }
+
+    pub fn finish_job(&mut self, id: PersistJobId) {
+        self.inventory.finish_job(id);
     }
 
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
     pub fn lease_objects(&mut self, height: Height, now: LocalTime) -> bool {
         self.retention.lease_objects(height, now)
+    }
+
+    /// Returns whether this replica keeps all of `bucket` current. A demoted replica goes on with its
+    /// own buckets, so that its claims spare the substitutes and it has little to do on its return.
+    fn is_kept(&self, context: &Context, bucket: BucketId) -> bool {
+        let replica = context.config.replica;
+        self.maintained[replica.index()].contains(bucket)
+            || context.state.placement.get_maintainers(bucket, self.absent).contains(replica)
+    }
+
+    fn start_job(
+        &mut self,
+        outbox: &mut Outbox,
+        owner: WorkerId,
+        job: Job,
+        entries: Vec<(ObjectEntry, Vec<WorkerAddress>)>,
+    ) {
+        self.inventory.record_claim(job.bucket, owner, job.height);
+        let id = self.inventory.open_job(job);
+        if entries.is_empty() {
+            self.inventory.finish_job(id);
+        } else {
+            let job = PersistJob { id, priority: job.priority, entries };
+            outbox.send_to_worker(owner, WorkerCommand::Persist(job));
+        }
     }
 }

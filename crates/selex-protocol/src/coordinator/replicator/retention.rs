@@ -14,9 +14,9 @@ use super::Replicator;
 use crate::coordinator::job::Changes;
 use crate::coordinator::{AgreementCommand, Context, Outbox};
 
-/// Blocks are kept for this many stable checkpoints, so that a peer that has just synced one of
-/// them can go on from it.
-const RETAINED_BLOCK_INTERVALS: usize = 8;
+/// The blocks after a stable checkpoint are kept until the present one is this much newer, so that a
+/// peer that has just synced it can go on from there.
+const BLOCK_RETENTION: Duration = Duration::from_secs(8);
 const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
 const OBJECT_LEASE: Duration = Duration::from_secs(60);
 /// Snapshot leases for all administrators together. A peer has one.
@@ -37,7 +37,7 @@ struct SnapshotLease {
 pub(super) struct Retention {
     /// The stable checkpoint before the present one, or the present one after a start or a sync.
     previous: Arc<Snapshot>,
-    stable_heights: VecDeque<Height>,
+    stable_positions: VecDeque<Position>,
     snapshot_leases: Vec<SnapshotLease>,
     object_leases: BTreeMap<Height, LocalTime>,
     /// Stable checkpoints whose superseded versions are still on disk.
@@ -49,7 +49,7 @@ pub(super) struct Retention {
 impl Retention {
     pub fn new(stable: Arc<Snapshot>) -> Self {
         Self {
-            stable_heights: VecDeque::new(),
+            stable_positions: VecDeque::new(),
             snapshot_leases: Vec::new(),
             object_leases: BTreeMap::new(),
             unpruned: VecDeque::new(),
@@ -146,6 +146,7 @@ impl Replicator {
         changes: Arc<Changes>,
     ) {
         let position = context.state.base.position();
+        self.inventory.set_stable_sequence(position.sequence);
         for (worker, versions) in self.group_by_holder(context, &changes) {
             // The command goes out even without changes, for its sequence.
             let mut chunks: Vec<_> =
@@ -159,11 +160,12 @@ impl Replicator {
         let retention = &mut self.retention;
         retention.previous = previous.snapshot;
         retention.unpruned.push_back((position, changes));
-        retention.stable_heights.push_back(position.height);
-        if retention.stable_heights.len() > RETAINED_BLOCK_INTERVALS
-            && let Some(height) = retention.stable_heights.pop_front()
+        retention.stable_positions.push_back(position);
+        while let Some(oldest) = retention
+            .stable_positions
+            .pop_front_if(|oldest| oldest.time + BLOCK_RETENTION <= position.time)
         {
-            outbox.send_to_agreement(AgreementCommand::Prune(height));
+            outbox.send_to_agreement(AgreementCommand::Prune(oldest.height));
         }
         self.prune_versions(context, outbox, previous.certificate.height);
     }
@@ -219,7 +221,7 @@ impl Replicator {
         let mut versions: BTreeMap<_, _> =
             context.workers.iter_ids().map(|worker| (worker, Vec::new())).collect();
         for (bucket, entries) in context.state.placement.iter_buckets().zip(&changes.buckets) {
-            for worker in self.holdings.iter_holders(bucket) {
+            for worker in self.inventory.iter_holders(bucket) {
                 versions.entry(worker).or_default().extend(entries.iter().map(|entry| entry.key()));
             }
         }

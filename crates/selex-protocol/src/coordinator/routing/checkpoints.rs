@@ -2,21 +2,27 @@
 
 use std::sync::Arc;
 
-use selex_types::{HoldJobId, ReplicaId, StableCheckpoint, SyncResponse};
+use selex_types::{ClientTable, PersistJobId, ReplicaId, StableCheckpoint, SyncResponse};
 
 use crate::PeerError;
-use crate::coordinator::checkpointer::Save;
-use crate::coordinator::job::{Adoption, Changes, Output};
-use crate::coordinator::{Action, AgreementCommand, Coordinator, JobOutput, ReplicatedState};
+use crate::coordinator::job::{Changes, Output, PreparedCheckpoint};
+use crate::coordinator::{Action, AgreementCommand, Coordinator, Job, JobOutput, ReplicatedState};
 
 impl Coordinator {
     pub(crate) fn advance_checkpoints(&mut self) {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
         checkpointer.build_next_snapshot(context, outbox, tracker.get_log());
-        checkpointer.send_due_votes(context, outbox, self.history.get_synced_sequence());
-        if let Some((round, votes)) = checkpointer.begin_substitution(context) {
-            replicator.substitute_holders(context, outbox, tracker.get_log(), round, votes);
+        let log = tracker.get_log();
+        for (height, claims) in
+            replicator.advance_flushes(context, outbox, log, checkpointer.get_pending())
+        {
+            checkpointer.set_claims(height, claims);
         }
+        checkpointer.send_due_votes(context, outbox, self.history.get_synced_sequence());
+        if let Some(header) = checkpointer.take_certified(context) {
+            self.history.set_certified(header);
+        }
+        context.checkpoint_backlog = replicator.compute_backlog(context, log);
         self.save_next_checkpoint();
     }
 
@@ -34,18 +40,20 @@ impl Coordinator {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
         match output.0 {
             Output::Built(built, chunks) => {
-                if let Some(round) = checkpointer.begin_round(context, built) {
+                if let Some(checkpoint) = checkpointer.add_snapshot(context, outbox, built) {
                     self.history.append_chunks(outbox, chunks);
-                    replicator.hold_own_buckets(context, outbox, tracker.get_log(), round);
+                    replicator.start_flush(context, outbox, tracker.get_log(), checkpoint);
                     self.advance_checkpoints();
                 }
             }
-            Output::Assembled(Ok(adoption)) => {
-                self.state_sync.finish_assembly(adoption);
+            Output::Prepared(prepared) => checkpointer.write_checkpoint(outbox, prepared),
+            Output::Assembled(Ok(fetched)) => {
+                self.state_sync.finish_assembly(fetched);
                 self.save_next_checkpoint();
             }
             Output::Assembled(Err(reason)) => {
-                outbox.push(Action::Halt(format!("cannot adopt the peers' checkpoint: {reason}")));
+                outbox
+                    .push(Action::Halt(format!("cannot install the peers' checkpoint: {reason}")));
             }
             Output::HistoryFetched(fetched) => {
                 self.history.handle_fetched(outbox, fetched, context.now)
@@ -55,21 +63,19 @@ impl Coordinator {
     }
 
     pub(crate) fn handle_checkpoint_saved(&mut self) {
-        match self.checkpointer.finish_save() {
-            Some(Save::Own(checkpoint, changes)) => self.stabilize_checkpoint(checkpoint, changes),
-            Some(Save::Adopted(adoption)) => self.adopt_checkpoint(adoption),
-            None => {}
+        let PreparedCheckpoint { checkpoint, changes, client_tables } =
+            self.checkpointer.finish_save();
+        match client_tables {
+            None => self.stabilize_checkpoint(checkpoint, changes),
+            Some(client_tables) => self.install_checkpoint(checkpoint, changes, client_tables),
         }
         self.save_next_checkpoint();
     }
 
-    pub(super) fn handle_held(&mut self, jobs: &[HoldJobId]) {
-        let Self { context, outbox, checkpointer, replicator, .. } = self;
-        for claim in jobs.iter().filter_map(|&id| replicator.finish_job(id)) {
-            checkpointer.record_claim(claim);
-        }
-        replicator.start_repairs(context, outbox);
-        checkpointer.send_due_votes(context, outbox, self.history.get_synced_sequence());
+    pub(super) fn handle_persisted(&mut self, jobs: &[PersistJobId]) {
+        jobs.iter().for_each(|&id| self.replicator.finish_job(id));
+        self.replicator.start_repairs(&self.context, &mut self.outbox);
+        self.advance_checkpoints();
     }
 
     pub(super) fn handle_sync_response(
@@ -99,7 +105,7 @@ impl Coordinator {
     fn save_next_checkpoint(&mut self) {
         if !self.checkpointer.is_saving() {
             self.checkpointer
-                .save_next_checkpoint(&mut self.outbox, self.state_sync.take_adoption());
+                .save_next_checkpoint(&mut self.outbox, self.state_sync.take_fetched());
         }
     }
 
@@ -107,10 +113,13 @@ impl Coordinator {
     fn stabilize_checkpoint(&mut self, checkpoint: StableCheckpoint, changes: Arc<Changes>) {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
         let (snapshot, position) = (checkpoint.snapshot.clone(), checkpoint.snapshot.position());
-        let (previous, previous_round) = checkpointer.stabilize(checkpoint);
-        if let Some(round) = previous_round {
-            replicator.review_holders(context, outbox, &round, checkpointer.get_votes());
+        let (previous, superseded) = checkpointer.stabilize(checkpoint);
+        if let Some(votes) =
+            superseded.first().filter(|first| first.get_height() == previous.certificate.height)
+        {
+            replicator.review_holders(context, outbox, votes);
         }
+        outbox.push(Action::RunJob(Job::drop_value(superseded)));
         tracker.discard_through(context, outbox, position.sequence);
         context.state.advance_base(snapshot);
         outbox.counters.stable_checkpoint_count += 1;
@@ -119,12 +128,16 @@ impl Coordinator {
     }
 
     /// Replaces the replica's state with a checkpoint from peers, which is now on disk.
-    fn adopt_checkpoint(&mut self, adoption: Adoption) {
+    fn install_checkpoint(
+        &mut self,
+        checkpoint: StableCheckpoint,
+        changes: Arc<Changes>,
+        client_tables: Vec<ClientTable>,
+    ) {
         let Self { context, outbox, checkpointer, tracker, .. } = self;
-        let Adoption { checkpoint, changes, client_tables } = adoption;
         let (position, demoted) =
             (checkpoint.snapshot.position(), context.state.control.get_demoted());
-        tracing::info!(height = %position.height, "adopting the peers' stable checkpoint");
+        tracing::info!(height = %position.height, "installing the peers' stable checkpoint");
         tracker.reset(context, outbox, position.sequence);
         let is_skipping = !context.has_state || context.state.position.height < position.height;
         context.state = ReplicatedState::new(checkpoint.snapshot.clone(), client_tables);

@@ -59,7 +59,10 @@ impl Coordinator {
                 tracker.rebuild_version(context, outbox, worker, key.version)
             }
             WorkerEvent::Crashed(sequence) => tracker.handle_own_crash(context, outbox, sequence),
-            WorkerEvent::Held(jobs) => self.handle_held(&jobs),
+            WorkerEvent::Persisted(jobs) => self.handle_persisted(&jobs),
+            WorkerEvent::OutputMemory { percent } => {
+                replicator.record_output_percent(worker, percent)
+            }
             WorkerEvent::Damaged(object) => {
                 tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
                 replicator.invalidate_bucket(context.state.placement.get_bucket(object));

@@ -1,7 +1,7 @@
 //! Catching up from a peer's checkpoint certificate.
 //!
 //! A replica that stays behind a peer's stable checkpoint asks for the certificate. If it cannot
-//! reach that checkpoint from what it believes, it downloads the tables that differ. Its own
+//! reach that checkpoint from the outcomes that it knows, it downloads the tables that differ. Its own
 //! progress continues meanwhile, so a peer that cannot serve what it claims stalls nothing.
 
 mod transfer;
@@ -14,7 +14,7 @@ use selex_types::{
     ReplicaSet, Snapshot, SyncRequest,
 };
 
-use super::job::Adoption;
+use super::job::PreparedCheckpoint;
 use super::{Action, Context, Job, Observation, Outbox};
 use crate::PeerError;
 pub(super) use transfer::Target;
@@ -36,7 +36,7 @@ pub(super) struct StateSync {
     candidate: Option<Target>,
     /// The height of the last checkpoint whose transfer completed.
     transferred_height: Height,
-    adoption: Option<Adoption>,
+    fetched: Option<PreparedCheckpoint>,
 }
 
 impl StateSync {
@@ -52,12 +52,12 @@ impl StateSync {
         self.candidate = Some(target);
     }
 
-    pub fn finish_assembly(&mut self, adoption: Adoption) {
-        self.adoption = Some(adoption);
+    pub fn finish_assembly(&mut self, fetched: PreparedCheckpoint) {
+        self.fetched = Some(fetched);
     }
 
-    pub fn take_adoption(&mut self) -> Option<Adoption> {
-        self.adoption.take()
+    pub fn take_fetched(&mut self) -> Option<PreparedCheckpoint> {
+        self.fetched.take()
     }
 
     fn get_newest_height(&self) -> Height {
@@ -107,10 +107,10 @@ impl StateSync {
             transfer.lacking.len() >= context.quorums.weak()
                 || context.now > transfer.progressed_at + STALL_TIMEOUT
         });
-        // A completed transfer is adopted first: the replica can probably go on from there.
-        let is_adopting = self.transferred_height > context.state.base.position().height;
+        // A completed transfer is installed first: the replica can probably go on from there.
+        let is_installing = self.transferred_height > context.state.base.position().height;
         if is_replaceable
-            && !is_adopting
+            && !is_installing
             && let Some(target) = self.candidate.take()
         {
             let previous = self.transfer.take();

@@ -1,7 +1,7 @@
 //! Scenarios for one worker of a four-replica cluster. The test plays the coordinator and the peers.
 
 mod fetching;
-mod holding;
+mod persistence;
 mod scheduling;
 mod serving;
 

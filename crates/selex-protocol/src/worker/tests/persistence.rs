@@ -1,25 +1,25 @@
 use super::*;
 
 /// Returns a job for `keys`, each of whose values is its version.
-fn create_job(id: u64, is_repair: bool, keys: &[ObjectVersion]) -> WorkerCommand {
+fn create_job(id: u64, priority: PersistPriority, keys: &[ObjectVersion]) -> WorkerCommand {
     let create_entry = |&ObjectVersion { object, version }: &ObjectVersion| {
         let digest = create_object(version.0 as u8).digest();
         (ObjectEntry { object, version, digest }, Vec::new())
     };
     let entries = keys.iter().map(create_entry).collect();
-    WorkerCommand::Hold(HoldJob { id: HoldJobId(id), is_repair, entries })
+    WorkerCommand::Persist(PersistJob { id: PersistJobId(id), priority, entries })
 }
 
 fn get_correct_value(request: &SentRequest) -> Option<u8> {
     Some(request.key.version.0 as u8)
 }
 
-fn list_held_jobs(harness: &Harness) -> Vec<u64> {
-    let held = harness.events.iter().flat_map(|event| match event {
-        WorkerEvent::Held(jobs) => &jobs[..],
+fn list_persisted_jobs(harness: &Harness) -> Vec<u64> {
+    let jobs = harness.events.iter().flat_map(|event| match event {
+        WorkerEvent::Persisted(jobs) => &jobs[..],
         _ => &[],
     });
-    held.map(|job| job.0).collect()
+    jobs.map(|job| job.0).collect()
 }
 
 #[test]
@@ -29,27 +29,30 @@ fn jobs_from_memory_disk_and_peers_share_one_sync() {
     harness.send_command(create_task(1, ObjectId(1), TaskInput::Absent));
     harness.run_executions();
     harness.disk.insert(keys[1], create_object(2));
-    harness
-        .send_commands((0..3).map(|index| create_job(index as u64, false, &keys[index..=index])));
-    harness.send_command(create_job(3, false, &[]));
+    harness.send_commands(
+        (0..3).map(|index| {
+            create_job(index as u64, PersistPriority::Maintainer, &keys[index..=index])
+        }),
+    );
+    harness.send_command(create_job(3, PersistPriority::Maintainer, &[]));
     assert_eq!(harness.respond_to_all(get_correct_value).len(), 1);
-    assert_eq!((list_held_jobs(&harness).len(), harness.sync_count), (4, 1));
+    assert_eq!((list_persisted_jobs(&harness).len(), harness.sync_count), (4, 1));
     assert!(harness.durable_disk.keys().eq(&keys));
 }
 
 #[test]
-fn present_version_is_synced_before_it_is_held() {
+fn present_version_is_synced_before_it_is_reported() {
     let mut harness = Harness::new();
     harness.disk.insert(create_key(1, 1), create_object(1));
-    harness.send_command(create_job(0, false, &[create_key(1, 1)]));
-    assert_eq!((list_held_jobs(&harness), harness.durable_disk.len()), (vec![0], 1));
+    harness.send_command(create_job(0, PersistPriority::Maintainer, &[create_key(1, 1)]));
+    assert_eq!((list_persisted_jobs(&harness), harness.durable_disk.len()), (vec![0], 1));
 }
 
 #[test]
 fn stored_version_with_another_digest_is_replaced() {
     let mut harness = Harness::new();
     harness.disk.insert(create_key(1, 1), create_object(99));
-    harness.send_command(create_job(0, true, &[create_key(1, 1)]));
+    harness.send_command(create_job(0, PersistPriority::Repair, &[create_key(1, 1)]));
     harness.respond_to_all(get_correct_value);
     assert_eq!(harness.durable_disk[&create_key(1, 1)], create_object(1));
 }
@@ -57,13 +60,16 @@ fn stored_version_with_another_digest_is_replaced() {
 #[test]
 fn stalled_job_delays_others_briefly_and_ends_when_superseded() {
     let mut harness = Harness::new();
-    harness.send_commands([create_job(0, false, &[create_key(1, 1)]), create_job(1, false, &[])]);
+    harness.send_commands([
+        create_job(0, PersistPriority::Maintainer, &[create_key(1, 1)]),
+        create_job(1, PersistPriority::Maintainer, &[]),
+    ]);
     harness.advance_ms(30);
-    assert_eq!(list_held_jobs(&harness), [1]);
+    assert_eq!(list_persisted_jobs(&harness), [1]);
     harness.stabilize(1, &[create_key(1, 1)]);
-    assert_eq!(list_held_jobs(&harness), [1]);
+    assert_eq!(list_persisted_jobs(&harness), [1]);
     harness.stabilize(2, &[create_key(1, 2)]);
-    assert_eq!(list_held_jobs(&harness), [1, 0]);
+    assert_eq!(list_persisted_jobs(&harness), [1, 0]);
 }
 
 #[test]
@@ -72,11 +78,14 @@ fn release_voids_only_earlier_jobs() {
     let key = create_key(1, 1);
     let release =
         WorkerCommand::Release { bucket: get_bucket(key.object, 64), sequence: Sequence(9) };
-    harness.send_commands([create_job(0, true, &[key]), create_job(1, true, &[create_key(2, 1)])]);
+    harness.send_commands([
+        create_job(0, PersistPriority::Repair, &[key]),
+        create_job(1, PersistPriority::Repair, &[create_key(2, 1)]),
+    ]);
     harness.send_command(release);
     harness.advance_ms(300);
-    assert_eq!((list_held_jobs(&harness), harness.disk.len()), (vec![0], 0));
-    harness.send_command(create_job(2, false, &[key]));
+    assert_eq!((list_persisted_jobs(&harness), harness.disk.len()), (vec![0], 0));
+    harness.send_command(create_job(2, PersistPriority::Maintainer, &[key]));
     harness.advance_ms(1000);
     harness.respond_to_all(get_correct_value);
     assert!(harness.durable_disk.contains_key(&key));
@@ -88,7 +97,7 @@ fn prune_follows_earlier_writes() {
     harness.send_command(create_task(1, ObjectId(1), TaskInput::Absent));
     harness.run_executions();
     let prune = WorkerCommand::Prune(vec![create_key(1, 2)]);
-    harness.send_commands([create_job(0, false, &[create_key(1, 1)]), prune]);
+    harness.send_commands([create_job(0, PersistPriority::Maintainer, &[create_key(1, 1)]), prune]);
     assert!(harness.disk.is_empty());
 }
 
@@ -97,9 +106,9 @@ fn repair_keeps_its_rate_and_stays_out_of_the_cache() {
     let mut harness = Harness::new();
     let object_count = REPAIR_BYTES_PER_SECOND / (3 * PAGE_BYTES as u64) * 4;
     let keys: Vec<_> = (0..object_count).map(|id| create_key(id, 1)).collect();
-    harness.send_command(create_job(0, true, &keys));
+    harness.send_command(create_job(0, PersistPriority::Repair, &keys));
     let mut elapsed_ms = 0;
-    while list_held_jobs(&harness).is_empty() {
+    while list_persisted_jobs(&harness).is_empty() {
         harness.respond_to_all(get_correct_value);
         harness.advance_ms(10);
         elapsed_ms += 10;
@@ -113,11 +122,14 @@ fn repair_keeps_its_rate_and_stays_out_of_the_cache() {
 fn unavailable_entries_do_not_block_the_window() {
     let mut harness = Harness::new();
     let unavailable: Vec<_> = (0..600).map(|id| create_key(id, 1)).collect();
-    let jobs = [create_job(0, false, &unavailable), create_job(1, false, &[create_key(999, 2)])];
+    let jobs = [
+        create_job(0, PersistPriority::Maintainer, &unavailable),
+        create_job(1, PersistPriority::Maintainer, &[create_key(999, 2)]),
+    ];
     harness.send_commands(jobs);
     for _ in 0..30 {
         harness.respond_to_all(|request| (request.key.version.0 == 2).then_some(2));
         harness.advance_ms(10);
     }
-    assert_eq!(list_held_jobs(&harness), [1]);
+    assert_eq!(list_persisted_jobs(&harness), [1]);
 }

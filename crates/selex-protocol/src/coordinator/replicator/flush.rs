@@ -1,0 +1,250 @@
+//! Writes the changes of pending checkpoints, as their maintainer or as a substitute.
+//!
+//! A replica writes every checkpoint while its disks keep up, and otherwise only those whose
+//! alignment is at least its lag. A substitute copies whole objects where a maintainer writes pages,
+//! so it starts only when its own writes are done and the missing claims are seconds overdue. Slow
+//! disks therefore get less to write, never more.
+
+use std::time::Duration;
+
+use selex_types::{
+    BucketId, BucketSet, Height, LocalTime, ObjectEntry, PersistPriority, ReplicaSet, WorkerCommand,
+};
+
+use super::Replicator;
+use super::inventory::{ClosedJob, Job};
+use crate::coordinator::checkpointer::{Claims, PendingCheckpoint};
+use crate::coordinator::{Context, Outbox, RequestLog};
+
+/// A vote goes out with the buckets written so far once it has waited this long for the rest.
+const PARTIAL_VOTE_DELAY: Duration = Duration::from_millis(250);
+
+/// This replica's writes for one pending checkpoint.
+pub(super) struct Flush {
+    started_at: LocalTime,
+    /// Buckets that are claimed or have an open job.
+    requested: BucketSet,
+    open: BucketSet,
+    /// The part of `open` that this replica does not write as a substitute.
+    open_as_maintainer: BucketSet,
+    claims: Claims,
+    has_unsent_claims: bool,
+    voted_at: LocalTime,
+    /// `None` if substitutes leave this checkpoint to a later one.
+    substitution_delay: Option<Duration>,
+    substitution_count: usize,
+    /// When the latest batch of jobs started, and when its latest job ended.
+    writing_since: LocalTime,
+    written_at: LocalTime,
+}
+
+impl Flush {
+    fn is_substitution_due(&self, now: LocalTime) -> bool {
+        let is_due = |delay: Duration| now > self.written_at + delay;
+        self.open.is_empty() && self.substitution_delay.is_some_and(is_due)
+    }
+}
+
+impl Replicator {
+    /// Starts to write this replica's buckets of a new checkpoint, unless its disks are behind.
+    pub fn start_flush(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        log: &RequestLog,
+        checkpoint: &PendingCheckpoint,
+    ) {
+        let (now, stable) = (context.now, context.state.base.position());
+        let mut unstable = self.flushes.range(stable.height.next()..).map(|(_, flush)| flush);
+        let oldest = unstable.find(|flush| !flush.open_as_maintainer.is_empty());
+        if oldest.is_some_and(|oldest| now > oldest.started_at + checkpoint.alignment) {
+            return;
+        }
+        let (tuning, buckets) = (&context.config.tuning, context.state.placement.iter_buckets());
+        let mut changes =
+            buckets.flat_map(|bucket| checkpoint.snapshot.iter_changes(bucket, stable.sequence));
+        // Waiting only saves bytes, so a few objects are copied at once.
+        let substitution_delay = if changes.nth(tuning.max_prompt_copy_count).is_none() {
+            Some(tuning.prompt_substitution_delay)
+        } else {
+            Some(tuning.substitution_delay).filter(|&delay| checkpoint.alignment >= delay)
+        };
+        let flush = Flush {
+            started_at: now,
+            requested: BucketSet::default(),
+            open: BucketSet::default(),
+            open_as_maintainer: BucketSet::default(),
+            claims: Claims::default(),
+            has_unsent_claims: false,
+            voted_at: now,
+            substitution_delay,
+            substitution_count: 0,
+            writing_since: now,
+            written_at: now,
+        };
+        self.flushes.insert(checkpoint.get_height(), flush);
+        self.request_buckets(context, outbox, log, checkpoint, |_| false);
+    }
+
+    /// Advances the writes of `checkpoints`, which are all pending ones. Returns the votes to send.
+    pub fn advance_flushes(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        log: &RequestLog,
+        checkpoints: &[PendingCheckpoint],
+    ) -> Vec<(Height, Claims)> {
+        self.flushes
+            .retain(|&height, _| checkpoints.iter().any(|pending| pending.get_height() == height));
+        self.inventory
+            .take_closed_jobs()
+            .into_iter()
+            .for_each(|job| self.record_closed_job(context.now, job));
+        // The changes of an earlier checkpoint are covered once a later one has enough holders.
+        let covered = checkpoints.iter().rposition(PendingCheckpoint::has_enough_holders);
+        for checkpoint in &checkpoints[covered.map_or(0, |index| index + 1)..] {
+            self.release_outputs(context, outbox, checkpoint);
+            let flush = self.flushes.get(&checkpoint.get_height());
+            if flush.is_some_and(|flush| flush.is_substitution_due(context.now)) {
+                self.substitute_holders(context, outbox, log, checkpoint);
+            }
+        }
+        let due = self.flushes.iter_mut().filter(|(_, flush)| {
+            let has_waited = context.now > flush.voted_at + PARTIAL_VOTE_DELAY;
+            flush.has_unsent_claims && (flush.open.is_empty() || has_waited)
+        });
+        let take_claims = |(&height, flush): (&Height, &mut Flush)| {
+            flush.has_unsent_claims = false;
+            flush.voted_at = context.now;
+            (height, flush.claims.clone())
+        };
+        due.map(take_claims).collect()
+    }
+
+    fn record_closed_job(
+        &mut self,
+        now: LocalTime,
+        ClosedJob { job, holds_changes, holds_all }: ClosedJob,
+    ) {
+        let Some(flush) = self.flushes.get_mut(&job.height) else { return };
+        flush.open.remove(job.bucket);
+        flush.open_as_maintainer.remove(job.bucket);
+        flush.written_at = now;
+        // The peers' writes take about as long as this replica's.
+        let write_time = now.duration_since(flush.writing_since);
+        flush.substitution_delay = flush.substitution_delay.map(|delay| delay.max(write_time));
+        if holds_changes {
+            flush.claims.holds_changes.insert(job.bucket);
+            flush.has_unsent_claims = true;
+        } else {
+            flush.requested.remove(job.bucket);
+        }
+        if holds_all {
+            flush.claims.holds_all.insert(job.bucket);
+        }
+    }
+
+    /// Copies the changes of each bucket that lacks f + 1 holders, if this replica is next in rank.
+    /// Each repetition adds one more substitute, since up to f of them may be faulty too.
+    fn substitute_holders(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        log: &RequestLog,
+        checkpoint: &PendingCheckpoint,
+    ) {
+        let flush = self.flushes.get_mut(&checkpoint.get_height()).expect("the flush is due");
+        flush.writing_since = context.now;
+        flush.written_at = context.now;
+        // Votes may have been lost, so the checkpoint being overdue is a reason to repeat this one.
+        flush.has_unsent_claims = true;
+        if !checkpoint.is_certified() {
+            return;
+        }
+        let spare_count = flush.substitution_count;
+        flush.substitution_count += 1;
+        let (voters, placement) = (checkpoint.get_voters(), &context.state.placement);
+        let is_substitute = |bucket| {
+            let holders = checkpoint.get_change_holders(bucket);
+            let missing_count = context.quorums.weak().saturating_sub(holders.len());
+            let maintainers = placement.get_maintainers(bucket, ReplicaSet::EMPTY);
+            let candidates = voters.difference(holders).difference(maintainers);
+            missing_count > 0
+                && context.is_substitute(bucket, candidates, missing_count + spare_count)
+        };
+        self.request_buckets(context, outbox, log, checkpoint, is_substitute);
+    }
+
+    /// Starts the missing jobs of the buckets that this replica keeps or `is_substitute` accepts, and
+    /// claims the other buckets that have no changes.
+    fn request_buckets(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        log: &RequestLog,
+        checkpoint: &PendingCheckpoint,
+        is_substitute: impl Fn(BucketId) -> bool,
+    ) {
+        let (snapshot, stable) = (&checkpoint.snapshot, context.state.base.position().sequence);
+        let (height, through) = (snapshot.position().height, snapshot.position().sequence);
+        let mut flush = self.flushes.remove(&height).expect("the checkpoint has a flush");
+        for bucket in context.state.placement.iter_buckets() {
+            if flush.requested.contains(bucket) {
+                continue;
+            }
+            let priority = match self.is_kept(context, bucket) {
+                true => Some(PersistPriority::Maintainer),
+                false => is_substitute(bucket).then_some(PersistPriority::Substitute),
+            };
+            if let Some(priority) = priority
+                && let Some(owner) = context.workers.get_owner(bucket)
+                && let Some(span) = self.inventory.plan_span(bucket, through)
+            {
+                let add_producers = |entry: ObjectEntry| {
+                    let stored = log.get(entry.version);
+                    (
+                        entry,
+                        stored.map_or(Vec::new(), |stored| stored.tally.get_producers().to_vec()),
+                    )
+                };
+                let entries = snapshot.iter_changes(bucket, span.after.unwrap_or(stable));
+                let job = Job { bucket, span, priority, height };
+                self.start_job(outbox, owner, job, entries.map(add_producers).collect());
+                flush.requested.insert(bucket);
+                flush.open.insert(bucket);
+                if priority == PersistPriority::Maintainer {
+                    flush.open_as_maintainer.insert(bucket);
+                }
+            } else if snapshot.iter_changes(bucket, stable).next().is_none() {
+                flush.requested.insert(bucket);
+                flush.claims.holds_changes.insert(bucket);
+                flush.has_unsent_claims = true;
+            }
+        }
+        self.flushes.insert(height, flush);
+    }
+
+    /// Lets the workers evict their outputs up to a certified checkpoint that every voter has written
+    /// as a maintainer. That spares memory while the stable checkpoint waits for substitutes. If the
+    /// claims are false, the stored requests rebuild the outputs.
+    fn release_outputs(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        checkpoint: &PendingCheckpoint,
+    ) {
+        let position = checkpoint.snapshot.position();
+        if position.height > self.released_height
+            && checkpoint.is_certified()
+            && checkpoint.get_voters().contains(context.config.replica)
+            && checkpoint
+                .iter_votes()
+                .all(|vote| vote.holds_changes.is_superset(&self.maintained[vote.voter.index()]))
+        {
+            self.released_height = position.height;
+            for worker in context.workers.iter_ids() {
+                outbox.send_to_worker(worker, WorkerCommand::ReleaseOutputs(position.sequence));
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Repairs the buckets that this replica lacks, and deletes those that it no longer has to keep.
+
+use std::time::Duration;
+
+use selex_types::{BucketId, PersistPriority, ReplicaSet, WorkerCommand};
+
+use super::Replicator;
+use super::inventory::{Job, Span};
+use crate::coordinator::checkpointer::PendingCheckpoint;
+use crate::coordinator::{Context, Observation, Outbox};
+
+const MAX_REPAIRS_PER_WORKER: usize = 4;
+/// A substitute copies whole buckets only after their maintainer has been demoted this long, and
+/// not while that maintainer is refilling them.
+const REPLICATION_GRACE: Duration = Duration::from_secs(60);
+
+impl Replicator {
+    /// Lists the buckets that this replica should have completely and may not.
+    pub fn queue_repairs(&mut self, context: &Context, refilling: ReplicaSet) {
+        let (control, time) = (&context.state.control, context.state.position.time);
+        self.absent = (control.get_demoted().difference(refilling).iter())
+            .filter(|replica| {
+                time > control.standings[replica.index()].changed_at + REPLICATION_GRACE
+            })
+            .collect();
+        let buckets = context.state.placement.iter_buckets();
+        self.repair_queue = buckets
+            .filter(|&bucket| self.is_incomplete(bucket) && self.is_kept(context, bucket))
+            .collect();
+    }
+
+    pub fn start_repairs(&mut self, context: &Context, outbox: &mut Outbox) {
+        let position = context.state.base.position();
+        while context.has_state
+            && context.workers.has_owners()
+            && self.inventory.get_repair_count() < MAX_REPAIRS_PER_WORKER * context.workers.len()
+            && let Some(bucket) = self.repair_queue.pop_front()
+        {
+            if self.inventory.is_repairing(bucket) {
+                continue;
+            }
+            let owner = context.workers.get_owner(bucket).expect("the buckets have owners");
+            let after = self.inventory.get_complete_through(bucket);
+            if after.is_none() {
+                self.prune_bucket(context, outbox, bucket);
+            }
+            let entries =
+                context.state.base.iter_bucket(bucket).filter(|entry| Some(entry.version) > after);
+            let span = Span { after, through: position.sequence };
+            let job =
+                Job { bucket, span, priority: PersistPriority::Repair, height: position.height };
+            self.start_job(outbox, owner, job, entries.map(|entry| (entry, Vec::new())).collect());
+        }
+    }
+
+    pub fn count_incomplete_buckets(&self, context: &Context) -> usize {
+        let maintained = &self.maintained[context.config.replica.index()];
+        let buckets = context.state.placement.iter_buckets();
+        buckets.filter(|&bucket| maintained.contains(bucket) && self.is_incomplete(bucket)).count()
+    }
+
+    /// Draws conclusions from all votes on a stable checkpoint, once the next one is stable too.
+    pub fn review_holders(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        checkpoint: &PendingCheckpoint,
+    ) {
+        let (demoted, voters) =
+            (checkpoint.snapshot.control().get_demoted(), checkpoint.get_voters());
+        let mut incomplete_counts = vec![0; context.quorums.replica_count];
+        self.repairing = ReplicaSet::EMPTY;
+        if context.is_ready() {
+            self.inventory.bound_unknown_claims(context.state.position.height);
+        }
+        for bucket in context.state.placement.iter_buckets() {
+            let maintainers = context.state.placement.get_maintainers(bucket, demoted);
+            let natural = context.state.placement.get_maintainers(bucket, ReplicaSet::EMPTY);
+            let complete = checkpoint.get_complete_holders(bucket);
+            for replica in natural.difference(complete).iter() {
+                self.repairing.insert(replica);
+                incomplete_counts[replica.index()] += usize::from(voters.contains(replica));
+            }
+            if !self.retention.has_object_leases() {
+                let is_needed = maintainers.union(natural).contains(context.config.replica)
+                    || !maintainers.difference(complete).is_empty();
+                self.release_bucket(context, outbox, bucket, checkpoint, is_needed);
+            }
+        }
+        // Late claims are no fault: demoting a replica for one slow disk would idle all its cores.
+        for peer in context.get_peer_ids().iter() {
+            let observation = Observation::CheckpointVote {
+                is_complete: voters.contains(peer),
+                incomplete_bucket_count: incomplete_counts[peer.index()],
+            };
+            outbox.observe(peer, observation);
+        }
+    }
+
+    fn is_incomplete(&self, bucket: BucketId) -> bool {
+        self.inventory.get_complete_through(bucket) < Some(self.retention.get_complete_sequence())
+    }
+
+    /// Deletes the copies of a bucket that neither the cluster nor an earlier claim needs: all of
+    /// them, or those on former owners once the present owner is complete.
+    fn release_bucket(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        bucket: BucketId,
+        checkpoint: &PendingCheckpoint,
+        is_needed: bool,
+    ) {
+        let (height, sequence) = (checkpoint.get_height(), checkpoint.snapshot.position().sequence);
+        if is_needed && self.inventory.get_complete_through(bucket) < Some(sequence) {
+            return;
+        }
+        let owner = context.workers.get_owner(bucket);
+        for worker in self.inventory.release_holders(bucket, height, owner.filter(|_| is_needed)) {
+            outbox.send_to_worker(worker, WorkerCommand::Release { bucket, sequence });
+            if Some(worker) == owner {
+                self.inventory.invalidate_bucket(bucket);
+            }
+        }
+    }
+}

@@ -189,8 +189,9 @@ impl ObjectStore {
     /// Returns the intact pages of `stored`, and the indexes of the others.
     fn read_pages(&self, stored: &StoredVersion) -> Result<(Vec<Page>, Vec<usize>)> {
         let (mut pages, mut damaged_indexes) = (Vec::with_capacity(stored.pages.len()), Vec::new());
-        for (index, expected) in stored.pages.iter().enumerate() {
-            let bytes = self.shared.reader.read_page(expected.extent)?;
+        let extents: Vec<_> = stored.pages.iter().map(|page| page.extent).collect();
+        let contents = self.shared.reader.read_pages(&extents)?;
+        for (index, (expected, bytes)) in stored.pages.iter().zip(contents).enumerate() {
             match bytes.map(|bytes| Page::new(bytes.into())) {
                 Some(page) if page.digest() == expected.digest => pages.push(page),
                 _ => damaged_indexes.push(index),

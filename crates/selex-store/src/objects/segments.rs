@@ -2,13 +2,16 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
+use rustix::io::preadv;
+use selex_types::limits::PAGE_BYTES;
 
 use super::pacing::WritePacer;
 use crate::directory::{AppendFile, Directory};
@@ -18,6 +21,9 @@ pub(super) const EXTENSION: &str = "pages";
 pub(super) const SEGMENT_BYTES: u32 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 const MAX_UNSYNCED_SEGMENT_COUNT: usize = 8;
+/// Reading across a gap of this size, such as a page that a later version replaced, is cheaper than
+/// another request to the device.
+const MAX_GAP_BYTES: u64 = 2 * PAGE_BYTES as u64;
 const MAX_OPEN_SEGMENT_COUNT: usize = 256;
 
 /// A segment's file number. Numbers that the index may refer to are never reused.
@@ -143,6 +149,51 @@ impl SegmentReader {
         Self { directory, open_files: Mutex::default() }
     }
 
+    /// Returns what [`Self::read_page`] returns for each of `extents`, with one call for each run of
+    /// neighbors. Each page has its own allocation, since versions share pages one by one.
+    pub fn read_pages(&self, extents: &[Extent]) -> Result<Vec<Option<Vec<u8>>>> {
+        let mut sorted: Vec<(usize, Extent)> = extents.iter().copied().enumerate().collect();
+        sorted.sort_unstable_by_key(|(_, extent)| (extent.segment, extent.offset));
+        let are_neighbors = |(_, left): &(usize, Extent), (_, right): &(usize, Extent)| {
+            let gap_bytes = u64::from(right.offset).checked_sub(left.get_end());
+            left.segment == right.segment && gap_bytes.is_some_and(|gap| gap <= MAX_GAP_BYTES)
+        };
+        let mut pages = vec![None; extents.len()];
+        for run in sorted.chunk_by(are_neighbors) {
+            match self.read_run(run) {
+                Some(buffers) => {
+                    buffers.into_iter().for_each(|(index, bytes)| pages[index] = Some(bytes))
+                }
+                // Single reads tell which of the pages are damaged.
+                None => {
+                    for &(index, extent) in run {
+                        pages[index] = self.read_page(extent)?;
+                    }
+                }
+            }
+        }
+        Ok(pages)
+    }
+
+    /// Returns `None` unless one call reads all of the run's pages.
+    fn read_run(&self, run: &[(usize, Extent)]) -> Option<Vec<(usize, Vec<u8>)>> {
+        let (_, first) = *run.first()?;
+        let (mut buffers, mut end) = (Vec::with_capacity(run.len()), u64::from(first.offset));
+        for &(index, extent) in run {
+            if u64::from(extent.offset) > end {
+                buffers.push((None, vec![0; (u64::from(extent.offset) - end) as usize]));
+            }
+            buffers.push((Some(index), vec![0; extent.length.into()]));
+            end = extent.get_end();
+        }
+        let mut slices: Vec<_> =
+            buffers.iter_mut().map(|(_, bytes)| IoSliceMut::new(bytes)).collect();
+        let file = self.open_segment(first.segment).ok()?;
+        let byte_count = preadv(&file, &mut slices, first.offset.into()).ok()?;
+        let pages = buffers.into_iter().filter_map(|(index, bytes)| Some((index?, bytes)));
+        (byte_count as u64 == end - u64::from(first.offset)).then(|| pages.collect())
+    }
+
     /// Returns the bytes at `extent`, or `None` if they are missing or the device cannot read them.
     pub fn read_page(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
         let mut bytes = vec![0; extent.length.into()];
@@ -172,6 +223,8 @@ impl SegmentReader {
             open_files.extract_if(|_, _| true).next();
         }
         let file = Arc::new(File::open(self.directory.get_file_path(segment, EXTENSION))?);
+        // The bytes after an object belong to an unrelated one, so readahead only wastes bandwidth.
+        fadvise(&file, 0, None, Advice::Random)?;
         open_files.insert(segment, file.clone());
         Ok(file)
     }

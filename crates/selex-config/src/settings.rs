@@ -32,7 +32,7 @@ pub struct ReplicaSettings {
     /// Threads for agreement, networking and signature checks. Defaults to 1 per 16 cores with an
     /// embedded worker, and to the core count without one.
     pub protocol_thread_count: Option<u16>,
-    /// The shortest wait for an executor's receipt before a substitute executes.
+    /// The shortest wait between a request's first receipt and a substitute for a missing one.
     pub receipt_timeout_ms: u32,
     /// A separate worker that is silent for this long has left.
     pub worker_timeout_ms: u32,

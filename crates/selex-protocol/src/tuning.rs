@@ -11,8 +11,26 @@ pub struct Tuning {
     // Admission
 
     // Execution and failure detection
-    /// The shortest wait for an executor's receipt. It grows with the cluster's observed latency.
+    /// The shortest wait for an executor's receipt after a request's first one, until a substitute
+    /// executes regardless of the hedge budget. It grows with the hedge delay.
     pub min_receipt_timeout: Duration,
+    /// The lower limit of the hedge delay, which follows the observed lag between receipts. A receipt
+    /// can wait 10 ms for other traffic, so a lower limit hedges the requests of an idle cluster.
+    pub min_hedge_delay: Duration,
+    /// Its upper limit.
+    pub max_hedge_delay: Duration,
+    /// The most that hedges add to a replica's assigned work. 0 turns them off.
+    pub hedge_percent: u64,
+    /// The hedges that each thread may save up, which must cover one stall of a peer.
+    pub hedge_burst: Duration,
+    /// A worker with more pending work per thread does not hedge, since it would not be faster.
+    pub max_hedge_queue: Duration,
+    /// The work that each thread may have pending as a substitute after timeouts.
+    pub max_substitute_queue: Duration,
+    /// A replica that has not been ready for this long gets no requests.
+    pub suspicion_silence: Duration,
+    /// A replica that has not been ready for this long is reported for demotion.
+    pub demotion_silence: Duration,
     // Checkpoints, replication and state sync
     /// How long the claims of a bucket's holders may be missing before the next substitute copies its
     /// changes.
@@ -37,6 +55,14 @@ impl Default for Tuning {
 
             // Execution and failure detection
             min_receipt_timeout: Duration::from_millis(80),
+            min_hedge_delay: Duration::from_millis(12),
+            max_hedge_delay: Duration::from_millis(1250),
+            hedge_percent: 4,
+            hedge_burst: Duration::from_millis(80),
+            max_hedge_queue: Duration::from_millis(10),
+            max_substitute_queue: Duration::from_millis(50),
+            suspicion_silence: Duration::from_millis(300),
+            demotion_silence: Duration::from_secs(2),
             // Checkpoints, replication and state sync
             substitution_delay: Duration::from_secs(4),
             prompt_substitution_delay: Duration::from_millis(400),

@@ -47,6 +47,9 @@ struct Arguments {
     /// The bandwidth of every disk. The page caches then start cold.
     #[arg(long)]
     cold_disk_mib_s: Option<u64>,
+    /// Overrides the share of hedges. 0 turns them off.
+    #[arg(long)]
+    hedge_percent: Option<u64>,
     #[arg(long, default_value_t = 7)]
     period_count: u32,
     #[arg(long, default_value_t = 10)]
@@ -66,6 +69,7 @@ fn main() {
         options.hardware.disk = create_disk(mib_s);
         options.hardware.is_page_cache_warm = false;
     }
+    options.tuning.hedge_percent = arguments.hedge_percent.unwrap_or(options.tuning.hedge_percent);
     let load = Load {
         zipf_exponent: arguments.zipf_exponent,
         ..Load::new(arguments.rate / u32::from(divisor))

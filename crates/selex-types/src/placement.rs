@@ -2,6 +2,8 @@
 //!
 //! Placement decides who does work, never what is true.
 
+use std::cell::OnceCell;
+
 use crate::{
     BucketId, Digest, ExecutionMode, ObjectId, Parameters, Quorums, ReplicaId, ReplicaSet,
     WorkerId, WorkerInfo, prefetch,
@@ -109,4 +111,31 @@ pub fn find_bucket_owner(bucket: BucketId, workers: &[WorkerInfo]) -> Option<Wor
     };
     let scores = workers.iter().map(|worker| (compute_score(worker), worker.id));
     scores.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, worker)| worker)
+}
+
+/// The owners of buckets among one replica's workers, each computed at its first use.
+#[derive(Clone, Debug)]
+pub struct OwnerTable {
+    workers: Vec<WorkerInfo>,
+    owners: Vec<OnceCell<Option<WorkerId>>>,
+}
+
+impl OwnerTable {
+    /// Creates a table without workers.
+    pub fn new(bucket_count: u16) -> Self {
+        Self { workers: Vec::new(), owners: vec![OnceCell::new(); bucket_count.into()] }
+    }
+
+    /// Replaces the workers, which costs little if they are the same.
+    pub fn set_workers(&mut self, workers: &[WorkerInfo]) {
+        if self.workers != workers {
+            self.workers = workers.to_vec();
+            self.owners.fill(OnceCell::new());
+        }
+    }
+
+    /// Returns the result of [`find_bucket_owner`].
+    pub fn get_owner(&self, bucket: BucketId) -> Option<WorkerId> {
+        *self.owners[bucket.index()].get_or_init(|| find_bucket_owner(bucket, &self.workers))
+    }
 }

@@ -102,6 +102,8 @@ define_counters! {
         execution_cpu_us,
         /// Executions started as a substitute for another executor.
         escalated_request_count,
+        /// Executions started because another executor was late, though not overdue.
+        hedged_request_count,
         /// Executions started only to rebuild an input.
         replayed_request_count,
         /// Requests whose outcome was certified.

@@ -33,6 +33,8 @@ mod replicator;
 mod routing;
 mod state;
 mod state_sync;
+#[cfg(test)]
+mod testing;
 mod tracker;
 mod workers;
 
@@ -203,8 +205,7 @@ impl Coordinator {
 
     fn handle_tick(&mut self) {
         self.context.peers.refill_budgets();
-        self.detector.update_suspicion(&self.context);
-        self.route_events();
+        self.context.suspicion = self.detector.compute_suspicion(&self.context);
         self.assign_buckets_if_due();
         self.announcer.send_announcements(&self.context, &mut self.outbox);
         let window_cost_us = self.admission.get_window_cost_us(&self.context);
@@ -228,7 +229,7 @@ impl Coordinator {
         while let Some(event) = self.outbox.pop_event() {
             match event {
                 Event::Observed(peer, observation) => {
-                    self.detector.record_observation(peer, observation, self.context.now);
+                    self.detector.record_observation(&self.context, peer, observation);
                 }
                 Event::Executed { client, declared_us, measured_us } => {
                     self.admission.record_execution(client, declared_us, measured_us);
@@ -238,6 +239,8 @@ impl Coordinator {
                 }
             }
         }
-        self.context.suspicion = self.detector.get_suspicion();
+        if self.detector.is_outdated() {
+            self.context.suspicion = self.detector.compute_suspicion(&self.context);
+        }
     }
 }

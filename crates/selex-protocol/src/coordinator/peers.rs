@@ -69,6 +69,10 @@ impl Peers {
         self.median_thread_count = thread_counts[thread_counts.len() / 2].max(1);
     }
 
+    pub fn get_workers(&self, replica: ReplicaId) -> &[WorkerInfo] {
+        &self.peers[replica.index()].workers
+    }
+
     pub fn iter_workers(&self) -> impl Iterator<Item = &Vec<WorkerInfo>> {
         self.peers.iter().map(|peer| &peer.workers)
     }

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectVersion, Sequence,
-    WorkerAddress, WorkerEvent,
+    Backoff, Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectVersion,
+    Sequence, WorkerAddress, WorkerEvent,
 };
 
 use super::sources::Sources;
@@ -21,12 +21,9 @@ use crate::HashMap;
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(300);
 /// Each timeout doubles the next, up to this, so that a large object is not sent by every source.
 const MAX_DOUBLED_TIMEOUT: Duration = Duration::from_millis(400);
-const MIN_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const ROUND_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
 /// A response that is later than this is ignored.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
-const UNRESPONSIVE_PENALTY: Duration = Duration::from_secs(2);
-const WRONG_BYTES_PENALTY: Duration = Duration::from_secs(10);
 const INITIAL_MEAN_BYTES: usize = 256 << 10;
 
 pub enum Progress {
@@ -69,13 +66,17 @@ struct Acquisition {
     /// The sources of this round.
     asked: Vec<WorkerAddress>,
     byte_count: usize,
-    timeout_count: u32,
-    failed_round_count: u32,
+    timeout: Backoff,
+    round_backoff: Backoff,
 }
 
 impl Acquisition {
     fn get_deadline(&self) -> Option<LocalTime> {
         self.stage_deadline.into_iter().chain(self.report_deadline).min()
+    }
+
+    fn is_first_round(&self) -> bool {
+        self.round_backoff == ROUND_BACKOFF
     }
 
     /// The only way in which bytes from disk or from a peer become trusted.
@@ -166,6 +167,7 @@ impl Acquirer {
         let base = context.memory.find_base(key);
         // The disk is rarely ahead of memory, so the first round skips it then.
         let skips_disk = base.is_some_and(|(version, _)| version < key.version);
+        let timeout = self.sources.get_ranking(is_repair).get_timeout();
         let mut acquisition = Acquisition {
             digest,
             producers: producers.to_vec(),
@@ -177,8 +179,8 @@ impl Acquirer {
             report_deadline: None,
             asked: Vec::new(),
             byte_count: 0,
-            timeout_count: 0,
-            failed_round_count: 0,
+            timeout: Backoff::new(timeout, timeout.max(MAX_DOUBLED_TIMEOUT)),
+            round_backoff: ROUND_BACKOFF,
         };
         // A declared write that changed nothing leaves another version with the same digest.
         if let Some(Ok(verified)) =
@@ -225,7 +227,7 @@ impl Acquirer {
                 Ok(verified) => return self.finish_acquisition(verified),
                 Err(object) => object,
             };
-            if version == key.version && acquisition.failed_round_count == 0 {
+            if version == key.version && acquisition.is_first_round() {
                 context.outbox.report_damage(key.object);
             }
             acquisition.base.get_or_insert(object);
@@ -250,7 +252,7 @@ impl Acquirer {
             self.requests.remove(&fetch_id).expect("the request was just found");
         if delta.is_some() {
             let latency = context.now.duration_since(sent_at);
-            self.sources.record_latency(source.replica, latency, is_repair);
+            self.sources.get_ranking(is_repair).record_response(source, latency);
         }
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
         if let Some(delta) = delta.filter(|_| fetch_id >= acquisition.first_fetch_id) {
@@ -262,7 +264,7 @@ impl Acquirer {
                 context.outbox.counters.fetched_bytes += byte_count as u64;
                 return self.finish_acquisition(verified);
             }
-            self.sources.penalize_replica(source.replica, context.now + WRONG_BYTES_PENALTY);
+            self.sources.get_ranking(is_repair).record_invalid_response(source, context.now);
             context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
         }
         if acquisition.stage == (Stage::Asking { fetch_id, source }) {
@@ -276,7 +278,7 @@ impl Acquirer {
         let requests = self.requests.iter().filter(|(_, request)| request.source == source);
         let fetch_ids: Vec<u64> = requests.map(|(&fetch_id, _)| fetch_id).collect();
         for fetch_id in fetch_ids {
-            self.sources.penalize_replica(source.replica, context.now + UNRESPONSIVE_PENALTY);
+            self.sources.get_ranking(false).record_failure(source, context.now);
             self.handle_response(context, source, fetch_id, None);
         }
     }
@@ -310,8 +312,8 @@ impl Acquirer {
     ) {
         match acquisition.stage {
             Stage::Asking { source, .. } => {
-                self.sources.penalize_replica(source.replica, context.now + UNRESPONSIVE_PENALTY);
-                acquisition.timeout_count += 1;
+                self.sources.get_ranking(acquisition.is_repair).record_failure(source, context.now);
+                acquisition.timeout.record_failure();
                 self.ask_next_source(context, key, acquisition);
             }
             Stage::Broadcasting => self.fail_round(context.now, key, acquisition),
@@ -326,7 +328,7 @@ impl Acquirer {
         acquisition: &mut Acquisition,
     ) {
         let now = context.now;
-        let is_first_round = acquisition.failed_round_count == 0;
+        let is_first_round = acquisition.is_first_round();
         if is_first_round && acquisition.asked.is_empty() && !acquisition.is_repair {
             acquisition.report_deadline = Some(now + UNAVAILABLE_TIMEOUT);
         }
@@ -345,9 +347,9 @@ impl Acquirer {
             }
             acquisition.stage = Stage::Broadcasting;
         }
-        let timeout = self.sources.get_timeout(acquisition.is_repair);
-        let doubled = double_duration(timeout, acquisition.timeout_count, MAX_DOUBLED_TIMEOUT);
-        acquisition.stage_deadline = Some(now + timeout.max(doubled));
+        // Late responses to this acquisition may have raised the timeout since it started.
+        let timeout = self.sources.get_ranking(acquisition.is_repair).get_timeout();
+        acquisition.stage_deadline = Some(now + timeout.max(acquisition.timeout.get_delay()));
     }
 
     fn send_request(
@@ -368,8 +370,7 @@ impl Acquirer {
     }
 
     fn fail_round(&mut self, now: LocalTime, key: ObjectVersion, acquisition: &mut Acquisition) {
-        let backoff = double_duration(MIN_BACKOFF, acquisition.failed_round_count, MAX_BACKOFF);
-        acquisition.failed_round_count = acquisition.failed_round_count.saturating_add(1);
+        let backoff = acquisition.round_backoff.record_failure();
         acquisition.asked.clear();
         acquisition.stage = Stage::Backoff;
         acquisition.stage_deadline = Some(now + backoff);
@@ -402,8 +403,4 @@ impl Acquirer {
 fn start_load(context: &mut Context, key: ObjectVersion, acquisition: &mut Acquisition) {
     let purpose = if acquisition.is_repair { LoadPurpose::Repair } else { LoadPurpose::Foreground };
     acquisition.stage = Stage::Loading(context.outbox.start_load(key, purpose));
-}
-
-fn double_duration(initial: Duration, doubling_count: u32, maximum: Duration) -> Duration {
-    initial.saturating_mul(1 << doubling_count.min(16)).min(maximum)
 }

@@ -162,7 +162,7 @@ fn leased_versions_stay_until_the_lease_expires() {
 fn slow_disks_do_not_make_every_replica_hold_every_change() {
     const WRITE_COUNT: u64 = 120;
     const NON_MAINTAINER_COUNT: u64 = 6;
-    let mut cluster = start_cluster(3);
+    let mut cluster = start_cluster_without_hedges();
     cluster.set_conditions(Conditions { max_disk_delay: 2 * SECOND, ..Conditions::default() });
     for index in 0..WRITE_COUNT {
         cluster.submit_operation(CLIENT, Operation::write(ObjectId(index % 40)));

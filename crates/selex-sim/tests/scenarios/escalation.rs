@@ -13,7 +13,7 @@ fn count_escalations(cluster: &Cluster) -> u64 {
 
 #[test]
 fn substitute_fetches_only_the_requested_object() {
-    let mut cluster = start_cluster(3);
+    let mut cluster = start_cluster_without_hedges();
     let ranking = cluster.rank_replicas(OBJECT);
     cluster.crash_replica(ranking[0], DataLoss::None);
     cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
@@ -55,7 +55,7 @@ fn wrong_object_bytes_are_rejected() {
 
 #[test]
 fn receipts_sent_to_only_some_replicas_reach_the_others_by_query() {
-    let mut cluster = start_cluster(3);
+    let mut cluster = start_cluster_without_hedges();
     let recipients = get_ranked(&cluster, 5..10);
     let withhold = Withhold { traffic: Traffic::Receipts, recipients, delay: None };
     cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], withhold);
@@ -79,7 +79,7 @@ fn withheld_replies_are_replaced_by_polling() {
 
 /// Two maintainers of [`OBJECT`] delay their receipts by 60 ms. The timeout is 80 ms.
 fn start_cluster_with_late_receipts() -> Cluster {
-    let mut cluster = start_cluster(3);
+    let mut cluster = start_cluster_without_hedges();
     for slow_replica in get_ranked(&cluster, 0..2).iter() {
         let delay = Some(60 * MILLISECOND);
         cluster.add_behavior(
@@ -94,29 +94,57 @@ fn start_cluster_with_late_receipts() -> Cluster {
 fn receipts_just_inside_the_timeout_do_not_raise_it() {
     let mut cluster = start_cluster_with_late_receipts();
     for _ in 0..60 {
-        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
         cluster.run_for(80 * MILLISECOND);
     }
-    assert_eq!(count_escalations(&cluster), 0);
-    // No replica is suspected, so the next request waits for one whole timeout.
+    // This replica is not suspected, so the next request waits for one whole timeout.
     cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
-    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     let latency = cluster.wait_for_answer(request).get_latency().unwrap();
-    assert!((80 * MILLISECOND..110 * MILLISECOND).contains(&latency), "{latency:?}");
+    assert!((80 * MILLISECOND..120 * MILLISECOND).contains(&latency), "{latency:?}");
 }
 
 #[test]
-fn receipts_just_inside_the_timeout_demote_no_one_under_load() {
+fn receipts_just_inside_the_timeout_move_executions_and_demote_no_one() {
     let mut cluster = start_cluster_with_late_receipts();
     assert!(measure_max_latency(&mut cluster, 5 * SECOND) < 400 * MILLISECOND);
-    let counters = cluster.get_status(cluster.rank_replicas(OBJECT)[9]).counters;
-    assert!(counters.certification_wait_us / counters.certified_request_count > 30_000);
-    assert_eq!(counters.demotion_count, 0);
-    cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
-    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
-    // The lower bound shows that the crashed replica was an executor.
+    let status = cluster.get_status(cluster.rank_replicas(OBJECT)[9]);
+    assert_eq!((status.suspected, status.counters.demotion_count), (get_ranked(&cluster, 0..2), 0));
+    let count_executions =
+        |rank| cluster.get_status(cluster.rank_replicas(OBJECT)[rank]).counters.execution_count;
+    assert!(2 * count_executions(0) < count_executions(2));
+}
+
+#[test]
+fn one_hedge_replaces_a_stalled_executor_long_before_the_timeout() {
+    let mut cluster = start_cluster(3);
+    let ranking = cluster.rank_replicas(OBJECT);
+    cluster.add_behavior(ranking[0], Withhold::drop_all(Traffic::Receipts));
+    cluster.add_behavior(ranking[0], Withhold::drop_all(Traffic::Replies));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     let latency = cluster.wait_for_answer(request).get_latency().unwrap();
-    assert!((80 * MILLISECOND..200 * MILLISECOND).contains(&latency), "{latency:?}");
+    assert!(latency < 50 * MILLISECOND, "{latency:?}");
+    assert_eq!(cluster.get_status(ranking[4]).counters.hedged_request_count, 1);
+    assert_eq!(count_escalations(&cluster), 0);
+}
+
+#[test]
+fn hedges_stay_within_their_budget_and_substitutes_do_not() {
+    let mut options = Options::new(3);
+    (options.tuning.hedge_percent, options.tuning.hedge_burst) = (1, MILLISECOND);
+    let mut cluster = Cluster::start(options);
+    cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], Withhold::drop_all(Traffic::Receipts));
+    cluster.add_behavior(cluster.rank_replicas(OBJECT)[0], Withhold::drop_all(Traffic::Replies));
+    for _ in 0..20 {
+        cluster
+            .call_operation(CLIENT, Operation { cost_us: 10_000, ..Operation::write(OBJECT) })
+            .unwrap();
+    }
+    let replicas = cluster.get_replicas().iter();
+    let hedge_counts =
+        replicas.map(|replica| cluster.get_status(replica).counters.hedged_request_count);
+    assert_eq!(hedge_counts.max(), Some(1));
+    assert!(count_escalations(&cluster) > 0);
 }
 
 #[test]

@@ -27,6 +27,12 @@ const OBJECT: ObjectId = ObjectId(7);
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
 
+fn start_cluster_without_hedges() -> Cluster {
+    let mut options = Options::new(3);
+    options.tuning.hedge_percent = 0;
+    Cluster::start(options)
+}
+
 fn start_cluster(max_faults: usize) -> Cluster {
     Cluster::start(Options::new(max_faults))
 }

@@ -54,7 +54,7 @@ fn report_floods_get_only_their_share_of_each_block_and_prevent_no_demotion() {
         (0..7).for_each(|subject| cluster.add_behavior(flooder, ReportFlood(ReplicaId(subject))));
     }
     cluster.crash_replica(stopped_replica, DataLoss::None);
-    cluster.run_for(1500 * MILLISECOND);
+    cluster.run_for(Options::new(3).tuning.demotion_silence + 500 * MILLISECOND);
     assert_eq!(cluster.get_status(ReplicaId(8)).demoted, [(stopped_replica, FaultKind::Silent)]);
     for flooder in flooders.iter() {
         assert_eq!(get_max_report_count(&cluster, flooder), MAX_REPORTS_PER_REPORTER);

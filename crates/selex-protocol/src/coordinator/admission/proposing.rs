@@ -8,8 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_COST_US};
 use selex_types::{
-    Block, Digest, ExecutionMode, LocalTime, ObjectId, Plan, ReplicaId, Report, Sequence, Signed,
-    Timestamp,
+    Block, Digest, ExecutionMode, LocalTime, ObjectId, Plan, Report, Sequence, Signed, Timestamp,
 };
 
 use super::planning::{DecodedBlock, PlannedBlock};
@@ -27,8 +26,6 @@ const VOTER_TOLERANCE: u64 = 8;
 const MAX_BLOCK_CHAIN_US: u64 = 1_000_000;
 /// A blocked request that has waited this long keeps later requests off its objects.
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
-/// A load correction takes effect a block or two later, so a full one would overshoot.
-const CORRECTION_DAMPING: i64 = 2;
 /// A longer block would stall every coordinator, and its executors, for tens of milliseconds.
 const MAX_PROPOSED_REQUEST_COUNT: usize = 2048;
 /// Short requests are limited by the coordinators, not by the executors, so their number has a
@@ -184,7 +181,7 @@ impl Admission {
             Visit::Continue
         });
         if !payload.requests.is_empty() {
-            payload.load_corrections_us = self.compute_load_corrections(context, log);
+            payload.load_corrections_us = log.compute_load_corrections(context);
         }
         payload
     }
@@ -203,25 +200,6 @@ impl Admission {
         let proposed_count: usize = ancestors.iter().map(|block| block.requests.len()).sum();
         let used_count = log.uncertified_count + proposed_count as u64;
         (window_count.saturating_sub(used_count) as usize).min(MAX_PROPOSED_REQUEST_COUNT)
-    }
-
-    /// Compares the work that each replica has not finished with the selector's account of it.
-    fn compute_load_corrections(&self, context: &Context, log: &RequestLog) -> Vec<i32> {
-        let compute_error_us = |replica: ReplicaId| {
-            let assigned_us = context.state.control.standings[replica.index()].excess_load_us;
-            log.get_expected_cost_us(replica) as i64 - assigned_us as i64
-        };
-        // This replica's own receipts arrive sooner than the others', so they do not compare.
-        let unreliable = context.state.control.get_demoted().union(context.suspicion.suspected);
-        let observed = context.get_peer_ids().difference(unreliable);
-        let total_us: i64 = observed.iter().map(compute_error_us).sum();
-        let mean_us = total_us / observed.len().max(1) as i64;
-        let compute_correction = |replica: ReplicaId| {
-            let error_us =
-                if observed.contains(replica) { compute_error_us(replica) - mean_us } else { 0 };
-            (error_us / CORRECTION_DAMPING) as i32
-        };
-        context.quorums.all().iter().map(compute_correction).collect()
     }
 
     /// Decides whether to vote for `block`, which follows `ancestors`.

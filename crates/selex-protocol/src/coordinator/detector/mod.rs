@@ -1,46 +1,86 @@
 //! Judges peers by what the other components observe of them.
 //!
-//! Its [`Suspicion`] is local, and takes effect at once. Its reports are ordered, and f + 1 of them
-//! demote or restore a replica. Neither affects what a replica accepts as true.
+//! Each reaction needs stronger evidence than the one before, because it costs more:
+//!
+//! | Evidence | Reaction |
+//! |---|---|
+//! | A worker stalls | Its requests are hedged at once, within a budget |
+//! | A worker's receipts are often overdue | Each of its requests gets a substitute |
+//! | That holds for most of a replica's workers, or it is silent | This replica's blocks avoid it |
+//! | Proof of a fault, or a long silence | A report. f + 1 of them demote it, which moves data |
+//!
+//! None of them affects what a replica accepts as true.
 
-mod health;
+mod breaker;
+mod faults;
+mod lateness;
 mod reporting;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{FaultKind, LocalTime, ReplicaId, ReplicaSet, Report, Sequence, Signed};
+use selex_types::{
+    FaultKind, LocalTime, ReplicaId, ReplicaSet, Report, Sequence, Signed, WorkerAddress, WorkerId,
+};
 
 use super::Context;
-use health::Health;
+use faults::FaultRecord;
+use lateness::Lateness;
+pub(crate) use lateness::WorkerHealth;
 
-/// What a component has seen of one replica.
+/// A receipt is overdue after this many hedge delays.
+const TIMEOUT_FACTOR: u32 = 4;
+
+/// What a component has seen of one replica. A `worker` is the owner of the request's bucket.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Observation {
     /// Its heartbeat says that it is ready.
     Ready,
-    /// Its receipt was not overdue. The `latency` is known once the request's timer runs.
-    Delivery { sequence: Sequence, latency: Option<Duration> },
-    /// Its receipt is overdue.
-    Miss(Sequence),
+    /// Its receipt arrived `lag` after the request's first, and was not overdue.
+    Receipt { worker: WorkerId, sequence: Sequence, lag: Duration },
+    /// Its receipt has been missing for the hedge delay.
+    Late { worker: WorkerId, sequence: Sequence },
+    /// Its receipt has been missing for a whole timeout.
+    Overdue { worker: WorkerId },
     /// It sent something that is provably wrong.
     Fault(FaultKind),
     /// Its vote for a stable checkpoint. A complete one matched, and claimed the replica's buckets.
     CheckpointVote { is_complete: bool, incomplete_bucket_count: usize },
-    /// It was restored or replaced, and has yet to show that it works.
-    Returned,
 }
 
 /// The detector's conclusions, for the other components.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
-    /// At most f replicas, never this one.
+    /// Replicas whose receipts nothing waits for: at most f, and never this one.
     pub suspected: ReplicaSet,
+    /// The suspected replicas that should get no requests.
+    pub avoided: ReplicaSet,
+    /// The other replicas' workers that are not timely.
+    pub slow_workers: Vec<(WorkerAddress, WorkerHealth)>,
+    /// The lag that few receipts of a typical replica exceed.
+    pub hedge_delay: Duration,
     pub receipt_timeout: Duration,
 }
 
+/// Reasons to suspect a replica, weakest first. Only f are suspected, so while f are demoted,
+/// lateness of the others, which carry their load, adds no more than hedges to it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    Recovering,
+    Failing,
+    Demotion,
+    Proof,
+    Silence,
+}
+
 pub(super) struct FailureDetector {
-    health: Health,
+    /// These two have an entry per replica.
+    lateness: Vec<Lateness>,
+    faults: Vec<FaultRecord>,
+    /// An observation has changed the conclusions since they were last computed.
+    is_outdated: bool,
     /// The latest report of each reporter on each subject.
     reports: BTreeMap<(ReplicaId, ReplicaId), Signed<Report>>,
     /// When this replica was last not ready.
@@ -49,16 +89,13 @@ pub(super) struct FailureDetector {
 
 impl FailureDetector {
     pub fn new(context: &Context) -> Self {
-        let (config, now) = (&context.config, context.now);
-        let health =
-            Health::new(config.replica, context.quorums, config.tuning.min_receipt_timeout, now);
-        Self { health, reports: BTreeMap::new(), not_ready_at: now }
-    }
-
-    pub fn get_suspicion(&self) -> Suspicion {
-        Suspicion {
-            suspected: self.health.get_suspected(),
-            receipt_timeout: self.health.get_receipt_timeout(),
+        let replicas = || context.quorums.all().iter();
+        Self {
+            lateness: replicas().map(|_| Lateness::default()).collect(),
+            faults: replicas().map(|_| FaultRecord::new(context.now)).collect(),
+            is_outdated: true,
+            reports: BTreeMap::new(),
+            not_ready_at: context.now,
         }
     }
 
@@ -66,43 +103,123 @@ impl FailureDetector {
         self.reports.values()
     }
 
-    pub fn is_responsive(&self, peer: ReplicaId, now: LocalTime) -> bool {
-        self.health.is_responsive(peer, now)
+    pub fn is_responsive(&self, context: &Context, peer: ReplicaId) -> bool {
+        self.faults[peer.index()].get_silence(context.now) < context.config.tuning.suspicion_silence
     }
 
     /// Returns the replicas that lack buckets and are making progress in repairing them.
     pub fn find_refilling(&self, context: &Context) -> ReplicaSet {
-        context
-            .quorums
-            .all()
-            .iter()
-            .filter(|&peer| self.health.is_refilling(peer, context.now))
-            .collect()
+        let replicas = context.quorums.all().iter();
+        replicas.filter(|peer| self.faults[peer.index()].is_refilling(context.now)).collect()
     }
 
-    pub fn update_suspicion(&mut self, context: &Context) {
-        self.health.update_suspicion(context.state.control.get_demoted(), context.now);
+    /// Returns whether [`Self::compute_suspicion`] should not wait for the next tick.
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
     }
 
     pub fn record_observation(
         &mut self,
+        context: &Context,
         peer: ReplicaId,
         observation: Observation,
-        now: LocalTime,
     ) {
-        let health = &mut self.health;
-        match observation {
-            Observation::Ready => health.record_ready(peer, now),
-            Observation::Delivery { sequence, latency } => {
-                health.record_delivery(peer, sequence, latency)
-            }
-            Observation::Miss(sequence) => health.record_miss(peer, sequence, now),
-            Observation::Fault(kind) => health.record_fault(peer, kind, now),
-            Observation::CheckpointVote { is_complete, incomplete_bucket_count } => {
-                health.record_checkpoint_vote(peer, is_complete);
-                health.record_incomplete_buckets(peer, incomplete_bucket_count, now);
-            }
-            Observation::Returned => health.begin_probation(peer, now),
+        if !context.get_peer_ids().contains(peer) {
+            return;
         }
+        let (lateness, faults) = (&mut self.lateness[peer.index()], &mut self.faults[peer.index()]);
+        let (now, hedge_delay) = (context.now, context.suspicion.hedge_delay);
+        match observation {
+            Observation::Ready => faults.record_ready(now),
+            Observation::Receipt { worker, sequence, lag } => {
+                let previous = lateness.get_health(worker, now);
+                lateness.record_receipt(worker, sequence, lag, hedge_delay, now);
+                self.is_outdated |= previous != WorkerHealth::Timely;
+            }
+            Observation::Late { worker, sequence } => {
+                lateness.record_late(worker, sequence, hedge_delay, now);
+                self.is_outdated = true;
+            }
+            Observation::Overdue { worker } => {
+                lateness.record_overdue(worker, now);
+                self.is_outdated = true;
+            }
+            Observation::Fault(kind) => {
+                self.is_outdated |= faults.find_proof(now).is_none();
+                faults.record_proof(kind, now);
+            }
+            Observation::CheckpointVote { is_complete, incomplete_bucket_count } => {
+                faults.record_checkpoint_vote(is_complete);
+                faults.record_incomplete_buckets(incomplete_bucket_count, now);
+            }
+        }
+    }
+
+    pub fn compute_suspicion(&mut self, context: &Context) -> Suspicion {
+        self.is_outdated = false;
+        let (tuning, demoted) = (&context.config.tuning, context.state.control.get_demoted());
+        let (mut suspects, mut slow_workers) = (Vec::new(), Vec::new());
+        for replica in context.get_peer_ids().iter() {
+            let mut workers = self.rate_workers(context, replica);
+            // With the workers sorted by health, most are at least as bad as this one.
+            let majority =
+                workers.get(workers.len().saturating_sub(1) / 2).map(|&(_, health)| health);
+            let evidence = match majority {
+                _ if !self.is_responsive(context, replica) => Some(Evidence::Silence),
+                _ if self.faults[replica.index()].find_proof(context.now).is_some() => {
+                    Some(Evidence::Proof)
+                }
+                _ if demoted.contains(replica) => Some(Evidence::Demotion),
+                Some(WorkerHealth::Failing) => Some(Evidence::Failing),
+                Some(WorkerHealth::Recovering) => Some(Evidence::Recovering),
+                _ => None,
+            };
+            if let Some(evidence) = evidence {
+                suspects.push((evidence, replica));
+                // It gets substitutes as one of the f suspects, or only hedges.
+                workers.iter_mut().for_each(|(_, health)| *health = WorkerHealth::Stalled);
+            }
+            slow_workers
+                .extend(workers.into_iter().filter(|&(_, health)| health != WorkerHealth::Timely));
+        }
+        suspects.sort_unstable();
+        let suspects = suspects.iter().rev().take(context.quorums.max_faults());
+        let suspected: ReplicaSet = suspects.clone().map(|&(_, replica)| replica).collect();
+        let avoided = suspects.filter(|(evidence, _)| *evidence > Evidence::Recovering);
+        slow_workers.retain(|(address, _)| !suspected.contains(address.replica));
+
+        // At most f of the 3f peers are faulty, so the median lies between correct ones.
+        let peers = context.get_peer_ids().difference(demoted).iter();
+        let mut lags: Vec<_> =
+            peers.map(|peer| self.lateness[peer.index()].get_lag_estimate()).collect();
+        lags.sort_unstable();
+        let hedge_delay =
+            lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or(tuning.min_hedge_delay);
+        Suspicion {
+            suspected,
+            avoided: avoided.map(|&(_, replica)| replica).collect(),
+            slow_workers,
+            hedge_delay,
+            receipt_timeout: tuning.min_receipt_timeout.max(TIMEOUT_FACTOR * hedge_delay),
+        }
+    }
+
+    /// Returns the health of each worker that `replica` has announced, best first.
+    fn rate_workers(
+        &mut self,
+        context: &Context,
+        replica: ReplicaId,
+    ) -> Vec<(WorkerAddress, WorkerHealth)> {
+        let (tuning, infos) = (&context.config.tuning, context.peers.get_workers(replica));
+        let lateness = &mut self.lateness[replica.index()];
+        let limits = [tuning.min_hedge_delay, tuning.max_hedge_delay];
+        lateness.expire_records(context.now, limits, |worker| {
+            infos.iter().any(|info| info.id == worker)
+        });
+        let rate_worker =
+            |worker| (WorkerAddress { replica, worker }, lateness.get_health(worker, context.now));
+        let mut workers: Vec<_> = infos.iter().map(|info| rate_worker(info.id)).collect();
+        workers.sort_by_key(|&(_, health)| health);
+        workers
     }
 }

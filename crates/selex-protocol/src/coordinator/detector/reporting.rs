@@ -25,10 +25,8 @@ impl FailureDetector {
         }
         let reporter = context.config.replica;
         for subject in context.get_peer_ids().iter() {
-            let fault = self.health.find_fault(subject, context.now);
-            if fault.is_some_and(|kind| self.health.is_sign_of_overload(kind, context.now)) {
-                continue;
-            }
+            let (record, tuning) = (&self.faults[subject.index()], &context.config.tuning);
+            let fault = record.find_fault(tuning, context.now);
             let report = Report { reporter, subject, fault, time };
             let is_repeated = self.reports.get(&(reporter, subject)).is_some_and(|previous| {
                 previous.body.fault.is_some() == fault.is_some()
@@ -36,7 +34,7 @@ impl FailureDetector {
             });
             if !is_repeated
                 && is_report_effective(&context.state.control, &report, time)
-                && (fault.is_some() || self.health.has_recovered(subject, context.now))
+                && (fault.is_some() || record.has_recovered(tuning, context.now))
             {
                 let report = context.config.key.sign(context.config.cluster, report);
                 outbox.broadcast(PeerMessage::Report(report.clone()), true);

@@ -8,7 +8,7 @@ use selex_types::{Block, Membership, Now, ReplicaSet, Timestamp};
 
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::{
-    Action, AgreementCommand, BlockVerdict, Coordinator, DecodedBlock, Observation, PlannedRequest,
+    Action, AgreementCommand, BlockVerdict, Coordinator, DecodedBlock, PlannedRequest,
 };
 
 /// A block is late if it arrives this long after its time, or this far behind f + 1 peers.
@@ -121,10 +121,8 @@ impl Coordinator {
         }
         for replica in previous.difference(demoted).iter() {
             tracing::info!(%replica, "a replica is restored");
-            self.outbox.observe(replica, Observation::Returned);
         }
         self.outbox.send_to_agreement(AgreementCommand::AvoidLeaders(demoted));
-        self.route_events();
     }
 
     /// Adopts the replicated state's membership if it is the newest known.
@@ -142,7 +140,6 @@ impl Coordinator {
                 self.context.peers.forget_peer(peer);
                 self.tracker.forget_peer(peer);
                 self.checkpointer.forget_voter(peer);
-                self.outbox.observe(peer, Observation::Returned);
             }
         }
         let config = &mut self.context.config;

@@ -61,7 +61,7 @@ impl Coordinator {
 
     fn handle_heartbeat(&mut self, sender: ReplicaId, heartbeat: Heartbeat) {
         // A peer that is starting, or that was silent, may have missed the last announcement.
-        if !self.detector.is_responsive(sender, self.context.now) || !heartbeat.is_ready {
+        if !self.detector.is_responsive(&self.context, sender) || !heartbeat.is_ready {
             self.announcer.schedule_announcement(&self.context);
         }
         self.context.peers.set_heartbeat(sender, heartbeat);

@@ -24,7 +24,7 @@ use crate::HashMap;
 pub use administration::apply_admin_command;
 pub use registry::Registry;
 use selector::Balancer;
-pub(super) use selector::{Assignment, Inputs};
+pub(super) use selector::{AVOID_REPLICA, Assignment, Inputs};
 use session::Disposition;
 
 pub(super) struct ReplicatedState {

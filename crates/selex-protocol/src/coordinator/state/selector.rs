@@ -27,6 +27,9 @@ const MAX_CORRECTION_PERCENT: u64 = 40;
 /// The share of a block above which the tolerances grow.
 const REFERENCE_SHARE_US: u64 = 20_000;
 
+/// In place of a load correction: the replica executes nothing of this block. Its data stays.
+pub(crate) const AVOID_REPLICA: i32 = i32::MAX;
+
 pub(crate) type Inputs = SmallVec<[Option<Sequence>; 3]>;
 
 #[derive(Debug)]
@@ -49,14 +52,14 @@ pub(super) fn select_executors(
     plan: &Plan,
     inputs: Inputs,
 ) -> Assignment {
-    let (quorums, demoted) = (placement.quorums(), balancer.demoted);
+    let (quorums, excluded) = (placement.quorums(), balancer.excluded);
     let accesses = plan.accesses.iter().zip(inputs.iter().copied());
     let accesses = accesses.filter(|(access, _)| !access.object.is_shared());
     // The most recently written object stands in for the busiest.
     let primary = accesses.clone().max_by_key(|(access, version)| (access.is_write(), *version));
     let primary_bucket =
         primary.map_or(BucketId::SHARED, |(access, _)| placement.get_bucket(access.object));
-    let get_maintainers = |bucket| placement.select_highest_ranked(bucket, demoted);
+    let get_maintainers = |bucket| placement.select_highest_ranked(bucket, excluded);
     let maintainers = get_maintainers(primary_bucket);
     let all_maintainers = (accesses.clone())
         .map(|(access, _)| get_maintainers(placement.get_bucket(access.object)))
@@ -76,7 +79,7 @@ pub(super) fn select_executors(
                 )
             });
             let executors =
-                choose_cheapest_replicas(control, quorums.all().difference(demoted), penalties);
+                choose_cheapest_replicas(control, quorums.all().difference(excluded), penalties);
             balancer.add_loads(control, |replica| {
                 u64::from(executors.contains(replica)) * u64::from(plan.cost_us)
             });
@@ -122,7 +125,8 @@ fn choose_cheapest_replicas(
 pub(super) struct Balancer {
     /// An average replica's part of the block's cost.
     share_us: u64,
-    demoted: ReplicaSet,
+    /// The demoted replicas, and those that the proposer avoids.
+    excluded: ReplicaSet,
 }
 
 impl Balancer {
@@ -130,7 +134,13 @@ impl Balancer {
     pub fn new(control: &mut ControlState, corrections_us: &[i32], block_cost_us: u64) -> Self {
         let quorums = control.membership.quorums();
         let share_us = block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64;
-        let balancer = Self { share_us, demoted: control.get_demoted() };
+        // At most f replicas are excluded, so a faulty proposer costs its block no more capacity
+        // than f faulty replicas do.
+        let demoted = control.get_demoted();
+        let avoided = (quorums.all().difference(demoted).iter())
+            .filter(|replica| corrections_us.get(replica.index()) == Some(&AVOID_REPLICA))
+            .take(quorums.max_faults().saturating_sub(demoted.len()));
+        let balancer = Self { share_us, excluded: demoted.union(avoided.collect()) };
         if block_cost_us > 0 {
             let limit_us = (balancer.share_us * MAX_CORRECTION_PERCENT / 100) as i64;
             // Only differences matter, so the offset keeps every addend positive.
@@ -148,7 +158,7 @@ impl Balancer {
 
     /// Adds to each active replica's load, and subtracts the new lowest load from all.
     fn add_loads(self, control: &mut ControlState, get_cost_us: impl Fn(ReplicaId) -> u64) {
-        let active = control.membership.quorums().all().difference(self.demoted);
+        let active = control.membership.quorums().all().difference(self.excluded);
         let mut lowest_us = u64::MAX;
         for replica in active.iter() {
             let load_us = &mut control.standings[replica.index()].excess_load_us;

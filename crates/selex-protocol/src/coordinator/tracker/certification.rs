@@ -96,11 +96,16 @@ impl RequestTracker {
         let (is_believed, is_certified) = (tally.get_believed().is_some(), tally.is_certified());
         let wrong_senders = tally.find_wrong_senders().difference(known_wrong_senders);
         let has_mismatch = tally.has_mismatch();
-        let latency = stored.timing.ready_at.map(|ready_at| context.now.duration_since(ready_at));
+        stored.timing.first_receipt_at.get_or_insert(context.now);
+        let (lag, bucket) = (stored.timing.get_lag(context.now), stored.assignment.primary_bucket);
         if worker.is_some()
             && !self.log.remove_expected(sequence, ReplicaSet::single(sender)).is_empty()
+            && let Some(worker) = self.owners[sender.index()].get_owner(bucket)
         {
-            outbox.observe(sender, Observation::Delivery { sequence, latency });
+            outbox.observe(
+                sender,
+                Observation::Receipt { worker, sequence, lag: lag.unwrap_or_default() },
+            );
         }
 
         self.record_wrong_receipts(outbox, wrong_senders);
@@ -160,7 +165,7 @@ impl RequestTracker {
         }
         outbox.counters.certified_request_count += 1;
         outbox.counters.certification_wait_us += wait.as_micros() as u64;
-        if matches!(stored.execution, Execution::Running(_, Purpose::Substitute)) {
+        if matches!(stored.execution, Execution::Running(_, Purpose::Substitute | Purpose::Hedge)) {
             self.cancel_execution(context, outbox, sequence);
         }
     }

@@ -1,23 +1,23 @@
-//! Makes substitutes execute the requests that lack f + 1 matching receipts.
+//! The timers of the requests that lack a receipt.
 //!
-//! Every replica decides locally whether it is one of the substitutes. So that overload does not
-//! look like a fault, a request's timer starts only when its inputs are certified, its timeout
-//! includes its executors' queues, and substitutes' work is budgeted, oldest request first.
+//! So that overload does not look like a fault, a request's timer starts only when its inputs are
+//! certified, it counts from the first receipt, its timeout includes its executors' queues, and
+//! substitutes' work is budgeted, oldest request first.
 
 use std::time::Duration;
 
-use selex_types::{ExecutionMode, PeerMessage, ReplicaSet, Sequence};
+use selex_types::{ExecutionMode, PeerMessage, Sequence};
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose};
+use super::substitution::LAST_ROUND;
 use crate::coordinator::{Context, Observation, Outbox};
 
 /// How many admission windows of uncertified work count as the head of the queue.
 const HEAD_WINDOW_COUNT: u64 = 2;
-/// The work that each execution thread may have pending as a substitute after timeouts.
-const SUBSTITUTE_BUDGET_US: u64 = 50_000;
-/// From this round on, every replica executes.
-const LAST_ROUND: u32 = 4;
+/// A request without any receipt waits this many times longer. A correct executor is late then, so
+/// the cause is probably load, to which substitutes would add.
+const UNANSWERED_TIMEOUT_FACTOR: u32 = 4;
 /// How long a replica that is catching up waits for receipts before it executes.
 const CATCH_UP_DELAY: Duration = Duration::from_millis(30);
 /// Queries are cheap, so they wait neither for a timeout that an outage has raised nor for the
@@ -37,7 +37,8 @@ impl RequestTracker {
         window_cost_us: u64,
     ) {
         let mut head_cost_us = HEAD_WINDOW_COUNT * window_cost_us;
-        let mut budget_us = SUBSTITUTE_BUDGET_US * context.workers.count_threads();
+        let mut budget_us = context.config.tuning.max_substitute_queue.as_micros() as u64
+            * context.workers.count_threads();
         let head = self.log.iter_open().take_while(|stored| {
             let is_in_head = head_cost_us > 0;
             if !stored.tally.is_certified() {
@@ -50,9 +51,7 @@ impl RequestTracker {
         let mut is_behind = false;
         for sequence in head {
             let timeouts = self.count_timeouts(context, sequence);
-            if timeouts > 0 {
-                self.record_overdue_executors(context, outbox, sequence);
-            }
+            self.report_lateness(context, outbox, sequence, timeouts);
             if self.log[sequence].tally.is_certified() {
                 // An executor keeps certified requests, so that its peers can judge it. Once one is
                 // overdue it cancels them all, or each later receipt would be just too late as well.
@@ -83,33 +82,6 @@ impl RequestTracker {
         }
     }
 
-    /// Executes the request if this replica is a substitute in `round`. In round 0 only suspected
-    /// and contradicted executors are replaced. Each later round follows one more timeout.
-    pub(super) fn escalate_request(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        sequence: Sequence,
-        round: u32,
-    ) {
-        let stored = &self.log[sequence];
-        if stored.execution != Execution::NotStarted {
-            return;
-        }
-        let (executors, suspected) = (stored.assignment.executors, context.suspicion.suspected);
-        let unavailable = stored.tally.get_senders().union(suspected);
-        let pending =
-            if round == 0 { executors.difference(unavailable) } else { ReplicaSet::EMPTY };
-        let expected_count = stored.tally.count_reliable_receipts(suspected) + pending.len();
-        let missing_count = context.quorums.weak().saturating_sub(expected_count);
-        let candidates = context.quorums.all().difference(executors.union(unavailable));
-        let (bucket, count) =
-            (stored.assignment.primary_bucket, missing_count * round.max(1) as usize);
-        if round >= LAST_ROUND || context.is_substitute(bucket, candidates, count) {
-            self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
-        }
-    }
-
     /// Returns how many timeouts have passed since the request became ready.
     fn count_timeouts(&mut self, context: &Context, sequence: Sequence) -> u32 {
         let stored = &self.log[sequence];
@@ -121,17 +93,39 @@ impl RequestTracker {
         };
         let cost = Duration::from_micros(stored.get_charged_cost_us());
         let timeout = context.suspicion.receipt_timeout + 2 * cost + stored.timing.queue_time;
-        context.now.duration_since(ready_at).div_duration_f32(timeout) as u32
+        let unanswered = || context.now.duration_since(ready_at) / UNANSWERED_TIMEOUT_FACTOR;
+        stored.timing.get_lag(context.now).unwrap_or_else(unanswered).div_duration_f32(timeout)
+            as u32
     }
 
-    fn record_overdue_executors(
+    /// Tells the failure detector which executors' receipts have become late or overdue.
+    fn report_lateness(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         sequence: Sequence,
+        timeouts: u32,
     ) {
-        for executor in self.log.remove_expected(sequence, context.quorums.all()).iter() {
-            outbox.observe(executor, Observation::Miss(sequence));
+        let stored = &mut self.log[sequence];
+        let (timing, bucket) = (&mut stored.timing, stored.assignment.primary_bucket);
+        let lag = timing.get_lag(context.now);
+        let is_newly_late = lag > Some(context.suspicion.hedge_delay)
+            && !std::mem::replace(&mut timing.has_reported_lateness, true);
+        if !is_newly_late && timeouts == 0 {
+            return;
+        }
+        for executor in timing.expected.iter() {
+            let Some(worker) = self.owners[executor.index()].get_owner(bucket) else { continue };
+            if is_newly_late {
+                outbox.observe(executor, Observation::Late { worker, sequence });
+            }
+            // Without any receipt a correct executor is late too, which says nothing of the others.
+            if timeouts > 0 && lag.is_some() {
+                outbox.observe(executor, Observation::Overdue { worker });
+            }
+        }
+        if timeouts > 0 {
+            self.log.remove_expected(sequence, context.quorums.all());
         }
     }
 
@@ -194,10 +188,7 @@ impl RequestTracker {
         }
         if stored.assignment.executors.contains(context.config.replica) {
             self.start_execution(context, outbox, sequence, Purpose::Assigned, None);
-        } else if round > 0
-            || stored.tally.has_mismatch()
-            || !context.suspicion.suspected.is_empty()
-        {
+        } else {
             self.escalate_request(context, outbox, sequence, round);
         }
     }

@@ -172,6 +172,7 @@ impl RequestTracker {
         stored.timing.dispatched_at = context.now;
         self.loads.add_load(worker, request.get_charged_cost_us());
         outbox.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
+        outbox.counters.hedged_request_count += u64::from(purpose == Purpose::Hedge);
         outbox.counters.replayed_request_count += u64::from(purpose == Purpose::Replay);
         for recipient in self.list_task_recipients(context, sequence, worker) {
             let inputs = request.plan.accesses.iter().enumerate().map(|(index, access)| {
@@ -179,10 +180,13 @@ impl RequestTracker {
                     return TaskInput::Absent;
                 };
                 let key = ObjectVersion { object: access.object, version };
-                TaskInput::Version {
-                    version,
-                    location: self.locate_or_wait(context, key, recipient),
+                let mut location = self.locate_or_wait(context, key, recipient);
+                // Whoever has executed the request is not stalled, and has its inputs in memory.
+                let sources: Vec<_> = self.log[sequence].tally.iter_workers().collect();
+                if let Some(location) = location.as_mut().filter(|_| !sources.is_empty()) {
+                    location.producers = sources;
                 }
+                TaskInput::Version { version, location }
             });
             let (payload, plan, inputs) = (payload.clone(), request.plan.clone(), inputs.collect());
             let task = Task {

@@ -1,9 +1,10 @@
-//! Chooses the worker for a task.
+//! Chooses the worker for a task, and limits hedges.
 
 use std::collections::BTreeMap;
 
 use selex_types::{BucketId, WorkerId, WorkerInfo};
 
+use crate::coordinator::Context;
 use crate::coordinator::workers::Workers;
 
 /// A task leaves its bucket's owner when that has this much more work pending per thread than the
@@ -12,9 +13,13 @@ use crate::coordinator::workers::Workers;
 const READ_SPILL_THRESHOLD_US: u64 = 23_000;
 const WRITE_SPILL_THRESHOLD_US: u64 = 28_000;
 
-/// The cost of each worker's unfinished tasks.
 #[derive(Default)]
-pub(super) struct WorkerLoads(BTreeMap<WorkerId, u64>);
+pub(super) struct WorkerLoads {
+    /// The cost of each worker's unfinished tasks.
+    pending_costs_us: BTreeMap<WorkerId, u64>,
+    /// The cost of the hedges that assigned work has not yet paid for.
+    hedge_debt_us: u64,
+}
 
 impl WorkerLoads {
     pub fn choose_worker(
@@ -34,15 +39,39 @@ impl WorkerLoads {
         Some(if is_overloaded { idlest.id } else { owner.id })
     }
 
+    /// Returns the worker for a hedge of `cost_us` and charges it, if the budget and the worker's
+    /// queue allow one.
+    pub fn admit_hedge(
+        &mut self,
+        context: &Context,
+        bucket: BucketId,
+        cost_us: u64,
+    ) -> Option<WorkerId> {
+        let (tuning, workers) = (&context.config.tuning, &context.workers);
+        let owner = workers.get_info(workers.get_owner(bucket)?)?;
+        let burst_us = tuning.hedge_burst.as_micros() as u64 * workers.count_threads();
+        let is_admitted = tuning.hedge_percent > 0
+            && self.hedge_debt_us < burst_us
+            && self.get_wait_us(owner) <= tuning.max_hedge_queue.as_micros() as u64;
+        self.hedge_debt_us += if is_admitted { cost_us } else { 0 };
+        is_admitted.then_some(owner.id)
+    }
+
+    /// Adds a share of an assigned request's `cost_us` to the budget for hedges.
+    pub fn earn_hedge_budget(&mut self, context: &Context, cost_us: u64) {
+        let earned_us = cost_us * context.config.tuning.hedge_percent / 100;
+        self.hedge_debt_us = self.hedge_debt_us.saturating_sub(earned_us);
+    }
+
     pub fn add_load(&mut self, worker: WorkerId, cost_us: u64) {
-        *self.0.entry(worker).or_default() += cost_us;
+        *self.pending_costs_us.entry(worker).or_default() += cost_us;
     }
 
     pub fn remove_load(&mut self, worker: WorkerId, cost_us: u64) {
-        *self.0.entry(worker).or_default() -= cost_us;
+        *self.pending_costs_us.entry(worker).or_default() -= cost_us;
     }
 
     fn get_wait_us(&self, worker: &WorkerInfo) -> u64 {
-        self.0.get(&worker.id).unwrap_or(&0) / u64::from(worker.thread_count.max(1))
+        self.pending_costs_us.get(&worker.id).unwrap_or(&0) / u64::from(worker.thread_count.max(1))
     }
 }

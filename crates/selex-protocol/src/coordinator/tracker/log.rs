@@ -24,6 +24,7 @@ const CHUNK_LENGTH: usize = 256;
 pub(super) enum Purpose {
     Assigned,
     Substitute,
+    Hedge,
     /// To rebuild an input of another request, or a version to hold.
     Replay,
 }
@@ -69,12 +70,22 @@ pub(super) struct Timing {
     pub executed_at: Option<LocalTime>,
     /// When all inputs were certified and the request was near the head of the queue.
     pub ready_at: Option<LocalTime>,
+    pub first_receipt_at: Option<LocalTime>,
+    /// The failure detector knows which receipts missed the hedge delay.
+    pub has_reported_lateness: bool,
     /// How long the busiest executor needs for the work that was ahead of the request.
     pub queue_time: Duration,
     pub first_queried_at: Option<LocalTime>,
     pub last_queried_at: LocalTime,
     /// Executors that have not stated an outcome from their own execution, and are not yet overdue.
     pub expected: ReplicaSet,
+}
+
+impl Timing {
+    /// Returns how long the request has been ready while it had some receipt.
+    pub fn get_lag(&self, now: LocalTime) -> Option<Duration> {
+        Some(now.duration_since(self.ready_at?.max(self.first_receipt_at?)))
+    }
 }
 
 impl StoredRequest {

@@ -3,6 +3,7 @@
 //! It gives tasks to this replica's workers, counts receipts, replies to clients, and makes
 //! substitutes execute what stays uncertified. Other components read its [`RequestLog`].
 
+mod balancing;
 mod certification;
 mod crashes;
 mod early_receipts;
@@ -13,10 +14,11 @@ mod loads;
 mod log;
 mod prefetching;
 mod sequence_set;
+mod substitution;
 mod tally;
 mod tracking;
 
-use selex_types::{Answer, OutcomeFingerprint, ReplicaId, Sequence, ServerMessage};
+use selex_types::{Answer, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage};
 
 use super::{Action, ConnectionId, Context, Job, Outbox};
 use early_receipts::EarlyReceipts;
@@ -35,6 +37,8 @@ pub(super) struct RequestTracker {
     early_receipts: EarlyReceipts,
     fingerprints: Fingerprints,
     loads: loads::WorkerLoads,
+    /// For each replica, which of its workers is expected to execute a bucket's requests.
+    owners: Vec<OwnerTable>,
     crashes: crashes::OwnCrashes,
     /// How many open requests the next check of their timers may visit.
     scan_allowance: usize,
@@ -50,6 +54,7 @@ impl RequestTracker {
             log: RequestLog::new(context.state.position.sequence, replica_count),
             early_receipts: EarlyReceipts::new(replica_count),
             loads: loads::WorkerLoads::default(),
+            owners: vec![OwnerTable::new(context.config.parameters.bucket_count); replica_count],
             crashes: crashes::OwnCrashes::default(),
             fingerprints: Fingerprints::new(fingerprints),
             scan_allowance: 0,
@@ -68,6 +73,9 @@ impl RequestTracker {
 
     /// Checks timers. `window_cost_us` is the uncertified work at which a proposer stops.
     pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox, window_cost_us: u64) {
+        for (owners, workers) in self.owners.iter_mut().zip(context.peers.iter_workers()) {
+            owners.set_workers(workers);
+        }
         self.scan_allowance += SCANNED_REQUESTS_PER_TICK;
         if self.scan_allowance >= self.log.open.len() {
             self.scan_allowance = 0;

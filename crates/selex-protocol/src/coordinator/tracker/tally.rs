@@ -90,6 +90,11 @@ impl Tally {
         if self.is_believed { &self.claims[0].producers } else { &[] }
     }
 
+    /// Iterates over the workers that claim to have executed the request, to any outcome.
+    pub fn iter_workers(&self) -> impl Iterator<Item = WorkerAddress> {
+        self.claims.iter().flat_map(|claim| claim.producers.iter().copied())
+    }
+
     /// Returns the senders whose receipts contradict the certified outcome.
     pub fn find_wrong_senders(&self) -> ReplicaSet {
         if !self.is_certified {

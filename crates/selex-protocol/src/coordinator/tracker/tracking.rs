@@ -92,8 +92,9 @@ impl RequestTracker {
             self.register_waiting_peers(sequence);
         }
         if executors.contains(context.config.replica) {
+            self.loads.earn_hedge_budget(context, self.log[sequence].get_charged_cost_us());
             self.start_execution(context, outbox, sequence, Purpose::Assigned, None);
-        } else if !executors.intersection(context.suspicion.suspected).is_empty() {
+        } else {
             self.escalate_request(context, outbox, sequence, 0);
         }
     }

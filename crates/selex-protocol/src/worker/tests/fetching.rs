@@ -104,7 +104,7 @@ fn timeout_adapts_to_a_slow_network() {
         harness.advance_ms(100);
         harness.respond_to_all(|_| Some(5)).len()
     });
-    assert_eq!(request_counts, [3, 1, 1]);
+    assert_eq!(request_counts, [4, 1, 1]);
 }
 
 #[test]

@@ -1,0 +1,105 @@
+//! Decides whether this replica executes a request in place of one of its executors.
+//!
+//! Every replica decides alone, by the ranking of the request's bucket. A substitute replaces an
+//! executor that is suspected, contradicted or overdue, and the request may depend on it. A hedge
+//! replaces one that is only late. It saves time and nothing else, so it needs spare capacity.
+
+use std::time::Duration;
+
+use selex_types::{BucketId, ReplicaSet, Sequence};
+
+use super::log::{Execution, Purpose};
+use super::{RequestTracker, StoredRequest};
+use crate::coordinator::detector::WorkerHealth;
+use crate::coordinator::{Context, Outbox};
+
+/// From this many timeouts on, every replica executes.
+pub(super) const LAST_ROUND: u32 = 4;
+
+impl RequestTracker {
+    /// Executes the request if this replica is a substitute after `timeout_count` timeouts, or if
+    /// it is to hedge the request.
+    pub(super) fn escalate_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        timeout_count: u32,
+    ) {
+        let stored = &self.log[sequence];
+        let hedge_round = compute_hedge_round(context, stored);
+        let suspicion = &context.suspicion;
+        let is_normal = timeout_count == 0
+            && hedge_round == 0
+            && !stored.tally.has_mismatch()
+            && !stored.assignment.executors.iter().any(|executor| {
+                suspicion.suspected.contains(executor)
+                    || suspicion.slow_workers.iter().any(|(worker, _)| worker.replica == executor)
+            });
+        if is_normal || stored.execution != Execution::NotStarted {
+            return;
+        }
+        let bucket = stored.assignment.primary_bucket;
+        let suspected = self.find_slow_replicas(context, bucket, WorkerHealth::Recovering);
+        if timeout_count >= LAST_ROUND || is_replacement(context, stored, suspected, timeout_count)
+        {
+            return self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
+        }
+        let stalled = self.find_slow_replicas(context, bucket, WorkerHealth::Stalled);
+        if !stored.timing.is_late
+            && is_replacement(context, stored, stalled, hedge_round)
+            && let Some(worker) =
+                self.loads.admit_hedge(context, bucket, stored.get_charged_cost_us())
+        {
+            self.start_execution(context, outbox, sequence, Purpose::Hedge, Some(worker));
+        }
+    }
+
+    /// Returns the suspected replicas, and those whose owner of `bucket` has `health` or worse.
+    fn find_slow_replicas(
+        &self,
+        context: &Context,
+        bucket: BucketId,
+        health: WorkerHealth,
+    ) -> ReplicaSet {
+        let workers = context.suspicion.slow_workers.iter().filter(|&&(address, actual)| {
+            actual >= health
+                && self.owners[address.replica.index()].get_owner(bucket) == Some(address.worker)
+        });
+        context.suspicion.suspected.union(workers.map(|(address, _)| address.replica).collect())
+    }
+}
+
+/// Returns 1 once the hedge delay has passed for each missing receipt: several usually have one
+/// cause, which would delay their hedges too. Returns 2 once that hedge is late as well, or did not
+/// start because its replica is busy.
+fn compute_hedge_round(context: &Context, stored: &StoredRequest) -> u32 {
+    let lag = stored.timing.get_lag(context.now).unwrap_or_default();
+    if lag <= context.suspicion.hedge_delay {
+        return 0;
+    }
+    let missing_count = context.quorums.weak().saturating_sub(stored.tally.get_senders().len());
+    let delay = context.suspicion.hedge_delay * missing_count.max(1) as u32;
+    let hedge_time =
+        Duration::from_micros(stored.get_charged_cost_us()) + 2 * context.suspicion.hedge_delay;
+    u32::from(lag > delay) + u32::from(lag > delay + hedge_time)
+}
+
+/// Returns whether this replica is needed for f + 1 receipts without the `excluded` replicas. In
+/// round 0 the other executors are expected to deliver. Each later round adds as many replacements
+/// as receipts are missing.
+fn is_replacement(
+    context: &Context,
+    stored: &StoredRequest,
+    excluded: ReplicaSet,
+    round: u32,
+) -> bool {
+    let executors = stored.assignment.executors;
+    let unavailable = stored.tally.get_senders().union(excluded);
+    let pending = if round == 0 { executors.difference(unavailable) } else { ReplicaSet::EMPTY };
+    let expected_count = stored.tally.count_reliable_receipts(excluded) + pending.len();
+    let missing_count = context.quorums.weak().saturating_sub(expected_count);
+    let candidates = context.quorums.all().difference(executors.union(unavailable));
+    let count = missing_count * round.max(1) as usize;
+    context.is_substitute(stored.assignment.primary_bucket, candidates, count)
+}

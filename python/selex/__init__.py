@@ -7,6 +7,7 @@ with selex.Client("cluster", "cluster/clients/firm-100.key") as client:
 from selex.client import AsyncClient, Client, PreparedRequest
 from selex.errors import (
     ConfigurationError,
+    ExpiredError,
     OutcomeUnknownError,
     OverloadedError,
     RejectedError,
@@ -46,6 +47,7 @@ __all__ = [
     "CheckOrder",
     "Client",
     "ConfigurationError",
+    "ExpiredError",
     "GetGroupMargin",
     "GetMargin",
     "GetPositions",

@@ -20,9 +20,12 @@ class Completions:
 @final
 class Connection:
     def __new__(
-        cls, cluster_directory: str | PathLike[str], key_file: str | PathLike[str]
+        cls,
+        cluster_directory: str | PathLike[str],
+        key_file: str | PathLike[str],
+        program: str | PathLike[str] | None,
     ) -> Self: ...
-    def prepare_request(self, operation: str) -> Request: ...
+    def prepare_request(self, operation: str, idempotency_key: str | None) -> Request: ...
     def call(self, request: Request, timeout: float) -> str: ...
     def start_call(
         self, request: Request, timeout: float, completions: Completions, call_id: int

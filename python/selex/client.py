@@ -2,49 +2,65 @@
 
 import asyncio
 import itertools
+import json
+from collections.abc import Callable, Mapping
 from os import PathLike
-from typing import Generic, TypeVar, cast
+from typing import Any, Generic, TypeVar, overload
 
 from selex import _codec, _native, errors
 from selex.operations import Operation, ReplyT
 
 _ClientT = TypeVar("_ClientT", bound="_BaseClient")
+_T = TypeVar("_T")
+_T_co = TypeVar("_T_co", covariant=True)
+
+_REPEATABLE_ERRORS = {
+    "expired": errors.ExpiredError,
+    "overloaded": errors.OverloadedError,
+    "outcome_unknown": errors.OutcomeUnknownError,
+}
 
 
-class PreparedRequest(Generic[ReplyT]):
-    """A signed request, which executes at most once however often it is passed to `call`.
+class PreparedRequest(Generic[_T_co]):
+    """A request, which executes at most once however often it is passed to `call`.
 
     Replicas retain its reply, and all later ones, while this object exists. Do not keep it once
     it is settled.
     """
 
-    def __init__(self, native: _native.Request) -> None:
+    def __init__(self, native: _native.Request, decode_reply: Callable[[Any], _T_co]) -> None:
+        self._decode_reply = decode_reply
         self._native = native
         self._is_held_by_caller = True
 
-    def _decode_outcome(self, outcome: str) -> ReplyT:
+    def _decode_outcome(self, outcome: str) -> _T_co:
         fields = _codec.parse_outcome(outcome)
         kind = fields.get("error")
-        if not self._is_held_by_caller and kind not in ("overloaded", "outcome_unknown"):
+        if not self._is_held_by_caller and kind not in _REPEATABLE_ERRORS:
             # A stored exception refers to this object, and must not keep the reply retained.
             del self._native
         match kind:
             case None:
-                return cast(ReplyT, _codec.decode_reply(fields))
+                return self._decode_reply(fields["reply"])
             case "rejected":
                 raise errors.RejectedError(fields["message"], fields["sequence"])
             case "unauthorized":
                 raise errors.UnauthorizedError(fields["message"])
-            case "overloaded":
-                raise self._attach_to(errors.OverloadedError(fields["message"]))
-            case "outcome_unknown":
-                raise self._attach_to(errors.OutcomeUnknownError(fields["message"]))
+            case _ if kind in _REPEATABLE_ERRORS:
+                raise self._attach_to(_REPEATABLE_ERRORS[kind](fields["message"]))
             case _:
                 raise errors.SelexError(f"the request took effect, but: {fields['message']}")
 
     def _attach_to(self, error: errors.OutcomeUnknownError) -> errors.OutcomeUnknownError:
         error.request, self._is_held_by_caller = self, True
         return error
+
+
+def _keep_reply(fields: dict[str, Any]) -> Any:
+    return fields
+
+
+_AnyRequest = Operation[Any] | Mapping[str, Any] | PreparedRequest[Any]
 
 
 class _BaseClient:
@@ -54,21 +70,34 @@ class _BaseClient:
         key_file: str | PathLike[str],
         *,
         timeout: float = 30.0,
+        program: str | PathLike[str] | None = None,
     ) -> None:
-        """Starts to connect in the background. `timeout` is in seconds, and may be `math.inf`."""
+        """Starts to connect in the background. `timeout` is in seconds, and may be `math.inf`.
+
+        For a service other than margin, `program` is its executable, which converts operations
+        and replies. They are then dictionaries, in the JSON forms of its HTTP gateway.
+        """
         try:
-            self._connection = _native.Connection(cluster_directory, key_file)
+            self._connection = _native.Connection(cluster_directory, key_file, program)
         except ValueError as error:
             raise errors.ConfigurationError(str(error)) from None
         self.timeout = timeout
 
-    def prepare_request(self, operation: Operation[ReplyT]) -> PreparedRequest[ReplyT]:
-        """Signs `operation` without sending it."""
+    @overload
+    def prepare_request(self, operation: Operation[ReplyT], *, idempotency_key: str | None = None) -> PreparedRequest[ReplyT]: ...
+    @overload
+    def prepare_request(self, operation: Mapping[str, Any], *, idempotency_key: str | None = None) -> PreparedRequest[Any]: ...
+    def prepare_request(self, operation: Operation[Any] | Mapping[str, Any], *, idempotency_key: str | None = None) -> PreparedRequest[Any]:
+        """Numbers `operation` without sending it. A mapping gets its reply as plain JSON values."""
         try:
-            native = self._connection.prepare_request(_codec.encode_operation(operation))
+            if isinstance(operation, Mapping):
+                text, decode_reply = json.dumps(dict(operation)), _keep_reply
+            else:
+                text, decode_reply = _codec.encode_operation(operation), _codec.decode_reply
+            native = self._connection.prepare_request(text, idempotency_key)
         except ValueError as error:
             raise errors.RejectedError(f"{operation!r} is invalid: {error}") from None
-        return PreparedRequest(native)
+        return PreparedRequest(native, decode_reply)
 
     def close(self) -> None:
         """Closes the connections. Calls in progress raise `OutcomeUnknownError`."""
@@ -80,12 +109,12 @@ class _BaseClient:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _ensure_prepared(
-        self, request: Operation[ReplyT] | PreparedRequest[ReplyT]
-    ) -> PreparedRequest[ReplyT]:
+    def _ensure_prepared(self, request: _AnyRequest, idempotency_key: str | None) -> PreparedRequest[Any]:
         if not isinstance(request, PreparedRequest):
-            request = self.prepare_request(request)
+            request = self.prepare_request(request, idempotency_key=idempotency_key)
             request._is_held_by_caller = False
+        elif idempotency_key is not None:
+            raise TypeError("a prepared request gets its idempotency_key from prepare_request")
         return request
 
     def _get_timeout(self, timeout: float | None) -> float:
@@ -95,11 +124,19 @@ class _BaseClient:
 class Client(_BaseClient):
     """A blocking client. Threads may share it."""
 
-    def call(
-        self, request: Operation[ReplyT] | PreparedRequest[ReplyT], timeout: float | None = None
-    ) -> ReplyT:
-        """Returns the reply that f + 1 replicas agree on, retrying for `timeout` seconds."""
-        prepared = self._ensure_prepared(request)
+    @overload
+    def call(self, request: Operation[ReplyT], timeout: float | None = None, *, idempotency_key: str | None = None) -> ReplyT: ...
+    @overload
+    def call(self, request: Mapping[str, Any], timeout: float | None = None, *, idempotency_key: str | None = None) -> Any: ...
+    @overload
+    def call(self, request: PreparedRequest[_T], timeout: float | None = None) -> _T: ...
+    def call(self, request: _AnyRequest, timeout: float | None = None, *, idempotency_key: str | None = None) -> Any:
+        """Returns the reply that f + 1 replicas agree on, retrying for `timeout` seconds.
+
+        The request never takes effect after that. Calls with the same `idempotency_key` within
+        24 hours have one effect, and get the same reply, also from other processes.
+        """
+        prepared = self._ensure_prepared(request, idempotency_key)
         outcome = self._connection.call(prepared._native, self._get_timeout(timeout))
         return prepared._decode_outcome(outcome)
 
@@ -136,16 +173,18 @@ def _get_dispatcher(loop: asyncio.AbstractEventLoop) -> _Dispatcher:
 class AsyncClient(_BaseClient):
     """An asyncio client. Any number of calls may run concurrently."""
 
-    async def call(
-        self,
-        request: Operation[ReplyT] | PreparedRequest[ReplyT],
-        timeout: float | None = None,
-    ) -> ReplyT:
+    @overload
+    async def call(self, request: Operation[ReplyT], timeout: float | None = None, *, idempotency_key: str | None = None) -> ReplyT: ...
+    @overload
+    async def call(self, request: Mapping[str, Any], timeout: float | None = None, *, idempotency_key: str | None = None) -> Any: ...
+    @overload
+    async def call(self, request: PreparedRequest[_T], timeout: float | None = None) -> _T: ...
+    async def call(self, request: _AnyRequest, timeout: float | None = None, *, idempotency_key: str | None = None) -> Any:
         """Like `Client.call`. Cancellation ends the retries, and leaves the outcome unknown."""
         loop = asyncio.get_running_loop()
         dispatcher = _get_dispatcher(loop)
         call_id = next(dispatcher.call_ids)
-        prepared = self._ensure_prepared(request)
+        prepared = self._ensure_prepared(request, idempotency_key)
         call = self._connection.start_call(
             prepared._native, self._get_timeout(timeout), dispatcher.completions, call_id
         )

@@ -11,7 +11,7 @@ class SelexError(Exception):
 
 
 class ConfigurationError(SelexError):
-    """The cluster directory or the key file is missing or invalid."""
+    """The cluster directory, the key file or the program is missing or invalid."""
 
 
 class RejectedError(SelexError):
@@ -33,4 +33,11 @@ class OutcomeUnknownError(SelexError):
 
 
 class OverloadedError(OutcomeUnknownError):
-    """The cluster refused the request until the timeout. It may still take effect."""
+    """The cluster refuses the request. It may still take effect, until the call's timeout."""
+
+
+class ExpiredError(OutcomeUnknownError):
+    """The request had no effect, and never will unless `request` is passed to `call` again.
+
+    It is a subclass so that a handler which repeats `request` covers it.
+    """

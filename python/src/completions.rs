@@ -6,9 +6,9 @@ use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
-use selex_client::{Accepted, CallError};
+use selex_client::Uncertainty;
 
-use crate::outcome::encode_outcome;
+use crate::request::encode_error;
 
 /// A queue of outcomes, with a socket that is readable while it is not empty.
 #[pyclass(frozen, module = "selex._native")]
@@ -45,23 +45,22 @@ impl Completions {
 pub struct Completion {
     queue: Arc<Queue>,
     call_id: u64,
-    result: Option<Result<Accepted, CallError>>,
+    outcome: Option<String>,
 }
 
 impl Completion {
     pub fn new(completions: &Completions, call_id: u64) -> Self {
-        Self { queue: completions.0.clone(), call_id, result: None }
+        Self { queue: completions.0.clone(), call_id, outcome: None }
     }
 
-    pub fn set_result(&mut self, result: Result<Accepted, CallError>) {
-        self.result = Some(result);
+    pub fn set_outcome(&mut self, outcome: String) {
+        self.outcome = Some(outcome);
     }
 }
 
 impl Drop for Completion {
     fn drop(&mut self) {
-        let stopped = Err(selex_client::Uncertainty::Stopped.into());
-        let outcome = encode_outcome(self.result.take().unwrap_or(stopped));
+        let outcome = self.outcome.take().unwrap_or_else(|| encode_error(&Uncertainty::Stopped.into()));
         let mut outcomes = self.queue.outcomes.lock().expect("no holder of the lock panics");
         if outcomes.is_empty() {
             (&self.queue.writer).write_all(&[0]).expect("an empty socket pair accepts one byte");

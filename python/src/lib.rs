@@ -4,23 +4,25 @@
 //! caller's thread directly, and an event loop through a socket.
 
 mod blocking;
+mod codec;
 mod completions;
-mod outcome;
+mod request;
 
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use selex_client::{Client, ClientOptions, Identity};
-use selex_margin::Operation;
+use selex_types::{IdempotencyKey, RequestOptions};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 
 use crate::blocking::wait_for_future;
 use crate::completions::{Completion, Completions};
-use crate::outcome::encode_outcome;
+use crate::codec::Codec;
+use crate::request::Request;
 
 #[pyclass(frozen, module = "selex._native")]
 struct Connection {
@@ -32,13 +34,14 @@ struct Connection {
 struct Session {
     client: Client,
     identity: Identity,
+    codec: Arc<Codec>,
     runtime: Runtime,
 }
 
 #[pymethods]
 impl Connection {
     #[new]
-    fn new(cluster_directory: PathBuf, key_file: PathBuf) -> PyResult<Self> {
+    fn new(cluster_directory: PathBuf, key_file: PathBuf, program: Option<PathBuf>) -> PyResult<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("selex")
@@ -48,21 +51,28 @@ impl Connection {
         let client =
             Client::open(&cluster_directory, ClientOptions::default()).map_err(convert_error)?;
         let identity = client.load_identity(&key_file).map_err(convert_error)?;
-        let session = Mutex::new(Some(Session { client, identity, runtime }));
+// A cancelled call must not leave its request queued for the rest of its timeout.
+identity.shorten_attempts();
+let codec = Arc::new(Codec::open(&cluster_directory, program.as_deref()).map_err(convert_error)?);
+        let session = Mutex::new(Some(Session { client, identity, codec, runtime }));
         Ok(Self { session, process_id: std::process::id() })
     }
 
-    fn prepare_request(&self, operation: &str) -> PyResult<Request> {
-        let operation: Operation = serde_json::from_str(operation).map_err(convert_error)?;
-        self.use_session(|session| Request(session.identity.prepare_request(operation.encode())))
+    fn prepare_request(&self, operation: &str, idempotency_key: Option<&str>) -> PyResult<Request> {
+        let idempotency_key = idempotency_key.map(IdempotencyKey::parse).transpose().map_err(convert_error)?;
+        self.use_session(|Session { identity, codec, .. }| {
+            let payload = bytes::Bytes::from(codec.encode_operation(operation).map_err(convert_error)?);
+            let options = RequestOptions { idempotency_key, ..Default::default() };
+            let prepared = identity.prepare_request_with(payload.clone(), options);
+            Ok(Request { prepared, payload, has_key: idempotency_key.is_some(), codec: codec.clone() })
+        })?
     }
 
     /// Sends `request`, and returns its outcome.
     fn call(&self, python: Python<'_>, request: &Request, timeout: f64) -> PyResult<String> {
         let timeout = convert_timeout(timeout)?;
         let client = self.use_session(|session| session.client.clone())?;
-        let call = async { encode_outcome(client.send_request(&request.0, timeout).await) };
-        wait_for_future(python, call)
+        wait_for_future(python, request.send(&client, timeout))
     }
 
     /// Sends `request` in the background, and adds its outcome to `completions` under `call_id`.
@@ -73,15 +83,15 @@ impl Connection {
         completions: &Completions,
         call_id: u64,
     ) -> PyResult<Call> {
-        let (request, timeout) = (request.0.clone(), convert_timeout(timeout)?);
+        let (request, timeout) = (request.clone(), convert_timeout(timeout)?);
         self.use_session(|session| {
             let client = session.client.clone();
             // Reports the call as stopped if the runtime drops it.
             let mut completion = Completion::new(completions, call_id);
             let task = session.runtime.spawn(async move {
-                let result = client.send_request(&request, timeout).await;
+                let outcome = request.send(&client, timeout).await;
                 drop(request);
-                completion.set_result(result);
+                completion.set_outcome(outcome);
             });
             Call(task.abort_handle())
         })
@@ -115,9 +125,6 @@ impl Drop for Connection {
         self.close();
     }
 }
-
-#[pyclass(frozen, module = "selex._native")]
-struct Request(selex_client::PreparedRequest);
 
 #[pyclass(frozen, module = "selex._native")]
 struct Call(AbortHandle);

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Cluster
+from harness import SELEX, Cluster
 
 import selex
 
@@ -117,6 +117,31 @@ def test_unknown_outcome_is_resolved_by_the_same_request(
         client.call(DEPOSIT, timeout=0.3)
     assert client.call(unknown.value.request) == client.call(unknown.value.request)
     assert get_collateral(client) == collateral + 1
+
+
+def test_key_has_one_effect_across_clients(cluster: Cluster, client: selex.Client) -> None:
+    async def repeat_deposit() -> selex.WriteReply:
+        async with selex.AsyncClient(cluster.directory, cluster.get_key_path()) as other:
+            return await other.call(DEPOSIT, idempotency_key="a")
+
+    collateral = get_collateral(client)
+    with cluster.pause_replicas([0, 1]), pytest.raises(selex.OutcomeUnknownError) as unknown:
+        client.call(DEPOSIT, timeout=0.3, idempotency_key="a")
+    assert not isinstance(unknown.value, selex.ExpiredError)
+    assert asyncio.run(repeat_deposit()) == client.call(unknown.value.request)
+    with pytest.raises(selex.RejectedError, match="another operation"):
+        client.call(selex.GetMargin(portfolio=0), idempotency_key="a")
+    assert get_collateral(client) == collateral + 1
+
+
+def test_program_converts_the_operations_of_any_service(cluster: Cluster, client: selex.Client) -> None:
+    read = {"operation": "get_margin", "portfolio": 0}
+    with selex.Client(cluster.directory, cluster.get_key_path(), program=SELEX) as generic:
+        assert generic.call(read)["margin"] == client.call(read)["margin"]
+        with pytest.raises(selex.RejectedError, match="unknown variant"):
+            generic.call({"operation": "get_weather"})
+    with pytest.raises(selex.ConfigurationError, match="cannot run"):
+        selex.Client(cluster.directory, cluster.get_key_path(), program=cluster.directory / "absent")
 
 
 def test_waiting_calls_can_be_ended(cluster: Cluster, client: selex.Client) -> None:

@@ -12,7 +12,7 @@ from typing import Any
 import jsonschema
 import openapi_spec_validator
 import pytest
-from harness import Cluster, wait_until
+from harness import Cluster
 
 READ = {"operation": "get_margin", "portfolio": 0}
 DEPOSIT = {"operation": "adjust_collateral", "portfolio": 0, "amount": 1}
@@ -20,14 +20,13 @@ DEPOSIT = {"operation": "adjust_collateral", "portfolio": 0, "amount": 1}
 Response = tuple[int, dict[str, Any]]
 
 
-def start_gateway(cluster: Cluster, state: Path, *arguments: object) -> AbstractContextManager[int]:
-    common = ["--key-file", cluster.get_key_path(), "--state-directory", state]
-    return cluster.start_server("gateway", *common, *arguments)
+def start_gateway(cluster: Cluster, *arguments: object) -> AbstractContextManager[int]:
+    return cluster.start_server("gateway", "--key-file", cluster.get_key_path(), *arguments)
 
 
 @pytest.fixture
-def port(cluster: Cluster, tmp_path: Path) -> Iterator[int]:
-    with start_gateway(cluster, tmp_path) as port:
+def port(cluster: Cluster) -> Iterator[int]:
+    with start_gateway(cluster) as port:
         yield port
 
 
@@ -59,6 +58,7 @@ def test_responses_match_the_openapi_document(port: int) -> None:
         ({"operation": "get_group_margin", "portfolios": [0]}, {}, 400),
         ({**READ, "unknown": 1}, {}, 400),
         (READ, {"idempotency_key": "k" * 256}, 400),
+        (READ, {"request_timeout": "-1"}, 400),
         (READ, {"origin": "https://example.invalid"}, 403),
         (READ, {"host": "rebound.example.invalid"}, 403),
         ("x" * (512 << 10), {}, 413),
@@ -75,7 +75,7 @@ def test_responses_match_the_openapi_document(port: int) -> None:
 def test_token_is_required_once_configured(cluster: Cluster, tmp_path: Path) -> None:
     token, token_path = secrets.token_hex(32), tmp_path / "token"
     token_path.write_text(f"{token}\n")
-    with start_gateway(cluster, tmp_path / "state", "--token-file", token_path) as port:
+    with start_gateway(cluster, "--token-file", token_path) as port:
         assert post_operation(port, READ)[0] == 401
         assert post_operation(port, READ, authorization=f"Bearer {token[::-1]}")[0] == 401
         assert post_operation(port, READ, authorization=f"Bearer {token}")[0] == 200
@@ -86,7 +86,7 @@ def test_unsafe_starts_are_refused(cluster: Cluster, port: int, tmp_path: Path) 
     cases: list[tuple[list[object], str]] = [
         (["--listen", "0.0.0.0:0"], "pass --token-file"),
         (["--listen", "127.0.0.1:0", "--token-file", tmp_path / "token"], "at least 32"),
-        (["--listen", "127.0.0.1:0", "--state-directory", tmp_path], "another gateway uses"),
+        (["--listen", "127.0.0.1:0", "--retention", 86401], "retains an idempotency key for"),
         (["--listen", f"127.0.0.1:{port}"], "cannot listen"),
     ]
     for arguments, expected in cases:
@@ -105,34 +105,16 @@ def test_concurrent_repeats_execute_once(port: int) -> None:
     assert get_collateral(port) == collateral + 1
 
 
-def test_repeats_after_a_crash_execute_once(cluster: Cluster, tmp_path: Path) -> None:
-    with start_gateway(cluster, tmp_path) as port:
+def test_repeats_after_a_crash_execute_once(cluster: Cluster) -> None:
+    with start_gateway(cluster) as port:
         collateral = get_collateral(port)
         settled = post_operation(port, DEPOSIT, idempotency_key="settled")
-    with cluster.pause_replicas([0, 1]), start_gateway(cluster, tmp_path, "--timeout", 1) as port:
+    with cluster.pause_replicas([0, 1]), start_gateway(cluster, "--timeout", 1) as port:
         status, body = post_operation(port, DEPOSIT, idempotency_key="unknown")
         assert (status, body["code"]) == (504, "outcome_unknown")
     for _ in range(2):
-        with start_gateway(cluster, tmp_path, "--timeout", 30) as port:
+        with start_gateway(cluster, "--timeout", 30) as port:
             assert post_operation(port, DEPOSIT, idempotency_key="settled") == settled
             assert post_operation(port, DEPOSIT, idempotency_key="unknown")[0] == 200
             assert post_operation(port, READ, idempotency_key="unknown")[0] == 409
             assert get_collateral(port) == collateral + 2
-
-
-def test_full_table_refuses_new_keys_and_forgets_none(cluster: Cluster, tmp_path: Path) -> None:
-    def list_positions(port: int, key: int) -> Response:
-        listing = {"operation": "get_positions", "portfolio": 0, "limit": 500}
-        return post_operation(port, listing, idempotency_key=str(key))
-
-    with start_gateway(cluster, tmp_path, "--retention-memory", 1) as port:
-        with ThreadPoolExecutor(16) as pool:
-            responses = list(pool.map(lambda key: list_positions(port, key), range(1000)))
-        assert {status for status, _ in responses} == {200, 429}
-        assert list_positions(port, 0) == responses[0]
-
-
-def test_key_is_free_after_its_retention(cluster: Cluster, tmp_path: Path) -> None:
-    with start_gateway(cluster, tmp_path, "--retention", 1) as port:
-        assert post_operation(port, DEPOSIT, idempotency_key="a")[0] == 200
-        wait_until(lambda: post_operation(port, READ, idempotency_key="a")[0] == 200)

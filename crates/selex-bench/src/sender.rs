@@ -85,7 +85,7 @@ impl RequestSender {
     /// Sends the request until it is accepted or abandoned, or `timeout_at` has come.
     pub async fn send_call(&self, call: &Call, timeout_at: Option<WallTime>) -> Completion {
         let sent_at = self.clock.get_timestamp();
-        let timeout = timeout_at.map_or(Duration::MAX, |time| time.duration_since(sent_at));
+        let timeout = self.get_timeout(timeout_at);
         self.outstanding_count.fetch_add(1, Ordering::Relaxed);
         let sending = self.client.send_request(&call.prepared, timeout);
         let result = self.abandonment.run_until_cancelled(sending).await;
@@ -101,10 +101,9 @@ impl RequestSender {
             }
             Some(Err(error)) => match timeout_at.filter(|_| is_caused_by_timeout(&error)) {
                 Some(timeout_at) => {
-                    let attempt = call
-                        .prepared
-                        .get_attempt()
-                        .map(|request| (request.body.id, selex_types::Timestamp(timeout_at.0)));
+                    let attempt = call.prepared.get_attempt().map(|request| {
+                        (request.body.id, request.body.get_deadline().unwrap_or_default())
+                    });
                     failure = Some(CallFailure { timeout_at, attempt, is_final: error.is_final() });
                     (None, None)
                 }
@@ -151,6 +150,8 @@ impl RequestSender {
             let batch = from_fn(|| requests.next_if(|request| request.scheduled_us <= end_us));
             let batch = Vec::from_iter(batch.take(MAX_BATCH_SIZE).map(|request| {
                 let call = self.prepare_call(request.client, request.payload.clone());
+                self.client
+                    .sign_request(&call.prepared, self.get_timeout(self.get_timeout_at(&request)));
                 (request, call)
             }));
             let send_time_us = batch.last().map_or(0, |(request, _)| request.scheduled_us);
@@ -189,6 +190,10 @@ impl RequestSender {
             (request.kind, request.scheduled_us) =
                 (RequestKind::Duplicate, self.clock.get_time_us());
         }
+    }
+
+    fn get_timeout(&self, timeout_at: Option<WallTime>) -> Duration {
+        timeout_at.map_or(Duration::MAX, |time| time.duration_since(self.clock.get_timestamp()))
     }
 
     fn get_timeout_at(&self, request: &ScheduledRequest) -> Option<WallTime> {

@@ -8,10 +8,10 @@ use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
-use selex_checker::{FinalState, HistoryWriter, Record, RequestRecord};
+use selex_checker::{FinalState, HistoryWriter, LateRequest, Record, RequestRecord, TimeSource};
 use selex_config::ADMINISTRATOR_NAME;
 use selex_operations::{CheckpointReader, RemoteCluster};
-use selex_types::{ObjectEntry, ObjectId, Sequence};
+use selex_types::{HistoryRecord, ObjectEntry, ObjectId, RequestId, Sequence};
 
 use crate::Generator;
 use crate::cluster::Cluster;
@@ -64,13 +64,14 @@ pub async fn record_initial_state(
 }
 
 /// Records the digest of every object in a stable checkpoint that covers `min_sequence`, and reads
-/// a sample of objects in full. Returns the number of requests that this took.
+/// a sample of objects in full. Returns the number of requests that this took, and the last sequence
+/// number that the history now has.
 pub async fn record_final_state(
     cluster: &Cluster,
     min_sequence: Sequence,
     sender: &RequestSender,
     history: &mut HistoryWriter,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<(u64, Sequence)> {
     let snapshot = connect_administrator(cluster)?.fetch_checkpoint(min_sequence).await?.snapshot;
     let digests = snapshot.iter_objects().map(|entry| (entry.object, entry.digest)).collect();
     let sequence = snapshot.position().sequence;
@@ -84,12 +85,41 @@ pub async fn record_final_state(
     let sample =
         last_written.iter().chain(others.choose_multiple(&mut rand::rng(), READ_BACK_COUNT));
     let reads = sample.map(|entry| read_object(sender, &*cluster.generator, entry.object));
-    let mut request_count = 0;
+    let (mut request_count, mut last_sequence) = (0, sequence);
     for record in try_join_all(reads).await?.into_iter().flatten() {
+        last_sequence = record.acceptance.iter().map(|a| a.sequence).fold(last_sequence, Ord::max);
         history.write_record(&Record::Request(record))?;
         request_count += 1;
     }
-    Ok(request_count)
+    Ok((request_count, last_sequence))
+}
+
+/// Records what only the cluster's history knows about the requests after `start` up to `end`:
+/// which of `failed_ids` took effect, and the time of each block. Reads nothing if neither is needed.
+pub async fn record_order(
+    cluster: &Cluster,
+    (start, end): (Sequence, Sequence),
+    failed_ids: &[RequestId],
+    history: &mut HistoryWriter,
+) -> anyhow::Result<()> {
+    let needs_times = matches!(cluster.generator.get_time_source(), TimeSource::ClusterHistory);
+    if failed_ids.is_empty() && !needs_times {
+        return Ok(());
+    }
+    let failed_ids = HashSet::<_>::from_iter(failed_ids);
+    let (mut late_requests, mut block_times) = (Vec::new(), Vec::new());
+    let handle_record = |HistoryRecord { sequence, time, request, outcome, .. }: HistoryRecord| {
+        if block_times.last().is_none_or(|&(_, last_time)| last_time != time) {
+            block_times.push((sequence, time));
+        }
+        let id = request.body.id;
+        if failed_ids.contains(&id) {
+            late_requests.push(LateRequest { id, sequence, time, result: outcome.result });
+        }
+    };
+    connect_administrator(cluster)?.read_history(start, end, handle_record).await?;
+    history.write_record(&Record::LateRequests(late_requests))?;
+    Ok(history.write_record(&Record::BlockTimes(block_times))?)
 }
 
 /// Reads all of `object` through the service. The checker verifies the replies.

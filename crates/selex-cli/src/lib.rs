@@ -30,6 +30,14 @@ struct Arguments<A: Application> {
     log: String,
 }
 
+/// An error that ends the program with an exit status other than 1.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct StatusError {
+    pub status: u8,
+    pub message: String,
+}
+
 /// Parses the command line and runs its command. It must be called before any thread is started.
 pub fn run_program<A: Application>() -> ExitCode {
     allocator::delay_purging();
@@ -45,7 +53,9 @@ pub fn run_program<A: Application>() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            error
+                .downcast_ref::<StatusError>()
+                .map_or(ExitCode::FAILURE, |error| error.status.into())
         }
     }
 }

@@ -31,6 +31,15 @@ pub enum CallError {
 }
 
 impl CallError {
+    /// Turns the error of one request with an idempotency key into that of the key. The request's
+    /// expiry says nothing about an earlier request with the same key, which may have taken effect.
+    pub fn widen_to_key(self) -> Self {
+        match self {
+            Self::Expired { cause, .. } => Uncertainty::KeyNotLookedUp { cause }.into(),
+            error => error,
+        }
+    }
+
     /// Returns whether the error proves that the request changed nothing.
     pub fn is_final(&self) -> bool {
         !matches!(self, Self::Overloaded { .. } | Self::OutcomeUnknown(_))
@@ -72,6 +81,12 @@ pub enum Uncertainty {
          read the state to learn whether it did earlier"
     )]
     SessionExpired,
+    /// See [`CallError::widen_to_key`].
+    #[error(
+        "the request expired, but an earlier one with its idempotency key may have taken effect, so \
+         repeat it with that key; {cause}"
+    )]
+    KeyNotLookedUp { cause: String },
     #[error("the client's runtime has shut down")]
     Stopped,
 }

@@ -1,6 +1,7 @@
 //! What the command line and the gateway need to know about a service's operations.
 
 use bytes::Bytes;
+use selex_config::{ClusterDirectory, check_client_name};
 use selex_types::{ClientId, Failure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -30,6 +31,12 @@ pub trait Api: 'static {
     /// Decodes the service's `reply` to `payload`.
     fn decode_reply(payload: &[u8], reply: &[u8]) -> Result<Self::Reply, String>;
 
+    /// Returns the payload that `operation` had in release 0.1, if it existed. A gateway of that
+    /// release stored the payload's digest with each idempotency key.
+    fn encode_original_operation(_operation: &Self::Operation) -> Option<Bytes> {
+        None
+    }
+
     /// Returns whether `reply` says that a write was declined, and so changed nothing.
     fn is_rejected(_reply: &Self::Reply) -> bool {
         false
@@ -47,4 +54,16 @@ pub trait Api: 'static {
     ) -> Result<(), String> {
         Ok(())
     }
+}
+
+/// Returns the payload of `operation`, whose client names are those of the key files in `directory`.
+pub fn encode_for_cluster<A: Api>(
+    operation: &mut A::Operation,
+    directory: &ClusterDirectory,
+) -> Result<Bytes, String> {
+    A::resolve_client_names(operation, &|name| {
+        check_client_name(name).ok()?;
+        Some(directory.load_client_key(name).ok()?.client)
+    })?;
+    Ok(A::encode_operation(operation))
 }

@@ -20,8 +20,6 @@ pub enum StartError {
     WeakToken { path: PathBuf, minimum: usize },
     #[error("cannot access {}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },
-    #[error("another gateway uses {}; stop it, or pass another --state-directory", .0.display())]
-    StateLocked(PathBuf),
     #[error(
         "{} is damaged at byte {offset}, or was written by another release; delete it to start \
          without the idempotency keys in it",

@@ -3,51 +3,54 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
-use selex_client::{Client, Identity};
+use selex_client::{CallError, Client, Identity, PreparedRequest};
+use selex_config::ClusterDirectory;
+use selex_types::{Digest, IdempotencyKey, RequestOptions};
 use tokio::sync::Semaphore;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
 
 use crate::access::{Access, check_access};
 use crate::body::OperationBody;
-use crate::idempotency::IdempotentCalls;
+use crate::monitoring::{Monitoring, get_metrics, measure_call};
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
-use crate::{Api, Server, StartError, Token};
+use crate::stored_keys::{Progress, StoredKeys};
+use crate::{Api, Server, StartError, Token, encode_for_cluster};
 
 const MAX_BODY_BYTES: usize = 512 << 10;
 const MAX_CONCURRENT_CALL_COUNT: usize = 8192;
-const MAX_KEY_BYTES: usize = 255;
 
 pub struct GatewayOptions {
     pub address: SocketAddr,
     /// Required unless `address` is a loopback address.
     pub token: Option<Token>,
-    /// How long an HTTP request waits for its outcome.
+    /// How long an HTTP request waits for its outcome. It never takes effect later.
     pub timeout: Duration,
-    /// Holds the idempotency keys.
-    pub state_directory: PathBuf,
-    /// How long an idempotency key is remembered after its first use.
-    pub retention: Duration,
-    /// While the remembered keys take this much memory, new ones are refused.
-    pub max_retained_bytes: usize,
+    /// Its key files resolve the client names in operations.
+    pub directory: ClusterDirectory,
+    /// Where a gateway of release 0.1 may have stored idempotency keys.
+    pub stored_key_directory: PathBuf,
+    /// How long those keys apply after their first use.
+    pub stored_key_retention: Duration,
 }
 
 pub struct Gateway {
     client: Client,
     identity: Identity,
     timeout: Duration,
-    idempotent_calls: Arc<IdempotentCalls>,
+    directory: ClusterDirectory,
+    stored_keys: StoredKeys,
     call_permits: Semaphore,
 }
 
 impl Gateway {
-    /// Recovers the idempotency keys, and starts to listen.
+    /// Starts to listen. All calls are those of `identity`.
     pub async fn bind<A: Api>(
         client: Client,
         identity: Identity,
@@ -58,17 +61,52 @@ impl Gateway {
             None if options.address.ip().is_loopback() => Access::Local,
             None => return Err(StartError::TokenRequired(options.address)),
         };
-        let idempotent_calls = IdempotentCalls::open(client.clone(), identity.clone(), &options)?;
+        let GatewayOptions { timeout, directory, stored_key_retention, .. } = options;
+        let scope = (client.cluster_id(), identity.client_id());
+        let stored_keys =
+            StoredKeys::load(&options.stored_key_directory, scope, stored_key_retention)?;
+        // A caller may disconnect long before `timeout`, and must not leave its request queued.
+        identity.shorten_attempts();
+        let monitoring = Monitoring::new(client.clone());
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
-        let gateway =
-            Self { client, identity, timeout: options.timeout, idempotent_calls, call_permits };
+        let gateway = Self { client, identity, timeout, directory, stored_keys, call_permits };
+        let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
         let router = Router::new()
-            .route("/v1/call", post(call_operation::<A>))
+            .route("/v1/call", post(call_operation::<A>).layer(measurement))
             .route("/openapi.json", get(async || Json(build_document::<A>())))
+            .route("/metrics", get(get_metrics).with_state(monitoring.clone()))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(middleware::from_fn_with_state(access, check_access))
             .with_state(Arc::new(gateway));
-        Server::bind(options.address, router).await
+        Server::bind(options.address, router.merge(monitoring.create_probe_routes())).await
+    }
+
+    /// Returns the outcome of `key`'s use through a gateway of release 0.1, if that had an effect or
+    /// may have had one.
+    async fn repeat_stored_call<A: Api>(
+        &self,
+        key: &HeaderValue,
+        operation: &A::Operation,
+        timeout: Duration,
+    ) -> Option<JsonResponse> {
+        let record =
+            self.stored_keys.find_record(key.as_bytes(), self.client.get_cluster_time())?;
+        let payload = A::encode_original_operation(operation);
+        let Some(payload) =
+            payload.filter(|bytes| Digest::of_bytes(bytes) == record.payload_digest)
+        else {
+            let message = "this Idempotency-Key was used for a different operation";
+            return Some(ErrorCode::IdempotencyConflict.with_message(message).into());
+        };
+        let request = match &record.progress {
+            Progress::Settled(response) => return Some(response.clone()),
+            Progress::Prepared(request) => PreparedRequest::restore((**request).clone()),
+        };
+        match self.client.resolve_request(&request, timeout).await {
+            // A request in the old format can no longer be ordered.
+            Err(CallError::Expired { .. }) => None,
+            result => Some(JsonResponse::from_result::<A>(operation, &payload, result)),
+        }
     }
 }
 
@@ -101,12 +139,18 @@ fn build_document<A: Api>() -> utoipa::openapi::OpenApi {
     post,
     path = "/v1/call",
     request_body(content = ref("#/components/schemas/Operation"), content_type = "application/json"),
-    params((
-        "Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
-        description = "Requests with the same key execute once, and get the same outcome."
-    )),
+    params(
+        (
+            "Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
+            description = "Requests with the same key within 24 hours execute once, and get the same outcome."
+        ),
+        (
+            "Request-Timeout" = Option<f64>, Header, nullable = false,
+            description = "Seconds after which the request never takes effect. It can only shorten the gateway's timeout."
+        ),
+    ),
     responses(
-        (status = 200, body = ref("#/components/schemas/Reply"), content_type = "application/json", description = "Executed. A write took effect if its `status` is `applied`."),
+        (status = 200, body = ref("#/components/schemas/Reply"), content_type = "application/json", description = "Executed. The reply says whether a write took effect."),
         (status = 400, body = ErrorBody, description = "Malformed or out of range. Not executed."),
         (status = 401, body = ErrorBody, description = "The token is missing or wrong. Not executed."),
         (status = 403, body = ErrorBody, description = "The caller or the gateway's key is not accepted."),
@@ -115,38 +159,53 @@ fn build_document<A: Api>() -> utoipa::openapi::OpenApi {
         (status = 413, body = ErrorBody, description = "The body exceeds 512 KiB. Not executed."),
         (status = 415, body = ErrorBody, description = "The body is not `application/json`. Not executed."),
         (status = 422, body = ErrorBody, description = "The service rejected it. Nothing changed."),
-        (status = 429, body = ErrorBody, description = "The gateway is at a limit. Repeat it later."),
+        (status = 429, body = ErrorBody, description = "The gateway is at a limit, or the client has its quota of keys. Repeat it later."),
         (status = 500, body = ErrorBody, description = "The gateway failed; see `message`."),
-        (status = 503, body = ErrorBody, description = "The cluster is overloaded. It may still execute: repeat it with the same key."),
+        (status = 503, body = ErrorBody, description = "With the code `expired`, it never executes. With `overloaded`, it may until its timeout: repeat it with the same key."),
         (status = 504, body = ErrorBody, description = "The outcome is unknown: repeat it with the same key."),
     )
 )]
 async fn call_operation<A: Api>(
     State(gateway): State<Arc<Gateway>>,
     headers: HeaderMap,
-    OperationBody(operation): OperationBody<A::Operation>,
+    OperationBody(mut operation): OperationBody<A::Operation>,
 ) -> Result<JsonResponse, ErrorBody> {
-    let payload = A::encode_operation(&operation);
     let _permit = gateway.call_permits.try_acquire().map_err(|_| {
         ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
     })?;
-    match headers.get("idempotency-key") {
-        Some(key) if (1..=MAX_KEY_BYTES).contains(&key.len()) => {
-            gateway
-                .idempotent_calls
-                .call_with_key::<A>(key.as_bytes(), payload, gateway.timeout)
-                .await
-        }
-        Some(key) => Err(ErrorCode::Invalid.with_message(format!(
-            "Idempotency-Key has {} bytes; expected 1 to {MAX_KEY_BYTES}",
-            key.len()
-        ))),
-        None => {
-            let request = gateway.identity.prepare_request(payload.clone());
-            Ok(JsonResponse::from_result::<A>(
-                &payload,
-                gateway.client.send_request(&request, gateway.timeout).await,
-            ))
-        }
+    let payload = encode_for_cluster::<A>(&mut operation, &gateway.directory)
+        .map_err(|cause| ErrorCode::Invalid.with_message(cause))?;
+    let timeout = headers.get("request-timeout").map(parse_timeout).transpose()?;
+    let (timeout, started_at) =
+        (timeout.unwrap_or(Duration::MAX).min(gateway.timeout), Instant::now());
+    let key = headers.get("idempotency-key");
+    let options =
+        RequestOptions { idempotency_key: key.map(parse_key).transpose()?, ..Default::default() };
+    if let Some(key) = key
+        && let Some(response) = gateway.repeat_stored_call::<A>(key, &operation, timeout).await
+    {
+        return Ok(response);
     }
+    let request = gateway.identity.prepare_request_with(payload.clone(), options);
+    let result =
+        gateway.client.send_request(&request, timeout.saturating_sub(started_at.elapsed())).await;
+    let result = if key.is_some() { result.map_err(CallError::widen_to_key) } else { result };
+    Ok(JsonResponse::from_result::<A>(&operation, &payload, result))
+}
+
+fn parse_timeout(value: &HeaderValue) -> Result<Duration, ErrorBody> {
+    let seconds = value.to_str().ok().and_then(|text| text.parse().ok());
+    let timeout = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    timeout.filter(|timeout| !timeout.is_zero()).ok_or_else(|| {
+        let message =
+            format!("Request-Timeout is {value:?}; expected a positive number of seconds");
+        ErrorCode::Invalid.with_message(message)
+    })
+}
+
+fn parse_key(value: &HeaderValue) -> Result<IdempotencyKey, ErrorBody> {
+    // HTTP libraries send text as UTF-8 or as Latin-1. Either must equal the key of the command line.
+    let decode_latin1 = |_| value.as_bytes().iter().copied().map(char::from).collect();
+    let text = String::from_utf8(value.as_bytes().into()).unwrap_or_else(decode_latin1);
+    IdempotencyKey::parse(&text).map_err(|cause| ErrorCode::Invalid.with_message(cause))
 }

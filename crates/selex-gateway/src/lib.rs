@@ -10,12 +10,13 @@ mod body;
 mod dashboard;
 mod error;
 mod gateway;
-mod idempotency;
+mod monitoring;
 mod response;
 mod server;
+mod stored_keys;
 
 pub use access::Token;
-pub use api::Api;
+pub use api::{Api, encode_for_cluster};
 pub use dashboard::Dashboard;
 pub use error::StartError;
 pub use gateway::{Gateway, GatewayOptions};

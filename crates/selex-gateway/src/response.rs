@@ -2,9 +2,10 @@
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use selex_client::{Accepted, CallError, Rejection};
+use selex_types::Failure;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -24,6 +25,7 @@ pub(crate) enum ErrorCode {
     Rejected,
     Busy,
     Internal,
+    Expired,
     Overloaded,
     OutcomeUnknown,
 }
@@ -45,7 +47,7 @@ impl ErrorCode {
             Self::Rejected => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            Self::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Expired | Self::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
             Self::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         }
     }
@@ -61,21 +63,26 @@ pub(crate) struct ErrorBody {
     sequence: Option<u64>,
 }
 
-impl From<CallError> for ErrorBody {
-    fn from(error: CallError) -> Self {
-        let (code, sequence) = match error {
-            CallError::Rejected(Rejection::Invalid(_)) => (ErrorCode::Invalid, None),
-            CallError::Rejected(Rejection::NumberReused) => (ErrorCode::Rejected, None),
-            CallError::Rejected(Rejection::Failed { sequence, .. }) => {
-                (ErrorCode::Rejected, Some(sequence.0))
+impl ErrorBody {
+    fn from_call_error<A: Api>(operation: &A::Operation, error: CallError) -> Self {
+        let code = match &error {
+            CallError::Rejected(Rejection::Failed { sequence, failure }) => {
+                let code = match failure {
+                    Failure::IdempotencyKeyConflict { .. } => ErrorCode::IdempotencyConflict,
+                    Failure::IdempotencyKeyQuotaExceeded => ErrorCode::Busy,
+                    _ => ErrorCode::Rejected,
+                };
+                let message = format!("rejected: {}", A::describe_failure(operation, failure));
+                return Self { code, message, sequence: Some(sequence.0) };
             }
-            CallError::Unauthorized { .. } => (ErrorCode::Unauthorized, None),
-            CallError::Overloaded { .. } | CallError::Expired { .. } => {
-                (ErrorCode::Overloaded, None)
-            }
-            CallError::OutcomeUnknown(_) => (ErrorCode::OutcomeUnknown, None),
+            CallError::Rejected(Rejection::Invalid(_)) => ErrorCode::Invalid,
+            CallError::Rejected(Rejection::NumberReused) => ErrorCode::Rejected,
+            CallError::Unauthorized { .. } => ErrorCode::Unauthorized,
+            CallError::Expired { .. } => ErrorCode::Expired,
+            CallError::Overloaded { .. } => ErrorCode::Overloaded,
+            CallError::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
         };
-        Self { sequence, ..code.with_message(error) }
+        code.with_message(error)
     }
 }
 
@@ -85,15 +92,15 @@ impl IntoResponse for ErrorBody {
     }
 }
 
-/// A response in the form in which it is stored and repeated.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A response with its body encoded. A gateway of release 0.1 stored it in this form.
+#[derive(Clone, Debug, PartialEq, Eq, BorshDeserialize)]
 pub(crate) struct JsonResponse {
     pub status: u16,
     pub body: Bytes,
 }
 
 impl JsonResponse {
-    fn new(status: StatusCode, body: &impl Serialize) -> Self {
+    pub fn new(status: StatusCode, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("a response has only string keys");
         Self { status: status.as_u16(), body: body.into_boxed_slice().into() }
     }
@@ -106,7 +113,11 @@ impl From<ErrorBody> for JsonResponse {
 }
 
 impl JsonResponse {
-    pub fn from_result<A: Api>(payload: &[u8], result: Result<Accepted, CallError>) -> Self {
+    pub fn from_result<A: Api>(
+        operation: &A::Operation,
+        payload: &[u8],
+        result: Result<Accepted, CallError>,
+    ) -> Self {
         match result.map(|accepted| A::decode_reply(payload, &accepted.reply)) {
             Ok(Ok(reply)) => Self::new(StatusCode::OK, &reply),
             Ok(Err(error)) => ErrorCode::Internal
@@ -114,7 +125,7 @@ impl JsonResponse {
                     "the request took effect, but its reply is unreadable: {error}"
                 ))
                 .into(),
-            Err(error) => ErrorBody::from(error).into(),
+            Err(error) => ErrorBody::from_call_error::<A>(operation, error).into(),
         }
     }
 }

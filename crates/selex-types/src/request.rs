@@ -64,6 +64,16 @@ impl IdempotencyKey {
     pub fn from_text(text: &str) -> Self {
         Self(Digest::of_value("selex idempotency key", &text))
     }
+
+    /// Converts a key from a user. An empty one is an error, since it is usually an unset variable.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        match text.chars().count() {
+            1..=255 => Ok(Self::from_text(text)),
+            length => {
+                Err(format!("the idempotency key has {length} characters; expected 1 to 255"))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

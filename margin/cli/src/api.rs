@@ -18,6 +18,10 @@ impl Api for Margin {
         operation.encode()
     }
 
+    fn encode_original_operation(operation: &Operation) -> Option<Bytes> {
+        crate::original_payload::encode_original_payload(operation)
+    }
+
     fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
         Operation::decode(payload).map_err(|error| error.to_string())
     }

@@ -5,6 +5,7 @@ mod call;
 mod export;
 mod import;
 mod model;
+mod original_payload;
 
 use std::process::ExitCode;
 

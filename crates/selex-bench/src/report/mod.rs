@@ -183,6 +183,8 @@ impl Report {
              {error_count} other errors",
             self.unanswered_count
         );
+        let unverified_count = self.check.unverified_count;
+        anyhow::ensure!(unverified_count == 0, "the run has {unverified_count} unverified results");
         Ok(())
     }
 }

@@ -58,7 +58,7 @@ impl Bench<'_> {
              earlier runs with --earlier-history",
             run.start_sequence
         );
-        self.roofline_per_s = run.roofline_per_s;
+        (self.roofline_per_s, self.start_sequence) = (run.roofline_per_s, run.start_sequence);
         let (clock, mut history) = (RunClock::new(run.start_time), self.create_history()?);
         self.record_clocks(clock, &mut history)?;
         let sender = self.create_sender(clock)?;

@@ -24,7 +24,7 @@ use crate::recording::Recording;
 use crate::report::{Report, RunDescription, get_sibling_path};
 use crate::sender::RequestSender;
 use crate::share::Share;
-use crate::state::{record_final_state, record_initial_state};
+use crate::state::{record_final_state, record_initial_state, record_order};
 use crate::{GeneratorFactory, Workload};
 
 /// Time to load the clients' keys and to read the replicas' counters before the traffic starts.
@@ -262,8 +262,14 @@ impl<'a> Bench<'a> {
         let mut read_back_count = None;
         if !sender.abandonment.is_cancelled() {
             self.report_stage("reading the final state");
-            let reading =
-                record_final_state(&self.cluster, recording.last_sequence, sender, &mut history);
+            let reading = async {
+                let Recording { last_sequence, failed_ids, .. } = &recording;
+                let (request_count, end) =
+                    record_final_state(&self.cluster, *last_sequence, sender, &mut history).await?;
+                record_order(&self.cluster, (self.start_sequence, end), failed_ids, &mut history)
+                    .await?;
+                Ok(request_count)
+            };
             match self.connection.block_on(reading) {
                 Ok(request_count) => read_back_count = Some(request_count),
                 Err(error) => report.errors.push(format!("cannot read the final state: {error:#}")),

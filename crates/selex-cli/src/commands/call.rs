@@ -2,15 +2,22 @@
 
 use std::fmt::Display;
 
+use selex_client::{CallError, Rejection};
+use selex_gateway::encode_for_cluster;
+use selex_types::{Failure, IdempotencyKey, RequestOptions};
 use serde_json::Value;
 
-use crate::Application;
 use crate::connection::{CallerArguments, ClusterArgument};
 use crate::output::print_line;
 use crate::runtime::block_on;
+use crate::{Application, StatusError};
 
 /// Without --as or --key-file, it calls as the service's default client for the operation.
 #[derive(clap::Args)]
+#[command(
+    after_help = "Exit status: 0 for a read, or a write that took effect now or earlier; 3 if it was \
+    rejected; 4 if it never takes effect; 5 if its outcome is unknown."
+)]
 pub struct Arguments<A: Application> {
     #[command(flatten)]
     cluster: ClusterArgument,
@@ -19,25 +26,81 @@ pub struct Arguments<A: Application> {
     /// Print the reply as JSON
     #[arg(long, global = true)]
     json: bool,
+    /// Have one effect, however often this client repeats the call with this key within 24 hours
+    #[arg(long, global = true, value_name = "KEY", value_parser = IdempotencyKey::parse)]
+    idempotency_key: Option<IdempotencyKey>,
     #[command(subcommand)]
     operation: A::CallArguments,
 }
 
+/// What became of a call that had no effect, or may have had none.
+#[derive(Clone, Copy, Debug)]
+enum Outcome {
+    Rejected = 3,
+    NeverTakesEffect = 4,
+    Unknown = 5,
+}
+
+impl Outcome {
+    fn with_message(self, message: impl Display) -> anyhow::Error {
+        StatusError { status: self as u8, message: message.to_string() }.into()
+    }
+}
+
 pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
-    let operation = arguments.operation.into();
-    let default_name = A::get_default_caller(&operation);
+    let Arguments { cluster, caller, json, idempotency_key, operation } = arguments;
+    let (mut operation, directory) = (operation.into(), cluster.get_directory());
+    let payload =
+        encode_for_cluster::<A>(&mut operation, &directory).map_err(anyhow::Error::msg)?;
     block_on(async {
-        let directory = arguments.cluster.get_directory();
-        let (connection, identity) = arguments.caller.connect(directory, default_name)?;
-        let payload = A::encode_operation(&operation);
-        let accepted = connection.client.call(&identity, payload.clone()).await?;
-        let reply = A::decode_reply(&payload, &accepted.reply).map_err(anyhow::Error::msg)?;
-        if arguments.json {
-            print_line(serde_json::to_string(&reply)?)
-        } else {
-            print_value("", &serde_json::to_value(reply)?)
+        let (connection, identity) =
+            caller.connect(directory, A::get_default_caller(&operation))?;
+        // Ctrl-C must not leave the request queued for the rest of the timeout.
+        identity.shorten_attempts();
+        let options = RequestOptions { idempotency_key, ..Default::default() };
+        let result = connection.client.call_with(&identity, payload.clone(), options).await;
+        let accepted = result.map_err(|error| convert_error::<A>(&operation, options, error))?;
+        // The request was executed, so no later error may suggest that it was not.
+        let reply = A::decode_reply(&payload, &accepted.reply).map_err(|cause| {
+            Outcome::Unknown.with_message(format!(
+                "the request was executed, but its reply is unreadable: {cause}"
+            ))
+        })?;
+        let printing = match json {
+            true => print_line(serde_json::to_string(&reply)?),
+            false => print_value("", &serde_json::to_value(&reply)?),
+        };
+        if A::is_rejected(&reply) {
+            return Err(Outcome::Rejected.with_message("rejected: the request changed nothing"));
         }
+        printing.map_err(|error| {
+            Outcome::Unknown.with_message(format!("the request was executed, but: {error:#}"))
+        })
     })
+}
+
+fn convert_error<A: Application>(
+    operation: &A::Operation,
+    options: RequestOptions,
+    error: CallError,
+) -> anyhow::Error {
+    let has_key = options.idempotency_key.is_some();
+    let error = if has_key { error.widen_to_key() } else { error };
+    match &error {
+        CallError::Rejected(Rejection::NumberReused | Rejection::Failed { failure: Failure::IdempotencyKeyQuotaExceeded, .. })
+        | CallError::Expired { .. } => Outcome::NeverTakesEffect.with_message(error),
+        CallError::Rejected(Rejection::Failed { failure, .. }) => {
+            Outcome::Rejected.with_message(format!("rejected: {}", A::describe_failure(operation, failure)))
+        }
+        CallError::Rejected(Rejection::Invalid(_)) => Outcome::Rejected.with_message(error),
+        // An earlier use of the idempotency key may have taken effect before a revocation.
+        CallError::Unauthorized { .. } if has_key => Outcome::Unknown.with_message(error),
+        CallError::Unauthorized { .. } => Outcome::NeverTakesEffect.with_message(error),
+        CallError::Overloaded { .. } | CallError::OutcomeUnknown(_) if has_key => Outcome::Unknown.with_message(error),
+        CallError::Overloaded { .. } | CallError::OutcomeUnknown(_) => Outcome::Unknown.with_message(format!(
+            "{error}. A second call is a new request; only one with --idempotency-key can be repeated safely"
+        )),
+    }
 }
 
 /// Prints one line per field, and one per element of a list.

@@ -67,8 +67,8 @@ pub fn run_command<A: Application>(
     }
     ensure!(report.violation_count == 0, "the history has {} violations", report.violation_count);
     ensure!(
-        report.unanswered_count == 0,
-        "the history has {} unanswered requests, on which {} unverified results depend",
+        report.unanswered_count == 0 && report.unverified_count == 0,
+        "the history has {} unanswered requests, and {} results that depend on an unknown outcome",
         report.unanswered_count,
         report.unverified_count
     );

@@ -5,10 +5,13 @@
 
 use std::io::stdin;
 
+use selex_config::ClusterDirectory;
+use selex_gateway::encode_for_cluster;
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::Api;
+use crate::connection::ClusterArgument;
 use crate::output::print_line;
 
 #[derive(Deserialize)]
@@ -25,15 +28,18 @@ enum Conversion<T> {
     },
 }
 
-pub fn run_command<A: Api>() -> anyhow::Result<()> {
-    stdin()
-        .lines()
-        .try_for_each(|line| print_line(serde_json::to_string(&convert_line::<A>(&line?))?))
+pub fn run_command<A: Api>(cluster: ClusterArgument) -> anyhow::Result<()> {
+    let directory = cluster.get_directory();
+    stdin().lines().try_for_each(|line| {
+        print_line(serde_json::to_string(&convert_line::<A>(&line?, &directory))?)
+    })
 }
 
-fn convert_line<A: Api>(line: &str) -> Result<Value, String> {
+fn convert_line<A: Api>(line: &str, directory: &ClusterDirectory) -> Result<Value, String> {
     match serde_json::from_str(line).map_err(|error| error.to_string())? {
-        Conversion::Encode(operation) => Ok(hex::encode(A::encode_operation(&operation)).into()),
+        Conversion::Encode(mut operation) => {
+            Ok(hex::encode(encode_for_cluster::<A>(&mut operation, directory)?).into())
+        }
         Conversion::Decode { payload, reply } => {
             serde_json::to_value(A::decode_reply(&payload, &reply)?)
                 .map_err(|error| error.to_string())

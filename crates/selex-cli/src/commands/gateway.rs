@@ -7,6 +7,7 @@ use std::time::Duration;
 use clap::value_parser;
 use selex_client::{Client, ClientOptions};
 use selex_gateway::{Gateway, GatewayOptions, Token};
+use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 
 use crate::Application;
 use crate::connection::ClusterArgument;
@@ -25,21 +26,32 @@ pub struct Arguments {
     /// Require the bearer token in this file
     #[arg(long, env = "SELEX_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Answer 503 or 504 after this many seconds
+    /// Answer 503 or 504 after this many seconds. The request never takes effect later
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), value_name = "SECONDS")]
     timeout: u32,
-    /// Store idempotency keys here [default: gateway-CLIENT_ID in the cluster directory]
+    /// Honor the idempotency keys that release 0.1 stored here [default: gateway-CLIENT_ID in the
+    /// cluster directory]
     #[arg(long, value_name = "DIR")]
     state_directory: Option<PathBuf>,
-    /// Remember an idempotency key for this many seconds after its first use
-    #[arg(long, default_value_t = 3600, value_parser = value_parser!(u32).range(1..), value_name = "SECONDS")]
-    retention: u32,
-    /// Refuse new idempotency keys while the remembered ones take this much memory
-    #[arg(long, default_value_t = 2048, value_name = "MIB")]
-    retention_memory: u32,
+    /// Honor those keys for this many seconds after their first use
+    #[arg(long, default_value_t = IDEMPOTENCY_KEY_RETENTION.as_secs(), value_name = "SECONDS")]
+    stored_key_retention: u64,
+    /// Fail unless the cluster retains an idempotency key for at least this many seconds
+    #[arg(long, value_name = "SECONDS")]
+    retention: Option<u64>,
+    /// Has no effect: the gateway retains no new key
+    #[arg(long, hide = true, value_name = "MIB")]
+    retention_memory: Option<u32>,
 }
 
 pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
+    let (required_s, actual_s) =
+        (arguments.retention.unwrap_or(0), IDEMPOTENCY_KEY_RETENTION.as_secs());
+    anyhow::ensure!(
+        required_s <= actual_s,
+        "--retention is {required_s}, but the cluster retains an idempotency key for {actual_s} s; \
+         for the keys that release 0.1 stored, pass --stored-key-retention {required_s} instead"
+    );
     block_on(async {
         let directory = arguments.cluster.get_directory();
         let client = Client::open(directory.path(), ClientOptions::default())?;
@@ -50,9 +62,9 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
             address: arguments.listen,
             token: arguments.token_file.as_deref().map(Token::load).transpose()?,
             timeout: Duration::from_secs(arguments.timeout.into()),
-            state_directory: arguments.state_directory.unwrap_or(default_state_directory),
-            retention: Duration::from_secs(arguments.retention.into()),
-            max_retained_bytes: (arguments.retention_memory as usize) << 20,
+            directory,
+            stored_key_directory: arguments.state_directory.unwrap_or(default_state_directory),
+            stored_key_retention: Duration::from_secs(arguments.stored_key_retention),
         };
         let server = Gateway::bind::<A>(client, identity, options).await?;
         let address = server.local_address();

@@ -74,7 +74,7 @@ pub enum Command<A: Application> {
     Keygen(keygen::Arguments),
     /// Convert JSON lines to payloads, and replies to JSON lines, for the Python package
     #[command(hide = true)]
-    Codec,
+    Codec(crate::connection::ClusterArgument),
     #[command(flatten)]
     Application(A::Command),
 }
@@ -110,7 +110,7 @@ impl<A: Application> Command<A> {
             Self::Archive(arguments) => archive::run_command(arguments),
             Self::Audit(arguments) => audit::run_command(arguments, A::SERVICE),
             Self::Keygen(arguments) => keygen::run_command(arguments),
-            Self::Codec => codec::run_command::<A>(),
+            Self::Codec(cluster) => codec::run_command::<A>(cluster),
             Self::Application(command) => A::run_command(command),
         }
     }

@@ -5,7 +5,7 @@ mod session;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
@@ -14,9 +14,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use selex_types::{AdminCommand, ClientId, ClusterId, Command, RequestOptions, SecretKey};
 
-use self::request::Contents;
 pub use self::request::PreparedRequest;
 pub(crate) use self::request::{Attempt, MIN_DEADLINE_EXTENSION};
+use self::request::{Contents, MAX_ATTEMPT_LIFETIME};
 use self::session::{Session, Signer};
 
 /// A registered client with its key. Clones share one session.
@@ -57,9 +57,24 @@ impl Identity {
         let key = Ed25519KeyPair::from_seed_unchecked(&key.to_seed())
             .expect("any 32 bytes are an Ed25519 seed");
         let (next_tick, is_key_accepted) = Default::default();
-        let signer = Signer { cluster, client, key, public_key, tag, next_tick, is_key_accepted };
+        let signer = Signer {
+            cluster,
+            client,
+            key,
+            public_key,
+            tag,
+            next_tick,
+            is_key_accepted,
+            max_attempt_lifetime: Mutex::new(MAX_ATTEMPT_LIFETIME),
+        };
         let sessions = Sessions { current: None, random };
         Self { signer: Arc::new(signer), sessions: Arc::new(Mutex::new(sessions)) }
+    }
+
+    /// Makes the requests of all clones expire within 1 s, instead of 10 s, once their call is
+    /// dropped. A call that takes longer signs its request again twice a second.
+    pub fn shorten_attempts(&self) {
+        *self.signer.max_attempt_lifetime.lock() = Duration::from_secs(1);
     }
 
     pub fn client_id(&self) -> ClientId {
@@ -105,8 +120,6 @@ impl Identity {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use selex_types::limits::SESSION_WINDOW;
     use selex_types::{RequestBody, Timestamp};
 

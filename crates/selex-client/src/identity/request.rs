@@ -13,9 +13,9 @@ use selex_types::{
 
 use super::session::Session;
 
-/// The longest time from signing an attempt to its deadline. A longer call signs further attempts,
+/// By default, the longest time from signing an attempt to its deadline. A longer call signs further attempts,
 /// so the cluster does little work for a caller that has gone.
-const MAX_ATTEMPT_LIFETIME: Duration = Duration::from_secs(10);
+pub(super) const MAX_ATTEMPT_LIFETIME: Duration = Duration::from_secs(10);
 /// The same for a key that the cluster may refuse. A refusal is final only once the attempt expires.
 const MAX_UNCONFIRMED_ATTEMPT_LIFETIME: Duration = Duration::from_secs(2);
 /// A new attempt is signed only if it extends the deadline by more than this.
@@ -101,8 +101,9 @@ impl PreparedRequest {
     /// unless the latest attempt lasts at least half as long.
     pub fn sign_attempt(&self, time: Timestamp, lifetime: Duration) {
         let Some(contents) = &self.0.contents else { return };
+        let lifetime = lifetime.min(*contents.session.signer.max_attempt_lifetime.lock());
         let lifetime = match contents.session.signer.is_key_accepted.load(Ordering::Relaxed) {
-            true => lifetime.min(MAX_ATTEMPT_LIFETIME),
+            true => lifetime,
             false => lifetime.min(MAX_UNCONFIRMED_ATTEMPT_LIFETIME),
         };
         let mut latest = self.0.attempt.lock();

@@ -31,6 +31,8 @@ pub(super) struct Signer {
     pub next_tick: AtomicU64,
     /// Whether the cluster accepted the key when it last judged it.
     pub is_key_accepted: AtomicBool,
+    /// The longest time from signing an attempt to its deadline.
+    pub max_attempt_lifetime: Mutex<Duration>,
 }
 
 impl Signer {

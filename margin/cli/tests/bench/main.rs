@@ -100,6 +100,23 @@ fn full_execution_runs_on_all_replicas_and_selective_execution_does_not() {
 }
 
 #[test]
+fn requests_that_time_out_are_accounted_for() {
+    // Without a quorum, requests time out. Those in flight at the onset may still take effect.
+    let pauses = [1.0, 3.0, 5.0].map(|at_s| format_fault(InjectedFault::Pause, "0, 1", at_s, 1.0));
+    let (workspace, _lock) = create_workspace(&pauses.concat());
+    let arguments =
+        "--replicas 4 --set phase.duration_s=7 --set phase.rate=200 --set phase.timeout_ms=500";
+    workspace.run_command(&format_bench("timeouts", arguments));
+    let report: Value =
+        serde_json::from_slice(&fs::read(workspace.get_path("timeouts.json")).unwrap()).unwrap();
+    let [sent_count, accepted_count, failed_count] =
+        ["sent_count", "accepted_count", "failed_count"].map(|name| report[name].as_u64().unwrap());
+    assert!(failed_count > 0 && accepted_count + failed_count == sent_count, "{report:#}");
+    assert!(report["phases"][0]["failure_p99_ms"].as_f64().unwrap() > 0.0);
+    assert_eq!(report["check"]["checked_count"], accepted_count);
+}
+
+#[test]
 fn used_cluster_is_checked_from_its_current_state() {
     let (workspace, _lock) = create_workspace("");
     workspace.run_command("init --replicas 4 --workload workload.toml");

@@ -6,6 +6,7 @@ mod bad_input;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
+mod idempotency;
 mod import_export;
 mod lifecycle;
 mod recovery;

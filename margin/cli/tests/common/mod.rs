@@ -4,6 +4,7 @@
 #![allow(dead_code)]
 
 pub mod deposits;
+pub mod gateway;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::process::Command;
 
 use common::Workspace;
+use common::gateway::Gateway;
 use selex_types::ReplicaId;
 use serde_json::Value;
 
@@ -68,6 +69,29 @@ fn stopped_cluster_continues_with_everything_that_it_accepted() {
     drop(cluster);
     let _cluster = workspace.start_cluster();
     assert_same_positions(&workspace);
+}
+
+#[test]
+fn key_that_the_old_gateway_stored_has_no_second_effect() {
+    let (workspace, _lock) = (unpack_fixture(), lock_addresses());
+    workspace.run_command("migrate");
+    let _cluster = workspace.start_cluster();
+    let arguments = "--timeout 60 --state-directory gateway --stored-key-retention 3000000000";
+    let gateway = Gateway::start(&workspace, "clearing-house-1", arguments);
+    let post_deposit = |amount: i64| {
+        let deposit =
+            serde_json::json!({"operation": "adjust_collateral", "portfolio": 3, "amount": amount});
+        gateway.post_operation(&deposit, &[("Idempotency-Key", "deposit-17")])
+    };
+    let expected = read_old_reply(&workspace, "keyed_deposit");
+    // The old gateway may have been killed before it stored the response.
+    let (status, reply) = post_deposit(1000);
+    assert_eq!((status, &reply["sequence"]), (200, &expected["sequence"]));
+    assert_eq!(post_deposit(1001).0, 409);
+    assert_eq!(
+        workspace.call_operation("get_margin 3")["margin"]["collateral"],
+        expected["margin"]["collateral"]
+    );
 }
 
 #[test]

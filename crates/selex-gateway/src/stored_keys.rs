@@ -1,0 +1,152 @@
+//! Reads the idempotency keys that a gateway of release 0.1 stored (format `gateway keys 1`).
+//!
+//! The cluster has no evidence of those keys, so only these files prevent their second effect. A
+//! file is a sequence of batches, each with a checksum, a length, a version and records. A crash
+//! can have damaged only its last batch, whose requests were never sent. Zeros follow that batch.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use selex_types::{ClientId, ClusterId, Digest, Request, Timestamp, decode};
+
+use crate::StartError;
+use crate::response::JsonResponse;
+
+const VERSION: u8 = 1;
+/// Marks the start of a batch, so that intact batches can be found behind a damaged one.
+const MAGIC: &[u8; 4] = b"sxik";
+
+/// All that is known about one key.
+#[derive(BorshDeserialize)]
+pub(crate) struct Record {
+    key: Digest,
+    pub payload_digest: Digest,
+    created_at: Timestamp,
+    pub progress: Progress,
+}
+
+#[derive(BorshDeserialize)]
+pub(crate) enum Progress {
+    /// The request may have been sent.
+    Prepared(Box<Request>),
+    Settled(JsonResponse),
+}
+
+pub(crate) struct StoredKeys {
+    scope: (ClusterId, ClientId),
+    retention: Duration,
+    records: BTreeMap<Digest, Record>,
+}
+
+impl StoredKeys {
+    /// Reads `directory`, which may be absent, and changes nothing in it.
+    pub fn load(
+        directory: &Path,
+        scope: (ClusterId, ClientId),
+        retention: Duration,
+    ) -> Result<Self, StartError> {
+        let mut records = BTreeMap::<Digest, Record>::new();
+        for path in list_files(directory).map_err(StartError::from_io(directory))? {
+            let bytes = std::fs::read(&path).map_err(StartError::from_io(&path))?;
+            let in_file =
+                decode_file(&bytes).map_err(|offset| StartError::DamagedLog { path, offset })?;
+            for record in in_file {
+                // A late record of an expired use of a key must not replace a newer use.
+                if records.get(&record.key).is_none_or(|old| old.created_at <= record.created_at) {
+                    records.insert(record.key, record);
+                }
+            }
+        }
+        Ok(Self { scope, retention, records })
+    }
+
+    /// Returns the record of `key`, unless its retention has passed at `cluster_time`. That time is
+    /// immune to steps of this machine's clock.
+    pub fn find_record(&self, key: &[u8], cluster_time: Option<Timestamp>) -> Option<&Record> {
+        let record =
+            self.records.get(&Digest::of_value("selex idempotency key", &(self.scope, key)))?;
+        let age = cluster_time.unwrap_or_default().duration_since(record.created_at);
+        (age <= self.retention).then_some(record)
+    }
+}
+
+/// Lists the files, oldest first. Their names are numbers of equal length.
+fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = match directory.read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "keys"));
+    paths.sort_unstable();
+    Ok(paths)
+}
+
+/// Splits off the body of the batch at the start of `bytes`, if that is intact.
+fn split_batch(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (checksum, bytes) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (length, bytes) = bytes.split_first_chunk()?;
+    let (body, rest) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    (Digest::of_bytes(body).0 == *checksum).then_some((body, rest))
+}
+
+/// The error is the offset of any damage that a crash does not explain.
+fn decode_file(bytes: &[u8]) -> Result<Vec<Record>, usize> {
+    let (mut records, mut unread) = (Vec::new(), bytes);
+    while let Some((body, rest)) = split_batch(unread) {
+        let Ok((VERSION, batch)) = decode::<(u8, Vec<Record>)>(body) else {
+            return Err(bytes.len() - unread.len());
+        };
+        records.extend(batch);
+        unread = rest;
+    }
+    let has_later_batch = (1..unread.len()).any(|offset| split_batch(&unread[offset..]).is_some());
+    if has_later_batch { Err(bytes.len() - unread.len()) } else { Ok(records) }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use selex_types::encode;
+
+    use super::*;
+
+    const SCOPE: (ClusterId, ClientId) = (ClusterId([1; 16]), ClientId(2));
+
+    fn encode_batch(key: &[u8], created_at_us: u64) -> Bytes {
+        let key = Digest::of_value("selex idempotency key", &(SCOPE, key));
+        let settled = (1_u8, 200_u16, "{}");
+        let body = encode(&(VERSION, vec![(key, Digest::ZERO, created_at_us, settled)]));
+        encode(&(MAGIC, Digest::of_bytes(&body), body))
+    }
+
+    #[test]
+    fn torn_last_batch_is_ignored_and_earlier_damage_is_an_error() {
+        let count_records = |bytes: &[u8]| decode_file(bytes).map(|records| records.len());
+        let batch = encode_batch(b"a", 1);
+        let file = batch.repeat(2);
+        for length in 0..=file.len() {
+            assert_eq!(count_records(&file[..length]), Ok(length / batch.len()));
+        }
+        for offset in 0..file.len() {
+            let mut damaged = file.clone();
+            damaged[offset] ^= 0x80;
+            assert_eq!(count_records(&damaged), if offset < batch.len() { Err(0) } else { Ok(1) });
+        }
+    }
+
+    #[test]
+    fn newest_use_of_a_key_is_found_until_its_retention_has_passed() {
+        let directory = tempfile::tempdir().unwrap();
+        let batches = [100, 120, 100].map(|created_at_us| encode_batch(b"a", created_at_us));
+        std::fs::write(directory.path().join("0000000000.keys"), batches.concat()).unwrap();
+        let keys = StoredKeys::load(directory.path(), SCOPE, Duration::from_micros(100)).unwrap();
+        let is_found =
+            |key, time_us: Option<u64>| keys.find_record(key, time_us.map(Timestamp)).is_some();
+        assert!(is_found(b"a", Some(220)) && is_found(b"a", None));
+        assert!(!is_found(b"a", Some(221)) && !is_found(b"b", None));
+    }
+}

@@ -1,0 +1,153 @@
+//! A call has one effect however it is repeated, and none after its caller has gone.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use selex_replica::LocalCluster;
+use selex_types::ReplicaId;
+use serde_json::{Value, json};
+
+use crate::common::gateway::Gateway;
+use crate::common::{Workspace, wait_until};
+
+const HOUSE: &str = "clearing-house-0";
+const DEPOSIT: &str = "adjust_collateral 50 --amount 7";
+const KEY: [(&str, &str); 1] = [("Idempotency-Key", "deposit-17")];
+
+fn create_deposit(amount: i64) -> Value {
+    json!({"operation": "adjust_collateral", "portfolio": 50, "amount": amount})
+}
+
+fn get_collateral(workspace: &Workspace) -> i64 {
+    workspace.call_operation("get_margin 50")["margin"]["collateral"].as_i64().unwrap()
+}
+
+fn get_exit_status(workspace: &Workspace, arguments: &str) -> i32 {
+    let mut command = workspace.create_command(&format!("call {arguments}"));
+    command.output().unwrap().status.code().unwrap()
+}
+
+/// Runs `action` while two of four replicas are paused.
+fn run_without_quorum<T>(cluster: &LocalCluster, action: impl FnOnce() -> T) -> T {
+    (0..2).for_each(|replica| cluster.pause(ReplicaId(replica)).unwrap());
+    let result = action();
+    (0..2).for_each(|replica| cluster.resume(ReplicaId(replica)).unwrap());
+    result
+}
+
+#[test]
+fn key_has_one_effect_through_two_gateways_the_command_line_and_a_restore() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let collateral = get_collateral(&workspace);
+    let gateways = [(); 2].map(|()| Gateway::start(&workspace, HOUSE, "--timeout 60"));
+    let [first, second] = std::thread::scope(|scope| {
+        let post = |gateway| {
+            scope.spawn(move || Gateway::post_operation(gateway, &create_deposit(7), &KEY))
+        };
+        gateways.each_ref().map(post).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!((first.0, &first), (200, &second));
+    assert_eq!(
+        workspace.call_operation(&format!("{DEPOSIT} --idempotency-key deposit-17")),
+        first.1
+    );
+    assert_eq!(gateways[1].post_operation(&create_deposit(8), &KEY).0, 409);
+    assert_eq!(get_collateral(&workspace), collateral + 7);
+
+    workspace.run_command("backup --output backup");
+    drop((gateways, cluster));
+    std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
+    workspace.run_command("restore --backup backup --source-cluster old --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
+    assert_eq!(gateway.post_operation(&create_deposit(7), &KEY), first);
+    assert_eq!(get_collateral(&workspace), collateral + 7);
+}
+
+#[test]
+fn call_that_is_repeated_after_an_unknown_outcome_has_one_effect() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let collateral = get_collateral(&workspace);
+    for (key, effect_count) in [("early", 1), ("late", 2)] {
+        let deposit = format!("{DEPOSIT} --idempotency-key {key}");
+        if key == "early" {
+            // Its output is lost, as if the caller had crashed.
+            assert_eq!(get_exit_status(&workspace, &format!("{deposit} --timeout 60")), 0);
+        }
+        let status = run_without_quorum(&cluster, || {
+            get_exit_status(&workspace, &format!("{deposit} --timeout 1"))
+        });
+        assert_eq!(status, 5);
+        assert_eq!(workspace.call_operation(&deposit), workspace.call_operation(&deposit));
+        assert_eq!(get_collateral(&workspace), collateral + 7 * effect_count);
+    }
+}
+
+#[test]
+fn exit_status_tells_the_outcome() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("keygen unregistered.key --client 5000");
+    let trade = "book_trade 50 --trade-id 1 --instrument 1 --quantity 1 --price 100";
+    for (arguments, expected) in [
+        ("get_margin 50", 0),
+        ("check_order 50 --instrument 1 --quantity 10000000000", 0),
+        (trade, 0),
+        (trade, 0),
+        ("adjust_collateral 50 --amount 1 --idempotency-key a", 0),
+        ("adjust_collateral 50 --amount 2 --idempotency-key a", 3),
+        ("adjust_collateral 50 --amount -1000000000000000", 3),
+        ("get_margin 1 --as firm-100", 3),
+        ("get_group_margin 1", 3),
+        ("get_margin 1 --key-file unregistered.key", 4),
+        ("get_margin 1 --idempotency-key=", 2),
+    ] {
+        assert_eq!(
+            get_exit_status(&workspace, &format!("{arguments} --timeout 60")),
+            expected,
+            "{arguments}"
+        );
+    }
+}
+
+#[test]
+fn request_of_a_caller_that_timed_out_or_disconnected_never_takes_effect() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
+    let collateral =
+        gateway.post_operation(&create_deposit(1), &[]).1["margin"]["collateral"].clone();
+    assert_eq!([gateway.get_page("/livez").0, gateway.get_page("/readyz").0], [200, 200]);
+    let has_metric =
+        |line: &str| gateway.get_page("/metrics").1.lines().any(|actual| actual == line);
+    run_without_quorum(&cluster, || {
+        wait_until("a failing probe", || gateway.get_page("/readyz").0 == 503);
+        let (status, body) =
+            gateway.post_operation(&create_deposit(10), &[("Request-Timeout", "0.5")]);
+        assert!(matches!(status, 503 | 504), "{body}");
+
+        let mut socket = TcpStream::connect(&gateway.address).unwrap();
+        let body = create_deposit(100).to_string();
+        let headers = "Host: localhost\r\nContent-Type: application/json\r\nIdempotency-Key: gone";
+        write!(
+            socket,
+            "POST /v1/call HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        )
+        .unwrap();
+        wait_until("the call", || has_metric("selex_gateway_active_calls 1"));
+        drop(socket);
+        wait_until("the disconnect", || has_metric("selex_gateway_abandoned_calls_total 1"));
+        // The last attempt lives for 1 s.
+        std::thread::sleep(Duration::from_millis(1500));
+    });
+    // The first read could be ordered before a request that is still queued.
+    assert_eq!(
+        [get_collateral(&workspace), get_collateral(&workspace)],
+        [collateral.as_i64().unwrap(); 2]
+    );
+    assert!(has_metric(r#"selex_gateway_responses_total{status="200"} 1"#));
+}

@@ -1,0 +1,53 @@
+//! A prepared request, and the JSON form of its outcome.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pyo3::prelude::*;
+use selex_client::{CallError, Client, PreparedRequest, Rejection};
+use serde_json::json;
+
+use crate::codec::Codec;
+
+#[derive(Clone)]
+#[pyclass(frozen, skip_from_py_object, module = "selex._native")]
+pub struct Request {
+    pub prepared: PreparedRequest,
+    pub payload: Bytes,
+    pub has_key: bool,
+    pub codec: Arc<Codec>,
+}
+
+impl Request {
+    /// Returns an object with `reply`, or one with `error`, `message` and `sequence`.
+    pub async fn send(&self, client: &Client, timeout: Duration) -> String {
+        let error = match client.send_request(&self.prepared, timeout).await {
+            Ok(accepted) => {
+                return match self.codec.decode_reply(&self.payload, &accepted.reply) {
+                    Ok(reply) => format!(r#"{{"reply":{reply}}}"#),
+                    Err(cause) => json!({"error": "unreadable", "message": cause}).to_string(),
+                };
+            }
+            Err(error) if self.has_key => error.widen_to_key(),
+            Err(error) => error,
+        };
+        let CallError::Rejected(Rejection::Failed { sequence, failure }) = error else {
+            return encode_error(&error);
+        };
+        let message = format!("rejected: {}", self.codec.describe_failure(&self.payload, &failure));
+        json!({"error": "rejected", "message": message, "sequence": sequence}).to_string()
+    }
+}
+
+/// Encodes an error that has no sequence number.
+pub fn encode_error(error: &CallError) -> String {
+    let kind = match error {
+        CallError::Rejected(_) => "rejected",
+        CallError::Unauthorized { .. } => "unauthorized",
+        CallError::Expired { .. } => "expired",
+        CallError::Overloaded { .. } => "overloaded",
+        CallError::OutcomeUnknown(_) => "outcome_unknown",
+    };
+    json!({"error": kind, "message": error.to_string(), "sequence": null}).to_string()
+}

@@ -34,6 +34,16 @@ Unpinned replicas beside compilers (load average 85 on 32 cores) got 0.04 core o
 accepted 253 of 1,700 requests/s. The supervisor therefore turns idle priority off for processes that it does not pin.
 With it off, at load average 30 to 50, the same run accepted all 1,700.
 
+Idle priority was later dropped altogether: with other processes busy on all cores, a cluster answered 2 of 800 requests. Options:
+
+| Option | Result |
+|---|---|
+| Leave `SCHED_IDLE` when a watchdog sees starvation | Not built. An unprivileged thread cannot leave it under the default `RLIMIT_NICE`, and a second pool would not free the executions that the first holds |
+| Raise the protocol threads instead | Needs a privilege |
+| `SCHED_BATCH`, 5 nice levels lower, a slice of 4 ms | **Chosen.** A third of a normal thread's weight. From Linux 6.12 a waking thread with the default, shorter slice preempts it |
+
+Execution threads are no longer pinned. Pinning only corrected the kernel's habit of taking a core with a `SCHED_IDLE` thread for idle.
+
 ## A replica without a checkpoint
 
 Agreement starts only after the state sync. Starting it earlier would deliver blocks that the coordinator must ignore,

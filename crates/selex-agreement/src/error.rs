@@ -9,7 +9,7 @@ use selex_types::{Digest, Height};
 pub enum Error {
     #[error(
         "cannot {operation} the agreement log at {}: {source}; \
-         check the disk's free space and permissions, then restart the replica",
+         remove that cause, then restart the replica",
         path.display()
     )]
     Disk { operation: &'static str, path: PathBuf, source: io::Error },

@@ -2,12 +2,14 @@
 //!
 //! A replica cannot tell a current disk from an old or an empty one, so after every start it may
 //! have cast votes that it has forgotten. It probes its peers until it holds certificates for the
-//! views that 2f of them report. A forgotten vote is then at most in the first view of the next
+//! views that 2f of them report. If those are truthful, a forgotten vote is at most in the first view of the next
 //! term, because a quorum took part in the view before it. The replica votes again after a
 //! finalization at or past that view.
 //!
 //! If nothing is finalized for the rejoin timeout, the quorum needs this replica, and it votes on
-//! the basis of its disk. A replica whose disk is not current then counts among the f faulty ones.
+//! the basis of its disk. 
+//!
+//! The rule is a second line of defense: a replica whose disk is not current counts among the f faulty.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -43,12 +43,19 @@ impl ConfigError {
 /// Reads a TOML file that has no `version` key.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text = std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))?;
-    toml::from_str(&text).map_err(|error| ConfigError::invalid(path, error))
+    toml::from_str(&text).map_err(|error| {
+        // The error's own display quotes the line, which may hold a key or a token.
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        ConfigError::invalid(path, format!("line {line_number}: {}", error.message()))
+    })
 }
 
 /// The contents of one kind of file.
 pub(crate) trait ConfigFile: Serialize + DeserializeOwned {
     const MODE: u32 = 0o644;
+    /// Replaces the message about a wrong key or value, which may quote a secret.
+    const REDACTED_ERROR: Option<&str> = None;
 
     /// Checks what the types do not. The error names the key and its value.
     fn validate(&self) -> Result<(), String> {
@@ -63,7 +70,10 @@ pub(crate) trait ConfigFile: Serialize + DeserializeOwned {
             let cause = format!("version is {version}; this release reads {FORMAT_VERSION}");
             return Err(ConfigError::invalid(path, cause));
         }
-        let contents: Self = table.try_into().map_err(|error| ConfigError::invalid(path, error))?;
+        let contents: Self = table.try_into().map_err(|error| match Self::REDACTED_ERROR {
+            Some(cause) => ConfigError::invalid(path, cause),
+            None => ConfigError::invalid(path, error),
+        })?;
         contents.validate().map_err(|cause| ConfigError::invalid(path, cause))?;
         Ok(contents)
     }

@@ -1,4 +1,5 @@
-//! Private key files. They are written with mode 0600, and refused if others can read them.
+//! Private key files. They are written with mode 0600, and may also be readable by their group, as a
+//! mounted secret is.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -26,14 +27,18 @@ struct KeyFile {
 
 impl ConfigFile for KeyFile {
     const MODE: u32 = 0o600;
+    const REDACTED_ERROR: Option<&str> = Some(
+        "expected a `seed` of 64 hexadecimal digits in quotes, and optionally a `client` number",
+    );
 }
 
 impl KeyFile {
     fn read_private(path: &Path) -> Result<Self, ConfigError> {
         let metadata = path.metadata().map_err(ConfigError::from_io("read", path))?;
         let mode = metadata.permissions().mode() & 0o777;
-        if mode & 0o077 != 0 {
-            let cause = format!("its mode {mode:o} lets other users access the key; chmod it 600");
+        if mode & 0o037 != 0 {
+            let cause =
+                format!("its mode {mode:o} lets other users access the key; chmod it 600 or 440");
             return Err(ConfigError::invalid(path, cause));
         }
         Self::read_file(path)

@@ -1,27 +1,30 @@
 //! The file operations that every log and store needs to survive a crash.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
-/// The mode of a directory that only the umask restricts.
-pub const DEFAULT_MODE: u32 = 0o777;
-
-/// Creates `path` and its missing ancestors with `mode`, durably, and locks `path` until the
-/// returned handle is dropped.
-pub fn lock_directory(path: &Path, mode: u32) -> Result<File, TryLockError> {
-    let handle = create_directory(path, mode).map_err(TryLockError::Error)?;
+/// Creates `path` and its missing ancestors, durably and private to this user, and locks `path` until
+/// the returned handle is dropped. A directory that exists keeps only its owner's and group's access.
+pub fn lock_directory(path: &Path) -> Result<File, TryLockError> {
+    let handle = create_directory(path).map_err(TryLockError::Error)?;
     handle.try_lock()?;
     Ok(handle)
 }
 
-fn create_directory(path: &Path, mode: u32) -> io::Result<File> {
+fn create_directory(path: &Path) -> io::Result<File> {
     let path = std::path::absolute(path)?;
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)?;
-    File::open(path)
+    let handle = File::open(path)?;
+    let mode = handle.metadata()?.permissions().mode();
+    match handle.set_permissions(Permissions::from_mode(mode & !0o007)) {
+        // Only its owner can change the mode of a mounted volume.
+        Err(error) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
+        _ => Ok(handle),
+    }
 }
 
 /// Makes the creation, renaming and removal of the entries of `path` durable.
@@ -36,17 +39,28 @@ pub fn read_durable_file(path: &Path) -> io::Result<Vec<u8>> {
     fs::read(path)
 }
 
+/// Returns `max_count`, or the limit on open files divided by `divisor` if that is less. Everything
+/// that holds many descriptors takes such a share, so that opening a file never fails for lack of one.
+pub fn limit_by_open_files(max_count: usize, divisor: u64) -> usize {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    limit.map_or(max_count, |limit| (limit / divisor).clamp(1, max_count as u64) as usize)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn directory_is_created_and_has_one_lock_at_a_time() {
+    fn directory_is_private_and_has_one_lock_at_a_time() {
         let root = tempfile::tempdir().unwrap();
         let path = root.path().join("a/b");
-        let lock = lock_directory(&path, DEFAULT_MODE).unwrap();
-        assert!(matches!(lock_directory(&path, DEFAULT_MODE), Err(TryLockError::WouldBlock)));
+        let lock = lock_directory(&path).unwrap();
+        assert!(matches!(lock_directory(&path), Err(TryLockError::WouldBlock)));
         drop(lock);
-        lock_directory(&path, DEFAULT_MODE).unwrap();
+        let get_mode = || path.metadata().unwrap().permissions().mode() & 0o777;
+        assert_eq!(get_mode(), 0o700);
+        fs::set_permissions(&path, Permissions::from_mode(0o755)).unwrap();
+        lock_directory(&path).unwrap();
+        assert_eq!(get_mode(), 0o750);
     }
 }

@@ -7,6 +7,7 @@ mod creation;
 mod delay;
 mod layout;
 mod migration;
+mod listening;
 mod monitoring;
 mod process;
 mod supervisor;

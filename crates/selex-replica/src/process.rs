@@ -17,6 +17,10 @@ use crate::arguments::ProcessArguments;
 use crate::layout::OBJECT_DIRECTORY;
 use crate::worker::{WorkerDriver, WorkerOptions};
 
+const MIN_OPEN_FILE_COUNT: u64 = 256;
+/// From this limit on, each port accepts its full number of connections.
+const RECOMMENDED_OPEN_FILE_COUNT: u64 = 16_384;
+
 /// The identity and surroundings of this process.
 #[derive(Clone)]
 pub(crate) struct Process {
@@ -46,6 +50,17 @@ impl Process {
             process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         {
             tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        let file_count = process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        ensure!(
+            file_count >= MIN_OPEN_FILE_COUNT,
+            "the limit on open files is {file_count}; at least {MIN_OPEN_FILE_COUNT} are required"
+        );
+        if file_count < RECOMMENDED_OPEN_FILE_COUNT {
+            tracing::warn!(
+                "the limit on open files is {file_count}, so fewer connections are accepted; \
+                 raise it to {RECOMMENDED_OPEN_FILE_COUNT}"
+            );
         }
         if arguments.enable_fault_injection {
             tracing::warn!("fault injection is enabled");

@@ -48,15 +48,15 @@ async fn serve_coordinator(
 ) -> anyhow::Result<()> {
     let failure = Some("the worker is starting".into());
     let status = watch::Sender::new(LinkStatus { failure, counters: WorkerCounters::default() });
-    if let Some(address) =
-        settings.metrics_listen_address.as_ref().or(settings.metrics_address.as_ref())
+    if let Some(server) =
+        MonitoringServer::bind(&settings.metrics_listen_address, &settings.metrics_address).await?
     {
         let status = status.subscribe();
         let get_report = move || {
             let LinkStatus { failure, counters } = status.borrow().clone();
             std::future::ready(Some(Report::for_worker(failure, counters)))
         };
-        MonitoringServer::bind(address).await?.start(process.faults.clone(), get_report);
+        server.start(process.faults.clone(), get_report);
     }
     let mut driver = process.open_worker(settings).await?;
     let endpoint = Endpoint::new(process.cluster.id, Some(&process.key));

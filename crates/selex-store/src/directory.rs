@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use selex_filesystem::{DEFAULT_MODE, lock_directory};
+use selex_filesystem::lock_directory;
 
 use crate::error::{IoContext, Result, StoreError};
 
@@ -22,7 +22,7 @@ pub(crate) struct Directory {
 impl Directory {
     /// Creates `path` if it is absent, locks it, and checks that its files have `format`.
     pub fn open(path: &Path, format: &'static str) -> Result<Arc<Self>> {
-        let handle = match lock_directory(path, DEFAULT_MODE) {
+        let handle = match lock_directory(path) {
             Ok(handle) => handle,
             Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { path: path.into() }),
             Err(TryLockError::Error(error)) => return Err(error).add_context("open", path),

@@ -11,10 +11,14 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 const MAX_CONNECTION_COUNT: usize = 4096;
-const MAX_CONNECTION_COUNT_PER_HOST: usize = MAX_CONNECTION_COUNT / 4;
+/// A listener's share of the limit on open files, and a host's share of the listener.
+const SHARE_DIVISOR: usize = 4;
 
-#[derive(Clone, Default)]
-pub(crate) struct ConnectionLimit(Arc<Mutex<Connections>>);
+#[derive(Clone)]
+pub(crate) struct ConnectionLimit {
+    max_count: usize,
+    connections: Arc<Mutex<Connections>>,
+}
 
 #[derive(Default)]
 struct Connections {
@@ -33,19 +37,27 @@ pub(crate) struct ConnectionPermit {
 }
 
 impl ConnectionLimit {
+    pub fn for_process() -> Self {
+        Self::new(selex_filesystem::limit_by_open_files(MAX_CONNECTION_COUNT, SHARE_DIVISOR as u64))
+    }
+
+    pub fn new(max_count: usize) -> Self {
+        Self { max_count, connections: Arc::default() }
+    }
+
     /// Returns the reason for a refusal if a limit is reached.
     pub fn acquire_permit(&self, host: IpAddr) -> Result<ConnectionPermit, String> {
-        let mut connections = self.0.lock();
+        let mut connections = self.connections.lock();
         let host_count = connections.by_host.get(&host).map_or(0, BTreeMap::len);
-        if host_count == MAX_CONNECTION_COUNT_PER_HOST {
+        if host_count == self.max_count.div_ceil(SHARE_DIVISOR) {
             return Err(format!(
                 "{host} has its limit of {host_count} connections to the listener"
             ));
         }
-        if connections.total_count == MAX_CONNECTION_COUNT {
+        if connections.total_count == self.max_count {
             let (evicted_host, id) =
                 connections.select_eviction(host_count + 1).ok_or_else(|| {
-                    format!("the listener has its limit of {MAX_CONNECTION_COUNT} connections")
+                    format!("the listener has its limit of {} connections", self.max_count)
                 })?;
             connections.remove_connection(evicted_host, id);
         }
@@ -82,7 +94,7 @@ impl ConnectionPermit {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        self.limit.0.lock().remove_connection(self.host, self.id);
+        self.limit.connections.lock().remove_connection(self.host, self.id);
     }
 }
 
@@ -94,7 +106,7 @@ mod tests {
 
     #[test]
     fn hosts_share_a_full_listener_equally() {
-        let limit = ConnectionLimit::default();
+        let limit = ConnectionLimit::new(MAX_CONNECTION_COUNT);
         let acquire_all = |host: u8| -> Vec<_> {
             std::iter::from_fn(|| limit.acquire_permit([127, 0, 0, host].into()).ok()).collect()
         };
@@ -106,7 +118,7 @@ mod tests {
         }
         assert_eq!(permits.iter().flatten().count(), MAX_CONNECTION_COUNT);
         drop(permits);
-        assert!(limit.0.lock().by_host.is_empty());
+        assert!(limit.connections.lock().by_host.is_empty());
         assert_eq!(acquire_all(5).len(), 1024);
     }
 }

@@ -29,6 +29,7 @@ pub struct Listener {
     context: HandshakeContext,
     handshakes: JoinSet<Result<Connection, TransportError>>,
     handshakes_by_age: VecDeque<AbortHandle>,
+    max_handshake_count: usize,
 }
 
 #[derive(Clone)]
@@ -54,10 +55,11 @@ impl Listener {
             context: HandshakeContext {
                 endpoint: endpoint.clone(),
                 acceptor: Arc::new(tls::build_server_config(key)).into(),
-                limit: ConnectionLimit::default(),
+                limit: ConnectionLimit::for_process(),
             },
             handshakes: JoinSet::new(),
             handshakes_by_age: VecDeque::new(),
+            max_handshake_count: selex_filesystem::limit_by_open_files(MAX_HANDSHAKE_COUNT, 16),
         })
     }
 
@@ -77,7 +79,8 @@ impl Listener {
                     Ok(Err(error)) => tracing::debug!(%error, "inbound handshake failed"),
                     Err(_) => tracing::debug!("inbound handshake was displaced by a newer one"),
                 },
-                result = self.socket.accept() => match result {
+                // An aborted handshake holds its socket until it is joined.
+                result = self.socket.accept(), if self.handshakes.len() <= self.max_handshake_count => match result {
                     Ok((socket, _)) => self.start_handshake(socket),
                     Err(error) => {
                         tracing::warn!(%error, address = %self.local_address, "accept failed");
@@ -90,7 +93,7 @@ impl Listener {
 
     fn start_handshake(&mut self, socket: TcpStream) {
         self.handshakes_by_age.retain(|handshake| !handshake.is_finished());
-        if self.handshakes_by_age.len() >= MAX_HANDSHAKE_COUNT
+        if self.handshakes_by_age.len() >= self.max_handshake_count
             && let Some(oldest) = self.handshakes_by_age.pop_front()
         {
             oldest.abort();
@@ -155,7 +158,8 @@ mod tests {
         let key = selex_types::SecretKey::generate();
         let endpoint = Endpoint::new(ClusterId([1; 16]), Some(&key));
         let mut listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
-        let (address, limit) = (listener.local_address(), listener.context.limit.clone());
+        let (address, limit) = (listener.local_address(), ConnectionLimit::new(4096));
+        listener.context.limit = limit.clone();
         let acquire_permit = |host| limit.acquire_permit(host).unwrap();
         let _older_permit = acquire_permit(address.ip());
         let address = address.to_string();

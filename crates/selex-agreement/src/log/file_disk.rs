@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 
 use futures::future::BoxFuture;
 use rustix::fs::OFlags;
-use selex_filesystem::{DEFAULT_MODE, lock_directory, read_durable_file, sync_directory};
+use selex_filesystem::{lock_directory, read_durable_file, sync_directory};
 use tokio::sync::oneshot;
 
 use super::format::ALIGNMENT;
@@ -33,7 +33,7 @@ pub struct FileDisk {
 impl FileDisk {
     /// Creates `directory` if it is absent, and locks it.
     pub fn open(directory: &Path) -> Result<Self, Error> {
-        let lock = lock_directory(directory, DEFAULT_MODE).map_err(|error| match error {
+        let lock = lock_directory(directory).map_err(|error| match error {
             TryLockError::WouldBlock => Error::DirectoryLocked { path: directory.to_owned() },
             TryLockError::Error(source) => describe_failure("open", directory)(source),
         })?;

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use selex_config::ClusterDirectory;
-use selex_filesystem::{DEFAULT_MODE, lock_directory};
+use selex_filesystem::{lock_directory};
 use selex_types::{HistoryPosition, Sequence};
 use tempfile::TempPath;
 
@@ -44,7 +44,7 @@ pub struct Archiver {
 impl Archiver {
     /// Resumes the archive in `directory`, or starts one at the cluster's current checkpoint.
     pub async fn open(cluster: &RemoteCluster, directory: &Path) -> Result<Self> {
-        let handle = lock_directory(directory, DEFAULT_MODE).map_err(|error| match error {
+        let handle = lock_directory(directory).map_err(|error| match error {
             TryLockError::WouldBlock => OperationError::ArchiveLocked { path: directory.into() },
             TryLockError::Error(cause) => OperationError::from_io("open", directory)(cause),
         })?;

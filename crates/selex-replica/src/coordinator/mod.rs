@@ -30,6 +30,7 @@ use selex_types::StableCheckpoint;
 
 use crate::ReplicaArguments;
 use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY};
+use crate::listening::select_listen_address;
 use crate::monitoring::MonitoringServer;
 use crate::process::{CriticalTasks, Process, run_on_threads};
 use agreement::AgreementLink;
@@ -145,17 +146,20 @@ impl Listeners {
         process: ProcessId,
     ) -> anyhow::Result<Self> {
         let member = cluster.get_member(process.replica)?;
-        let peer = settings.peer_listen_address.as_ref().unwrap_or(&member.peer_address);
-        let client = settings.client_listen_address.as_ref().unwrap_or(&member.client_address);
-        let metrics =
-            settings.metrics_listen_address.as_ref().or(settings.metrics_address.as_ref());
+        let peer =
+            select_listen_address(settings.peer_listen_address.as_deref(), &member.peer_address);
+        let client = select_listen_address(
+            settings.client_listen_address.as_deref(),
+            &member.client_address,
+        );
         Ok(Self {
-            peer: Listener::bind(endpoint, peer).await?,
-            client: Listener::bind(endpoint, client).await?,
-            monitoring: match metrics {
-                Some(address) => Some(MonitoringServer::bind(address).await?),
-                None => None,
-            },
+            peer: Listener::bind(endpoint, &peer.await).await?,
+            client: Listener::bind(endpoint, &client.await).await?,
+            monitoring: MonitoringServer::bind(
+                &settings.metrics_listen_address,
+                &settings.metrics_address,
+            )
+            .await?,
         })
     }
 }

@@ -28,6 +28,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::listening::select_listen_address;
 pub(crate) use report::Report;
 
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -45,11 +46,17 @@ struct Handler {
 }
 
 impl MonitoringServer {
-    pub async fn bind(address: &str) -> anyhow::Result<Self> {
-        let listener = TcpListener::bind(address).await.with_context(|| {
+    /// Returns `None` if neither address is configured.
+    pub async fn bind(
+        listen_address: &Option<String>,
+        address: &Option<String>,
+    ) -> anyhow::Result<Option<Self>> {
+        let Some(address) = listen_address.as_ref().or(address.as_ref()) else { return Ok(None) };
+        let address = select_listen_address(listen_address.as_deref(), address).await;
+        let listener = TcpListener::bind(&address).await.with_context(|| {
             format!("cannot listen on the metrics_address {address}; free it, or choose another")
         })?;
-        Ok(Self(listener))
+        Ok(Some(Self(listener)))
     }
 
     pub fn start<F>(self, faults: FaultSwitch, get_report: impl Fn() -> F + Send + Sync + 'static)
@@ -61,7 +68,10 @@ impl MonitoringServer {
     }
 
     async fn accept_connections(self, handler: Arc<Handler>) {
-        let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+        let permits = Arc::new(Semaphore::new(selex_filesystem::limit_by_open_files(
+            MAX_CONNECTION_COUNT,
+            32,
+        )));
         while let Ok(permit) = permits.clone().acquire_owned().await {
             let Ok((socket, _)) = self.0.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;

@@ -30,6 +30,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use crash_log::CrashLog;
 pub(crate) use crash_log::FATAL_SIGNALS;
+use crate::listening::select_listen_address;
 use disk::DiskThreads;
 use session::Session;
 
@@ -66,8 +67,9 @@ impl WorkerDriver {
         let service = (options.service_factory)(&cluster.parameters.service)
             .map_err(|cause| anyhow!("cannot create the service from its settings: {cause}"))?;
         let endpoint = Endpoint::new(cluster.id, Some(&key));
-        let listen_address = settings.listen_address.as_ref().unwrap_or(&settings.address);
-        let listener = Listener::bind(&endpoint, listen_address).await?;
+        let listen_address =
+            select_listen_address(settings.listen_address.as_deref(), &settings.address).await;
+        let listener = Listener::bind(&endpoint, &listen_address).await?;
         let bucket_count = cluster.parameters.bucket_count;
         let crash_log_path = store_directory.with_file_name(CRASH_LOG_FILE);
         let open_store = move || ObjectStore::open(&store_directory, bucket_count);

@@ -124,9 +124,7 @@ impl<'a> Session<'a> {
 
     fn receive_inputs(&mut self, context: &mut Context) -> anyhow::Result<()> {
         self.executor.poll_outputs(context, &mut self.inputs)?;
-        self.disk.poll_results(context, &mut self.inputs).context(
-            "the object store failed; free space on its disk or replace the disk, then restart",
-        )?;
+        self.disk.poll_results(context, &mut self.inputs).context("the object store failed")?;
         // Until the directory arrives, dialers wait instead of being refused.
         while self.inbound.has_directory()
             && let Poll::Ready(connection) =

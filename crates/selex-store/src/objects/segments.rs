@@ -142,11 +142,13 @@ impl SegmentWriter {
 pub(super) struct SegmentReader {
     directory: Arc<Directory>,
     open_files: Mutex<HashMap<SegmentId, Arc<File>>>,
+    max_open_count: usize,
 }
 
 impl SegmentReader {
     pub fn new(directory: Arc<Directory>) -> Self {
-        Self { directory, open_files: Mutex::default() }
+        let max_open_count = selex_filesystem::limit_by_open_files(MAX_OPEN_SEGMENT_COUNT, 8);
+        Self { directory, open_files: Mutex::default(), max_open_count }
     }
 
     /// Returns what [`Self::read_page`] returns for each of `extents`, with one call for each run of
@@ -219,7 +221,7 @@ impl SegmentReader {
         if let Some(file) = open_files.get(&segment) {
             return Ok(file.clone());
         }
-        if open_files.len() == MAX_OPEN_SEGMENT_COUNT {
+        if open_files.len() >= self.max_open_count {
             open_files.extract_if(|_, _| true).next();
         }
         let file = Arc::new(File::open(self.directory.get_file_path(segment, EXTENSION))?);

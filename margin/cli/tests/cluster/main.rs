@@ -7,6 +7,7 @@ mod bad_input;
 mod common;
 mod deployment;
 mod idempotency;
+mod host;
 mod import_export;
 mod lifecycle;
 mod recovery;

@@ -1,0 +1,178 @@
+//! Logs that can neither block nor end a process.
+//!
+//! One thread writes standard error, from a bounded queue. A line is dropped and counted if the queue
+//! is full, or if its statement has exceeded its rate.
+
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::collections::HashMap;
+use std::io::{self, IsTerminal, Write};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use selex_types::{LocalTime, RateLimiter};
+use tracing::callsite::Identifier;
+use tracing::{Event, Level, Subscriber};
+use tracing_subscriber::layer::{Context, SubscriberExt};
+use tracing_subscriber::util::SubscriberInitExt;
+use tracing_subscriber::{EnvFilter, Layer, fmt};
+
+const MAX_QUEUED_LINE_COUNT: usize = 4096;
+/// Each statement of level `info` or above logs one line per interval, after a burst.
+const LINE_INTERVAL: Duration = Duration::from_secs(1);
+const BURST_LINE_COUNT: u32 = 64;
+const DROP_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// How long the exit of the process waits for the reader of the log.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+static DROPPED_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+#[derive(clap::Args)]
+pub struct LogArguments {
+    /// Log filter, such as `debug` or `warn,selex_protocol=debug`
+    #[arg(long, global = true, env = "SELEX_LOG", default_value = "warn,selex=info")]
+    log: String,
+    /// Format of the log on standard error
+    #[arg(long, global = true, env = "SELEX_LOG_FORMAT", value_enum, default_value_t = Format::Text)]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    Text,
+    /// One object per line
+    Json,
+}
+
+enum Entry {
+    Line(Vec<u8>),
+    /// Dropped once all earlier lines are written.
+    Flush(SyncSender<()>),
+}
+
+struct Queue(SyncSender<Entry>);
+
+/// The log of this process. Dropping it writes the queued lines.
+pub struct Log {
+    queue: Arc<Queue>,
+    format: Format,
+}
+
+impl Log {
+    /// Installs the global subscriber, and routes panic messages through it.
+    pub fn start(arguments: &LogArguments) -> Self {
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
+        let (queue, format) = (Arc::new(Queue(sender)), arguments.log_format);
+        let output = fmt::layer().with_writer(queue.clone());
+        let output = match format {
+            Format::Text => output.with_ansi(io::stderr().is_terminal()).boxed(),
+            Format::Json => output.json().flatten_event(true).boxed(),
+        };
+        let layers = tracing_subscriber::registry().with(output).with(RateLimit::default());
+        layers.with(EnvFilter::new(&arguments.log)).init();
+        let thread = std::thread::Builder::new().name("log".into());
+        thread.spawn(move || write_lines(receiver)).expect("the first thread can be started");
+        // A service may panic on every request, and the default hook writes synchronously.
+        std::panic::set_hook(Box::new(|panic| {
+            let backtrace = Backtrace::capture();
+            let backtrace = (backtrace.status() == BacktraceStatus::Captured).then(|| tracing::field::display(backtrace));
+            tracing::error!(thread = std::thread::current().name(), backtrace, "{panic}");
+        }));
+        Self { queue, format }
+    }
+
+    /// Reports why the command failed.
+    pub fn report_failure(&self, error: &anyhow::Error) {
+        match self.format {
+            Format::Text => self.queue.push_line(format!("error: {error:#}\n").into_bytes()),
+            Format::Json => tracing::error!("{error:#}"),
+        }
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        let (sender, written) = mpsc::sync_channel(0);
+        drop(self.queue.0.try_send(Entry::Flush(sender)));
+        let _ = written.recv_timeout(FLUSH_TIMEOUT);
+    }
+}
+
+impl Queue {
+    fn push_line(&self, line: Vec<u8>) {
+        if self.0.try_send(Entry::Line(line)).is_err() {
+            DROPPED_LINE_COUNT.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+/// The formatter passes each event in one call.
+impl Write for &Queue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.push_line(line.to_vec());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn write_lines(entries: Receiver<Entry>) {
+    let mut reported_at = Instant::now();
+    loop {
+        match entries.recv_timeout(DROP_REPORT_INTERVAL) {
+            Ok(Entry::Line(line)) if io::stderr().write_all(&line).is_err() => {
+                DROPPED_LINE_COUNT.fetch_add(1, Relaxed);
+            }
+            Ok(Entry::Flush(sender)) => drop(sender),
+            Ok(Entry::Line(_)) | Err(_) => {}
+        }
+        if reported_at.elapsed() >= DROP_REPORT_INTERVAL {
+            reported_at = Instant::now();
+            if let line_count @ 1.. = DROPPED_LINE_COUNT.swap(0, Relaxed) {
+                tracing::warn!(
+                    line_count,
+                    "dropped log lines that repeated or could not be written"
+                );
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct RateLimit(Mutex<HashMap<Identifier, RateLimiter>>);
+
+impl<S: Subscriber> Layer<S> for RateLimit {
+    fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
+        if *event.metadata().level() > Level::INFO {
+            return true;
+        }
+        let mut limiters = self.0.lock().expect("the limiters do not panic");
+        let limiter = limiters.entry(event.metadata().callsite());
+        let limiter = limiter.or_insert(RateLimiter::new(LINE_INTERVAL * BURST_LINE_COUNT));
+        let is_admitted = limiter.try_charge(LocalTime::now(), LINE_INTERVAL);
+        DROPPED_LINE_COUNT.fetch_add(u64::from(!is_admitted), Relaxed);
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_statement_is_limited_without_affecting_others() {
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
+        let output = fmt::layer().with_writer(Arc::new(Queue(sender)));
+        let subscriber = tracing_subscriber::registry().with(output).with(RateLimit::default());
+        tracing::subscriber::with_default(subscriber, || {
+            (0..1000).for_each(|_| tracing::warn!("repeated"));
+            tracing::warn!("other");
+        });
+        let entries: Vec<_> = receiver.try_iter().collect();
+        assert!((65..100).contains(&entries.len()), "{} lines", entries.len());
+        assert!(matches!(entries.last(), Some(Entry::Line(line)) if line.ends_with(b"other\n")));
+    }
+}

@@ -1,0 +1,114 @@
+//! Processes on a host that misbehaves: broken logs, few file descriptors, a permissive umask.
+
+use std::fs::{self, File, Permissions};
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use selex_transport::{Endpoint, Limits, Purpose};
+
+use crate::common::deposits::Deposits;
+use crate::common::{ChildGuard, PROGRAM, Workspace};
+
+/// Creates a command that runs `selex` after the shell statement `setup`.
+fn create_shell_command(workspace: &Workspace, setup: &str, arguments: &str) -> Command {
+    let mut command = Command::new("sh");
+    command.current_dir(workspace.get_path("")).env("SELEX_CLUSTER", "cluster");
+    command.args(["-c", &format!("{setup} && exec \"$0\" {arguments}"), PROGRAM]);
+    command
+}
+
+#[test]
+fn closed_blocked_or_full_log_stops_no_replica() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let full_device = File::options().write(true).open("/dev/full").unwrap();
+    let outputs = [Stdio::piped(), Stdio::piped(), Stdio::piped(), full_device.into()];
+    let start_replica = |(replica, output)| {
+        let arguments = format!("replica --replica {replica} --core-count 1 --log-format json");
+        let mut command = workspace.create_command(&arguments);
+        ChildGuard(command.env("SELEX_LOG", "trace").stderr::<Stdio>(output).spawn().unwrap())
+    };
+    let mut processes: Vec<_> = (0..).zip(outputs).map(start_replica).collect();
+    let mut lines = BufReader::new(processes[0].0.stderr.take().unwrap()).lines();
+    let line: serde_json::Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+    assert!(line["message"].is_string() && line["level"].is_string(), "{line}");
+    drop(lines);
+    workspace.wait_until_healthy();
+    // Each failed handshake logs a line.
+    for member in workspace.get_directory().load_cluster().unwrap().membership.members {
+        (0..700).for_each(|_| drop(TcpStream::connect(&member.client_address).unwrap()));
+    }
+    Deposits::start(&workspace).finish();
+    workspace.wait_until_healthy();
+}
+
+#[test]
+fn idle_connections_leave_file_descriptors_for_the_stores() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let start_replica = |replica| {
+        let arguments = format!("replica --replica {replica} --core-count 1");
+        let mut command = create_shell_command(&workspace, "ulimit -n 256", &arguments);
+        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let mut processes = [0, 1, 2, 3].map(start_replica);
+    workspace.wait_until_healthy();
+    let cluster = workspace.get_directory().load_cluster().unwrap();
+    let member = &cluster.membership.members[0];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let connections = runtime.block_on(async {
+        let (endpoint, mut connections) = (Endpoint::new(cluster.id, None), Vec::new());
+        while let Ok(connection) =
+            endpoint.connect(&member.client_address, member.key, Purpose::Client).await
+        {
+            connections.push(connection.split(Limits::new(1024, 1024)));
+        }
+        connections
+    });
+    assert!((8..=64).contains(&connections.len()), "{} connections", connections.len());
+    let addresses = [&member.client_address, &member.peer_address];
+    let connect = |index: usize| TcpStream::connect(addresses[index % 2]).unwrap();
+    let _stalled_handshakes: Vec<_> = (0..400).map(connect).collect();
+    drop(connections);
+    Deposits::start(&workspace).finish();
+    workspace.wait_until_healthy();
+    assert!(processes.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()));
+}
+
+fn assert_private(path: &Path) {
+    let mode = path.metadata().unwrap().permissions().mode();
+    assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", path.display());
+    fs::read_dir(path)
+        .into_iter()
+        .flatten()
+        .for_each(|entry| assert_private(&entry.unwrap().path()));
+}
+
+#[test]
+fn files_are_private_under_any_umask() {
+    let workspace = Workspace::new();
+    let mut command = create_shell_command(&workspace, "umask 000", "init --replicas 4");
+    assert!(command.output().unwrap().status.success());
+    assert_private(&workspace.get_path("cluster"));
+}
+
+#[test]
+fn key_file_may_be_readable_by_its_group_and_is_never_printed() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let directory = workspace.get_directory();
+    let path = directory.get_client_key_path("administrator");
+    for (mode, is_accepted) in [(0o440, true), (0o660, false), (0o604, false), (0o600, true)] {
+        fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        assert_eq!(directory.load_client_key("administrator").is_ok(), is_accepted, "{mode:o}");
+    }
+    let text = fs::read_to_string(&path).unwrap();
+    let seed = text.split('"').nth(1).unwrap();
+    let error = selex_config::read_toml::<selex_types::Member>(&path).unwrap_err().to_string();
+    assert!(!error.contains(&seed[..16]), "{error}");
+    for line in ["seed = \"SEED", "seed = SEED", "SEED = 1", "client = 'SEED'", "seed = ['SEED']"] {
+        fs::write(&path, format!("version = 1\n{}", line.replace("SEED", seed))).unwrap();
+        let error = directory.load_client_key("administrator").unwrap_err().to_string();
+        assert!(error.contains("administrator.key") && !error.contains(&seed[..16]), "{error}");
+    }
+}

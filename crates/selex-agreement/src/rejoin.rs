@@ -7,7 +7,7 @@
 //! finalization at or past that view.
 //!
 //! If nothing is finalized for the rejoin timeout, the quorum needs this replica, and it votes on
-//! the basis of its disk. 
+//! the basis of its disk.
 //!
 //! The rule is a second line of defense: a replica whose disk is not current counts among the f faulty.
 

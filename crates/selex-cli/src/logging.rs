@@ -76,7 +76,8 @@ impl Log {
         // A service may panic on every request, and the default hook writes synchronously.
         std::panic::set_hook(Box::new(|panic| {
             let backtrace = Backtrace::capture();
-            let backtrace = (backtrace.status() == BacktraceStatus::Captured).then(|| tracing::field::display(backtrace));
+            let backtrace = (backtrace.status() == BacktraceStatus::Captured)
+                .then(|| tracing::field::display(backtrace));
             tracing::error!(thread = std::thread::current().name(), backtrace, "{panic}");
         }));
         Self { queue, format }

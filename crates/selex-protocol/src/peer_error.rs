@@ -10,6 +10,12 @@ pub enum PeerError {
     /// The sender has used up the work that it may cause.
     #[error("the sender is over its budget")]
     OverBudget,
+    /// A frame is not the encoding of a message.
+    #[error(transparent)]
+    Malformed(selex_types::DecodeError),
+    /// An announced worker is repeated, or has not signed its announcement for the sender.
+    #[error("worker {0} is repeated, or lacks a proof that it belongs to the sender")]
+    ForeignWorker(selex_types::WorkerId),
     /// A signed message is not from the replica that sent it.
     #[error("the message names replica {named} as its author")]
     WrongAuthor {

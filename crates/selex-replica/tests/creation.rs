@@ -36,6 +36,7 @@ fn each_object_is_stored_by_exactly_its_maintainers_owning_workers() {
         key: PublicKey([1; 32]),
         address: String::new(),
         thread_count: 8,
+        proof: selex_types::Signature([0; 64]),
     });
     for replica in placement.quorums().all().iter() {
         for worker in &workers {

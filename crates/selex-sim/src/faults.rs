@@ -155,7 +155,8 @@ impl Cluster {
 
     pub fn add_worker(&mut self, replica: ReplicaId) {
         let node = self.members[replica.index()];
-        let worker = self.nodes[node].disks.add_store(self.options.thread_count);
+        let replica = self.nodes[node].replica;
+        let worker = self.nodes[node].disks.add_store(replica, self.options.thread_count);
         if self.nodes[node].process.is_some() {
             self.start_worker(node, worker);
         }

@@ -78,10 +78,10 @@ impl FrameSender {
         });
     }
 
-    /// Returns the bytes that wait in the queues.
+    /// Returns the bytes that wait in the queues, or for the socket to take them.
     pub fn get_queued_bytes(&self) -> usize {
         let state = self.0.0.state.lock();
-        state.ordinary.byte_count + state.bulk.byte_count
+        state.count_lane_bytes() + state.batch_bytes
     }
 
     pub fn is_closed(&self) -> bool {
@@ -94,7 +94,7 @@ impl FrameSender {
         let queue = &self.0.0;
         loop {
             let drained = queue.drained.notified();
-            if self.get_queued_bytes() <= queue.limit / 2 {
+            if queue.state.lock().count_lane_bytes() <= queue.limit / 2 {
                 return;
             }
             drained.await;
@@ -114,12 +114,20 @@ pub(crate) struct Queue {
 struct State {
     ordinary: Lane,
     bulk: Lane,
+    /// The size of the batch that the writer is sending.
+    batch_bytes: usize,
     is_flush_due: bool,
     has_senders: bool,
     is_closed: bool,
     writer: Option<Waker>,
     /// The writer's timer fires within [`DEFERRAL_TIMEOUT`], so a deferred frame need not wake it.
     is_timer_armed: bool,
+}
+
+impl State {
+    fn count_lane_bytes(&self) -> usize {
+        self.ordinary.byte_count + self.bulk.byte_count
+    }
 }
 
 #[derive(Default)]
@@ -231,7 +239,7 @@ impl Queue {
     ) -> QueueStatus {
         let state = &mut *self.state.lock();
         let mut deadline = None;
-        if state.ordinary.byte_count + state.bulk.byte_count > 0 {
+        if state.count_lane_bytes() > 0 {
             let now = Instant::now();
             if self.overflow == Overflow::DropOldest {
                 state.ordinary.drop_old_frames(now, self.limit);
@@ -241,7 +249,7 @@ impl Queue {
             deadline = oldest.map(|&(_, queued_at)| queued_at + DEFERRAL_TIMEOUT);
             state.is_flush_due |= deadline.is_some_and(|deadline| deadline <= now);
         }
-        let previous_bytes = state.ordinary.byte_count + state.bulk.byte_count;
+        let previous_bytes = state.count_lane_bytes();
         if batch.bulk_frame.is_none() {
             batch.bulk_frame = state.bulk.pop_frame();
         }
@@ -252,6 +260,7 @@ impl Queue {
             }
             state.is_flush_due = !state.ordinary.frames.is_empty();
         }
+        state.batch_bytes = batch.frames.iter().chain(&batch.bulk_frame).map(Bytes::len).sum();
         if previous_bytes > self.limit / 2 {
             self.drained.notify_waiters();
         }

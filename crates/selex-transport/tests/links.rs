@@ -149,9 +149,10 @@ async fn immediate_frame_passes_a_bulk_frame_in_progress() {
         Server::start().await.connect_pair(limits).await;
     let bulk_frame = create_frame(0, 32 << 20);
     sender.send(bulk_frame.clone(), Bulk).unwrap();
-    while sender.get_queued_bytes() > 0 {
+    while sender.get_queued_bytes() >= bulk_frame.len() {
         tokio::task::yield_now().await;
     }
+    assert!(sender.get_queued_bytes() > 0, "the rest of the frame counts as queued");
     sender.send("vote".into(), Immediate).unwrap();
     assert_eq!(receiver.receive().await.unwrap().len(), 4);
     assert!(receiver.receive().await.unwrap() == bulk_frame);

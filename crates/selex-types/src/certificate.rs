@@ -63,6 +63,13 @@ pub struct CheckpointVote {
     pub holds_all: BucketSet,
 }
 
+impl CheckpointVote {
+    /// Returns the limit on the encoded length of a signed vote.
+    pub fn compute_max_bytes(bucket_count: u16) -> usize {
+        256 + usize::from(bucket_count) / 4
+    }
+}
+
 impl Signable for CheckpointVote {
     const DOMAIN: &'static str = "selex checkpoint vote";
 }
@@ -71,7 +78,9 @@ impl Signable for CheckpointVote {
 pub enum CertificateError {
     #[error("the certificate has votes of {actual} distinct members; {required} are required")]
     TooFewVotes { actual: usize, required: usize },
-    #[error("the vote of replica {0} is repeated, from no member, or for another checkpoint")]
+    #[error(
+        "the vote of replica {0} is repeated, too long, from no member, or for another checkpoint"
+    )]
     UnexpectedVote(ReplicaId),
     #[error("the changes of bucket {0} have fewer than f + 1 holders")]
     TooFewHolders(BucketId),
@@ -92,9 +101,11 @@ impl Certificate {
     /// Checks that 2f + 1 distinct members vote for the root, but not their signatures.
     pub fn check_votes(&self, quorums: Quorums) -> Result<(), CertificateError> {
         let mut voters = ReplicaSet::EMPTY;
-        for Signed { body: vote, .. } in &self.votes {
+        for signed @ Signed { body: vote, .. } in &self.votes {
             let is_expected = (vote.height, vote.root) == (self.height, self.root)
-                && quorums.all().contains(vote.voter);
+                && quorums.all().contains(vote.voter)
+                && crate::get_encoded_length(signed)
+                    <= CheckpointVote::compute_max_bytes(crate::limits::MAX_BUCKET_COUNT);
             if !is_expected || !voters.insert(vote.voter) {
                 return Err(CertificateError::UnexpectedVote(vote.voter));
             }

@@ -146,6 +146,8 @@ define_counters! {
         disk_read_count,
         /// Stored object versions that were found damaged.
         damaged_object_count,
+        /// Messages from other workers that were malformed or unsolicited.
+        rejected_fetch_message_count,
         /// Bytes sent to other workers.
         network_sent_bytes,
         /// Bytes written to the object store.

@@ -7,9 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    BucketId, Caller, Digest, LogicVersion, Membership, ObjectDelta, ObjectEntry, ObjectId,
-    ObjectVersion, Outcome, Parameters, Plan, PublicKey, ReplicaId, ReplicaSet, Sequence,
-    Timestamp, WorkerAddress, WorkerCounters, WorkerId,
+    BucketId, Caller, ClusterId, Digest, LogicVersion, Membership, ObjectDelta, ObjectEntry,
+    ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey, ReplicaId, ReplicaSet,
+    SecretKey, Sequence, Signable, Signature, Signed, Timestamp, WorkerAddress, WorkerCounters,
+    WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +21,49 @@ pub struct WorkerInfo {
     /// `host:port` at which the worker serves fetches.
     pub address: String,
     pub thread_count: u16,
+    /// Signs the other fields and the worker's replica with `key`. Without it, a faulty replica could
+    /// claim correct workers, and have its own fetches charged to them or theirs to itself.
+    pub proof: Signature,
+}
+
+#[derive(BorshSerialize)]
+struct WorkerStatement<'a> {
+    worker: WorkerAddress,
+    address: &'a str,
+    thread_count: u16,
+}
+
+impl Signable for WorkerStatement<'_> {
+    const DOMAIN: &'static str = "selex worker";
+}
+
+impl WorkerInfo {
+    /// Describes the worker that holds `key`, with its proof.
+    pub fn create_signed(
+        cluster: ClusterId,
+        key: &SecretKey,
+        worker: WorkerAddress,
+        address: &str,
+        thread_count: u16,
+    ) -> Self {
+        let proof = key.sign(cluster, WorkerStatement { worker, address, thread_count }).signature;
+        Self {
+            id: worker.worker,
+            key: key.public_key(),
+            address: address.into(),
+            thread_count,
+            proof,
+        }
+    }
+
+    /// Returns whether the holder of `key` has stated that it is this worker of `replica`.
+    pub fn is_worker_of(&self, cluster: ClusterId, replica: ReplicaId) -> bool {
+        let worker = WorkerAddress { replica, worker: self.id };
+        let body =
+            WorkerStatement { worker, address: &self.address, thread_count: self.thread_count };
+        self.key.validate().is_ok()
+            && Signed { body, signature: self.proof }.is_signed_by(cluster, self.key)
+    }
 }
 
 /// Whom a worker fetches from and serves.

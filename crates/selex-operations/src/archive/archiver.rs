@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use selex_config::ClusterDirectory;
-use selex_filesystem::{lock_directory};
+use selex_filesystem::lock_directory;
 use selex_types::{HistoryPosition, Sequence};
 use tempfile::TempPath;
 

@@ -188,6 +188,7 @@ impl MockState {
                     key,
                     address,
                     thread_count: 1,
+                    proof: selex_types::Signature([0; 64]),
                 }])
             }
             _ if behavior == Behavior::Stalling => return None,

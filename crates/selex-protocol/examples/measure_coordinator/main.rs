@@ -89,7 +89,13 @@ impl<'a> Replica<'a> {
         coordinator.handle_input(get_time(0), Input::Voting(true));
         for id in (0..WORKER_COUNT).map(WorkerId) {
             let (key, address) = (key.public_key(), String::new());
-            let info = WorkerInfo { id, key, address, thread_count: 8 };
+            let info = WorkerInfo {
+                id,
+                key,
+                address,
+                thread_count: 8,
+                proof: selex_types::Signature([0; 64]),
+            };
             coordinator.handle_input(get_time(0), Input::WorkerJoined(info));
         }
         let (worker_events, jobs, cpu_time) = Default::default();

@@ -62,6 +62,11 @@ pub enum Input {
         sender: ReplicaId,
         message: PeerMessage,
     },
+    /// The driver dropped a message before it reached the state machine.
+    PeerError {
+        sender: ReplicaId,
+        error: crate::PeerError,
+    },
     /// A final block. Blocks come in order, after the stable checkpoint that the coordinator
     /// started from or after the latest [`AgreementCommand::SkipTo`]; others are ignored.
     Block(Block),

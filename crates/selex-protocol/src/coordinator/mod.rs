@@ -157,6 +157,7 @@ impl Coordinator {
             }
             Input::GetTime(_) => {}
             Input::Peer { sender, message } => self.handle_peer_message(sender, message),
+            Input::PeerError { sender, error } => outbox.reject_input(sender, error),
             Input::Block(block) => self.handle_block(block),
             Input::Voting(is_voting) => context.is_voting = is_voting,
             Input::WorkerJoined(info) => self.handle_worker_joined(info),

@@ -1,8 +1,10 @@
 //! What each peer has announced, and its budget of work.
 
+use std::collections::BTreeSet;
+
 use selex_types::limits::{MAX_TEXT_BYTES, MAX_WORKER_COUNT};
 use selex_types::{
-    Heartbeat, Height, Membership, Quorums, ReplicaId, WorkerInfo, get_encoded_length,
+    ClusterId, Heartbeat, Height, Membership, Quorums, ReplicaId, WorkerInfo, get_encoded_length,
 };
 
 use crate::PeerError;
@@ -10,6 +12,7 @@ use crate::PeerError;
 /// A peer's queries and signatures are charged in bytes of response, against this much per tick.
 const BUDGET_BYTES_PER_TICK: usize = 1 << 20;
 const MAX_BUDGET_BYTES: usize = 8 << 20;
+pub(super) const SIGNATURE_COST_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 struct Peer {
@@ -54,12 +57,36 @@ impl Peers {
         self.vouched_height
     }
 
-    pub fn set_workers(&mut self, replica: ReplicaId, workers: Vec<WorkerInfo>) {
-        if workers.len() > MAX_WORKER_COUNT
-            || workers.iter().any(|worker| worker.address.len() > MAX_TEXT_BYTES)
-        {
-            return;
+    /// Replaces a peer's workers if each has proved that it belongs to that peer.
+    pub fn verify_and_set_workers(
+        &mut self,
+        cluster: ClusterId,
+        peer: ReplicaId,
+        workers: Vec<WorkerInfo>,
+    ) -> Result<(), PeerError> {
+        PeerError::check_limit("the count of workers", workers.len(), MAX_WORKER_COUNT)?;
+        let known = &self.peers[peer.index()].workers;
+        if *known == workers {
+            return Ok(());
         }
+        // Every change costs a signature's worth, because it also causes a new directory.
+        let new_workers: Vec<_> = workers.iter().filter(|info| !known.contains(info)).collect();
+        self.charge_budget(peer, (new_workers.len() * 2 + 1) * SIGNATURE_COST_BYTES)?;
+        let mut ids = BTreeSet::new();
+        for info in &workers {
+            PeerError::check_limit("the length of an address", info.address.len(), MAX_TEXT_BYTES)?;
+            if !ids.insert(info.id) {
+                return Err(PeerError::ForeignWorker(info.id));
+            }
+        }
+        if let Some(info) = new_workers.iter().find(|info| !info.is_worker_of(cluster, peer)) {
+            return Err(PeerError::ForeignWorker(info.id));
+        }
+        self.set_workers(peer, workers);
+        Ok(())
+    }
+
+    pub fn set_workers(&mut self, replica: ReplicaId, workers: Vec<WorkerInfo>) {
         self.peers[replica.index()].workers = workers;
         let count_threads = |peer: &Peer| -> u64 {
             peer.workers.iter().map(|worker| u64::from(worker.thread_count)).sum()
@@ -108,5 +135,44 @@ impl Peers {
         for peer in &mut self.peers {
             peer.spent_bytes = peer.spent_bytes.saturating_sub(BUDGET_BYTES_PER_TICK);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{SecretKey, WorkerAddress, WorkerId};
+
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId([1; 16]);
+
+    fn create_worker(replica: u8, id: u16) -> WorkerInfo {
+        let worker = WorkerAddress { replica: ReplicaId(replica), worker: WorkerId(id) };
+        WorkerInfo::create_signed(CLUSTER, &SecretKey::generate(), worker, "host:1", 4)
+    }
+
+    #[test]
+    fn peer_can_announce_only_workers_that_signed_for_it() {
+        let (mut peers, own) = (Peers::new(Quorums { replica_count: 4 }), create_worker(3, 1));
+        let mut announce = |workers| peers.verify_and_set_workers(CLUSTER, ReplicaId(3), workers);
+        assert_eq!(announce(vec![own.clone()]), Ok(()));
+        let mut identity = [0; 64];
+        identity[0] = 1;
+        let small_order_key = selex_types::PublicKey(identity[..32].try_into().unwrap());
+        for info in [
+            create_worker(0, 2),
+            create_worker(3, 1),
+            WorkerInfo { key: create_worker(0, 2).key, ..create_worker(3, 2) },
+            WorkerInfo { address: "other:1".into(), ..create_worker(3, 2) },
+            WorkerInfo {
+                key: small_order_key,
+                proof: selex_types::Signature(identity),
+                ..create_worker(3, 2)
+            },
+        ] {
+            let expected = Err(PeerError::ForeignWorker(info.id));
+            assert_eq!(announce(vec![own.clone(), info]), expected);
+        }
+        assert_eq!(peers.iter_workers().last(), Some(&vec![own]));
     }
 }

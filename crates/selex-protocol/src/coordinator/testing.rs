@@ -40,7 +40,13 @@ pub(super) fn create_context(worker_count: u16) -> Context {
         Context::new(config, LogicVersion::INITIAL, ReplicatedState::decode(genesis).unwrap(), now);
     for id in (0..worker_count).map(WorkerId) {
         let key = create_key(0).public_key();
-        context.workers.insert(WorkerInfo { id, key, address: String::new(), thread_count: 2 });
+        context.workers.insert(WorkerInfo {
+            id,
+            key,
+            address: String::new(),
+            thread_count: 2,
+            proof: selex_types::Signature([0; 64]),
+        });
     }
     context.workers.assign_buckets(&context.state.placement);
     for replica in context.quorums.all().iter() {

@@ -10,6 +10,7 @@ mod agreement;
 mod clients;
 mod driver;
 mod events;
+mod ingress;
 mod outputs;
 mod peers;
 mod verifier;

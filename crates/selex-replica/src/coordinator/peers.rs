@@ -1,27 +1,22 @@
 //! The links to other coordinators. A frame's first byte says whether the rest is agreement's or a
 //! [`PeerMessage`]. Injected faults apply here, to both directions.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use selex_agreement::{Network, Urgency};
 use selex_faults::{Delivery, FaultContext};
+use selex_protocol::coordinator::Input;
 use selex_transport::{Limits, Listener, Mesh, MeshReceiver, Priority, Purpose};
 use selex_types::limits::{MAX_PEER_MESSAGE_BYTES, MAX_REPLICA_COUNT};
-use selex_types::{PeerMessage, ReplicaId, ReplicaSet, WallTime, decode, encode};
-use tokio::sync::Semaphore;
+use selex_types::{LocalTime, PeerMessage, ReplicaId, ReplicaSet, WallTime, encode};
 
 use super::agreement::HandleSlot;
 use super::events::{ControlEvent, EventSender, PeerEvent};
+use super::ingress::PeerIngress;
 use super::workers::WorkerAcceptor;
 use crate::delay::DelayLine;
 use crate::process::Process;
 
 pub(super) const LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 32 << 20);
-/// A peer's messages are dropped while this many bytes of them wait for the driver.
-const MAX_QUEUED_BYTES_PER_PEER: usize = 16 << 20;
-/// What a queued message counts for besides its encoding.
-const MESSAGE_OVERHEAD_BYTES: usize = 512;
 
 const AGREEMENT_TAG: u8 = 0;
 const COORDINATOR_TAG: u8 = 1;
@@ -83,8 +78,7 @@ impl PeerLinks {
         agreement: HandleSlot,
         events: EventSender,
     ) -> anyhow::Result<ControlEvent> {
-        let create_budget = |_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES_PER_PEER));
-        let budgets: [_; MAX_REPLICA_COUNT] = std::array::from_fn(create_budget);
+        let mut ingresses: [_; MAX_REPLICA_COUNT] = std::array::from_fn(|_| PeerIngress::new());
         loop {
             let (sender, frame) = receiver.receive().await;
             // The receiver returns buffered frames without ever yielding.
@@ -96,14 +90,18 @@ impl PeerLinks {
                 agreement.get().inspect(|handle| handle.receive_message(sender, frame.slice(1..)));
                 continue;
             }
-            let byte_count = (frame.len() + MESSAGE_OVERHEAD_BYTES) as u32;
-            let budget = budgets[sender.index()].clone();
-            let Ok(permit) = budget.try_acquire_many_owned(byte_count) else { continue };
-            match decode(&frame) {
-                Ok((COORDINATOR_TAG, message)) => {
+            let bytes = frame.strip_prefix(&[COORDINATOR_TAG]).unwrap_or_default();
+            match ingresses[sender.index()].decode_frame(LocalTime::now(), bytes) {
+                Some(Ok((message, permit))) => {
                     events.send_peer_event(PeerEvent { sender, message, _permit: permit });
                 }
-                result => tracing::debug!(%sender, error = ?result.err(), "malformed peer frame"),
+                Some(Err(error)) => {
+                    events.send_control_event(ControlEvent::Input(Input::PeerError {
+                        sender,
+                        error,
+                    }));
+                }
+                None => {}
             }
         }
     }

@@ -166,6 +166,7 @@ fn assign_buckets(
         key: PublicKey([0; 32]),
         address: String::new(),
         thread_count,
+        proof: selex_types::Signature([0; 64]),
     };
     let workers: Vec<Vec<_>> =
         workers.iter().map(|workers| workers.iter().map(create_info).collect()).collect();

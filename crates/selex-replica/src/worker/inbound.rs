@@ -1,26 +1,38 @@
 //! The connections on which this worker serves fetches.
 //!
-//! Only keys in the directory are accepted. A connection is not read while it has too many
-//! unanswered requests or unsent bytes, so a requester may pipeline without a limit. If one
-//! replica's connections together have too many unsent bytes, it is told that the worker is busy.
+//! Only keys in the directory are accepted. The limits apply to each replica, however many workers
+//! it announces. Its connections are not read while it has too many unanswered requests or is over
+//! its rate, so a requester may pipeline without a limit. While they have too many unsent bytes, it
+//! is told that the worker is busy.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Connection, FrameReceiver, FrameSender, Limits, Purpose};
 use selex_types::limits::{MAX_OBJECT_BYTES, MAX_PEER_MESSAGE_BYTES, PAGE_BYTES};
-use selex_types::{Digest, Directory, FetchMessage, PublicKey, ReplicaId, decode};
+use selex_types::{
+    Digest, Directory, FetchMessage, LocalTime, PublicKey, RateLimiter, ReplicaId, decode,
+    get_encoded_length,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::faults::FaultInjector;
 
 const MAX_REQUEST_BYTES: usize = MAX_OBJECT_BYTES / PAGE_BYTES * size_of::<Digest>() + 64;
-const MAX_UNANSWERED_REQUEST_COUNT: usize = 32;
-/// For each replica, and for all administrators together.
+const MAX_UNANSWERED_COUNT_PER_CONNECTION: usize = 32;
+/// This and the following limits apply to each replica, and to all administrators together.
+const MAX_UNANSWERED_REQUEST_COUNT: usize = 256;
+/// Allows 50,000 requests or 1 GB per second.
+const REQUEST_COST: Duration = Duration::from_micros(20);
+const BYTE_COST: Duration = Duration::from_nanos(1);
+const BURST: Duration = Duration::from_millis(50);
+const RATE_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 const CONNECTION_LIMITS: Limits =
     Limits::new(MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + MAX_PEER_MESSAGE_BYTES);
@@ -31,15 +43,49 @@ const MAX_CONNECTION_COUNT_PER_ADMINISTRATOR: usize = 16;
 /// The replica of a worker's key, or `None` for an administrator's.
 type Requester = Option<ReplicaId>;
 
-/// A request with its permit, or `None` at the end of the connection.
-type RequestEvent = Option<(FetchMessage, OwnedSemaphorePermit)>;
+/// Counts an unanswered request against its connection and its requester.
+type Permits = [OwnedSemaphorePermit; 2];
+
+enum RequestEvent {
+    Request(FetchMessage, Permits),
+    /// The connection carried something other than a request.
+    Rejected,
+    Closed,
+}
+
+/// What one requester's connections share.
+struct Quota {
+    unanswered: Arc<Semaphore>,
+    rate: Mutex<RateLimiter>,
+}
+
+impl Quota {
+    fn new() -> Arc<Self> {
+        let unanswered = Arc::new(Semaphore::new(MAX_UNANSWERED_REQUEST_COUNT));
+        Arc::new(Self { unanswered, rate: Mutex::new(RateLimiter::new(BURST)) })
+    }
+
+    fn lock_rate(&self) -> std::sync::MutexGuard<'_, RateLimiter> {
+        self.rate.lock().expect("the limiter does not panic")
+    }
+
+    async fn admit_request(&self, connection: &Arc<Semaphore>, byte_count: usize) -> Permits {
+        let acquire = async |semaphore: &Arc<Semaphore>| {
+            semaphore.clone().acquire_owned().await.expect("it is never closed")
+        };
+        let permits = [acquire(connection).await, acquire(&self.unanswered).await];
+        let cost = REQUEST_COST + BYTE_COST * byte_count as u32;
+        while !self.lock_rate().try_charge(LocalTime::now(), cost) {
+            tokio::time::sleep(RATE_RETRY_DELAY).await;
+        }
+        permits
+    }
+}
 
 struct OpenConnection {
     key: PublicKey,
     requester: Requester,
     sender: FrameSender,
-    /// One per unanswered request.
-    permits: Vec<OwnedSemaphorePermit>,
     abort_handle: AbortHandle,
 }
 
@@ -53,6 +99,10 @@ pub struct InboundConnections {
     faults: FaultInjector,
     requesters: Option<HashMap<PublicKey, Requester>>,
     connections: BTreeMap<u64, OpenConnection>,
+    quotas: HashMap<Requester, Arc<Quota>>,
+    /// One per unanswered request. They outlive their connection, so reconnecting frees no quota.
+    permits: HashMap<u64, Vec<Permits>>,
+    pub rejected_count: u64,
     next_id: u64,
     requests: SelectAll<BoxStream<'static, (u64, RequestEvent)>>,
 }
@@ -60,7 +110,17 @@ pub struct InboundConnections {
 impl InboundConnections {
     pub fn new(faults: FaultInjector) -> Self {
         let (connections, requests) = (BTreeMap::new(), SelectAll::new());
-        Self { faults, requesters: None, connections, next_id: 0, requests }
+        let (quotas, permits) = Default::default();
+        Self {
+            faults,
+            requesters: None,
+            connections,
+            quotas,
+            permits,
+            rejected_count: 0,
+            next_id: 0,
+            requests,
+        }
     }
 
     pub fn has_directory(&self) -> bool {
@@ -74,7 +134,8 @@ impl InboundConnections {
         });
         let administrators = directory.administrator_keys.iter().map(|&key| (key, None));
         let requesters = self.requesters.insert(workers.chain(administrators).collect());
-        self.connections.retain(|_, connection| requesters.contains_key(&connection.key));
+        self.connections
+            .retain(|_, connection| requesters.get(&connection.key) == Some(&connection.requester));
     }
 
     pub fn adopt_connection(&mut self, connection: Connection) {
@@ -97,12 +158,11 @@ impl InboundConnections {
         let id = self.next_id;
         self.next_id += 1;
         let (sender, receiver) = connection.split(CONNECTION_LIMITS);
-        let events = read_requests(sender.clone(), receiver).map(Some).chain(stream::iter([None]));
+        let quota = self.quotas.entry(requester).or_insert_with(Quota::new).clone();
+        let events = read_requests(sender.clone(), receiver, quota);
         let (events, abort_handle) = stream::abortable(events.map(move |event| (id, event)));
         self.requests.push(events.boxed());
-        let permits = Vec::new();
-        self.connections
-            .insert(id, OpenConnection { key, requester, sender, permits, abort_handle });
+        self.connections.insert(id, OpenConnection { key, requester, sender, abort_handle });
     }
 
     /// Returns `None` for an event that is not an input.
@@ -110,20 +170,28 @@ impl InboundConnections {
         let Some((id, event)) = ready!(self.requests.poll_next_unpin(context)) else {
             return Poll::Pending;
         };
-        Poll::Ready(match (event, self.connections.get_mut(&id)) {
-            (Some((message, permit)), Some(connection)) => {
+        Poll::Ready(match (event, self.connections.get(&id)) {
+            (RequestEvent::Request(message, permit), Some(connection)) => {
                 (!self.faults.is_partitioned_from(connection.requester)).then(|| {
-                    connection.permits.push(permit);
+                    self.permits.entry(id).or_default().push(permit);
                     Input::Message { sender: Peer::Connection(id), message }
                 })
             }
-            _ => self.connections.remove(&id).and(None),
+            (event, _) => {
+                self.rejected_count += u64::from(matches!(event, RequestEvent::Rejected));
+                self.connections.remove(&id).and(None)
+            }
         })
     }
 
     pub fn send_response(&mut self, id: u64, mut message: FetchMessage) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        connection.permits.pop();
+        if let Entry::Occupied(mut permits) = self.permits.entry(id) {
+            permits.get_mut().pop();
+            if permits.get().is_empty() {
+                permits.remove();
+            }
+        }
+        let Some(connection) = self.connections.get(&id) else { return };
         let (requester, sender) = (connection.requester, connection.sender.clone());
         let related = self.connections.values().filter(|other| other.requester == requester);
         let unsent_bytes: usize = related.map(|other| other.sender.get_queued_bytes()).sum();
@@ -132,21 +200,36 @@ impl InboundConnections {
         {
             *delta = None;
         }
+        let cost = BYTE_COST * get_encoded_length(&message) as u32;
+        self.quotas[&requester].lock_rate().charge_cost(LocalTime::now(), cost);
         self.faults.send_message(&sender, requester, message);
     }
 }
 
-/// Ends when the connection fails or carries anything but a request.
+/// The caller drops the stream after the first event that is not a request.
 fn read_requests(
     sender: FrameSender,
     receiver: FrameReceiver,
-) -> impl stream::Stream<Item = (FetchMessage, OwnedSemaphorePermit)> {
-    let permits = Arc::new(Semaphore::new(MAX_UNANSWERED_REQUEST_COUNT));
-    stream::unfold((sender, receiver, permits), async |(sender, mut receiver, permits)| {
-        let permit = permits.clone().acquire_owned().await.ok()?;
-        sender.wait_for_capacity().await;
-        let message = decode(&receiver.receive().await.ok()?).ok()?;
-        let is_request = matches!(message, FetchMessage::Request { .. });
-        is_request.then_some(((message, permit), (sender, receiver, permits)))
-    })
+    quota: Arc<Quota>,
+) -> impl stream::Stream<Item = RequestEvent> {
+    let unanswered = Arc::new(Semaphore::new(MAX_UNANSWERED_COUNT_PER_CONNECTION));
+    stream::unfold(
+        (sender, receiver, quota, unanswered),
+        async |(sender, mut receiver, quota, unanswered)| {
+            sender.wait_for_capacity().await;
+            let event = match receiver.receive().await {
+                Ok(frame) => {
+                    let permit = quota.admit_request(&unanswered, frame.len()).await;
+                    match decode(&frame) {
+                        Ok(message @ FetchMessage::Request { .. }) => {
+                            RequestEvent::Request(message, permit)
+                        }
+                        _ => RequestEvent::Rejected,
+                    }
+                }
+                Err(_) => RequestEvent::Closed,
+            };
+            Some((event, (sender, receiver, quota, unanswered)))
+        },
+    )
 }

@@ -28,9 +28,9 @@ use selex_transport::{Endpoint, Listener};
 use selex_types::{SecretKey, WorkerAddress, WorkerCommand, WorkerEvent, WorkerInfo};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
+use crate::listening::select_listen_address;
 use crash_log::CrashLog;
 pub(crate) use crash_log::FATAL_SIGNALS;
-use crate::listening::select_listen_address;
 use disk::DiskThreads;
 use session::Session;
 
@@ -83,12 +83,13 @@ impl WorkerDriver {
             move || prefault::prefault_memory(cache_bytes, stored_bytes, thread_count.into());
         tokio::task::spawn_blocking(prefault_memory).await?;
         Ok(Self {
-            info: WorkerInfo {
-                id: address.worker,
-                key: key.public_key(),
-                address: settings.address,
+            info: WorkerInfo::create_signed(
+                cluster.id,
+                &key,
+                address,
+                &settings.address,
                 thread_count,
-            },
+            ),
             config: WorkerConfig {
                 address,
                 thread_count: thread_count.into(),

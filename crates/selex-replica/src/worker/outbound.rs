@@ -1,10 +1,13 @@
 //! The links on which this worker fetches. Each is dialed at its first request.
+//!
+//! A link ends if its source sends anything but one response per request. It also ends if it cannot
+//! connect and is not used, since a faulty replica can announce any host's address.
 
 use std::collections::HashMap;
 use std::task::{Context, Poll, ready};
 
 use futures::StreamExt;
-use futures::stream::{BoxStream, SelectAll};
+use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Purpose};
 use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
@@ -14,12 +17,27 @@ use super::faults::FaultInjector;
 
 const LINK_LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 1 << 20);
 
+struct OpenLink {
+    info: WorkerInfo,
+    sender: FrameSender,
+    unanswered_count: usize,
+    /// A request was sent since the last failure.
+    is_used: bool,
+    abort_handle: AbortHandle,
+}
+
+impl Drop for OpenLink {
+    fn drop(&mut self) {
+        self.abort_handle.abort();
+    }
+}
+
 pub struct OutboundLinks {
     endpoint: Endpoint,
     faults: FaultInjector,
     workers: Vec<Vec<WorkerInfo>>,
-    /// Dropping a sender ends its stream in `events`.
-    links: HashMap<WorkerAddress, (WorkerInfo, FrameSender)>,
+    links: HashMap<WorkerAddress, OpenLink>,
+    pub rejected_count: u64,
     events: SelectAll<BoxStream<'static, (WorkerAddress, LinkEvent)>>,
 }
 
@@ -34,13 +52,14 @@ impl OutboundLinks {
             faults,
             workers: Vec::new(),
             links: HashMap::new(),
+            rejected_count: 0,
             events: SelectAll::new(),
         }
     }
 
     pub fn set_directory(&mut self, directory: &Directory) {
         self.workers.clone_from(&directory.workers);
-        self.links.retain(|&address, (info, _)| find_worker(&self.workers, address) == Some(info));
+        self.links.retain(|&address, link| find_worker(&self.workers, address) == Some(&link.info));
     }
 
     pub fn send_request(
@@ -50,15 +69,24 @@ impl OutboundLinks {
         message: FetchMessage,
     ) {
         let Some(info) = find_worker(&self.workers, source) else { return };
-        let (_, sender) = self.links.entry(source).or_insert_with(|| {
+        let link = self.links.entry(source).or_insert_with(|| {
             let (sender, link) =
                 Link::dial(&self.endpoint, &info.address, info.key, Purpose::Fetch, LINK_LIMITS);
-            self.events.push(link.map(move |event| (source, event)).boxed());
+            let (events, abort_handle) = stream::abortable(link.map(move |event| (source, event)));
+            self.events.push(events.boxed());
             // The new stream can wake this task only after it has been polled.
             context.waker().wake_by_ref();
-            (info.clone(), sender)
+            OpenLink {
+                info: info.clone(),
+                sender,
+                unanswered_count: 0,
+                is_used: true,
+                abort_handle,
+            }
         });
-        self.faults.send_message(sender, Some(source.replica), message);
+        link.unanswered_count += 1;
+        link.is_used = true;
+        self.faults.send_message(&link.sender, Some(source.replica), message);
     }
 
     /// Returns `None` for an event that is not an input.
@@ -66,17 +94,26 @@ impl OutboundLinks {
         let Some((source, event)) = ready!(self.events.poll_next_unpin(context)) else {
             return Poll::Pending;
         };
+        let Some(link) = self.links.get_mut(&source) else { return Poll::Ready(None) };
         Poll::Ready(match event {
             LinkEvent::Connected => None,
             LinkEvent::Frame(_) if self.faults.is_partitioned_from(Some(source.replica)) => None,
             LinkEvent::Frame(frame) => match decode(&frame) {
-                Ok(message @ FetchMessage::Response { .. }) => {
+                Ok(message @ FetchMessage::Response { .. }) if link.unanswered_count > 0 => {
+                    link.unanswered_count -= 1;
                     Some(Input::Message { sender: Peer::Worker(source), message })
                 }
-                _ => Some(Input::Unreachable(source)),
+                _ => {
+                    self.rejected_count += 1;
+                    self.links.remove(&source);
+                    Some(Input::Unreachable(source))
+                }
             },
             LinkEvent::Disconnected(error) => {
                 tracing::debug!(?source, %error, "fetch link failed");
+                if !std::mem::take(&mut link.is_used) {
+                    self.links.remove(&source);
+                }
                 Some(Input::Unreachable(source))
             }
         })

@@ -163,6 +163,8 @@ impl<'a> Session<'a> {
     fn create_counters_event(&self) -> WorkerEvent {
         let mut counters = self.worker.get_counters();
         counters.network_sent_bytes = self.driver.endpoint.get_sent_bytes();
+        counters.rejected_fetch_message_count =
+            self.inbound.rejected_count + self.outbound.rejected_count;
         counters.disk_written_bytes = self.disk.get_written_bytes();
         WorkerEvent::Counters(counters)
     }

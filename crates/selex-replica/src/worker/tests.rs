@@ -181,3 +181,22 @@ async fn administrator_pipelines_fetches_and_other_keys_are_refused() {
         assert_eq!(Object::default().apply_delta(delta).unwrap().digest(), entry.digest);
     }
 }
+
+#[tokio::test]
+async fn message_that_is_no_request_closes_its_connection_and_is_counted() {
+    let administrator = SecretKey::generate();
+    let (_root, [mut worker, _other]) = start_workers(&administrator).await;
+    let endpoint = Endpoint::new(CLUSTER, Some(&administrator));
+    let connection = endpoint.connect(&worker.info.address, worker.info.key, Purpose::Fetch).await;
+    let (sender, mut receiver) = connection.unwrap().split(Limits::new(1024, 1024));
+    let response = FetchMessage::Response { fetch_id: 0, delta: None };
+    sender.send(encode(&response), Priority::Immediate).unwrap();
+    assert!(receiver.receive().await.is_err());
+    let is_counted = |event| match event {
+        WorkerEvent::Counters(counters) => {
+            (counters.rejected_fetch_message_count == 1).then_some(())
+        }
+        _ => None,
+    };
+    worker.collect_events(1, is_counted).await;
+}

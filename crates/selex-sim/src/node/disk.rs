@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use selex_protocol::worker::{LoadResult, StoreOperation, StoreResult};
 use selex_types::{
-    BucketId, Digest, Height, Membership, Object, ObjectId, ObjectVersion, Page, PublicKey,
-    Sequence, StableCheckpoint, WorkerId, WorkerInfo, get_bucket,
+    BucketId, Digest, Height, Membership, Object, ObjectId, ObjectVersion, Page, ReplicaId,
+    SecretKey, Sequence, StableCheckpoint, WorkerAddress, WorkerId, WorkerInfo, get_bucket,
 };
 
 use super::history::HistoryDisk;
@@ -40,11 +40,18 @@ impl Disks {
     }
 
     /// Adds the empty disk of a new worker.
-    pub fn add_store(&mut self, thread_count: u16) -> WorkerId {
+    pub fn add_store(&mut self, replica: ReplicaId, thread_count: u16) -> WorkerId {
         let id = self.next_worker;
         self.next_worker.0 += 1;
-        let (key, address) = (PublicKey([id.0 as u8; 32]), format!("worker{id}:1"));
-        let info = WorkerInfo { id, key, address, thread_count };
+        let worker = WorkerAddress { replica, worker: id };
+        let key = SecretKey::from_seed(selex_types::Digest::of_value("worker", &worker).0);
+        let info = WorkerInfo::create_signed(
+            crate::genesis::CLUSTER,
+            &key,
+            worker,
+            "worker:1",
+            thread_count,
+        );
         let (versions, unsynced, buckets, uncached) = Default::default();
         self.stores.insert(id, ObjectStore { info, versions, unsynced, buckets, uncached });
         id

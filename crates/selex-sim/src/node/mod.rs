@@ -164,7 +164,7 @@ impl Cluster {
         let key = create_node_key(key_owner);
         let mut disks = Disks::new(membership);
         for _ in 0..self.options.worker_count {
-            disks.add_store(self.options.thread_count);
+            disks.add_store(replica, self.options.thread_count);
         }
         let clock_skew = self.draw_delay(Duration::from_millis(self.options.max_clock_skew_ms));
         self.nodes.push(Node {

@@ -69,3 +69,10 @@ proptest! {
         prop_assert!(!is_valid(&certificate));
     }
 }
+
+#[test]
+fn vote_with_an_oversized_bitmap_invalidates_the_certificate() {
+    let votes = (0..4).map(|voter| create_vote(voter, &[true; 3]));
+    let certificate = create_certificate(votes.chain([create_vote(4, &[true; 40_000])]).collect());
+    assert!(!is_valid(&certificate));
+}

@@ -41,8 +41,7 @@ proptest! {
             id: WorkerId(id),
             key: PublicKey([0; 32]),
             address: String::new(),
-            thread_count: id % 8 + 1,
-        };
+            thread_count: id % 8 + 1, proof: selex_types::Signature([0; 64]) };
         let workers: Vec<_> = ids.into_iter().map(create_worker).collect();
         let owner = find_bucket_owner(BucketId(bucket), &workers);
         let successor = find_bucket_owner(BucketId(bucket), &workers[1..]);

@@ -6,8 +6,8 @@ mod bad_input;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
-mod idempotency;
 mod host;
+mod idempotency;
 mod import_export;
 mod lifecycle;
 mod recovery;

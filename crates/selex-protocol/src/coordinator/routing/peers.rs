@@ -8,12 +8,12 @@ use selex_types::{
 };
 
 use crate::PeerError;
+use crate::coordinator::peers::SIGNATURE_COST_BYTES;
 use crate::coordinator::{Coordinator, Observation};
 
 /// What each kind of work costs a peer's budget, beyond the size of the response.
 const RECEIPT_QUERY_COST_BYTES: usize = 128;
 const SYNC_REQUEST_COST_BYTES: usize = 1024;
-const SIGNATURE_COST_BYTES: usize = 128 << 10;
 
 impl Coordinator {
     pub(crate) fn handle_peer_message(&mut self, sender: ReplicaId, message: PeerMessage) {
@@ -40,7 +40,7 @@ impl Coordinator {
             PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote)?,
             PeerMessage::Report(report) => self.handle_report(sender, report)?,
             PeerMessage::Announcement { membership, workers } => {
-                context.peers.set_workers(sender, workers);
+                context.peers.verify_and_set_workers(context.config.cluster, sender, workers)?;
                 if membership.epoch > context.config.membership.epoch
                     && context.peers.vouch_for_membership(sender, &membership)
                 {
@@ -100,7 +100,8 @@ impl Coordinator {
         if vote.body.height < self.checkpointer.get_stable_height() {
             return Ok(());
         }
-        let max_bytes = 256 + usize::from(self.context.config.parameters.bucket_count) / 4;
+        let max_bytes =
+            CheckpointVote::compute_max_bytes(self.context.config.parameters.bucket_count);
         PeerError::check_limit("the length of a vote", get_encoded_length(&vote), max_bytes)?;
         self.verify_author(sender, vote.body.voter, &vote)?;
         self.checkpointer.count_vote(&self.context, vote);

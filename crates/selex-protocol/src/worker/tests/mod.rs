@@ -41,8 +41,13 @@ fn create_location(value: u8, producers: &[u8]) -> Location {
 fn create_directory(worker_count: u16) -> Directory {
     let key = PublicKey([0; 32]);
     let member = Member { key, peer_address: String::new(), client_address: String::new() };
-    let create_info =
-        |id| WorkerInfo { id: WorkerId(id), key, address: String::new(), thread_count: 1 };
+    let create_info = |id| WorkerInfo {
+        id: WorkerId(id),
+        key,
+        address: String::new(),
+        thread_count: 1,
+        proof: selex_types::Signature([0; 64]),
+    };
     Directory {
         parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),
         membership: Membership { epoch: 0, first_height: Height(1), members: vec![member; 4] },

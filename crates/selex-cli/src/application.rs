@@ -6,7 +6,7 @@ use selex_bench::{GeneratorFactory, Workload};
 use selex_gateway::Api;
 use selex_replica::{StateLoader, Topology};
 use selex_service::ServiceFactory;
-use selex_types::{Digest, ExecutionMode, LogicVersion};
+use selex_types::{Digest, ExecutionMode, LogicVersion, ObjectId};
 
 /// A service with the parts of the command line that are particular to it.
 pub trait Application: Api {
@@ -22,6 +22,8 @@ pub trait Application: Api {
     const SAMPLE_WORKLOAD: &str = Self::DEMO_WORKLOAD;
     /// The arguments of `call` that `up` and `demo` suggest.
     const SAMPLE_CALL: &str = "--help";
+    /// What the service calls its objects. `history` has a filter of this name.
+    const OBJECT_NOUN: &str = "object";
 
     /// The subcommands of `call`. This may be the operation itself.
     type CallArguments: clap::Subcommand + Into<Self::Operation>;
@@ -33,6 +35,11 @@ pub trait Application: Api {
     /// Returns the name of the client that sends `operation` if the command line names none.
     fn get_default_caller(_operation: &Self::Operation) -> &'static str {
         selex_config::ADMINISTRATOR_NAME
+    }
+
+    /// Returns the object that a user calls `name`.
+    fn parse_object_name(name: &str) -> Result<ObjectId, String> {
+        name.parse().map_err(|_| "expected an object's number".into())
     }
 
     /// Runs one of the further commands.

@@ -18,7 +18,7 @@ impl Client {
             while changes.changed().await.is_ok() {
                 let (directory, membership) =
                     (directory.clone(), changes.borrow_and_update().clone());
-                let save = move || directory.save_client_membership(&membership);
+                let save = move || directory.save_client_membership(cluster.id, &membership);
                 if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
                     tracing::warn!(%error, "the new membership is in use, but was not stored");
                 }

@@ -49,8 +49,29 @@ impl ConfigFile for ClusterConfig {
     }
 }
 
-impl ConfigFile for Membership {
+/// The contents of `membership.toml`: a later membership that a client or a replica has learned.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredMembership {
+    /// Release 0.1 did not store it.
+    pub cluster: Option<ClusterId>,
+    #[serde(flatten)]
+    pub membership: Membership,
+}
+
+impl StoredMembership {
+    /// Returns whether this is a later membership of `cluster`. After a restore, the file may be
+    /// left from the old cluster, whose keys must not be trusted anymore.
+    pub fn supersedes(&self, cluster: &ClusterConfig) -> bool {
+        // A restored cluster has only new keys.
+        let has_common_member =
+            || !self.membership.find_common_replicas(&cluster.membership).is_empty();
+        self.membership.epoch > cluster.membership.epoch
+            && self.cluster.map_or_else(has_common_member, |id| id == cluster.id)
+    }
+}
+
+impl ConfigFile for StoredMembership {
     fn validate(&self) -> Result<(), String> {
-        Membership::validate(self)
+        self.membership.validate()
     }
 }

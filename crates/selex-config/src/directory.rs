@@ -3,8 +3,9 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use selex_types::{Membership, ReplicaId, SecretKey, WorkerId};
+use selex_types::{ClusterId, Membership, ReplicaId, SecretKey, WorkerId};
 
+use crate::cluster::StoredMembership;
 use crate::file::{ConfigFile, Durability};
 use crate::{
     ClientKey, ClusterConfig, ConfigError, GenesisConfig, ReplicaSettings, WorkerSettings,
@@ -124,16 +125,20 @@ impl ClusterDirectory {
         self.load_cluster_with_membership(&self.get_client_membership_path())
     }
 
-    pub fn save_client_membership(&self, membership: &Membership) -> Result<(), ConfigError> {
-        membership.write_file(&self.get_client_membership_path(), Durability::Synced)
+    pub fn save_client_membership(
+        &self,
+        cluster: ClusterId,
+        membership: &Membership,
+    ) -> Result<(), ConfigError> {
+        store_membership(&self.get_client_membership_path(), cluster, membership)
     }
 
     fn load_cluster_with_membership(&self, path: &Path) -> Result<ClusterConfig, ConfigError> {
         let mut cluster = self.load_cluster()?;
         if path.exists() {
-            let stored = Membership::read_file(path)?;
-            if stored.epoch > cluster.membership.epoch {
-                cluster.membership = stored;
+            let stored = StoredMembership::read_file(path)?;
+            if stored.supersedes(&cluster) {
+                cluster.membership = stored.membership;
             }
         }
         Ok(cluster)
@@ -142,9 +147,10 @@ impl ClusterDirectory {
     pub fn save_membership(
         &self,
         replica: ReplicaId,
+        cluster: ClusterId,
         membership: &Membership,
     ) -> Result<(), ConfigError> {
-        membership.write_file(&self.get_membership_path(replica), Durability::Synced)
+        store_membership(&self.get_membership_path(replica), cluster, membership)
     }
 
     pub fn load_replica(&self, replica: ReplicaId) -> Result<ReplicaSettings, ConfigError> {
@@ -229,6 +235,15 @@ impl ClusterDirectory {
             key.write_file(&self.get_client_key_path(name), Durability::Deferred)
         })
     }
+}
+
+fn store_membership(
+    path: &Path,
+    cluster: ClusterId,
+    membership: &Membership,
+) -> Result<(), ConfigError> {
+    let stored = StoredMembership { cluster: Some(cluster), membership: membership.clone() };
+    stored.write_file(path, Durability::Synced)
 }
 
 /// Checks that `name` is usable as the name of a key file.

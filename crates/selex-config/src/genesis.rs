@@ -1,6 +1,6 @@
 //! The public file from which each machine loads its own share of the initial state.
 
-use selex_types::{ClientId, ClientProfile, ClientRecord, WorkerId};
+use selex_types::{ClientId, ClientProfile, ClientRecord, Sequence, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::file::ConfigFile;
@@ -9,6 +9,9 @@ use crate::file::ConfigFile;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisConfig {
+    /// The last request that the state includes. It is 0 unless the cluster is restored.
+    #[serde(default)]
+    pub sequence: Sequence,
     /// The initial workers of each replica, among which its buckets are divided.
     pub workers: Vec<Vec<InitialWorker>>,
     pub clients: Vec<InitialClient>,

@@ -1,15 +1,21 @@
 //! A backup: one stable checkpoint, with its certificate and all its objects, in a directory.
 
+use std::collections::HashMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::StreamExt;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use selex_config::ClusterConfig;
 use selex_replica::StagingDirectory;
 use selex_types::limits::MAX_OBJECT_BYTES;
-use selex_types::{CheckpointHeader, ClusterId, Object, ObjectEntry, Sequence, StableCheckpoint};
+use selex_types::{
+    CheckpointHeader, ClusterId, Object, ObjectEntry, ObjectId, ObjectVersion, Sequence, Snapshot,
+    StableCheckpoint,
+};
 
 use crate::error::{OperationError, Result};
 use crate::file::{ValueReader, ValueWriter};
@@ -19,7 +25,20 @@ use crate::{CheckpointReader, RemoteCluster};
 const CHECKPOINT_FILE_NAME: &str = "checkpoint.bin";
 const CHECKPOINT_FORMAT: &str = "selex backup checkpoint 2";
 const OBJECT_FILE_NAME: &str = "objects.bin";
-const OBJECT_FORMAT: &str = "selex backup objects 1";
+/// Version 2 adds [`LOST_LENGTH`].
+const OBJECT_FORMATS: [&str; 2] = ["selex backup objects 2", "selex backup objects 1"];
+/// The length of an object that no replica had.
+const LOST_LENGTH: u32 = u32::MAX;
+/// More absent objects suggest that the replicas have discarded the checkpoint.
+const MAX_LOST_COUNT: usize = 1000;
+
+/// A backup that has been written.
+#[derive(Debug)]
+pub struct CreatedBackup {
+    pub checkpoint: StableCheckpoint,
+    /// The objects that the backup lacks, because no replica had them.
+    pub lost_objects: Vec<ObjectId>,
+}
 
 /// Writes a recent checkpoint that covers `min_sequence` to `directory`, which appears only once it
 /// is complete and durable. `report_progress` receives the objects written and their total.
@@ -30,20 +49,29 @@ pub async fn create_backup(
     min_sequence: Sequence,
     directory: &Path,
     mut report_progress: impl FnMut(u64, u64),
-) -> Result<StableCheckpoint> {
+) -> Result<CreatedBackup> {
     let staging = StagingDirectory::create(directory)?;
     let reader = CheckpointReader::open(cluster, min_sequence).await?;
     let checkpoint = reader.checkpoint();
     let header = CheckpointHeader::from_checkpoint(checkpoint);
     let path = staging.directory().path();
 
-    let mut file = ValueWriter::create(&path.join(OBJECT_FILE_NAME), OBJECT_FORMAT)?;
+    let mut file = ValueWriter::create(&path.join(OBJECT_FILE_NAME), OBJECT_FORMATS[0])?;
     let total_count = checkpoint.snapshot.iter_objects().count() as u64;
     let mut objects = pin!(reader.read_objects(checkpoint.snapshot.iter_objects()));
-    let mut written_count = 0;
-    while let Some((_, object)) = objects.try_next().await? {
-        file.write_value(&(object.len() as u32))?;
-        object.pages().iter().try_for_each(|page| file.write_bytes(page.bytes()))?;
+    let (mut written_count, mut lost_objects) = (0, Vec::new());
+    while let Some(result) = objects.next().await {
+        match result {
+            Ok((_, object)) => {
+                file.write_value(&(object.len() as u32))?;
+                object.pages().iter().try_for_each(|page| file.write_bytes(page.bytes()))?;
+            }
+            Err(OperationError::ObjectLost { key }) if lost_objects.len() < MAX_LOST_COUNT => {
+                file.write_value(&LOST_LENGTH)?;
+                lost_objects.push(key.object);
+            }
+            Err(error) => return Err(error),
+        }
         written_count += 1;
         report_progress(written_count, total_count);
     }
@@ -54,7 +82,7 @@ pub async fn create_backup(
     file.finish()?;
     staging.directory().save_cluster(&create_cluster_config(&header, cluster.id()))?;
     staging.publish()?;
-    Ok(checkpoint.clone())
+    Ok(CreatedBackup { checkpoint: checkpoint.clone(), lost_objects })
 }
 
 /// A backup whose certificate and tables are verified. Its objects are verified as they are read.
@@ -68,13 +96,15 @@ impl Backup {
     /// Verifies the backup against `trusted`, or else against the cluster file within it, which
     /// detects damage but not forgery.
     pub fn open(directory: &Path, trusted: Option<&ClusterConfig>) -> Result<Self> {
-        let mut file = ValueReader::open(&directory.join(CHECKPOINT_FILE_NAME), CHECKPOINT_FORMAT)?;
+        let mut file =
+            ValueReader::open(&directory.join(CHECKPOINT_FILE_NAME), &[CHECKPOINT_FORMAT])?;
         let trusted = select_trusted_cluster(directory, trusted)?;
         let header: CheckpointHeader = file.read_value()?;
         verify_trust(&header, trusted.id, &trusted.membership)
             .map_err(|error| file.reject_file(error))?;
         let checkpoint = header.into_checkpoint(file.read_value()?);
         let checkpoint = checkpoint.map_err(|error| file.reject_file(error))?;
+        file.check_end()?;
         Ok(Self { directory: directory.into(), cluster: trusted.id, checkpoint })
     }
 
@@ -91,29 +121,78 @@ impl Backup {
     }
 
     /// Verifies every object and passes it to `handle_object`, on all cores and in no fixed order.
+    /// Returns the objects that the backup lacks.
     pub fn read_objects(
         &self,
         handle_object: impl Fn(ObjectEntry, Object) -> Result<()> + Sync,
-    ) -> Result<()> {
+    ) -> Result<Vec<ObjectId>> {
         let path = self.directory.join(OBJECT_FILE_NAME);
-        let mut file = ValueReader::open(&path, OBJECT_FORMAT)?;
-        let entries = self.checkpoint.snapshot.iter_objects();
-        let contents = entries.map(|entry| (entry, read_contents(&mut file)));
-        contents.par_bridge().try_for_each(|(entry, bytes)| match Object::from_bytes(bytes?) {
-            Ok(object) if object.digest() == entry.digest => handle_object(entry, object),
-            _ => {
-                let cause = format!("object {} does not match its certified digest", entry.object);
-                Err(OperationError::invalid_file(&path, cause))
+        let (mut file, mut lost_objects) = (ValueReader::open(&path, &OBJECT_FORMATS)?, Vec::new());
+        let contents = self.checkpoint.snapshot.iter_objects().filter_map(|entry| {
+            let Some(length) = read_length(&mut file).transpose() else {
+                lost_objects.push(entry.object);
+                return None;
+            };
+            Some((entry, length.and_then(|length| file.read_bytes(length as usize))))
+        });
+        contents.par_bridge().try_for_each(|(entry, bytes)| {
+            handle_object(entry, verify_object(&path, entry, bytes?)?)
+        })?;
+        file.check_end().map(|()| lost_objects)
+    }
+
+    /// Finds where each object is, without reading it.
+    pub(crate) fn index_objects(&self) -> Result<ObjectIndex> {
+        let path = self.directory.join(OBJECT_FILE_NAME);
+        let (mut reader, mut extents) =
+            (ValueReader::open(&path, &OBJECT_FORMATS)?, HashMap::new());
+        for entry in self.checkpoint.snapshot.iter_objects() {
+            if let Some(length) = read_length(&mut reader)? {
+                extents.insert(entry.object, (reader.skip_bytes(length)?, length));
             }
-        })
+        }
+        let file = File::open(&path).map_err(OperationError::from_io("open", &path))?;
+        Ok(ObjectIndex { snapshot: self.checkpoint.snapshot.clone(), path, file, extents })
     }
 }
 
-fn read_contents(file: &mut ValueReader) -> Result<Bytes> {
-    let byte_count = file.read_value::<u32>()? as usize;
-    if byte_count > MAX_OBJECT_BYTES {
-        let cause = format!("an object has {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}");
-        return Err(file.reject_file(cause));
+/// Reads a backup's objects in any order.
+pub(crate) struct ObjectIndex {
+    snapshot: Arc<Snapshot>,
+    path: PathBuf,
+    file: File,
+    /// The offset and the length of each object that is not lost.
+    extents: HashMap<ObjectId, (u64, u32)>,
+}
+
+impl ObjectIndex {
+    /// Returns the verified version, or `None` if it is not the one in the backup's checkpoint.
+    pub fn read_version(&self, key: ObjectVersion) -> Result<Option<Object>> {
+        let entry = self.snapshot.find_object(key.object).filter(|entry| entry.key() == key);
+        let Some(entry) = entry else { return Ok(None) };
+        let &(offset, length) = (self.extents.get(&key.object))
+            .ok_or_else(|| OperationError::IncompleteBackup { objects: vec![key.object] })?;
+        let mut bytes = vec![0; length as usize];
+        let result = self.file.read_exact_at(&mut bytes, offset);
+        result.map_err(OperationError::from_io("read", &self.path))?;
+        verify_object(&self.path, entry, bytes).map(Some)
     }
-    Ok(file.read_bytes(byte_count)?.into())
+}
+
+/// Returns `None` for a lost object.
+fn read_length(file: &mut ValueReader) -> Result<Option<u32>> {
+    match file.read_value()? {
+        LOST_LENGTH => Ok(None),
+        length if length as usize <= MAX_OBJECT_BYTES => Ok(Some(length)),
+        length => Err(file
+            .reject_file(format!("an object has {length} bytes; the limit is {MAX_OBJECT_BYTES}"))),
+    }
+}
+
+fn verify_object(path: &Path, entry: ObjectEntry, bytes: Vec<u8>) -> Result<Object> {
+    let object = Object::from_bytes(bytes.into()).ok();
+    object.filter(|object| object.digest() == entry.digest).ok_or_else(|| {
+        let cause = format!("object {} does not match its certified digest", entry.object);
+        OperationError::invalid_file(path, cause)
+    })
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use selex_config::ConfigError;
 use selex_store::StoreError;
-use selex_types::{ObjectVersion, Sequence};
+use selex_types::{ObjectId, ObjectVersion, Sequence};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OperationError {
@@ -22,6 +22,21 @@ pub enum OperationError {
          replicas have finished repairing", key.version, key.object
     )]
     ObjectUnavailable { key: ObjectVersion, timeout: Duration },
+    #[error(
+        "object {} is lost: 2f + 1 replicas answered, and none has version {} of it",
+        key.object, key.version
+    )]
+    ObjectLost { key: ObjectVersion },
+    #[error(
+        "the backup lacks the objects {}, which were lost; use an earlier backup with the \
+         archive, which rebuilds them, or pass --omit-lost-objects",
+        format_objects(objects)
+    )]
+    IncompleteBackup { objects: Vec<ObjectId> },
+    #[error(
+        "this backup and archive reach the requests from {first} to {last}, and not request {until}"
+    )]
+    UnreachableSequence { until: Sequence, first: Sequence, last: Sequence },
     #[error(
         "GAP IN THE ARCHIVE: the replicas no longer retain request {first_missing}; start a new \
          archive in another directory, then take a new backup"
@@ -54,6 +69,11 @@ pub enum OperationError {
     /// A cluster's or a backup's directory could not be created.
     #[error(transparent)]
     Creation(#[from] anyhow::Error),
+}
+
+/// Lists `objects` for a message.
+pub fn format_objects(objects: &[ObjectId]) -> String {
+    objects.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
 }
 
 pub(crate) type Result<T, E = OperationError> = std::result::Result<T, E>;

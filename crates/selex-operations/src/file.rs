@@ -1,7 +1,7 @@
 //! Files of Borsh values after a line that names their format.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -48,15 +48,16 @@ pub(crate) struct ValueReader {
 }
 
 impl ValueReader {
-    pub fn open(path: &Path, expected_format: &str) -> Result<Self> {
+    /// Opens a file that has one of `formats`, of which the first is the current one.
+    pub fn open(path: &Path, formats: &[&str]) -> Result<Self> {
         let file = File::open(path).map_err(OperationError::from_io("open", path))?;
-        let mut file = BufReader::with_capacity(BUFFER_BYTES, file);
+        let mut file = BufReader::new(file);
         let mut line = Vec::new();
         let result = (&mut file).take(MAX_FORMAT_LINE_BYTES).read_until(b'\n', &mut line);
         result.map_err(OperationError::from_io("read", path))?;
         let format = String::from_utf8_lossy(line.trim_ascii());
-        if format != expected_format {
-            let cause = format!("its format is {format:?}; this release reads {expected_format:?}");
+        if !formats.contains(&&*format) {
+            let cause = format!("its format is {format:?}; this release reads {:?}", formats[0]);
             return Err(OperationError::invalid_file(path, cause));
         }
         Ok(Self { path: path.into(), file })
@@ -70,6 +71,23 @@ impl ValueReader {
         let mut bytes = vec![0; byte_count];
         self.file.read_exact(&mut bytes).map_err(|error| self.convert_error(error))?;
         Ok(bytes)
+    }
+
+    /// Fails if any byte is left, since nothing would authenticate it.
+    pub fn check_end(&mut self) -> Result<()> {
+        match self.file.fill_buf().map(<[u8]>::is_empty) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(self.reject_file("it has bytes after its certified contents")),
+            Err(error) => Err(self.convert_error(error)),
+        }
+    }
+
+    /// Returns the offset of the next byte, and then skips `byte_count` bytes.
+    pub fn skip_bytes(&mut self, byte_count: u32) -> Result<u64> {
+        let offset = self.file.stream_position();
+        let result =
+            offset.and_then(|offset| self.file.seek_relative(byte_count.into()).map(|()| offset));
+        result.map_err(|error| self.convert_error(error))
     }
 
     pub fn reject_file(&self, cause: impl ToString) -> OperationError {

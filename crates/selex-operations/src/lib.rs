@@ -8,11 +8,13 @@ mod backup;
 mod error;
 mod file;
 mod remote;
+mod replay;
 mod restore;
 mod trust;
 
-pub use archive::{Archiver, AuditSummary, audit_archive, reexecute_archive};
-pub use backup::{Backup, create_backup};
-pub use error::OperationError;
+pub use archive::{Archive, Archiver, AuditSummary};
+pub use backup::{Backup, CreatedBackup, create_backup};
+pub use error::{OperationError, format_objects};
 pub use remote::{CheckpointReader, RemoteCluster};
-pub use restore::{load_backup, restore_cluster};
+pub use replay::{RecoveredState, ReplayOptions};
+pub use restore::{LostObjectPolicy, load_state, restore_cluster};

@@ -1,78 +1,100 @@
-//! Creates a new cluster from a backup.
+//! Creates a new cluster from a backup, and from the archived requests after it.
 //!
 //! The new cluster has its own identifier and replica keys, so nothing that was signed for the old
-//! one is valid in it. It has the backup's objects and clients, and continues its sequence numbers.
+//! one is valid in it. It has the old one's objects, clients and logic version, and continues its
+//! sequence numbers.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use selex_config::{ClusterDirectory, ConfigError};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
-use selex_types::{ClientId, ClientRecord, Digest, SecretKey, SessionId};
+use selex_types::{ClientId, ClientRecord, Digest, ObjectVersion, SecretKey};
 
-use crate::Backup;
+use crate::RecoveredState;
 use crate::error::{OperationError, Result};
+
+/// What to do about objects that a backup lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LostObjectPolicy {
+    Refuse,
+    /// They do not exist in the new cluster.
+    Omit,
+}
 
 /// Creates the cluster in `directory`, completely or not at all. It receives the private keys that
 /// `key_source` has of registered clients. `report_progress` receives the objects done and their
 /// total.
 ///
-/// If `topology` is not local, each machine then loads its share with [`load_backup`].
+/// If `topology` is not local, each machine then loads its share with [`load_state`].
 pub fn restore_cluster(
-    backup: &Backup,
+    state: &RecoveredState,
     directory: &Path,
     topology: &Topology,
     key_source: Option<&ClusterDirectory>,
+    policy: LostObjectPolicy,
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> Result<ClusterDirectory> {
-    let snapshot = &backup.checkpoint().snapshot;
-    let parameters = snapshot.control().parameters.clone();
+    let parameters = state.backup.checkpoint().snapshot.control().parameters.clone();
     let mut builder = ClusterBuilder::create(directory, topology, parameters)?;
-    for (client, record) in list_clients(backup)? {
+    builder.set_rules(state.replayer.get_rules().clone());
+    for (client, record) in iter_clients(state) {
         let key = key_source.map(|source| find_client_key(source, &record)).transpose()?;
         builder.add_client(client, record, key.flatten());
     }
-    add_objects(backup, builder.loader(), report_progress)?;
-    Ok(builder.finish(snapshot.position().sequence)?)
+    add_objects(state, builder.loader(), policy, report_progress)?;
+    Ok(builder.finish(state.get_sequence())?)
 }
 
 /// Loads one machine's share of a restored cluster. Returns what [`StateLoader::finish`] returns.
-pub fn load_backup(
-    backup: &Backup,
-    loader: StateLoader,
+pub fn load_state(
+    state: &RecoveredState,
+    mut loader: StateLoader,
+    policy: LostObjectPolicy,
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> Result<Option<Digest>> {
-    add_objects(backup, &loader, report_progress)?;
-    Ok(loader.finish(backup.checkpoint().snapshot.position().sequence, list_clients(backup)?)?)
+    loader.set_rules(state.replayer.get_rules().clone());
+    add_objects(state, &loader, policy, report_progress)?;
+    Ok(loader.finish(state.get_sequence(), iter_clients(state))?)
 }
 
 fn add_objects(
-    backup: &Backup,
+    RecoveredState { backup, replayer, versions, .. }: &RecoveredState,
     loader: &StateLoader,
+    policy: LostObjectPolicy,
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> Result<()> {
-    let total_count = backup.checkpoint().snapshot.iter_objects().count() as u64;
+    let changed = replayer.list_changed_versions();
+    let total_count = (backup.checkpoint().snapshot.iter_objects().count() + changed.len()) as u64;
     let done_count = AtomicU64::new(0);
-    backup.read_objects(|entry, object| {
-        report_progress(done_count.fetch_add(1, Ordering::Relaxed) + 1, total_count);
-        Ok(loader.add_object(entry.object, entry.version, &object)?)
+    let count_object =
+        || report_progress(done_count.fetch_add(1, Ordering::Relaxed) + 1, total_count);
+    let lost_objects = backup.read_objects(|entry, object| {
+        count_object();
+        if replayer.find_changed_version(entry.object).is_none() {
+            loader.add_object(entry.object, entry.version, &object)?;
+        }
+        Ok(())
+    })?;
+    if policy == LostObjectPolicy::Refuse && !lost_objects.is_empty() {
+        return Err(OperationError::IncompleteBackup { objects: lost_objects });
+    }
+    let Some(versions) = versions else { return Ok(()) };
+    changed.into_par_iter().try_for_each(|(object, version)| {
+        count_object();
+        let contents = versions.load_version(ObjectVersion { object, version })?;
+        Ok(loader.add_object(object, version, &contents)?)
     })
 }
 
-/// Returns the registry with every session evicted: the requests of a session that came after the
-/// backup are lost, so its client must learn that their outcome is unknown.
-fn list_clients(backup: &Backup) -> Result<Vec<(ClientId, ClientRecord)>> {
-    let tables = backup.checkpoint().snapshot.decode_client_tables();
-    let tables = tables.map_err(|error| OperationError::invalid_file(backup.path(), error))?;
-    let evict_sessions = |(client, record): (ClientId, Arc<ClientRecord>)| {
-        let mut record = Arc::unwrap_or_clone(record);
-        if let Some((last, _)) = std::mem::take(&mut record.sessions).iter().next_back() {
-            record.session_floor = record.session_floor.max(SessionId(last.0.saturating_add(1)));
-        }
-        (client, record)
-    };
-    Ok(tables.into_iter().flatten().map(evict_sessions).collect())
+/// Iterates over the clients without their sessions. No request of those is valid in a new cluster.
+fn iter_clients(state: &RecoveredState) -> impl Iterator<Item = (ClientId, ClientRecord)> {
+    state.replayer.iter_clients().map(|(client, record)| {
+        let ClientRecord { is_revoked, created_object_count, .. } = *record;
+        let profile = record.profile.clone();
+        (client, ClientRecord { is_revoked, created_object_count, ..ClientRecord::new(profile) })
+    })
 }
 
 fn find_client_key(

@@ -160,7 +160,8 @@ pub enum Command {
 
 /// A change to the registry, the membership or the rules. It needs [`ClientProfile::is_administrator`].
 /// On success the reply is empty.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(tag = "command", rename_all = "snake_case")]
 pub enum AdminCommand {
     AddClient {
         client: ClientId,

@@ -29,6 +29,7 @@ impl Application for Margin {
     const DEMO_WORKLOAD: &str = include_str!("demo.toml");
     const SAMPLE_WORKLOAD: &str = include_str!("sample.toml");
     const SAMPLE_CALL: &str = "get_margin 0";
+    const OBJECT_NOUN: &str = "portfolio";
 
     type CallArguments = call::OperationArguments;
     type Import = import::ImportArguments;

@@ -2,11 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
-use selex_operations::{audit_archive, reexecute_archive};
+use selex_operations::{ReplayOptions, format_objects};
 use selex_service::ServiceFactory;
 
-use super::restore::SourceArgument;
+use super::recovery::{SourceArgument, replay_archive};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -19,7 +18,7 @@ pub struct Arguments {
     /// Also execute the requests after this backup again, and compare the outcomes
     #[arg(long, value_name = "DIR")]
     backup: Option<PathBuf>,
-    /// Where to keep a temporary copy of the backup's objects [default: TMPDIR]
+    /// Where to keep the objects that those requests write [default: TMPDIR]
     #[arg(long, value_name = "DIR", requires = "backup")]
     scratch_directory: Option<PathBuf>,
 }
@@ -28,10 +27,8 @@ pub fn run_command(
     Arguments { archive, source, backup, scratch_directory }: Arguments,
     create_service: ServiceFactory,
 ) -> anyhow::Result<()> {
-    let (trusted, progress) = (source.load_cluster()?, Progress::new("files"));
-    let audit = audit_archive(&archive, trusted.as_ref(), move |done, total| {
-        progress.set_counts(done, total)
-    })?;
+    let (archive, progress) = (&source.open_archive(&archive)?, Progress::new("files"));
+    let audit = archive.audit_files(move |done, total| progress.set_counts(done, total))?;
     println!(
         "Verified {} requests, after request {} up to request {}, in {} files of cluster {}.",
         audit.last_sequence.0 - audit.base_sequence.0,
@@ -42,20 +39,15 @@ pub fn run_command(
     );
     let Some(backup) = backup else { return Ok(()) };
     let backup = source.open_backup(&backup)?;
-    let parent = scratch_directory.unwrap_or_else(std::env::temp_dir);
-    let scratch = tempfile::TempDir::with_prefix_in("selex-audit-", &parent)
-        .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
-    let progress = Progress::new("requests");
-    let report_progress = move |done, total| progress.set_counts(done, total);
-    let count = reexecute_archive(
-        &archive,
-        &audit,
-        &backup,
-        create_service,
-        scratch.path(),
-        report_progress,
-    )?;
+    let lost_objects = backup.read_objects(|_, _| Ok(()))?;
+    if !lost_objects.is_empty() {
+        eprintln!("warning: the backup lacks the lost objects {}", format_objects(&lost_objects));
+    }
     let start = backup.checkpoint().snapshot.position().sequence;
+    let scratch_directory = &scratch_directory.unwrap_or_else(std::env::temp_dir);
+    let options =
+        ReplayOptions { archive, until_sequence: None, create_service, scratch_directory };
+    let count = replay_archive(backup, &options)?.get_executed_count();
     println!("Executed {count} requests after request {start} again; every outcome matches.");
     Ok(())
 }

@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use selex_bench::{generate_state, load_state_parameters};
 use selex_config::ProcessId;
-use selex_operations::load_backup;
+use selex_operations::load_state;
 use selex_replica::StateLoader;
 use selex_types::{ReplicaId, Sequence, WorkerId};
 
-use super::restore::SourceArgument;
+use super::recovery::RecoveryArguments;
 use crate::connection::ClusterArgument;
 use crate::progress::Progress;
 use crate::{Application, Import};
@@ -34,11 +34,11 @@ pub struct Arguments<A: Application> {
     #[command(flatten)]
     import: Option<A::Import>,
     #[command(flatten)]
-    source: SourceArgument,
+    recovery: RecoveryArguments,
 }
 
 pub fn run_command<A: Application>(
-    Arguments { cluster, replica, worker, data_directory, backup, import, source }: Arguments<A>,
+    Arguments { cluster, replica, worker, data_directory, backup, import, recovery }: Arguments<A>,
 ) -> anyhow::Result<()> {
     let (directory, process) = (cluster.get_directory(), ProcessId { replica, worker });
     let started_at = Instant::now();
@@ -47,9 +47,25 @@ pub fn run_command<A: Application>(
     let open_loader =
         || StateLoader::open(&directory, &genesis.workers, &[process], data_directory.as_deref());
     let root = if let Some(path) = backup {
-        let (backup, progress) = (source.open_backup(&path)?, Progress::new("objects"));
-        load_backup(&backup, open_loader()?, |done, total| progress.set_counts(done, total))?
+        let backup = recovery.source.open_backup(&path)?;
+        // Release 0.1 did not record the sequence of a restored cluster.
+        let until_sequence =
+            Some(genesis.sequence).filter(|&last| last > Sequence(0) || recovery.archive.is_some());
+        let state = recovery.recover_state(backup, until_sequence, A::SERVICE, directory.path())?;
+        let actual = state.get_sequence();
+        ensure!(
+            until_sequence.is_none_or(|expected| expected == actual),
+            "the backup is at request {actual}, but the cluster was restored to request {}; pass \
+             the --backup and --archive that `restore` had",
+            genesis.sequence
+        );
+        let (progress, policy) = (Progress::new("objects"), recovery.get_lost_object_policy());
+        load_state(&state, open_loader()?, policy, |done, total| progress.set_counts(done, total))?
     } else {
+        ensure!(
+            genesis.sequence == Sequence(0) && recovery.archive.is_none(),
+            "a restored cluster is loaded from its backup; pass --backup"
+        );
         let loader = open_loader()?;
         match import {
             Some(import) => import.load_objects(&loader, directory.path())?,

@@ -12,11 +12,13 @@ mod codec;
 mod dashboard;
 mod demo;
 mod gateway;
+mod history;
 mod init;
 mod keygen;
 mod load;
 mod logic;
 mod migrate;
+mod recovery;
 mod replace;
 mod restore;
 mod status;
@@ -64,12 +66,14 @@ pub enum Command<A: Application> {
     AddWorker(add_worker::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory
     Backup(CheckpointArguments),
-    /// Create a new cluster from a backup
+    /// Create a new cluster from a backup, and from the archived requests after it
     Restore(restore::Arguments),
     /// Follow the order, and write requests and outcomes to verifiable files
     Archive(archive::Arguments),
     /// Verify an archive offline, and execute it again from a backup
     Audit(audit::Arguments),
+    /// Print an archive's requests and outcomes as JSON lines
+    History(history::Arguments<A>),
     /// Create a private key file and print its public key
     Keygen(keygen::Arguments),
     /// Convert JSON lines to payloads, and replies to JSON lines, for the Python package
@@ -109,6 +113,7 @@ impl<A: Application> Command<A> {
             Self::Restore(arguments) => restore::run_command::<A>(arguments),
             Self::Archive(arguments) => archive::run_command(arguments),
             Self::Audit(arguments) => audit::run_command(arguments, A::SERVICE),
+            Self::History(arguments) => history::run_command(arguments),
             Self::Keygen(arguments) => keygen::run_command(arguments),
             Self::Codec(cluster) => codec::run_command::<A>(cluster),
             Self::Application(command) => A::run_command(command),

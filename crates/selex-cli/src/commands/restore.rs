@@ -1,10 +1,12 @@
-//! `selex restore`: creates a new cluster from a backup.
+//! `selex restore`: creates a new cluster from a backup, and from the archived requests after it.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use selex_config::{ClusterConfig, ClusterDirectory};
-use selex_operations::{Backup, restore_cluster};
+use selex_operations::restore_cluster;
+use selex_replica::StagingDirectory;
+use selex_types::Sequence;
 
+use super::recovery::RecoveryArguments;
 use crate::Application;
 use crate::connection::ClusterArgument;
 use crate::progress::Progress;
@@ -18,47 +20,47 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArgument,
     #[command(flatten)]
-    source: SourceArgument,
+    recovery: RecoveryArguments,
+    /// The last request to apply [default: the last in the archive]
+    #[arg(long, value_name = "SEQUENCE", requires = "archive")]
+    until_sequence: Option<Sequence>,
     #[command(flatten)]
     topology: TopologyArguments,
 }
 
-#[derive(clap::Args)]
-pub struct SourceArgument {
-    /// Verify against this directory's cluster.toml, which also detects a forgery; `restore` copies
-    /// its client keys too [default: the cluster.toml within the backup or archive]
-    #[arg(long, value_name = "DIR")]
-    source_cluster: Option<PathBuf>,
-}
-
-impl SourceArgument {
-    fn get_directory(&self) -> Option<ClusterDirectory> {
-        self.source_cluster.as_ref().map(ClusterDirectory::new)
-    }
-
-    pub fn load_cluster(&self) -> anyhow::Result<Option<ClusterConfig>> {
-        Ok(self.get_directory().map(|directory| directory.load_cluster()).transpose()?)
-    }
-
-    pub fn open_backup(&self, path: &Path) -> anyhow::Result<Backup> {
-        Ok(Backup::open(path, self.load_cluster()?.as_ref())?)
-    }
-}
-
 pub fn run_command<A: Application>(
-    Arguments { backup, cluster, source, topology }: Arguments,
+    Arguments { backup, cluster, recovery, until_sequence, topology }: Arguments,
 ) -> anyhow::Result<()> {
-    let (backup, topology) = (source.open_backup(&backup)?, topology.create_topology()?);
-    let (directory, key_source) = (cluster.get_directory(), source.get_directory());
-    let progress = Progress::new("objects");
+    let (backup, topology) = (recovery.source.open_backup(&backup)?, topology.create_topology()?);
+    let (directory, key_source) = (cluster.get_directory(), recovery.source.get_directory());
+    // An occupied directory must be reported before a replay that may take hours.
+    drop(StagingDirectory::create(directory.path())?);
+    let state = recovery.recover_state(backup, until_sequence, A::SERVICE, directory.path())?;
+    let (progress, policy) = (Progress::new("objects"), recovery.get_lost_object_policy());
     let report_progress = |done, total| progress.set_counts(done, total);
-    restore_cluster(&backup, directory.path(), &topology, key_source.as_ref(), report_progress)?;
+    restore_cluster(
+        &state,
+        directory.path(),
+        &topology,
+        key_source.as_ref(),
+        policy,
+        report_progress,
+    )?;
     drop(progress);
 
-    let (path, snapshot) = (directory.path().display(), &backup.checkpoint().snapshot);
+    let (path, snapshot) = (directory.path().display(), &state.backup().checkpoint().snapshot);
     let (sequence, root) = (snapshot.position().sequence, snapshot.root());
     println!("Created {path} from the state as of request {sequence}, with the root {root}.");
+    let load_command = if recovery.archive.is_some() {
+        let last = state.get_sequence();
+        let count = last.0 - sequence.0;
+        println!("Applied {count} archived requests, up to request {last}; every outcome matches.");
+        "load --backup DIR --archive DIR"
+    } else {
+        println!("Later requests, including revocations, are not applied. --archive applies them.");
+        "load --backup DIR"
+    };
     println!("Clients keep their keys, and need the new {path}/cluster.toml.");
-    print_next_steps(A::NAME, &directory, &topology, "load --backup DIR");
+    print_next_steps(A::NAME, &directory, &topology, load_command);
     Ok(())
 }

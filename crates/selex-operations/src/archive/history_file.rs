@@ -32,6 +32,16 @@ pub(super) fn get_file_path(directory: &Path, sequence: Sequence) -> PathBuf {
     directory.join(format!("{:020}.{EXTENSION}", sequence.0))
 }
 
+/// The inverse of [`get_file_path`].
+pub(super) fn get_last_sequence(path: &Path) -> Result<Sequence> {
+    let sequence = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+    let directory = path.parent().unwrap_or(path);
+    let sequence = sequence.filter(|&sequence| get_file_path(directory, sequence) == path);
+    sequence.ok_or_else(|| {
+        OperationError::invalid_file(path, "its name is not a sequence number of 20 digits")
+    })
+}
+
 /// Lists the files with `extension`, in order.
 pub(super) fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
     let paths =
@@ -55,8 +65,12 @@ pub(super) struct HistoryReader {
 
 impl HistoryReader {
     pub fn open(path: &Path) -> Result<Self> {
-        let mut file = ValueReader::open(path, FORMAT)?;
+        let mut file = ValueReader::open(path, &[FORMAT])?;
         let header: HistoryHeader = file.read_value()?;
+        let last = header.get_end().sequence;
+        if get_last_sequence(path)? != last {
+            return Err(file.reject_file(format!("it ends at request {last}, unlike its name")));
+        }
         Ok(Self { position: header.base, header, file })
     }
 
@@ -69,7 +83,7 @@ impl HistoryReader {
     pub fn read_record(&mut self) -> Result<Option<HistoryRecord>> {
         let end = self.header.get_end();
         if self.position == end {
-            return Ok(None);
+            return self.file.check_end().map(|()| None);
         }
         if self.position.sequence >= end.sequence {
             return Err(self

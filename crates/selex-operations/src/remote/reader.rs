@@ -1,6 +1,7 @@
 //! Streams the objects of one stable checkpoint from the workers that hold them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
@@ -13,7 +14,7 @@ use selex_types::{
 };
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::channel::Channel;
@@ -24,6 +25,7 @@ use crate::error::{OperationError, Result};
 
 /// Objects that are being fetched or await their turn. It bounds the reader's memory.
 const WINDOW_OBJECT_COUNT: usize = 64;
+const LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 const WORKER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One verified checkpoint, whose object versions the replicas retain until this is dropped.
@@ -41,6 +43,14 @@ struct ObjectFetcher {
     workers: Vec<watch::Receiver<Workers>>,
     hedger: Hedger,
     timeout: Duration,
+    has_lost_object: AtomicBool,
+}
+
+#[derive(PartialEq)]
+enum FetchError {
+    Silent,
+    /// The replica answered without the version.
+    Absent,
 }
 
 #[derive(Default)]
@@ -72,6 +82,7 @@ impl CheckpointReader {
             workers: control.membership.quorums().all().iter().map(start_tracker).collect(),
             hedger: Hedger::new(HEDGE_DELAY),
             timeout: cluster.timeout,
+            has_lost_object: AtomicBool::new(false),
         });
         Ok(Self { checkpoint, fetcher, _lease: lease, _worker_trackers: trackers })
     }
@@ -81,6 +92,7 @@ impl CheckpointReader {
     }
 
     /// Yields the verified contents of `entries`, which are from [`Self::checkpoint`], in order.
+    /// The stream goes on after [`OperationError::ObjectLost`].
     ///
     /// Fetches run ahead in their own tasks, so on a multi-threaded runtime the consumer may block.
     pub fn read_objects<'a>(
@@ -100,6 +112,8 @@ impl ObjectFetcher {
     async fn fetch_object(self: Arc<Self>, entry: ObjectEntry) -> Result<Object> {
         let bucket = self.placement.get_bucket(entry.object);
         let maintainers = self.placement.get_maintainers(bucket, self.demoted);
+        let started_at = Instant::now();
+        let mut absent_count = 0;
         let retry = async {
             loop {
                 // A substitute or a former maintainer may have the only reachable copy.
@@ -107,13 +121,29 @@ impl ObjectFetcher {
                 replicas.sort_by_key(|&replica| !maintainers.contains(replica));
                 let attempt = |replica| self.fetch_from_replica(replica, bucket, entry);
                 match self.hedger.run_attempts(replicas, attempt).await {
-                    Ok(object) => return object,
-                    Err(_) => sleep(RETRY_DELAY).await,
+                    Ok(object) => return Some(object),
+                    Err(errors) => {
+                        absent_count = errors.iter().filter(|e| **e == FetchError::Absent).count()
+                    }
                 }
+                // Only the first lost object gets the whole timeout, or many would take hours.
+                if self.has_lost_object.load(Ordering::Relaxed)
+                    && absent_count >= self.placement.quorums().strong()
+                    && started_at.elapsed() > LOSS_TIMEOUT
+                {
+                    return None;
+                }
+                sleep(RETRY_DELAY).await;
             }
         };
-        let error = OperationError::ObjectUnavailable { key: entry.key(), timeout: self.timeout };
-        timeout(self.timeout, retry).await.or(Err(error))
+        let (object, key) = (timeout(self.timeout, retry).await.ok().flatten(), entry.key());
+        object.ok_or_else(|| {
+            if absent_count < self.placement.quorums().strong() {
+                return OperationError::ObjectUnavailable { key, timeout: self.timeout };
+            }
+            self.has_lost_object.store(true, Ordering::Relaxed);
+            OperationError::ObjectLost { key }
+        })
     }
 
     async fn fetch_from_replica(
@@ -121,13 +151,13 @@ impl ObjectFetcher {
         replica: ReplicaId,
         bucket: BucketId,
         entry: ObjectEntry,
-    ) -> Result<Object, ()> {
-        let channel = self.find_owner(replica, bucket).await.ok_or(())?;
+    ) -> Result<Object, FetchError> {
+        let channel = self.find_owner(replica, bucket).await.ok_or(FetchError::Silent)?;
         let key = entry.key();
         let request = |fetch_id| encode(&FetchMessage::Request { fetch_id, key, base: Vec::new() });
-        let delta = channel.send_request(request).await.flatten().ok_or(())?;
-        let object = Object::default().apply_delta(delta).ok();
-        object.filter(|object| object.digest() == entry.digest).ok_or(())
+        let delta = channel.send_request(request).await.ok_or(FetchError::Silent)?;
+        let object = delta.and_then(|delta| Object::default().apply_delta(delta).ok());
+        object.filter(|object| object.digest() == entry.digest).ok_or(FetchError::Absent)
     }
 
     async fn find_owner(

@@ -1,13 +1,16 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use selex_operations::{Archiver, Backup, OperationError, audit_archive, reexecute_archive};
+use selex_operations::{
+    Archive, Archiver, Backup, LostObjectPolicy, OperationError, RecoveredState, ReplayOptions,
+};
 use selex_service::ServiceFactory;
 use selex_types::{Failure, Sequence};
 use tempfile::{TempDir, tempdir};
 
-use crate::backup::run_backup;
+use crate::backup::{restore_genesis, run_backup};
 use crate::flip_bit;
 use crate::ledger::AppendService;
 use crate::mock_cluster::{Behavior, FAULTY_BEHAVIORS, MockCluster};
@@ -24,7 +27,7 @@ fn get_file_path(directory: &TempDir, sequence: u64) -> PathBuf {
 }
 
 fn get_audited_range(directory: &TempDir) -> Result<(u64, u64), OperationError> {
-    let summary = audit_archive(directory.path(), None, |_, _| ())?;
+    let summary = Archive::open(directory.path(), None)?.audit_files(|_, _| ())?;
     Ok((summary.base_sequence.0, summary.last_sequence.0))
 }
 
@@ -54,8 +57,15 @@ async fn archive_and_audit_follow_the_replacement_of_every_replica() {
         cluster.execute_requests(5);
         archiver.archive_records().await.unwrap();
     }
-    let summary = audit_archive(directory.path(), Some(&first_config), |_, _| ()).unwrap();
+    let archive = Archive::open(directory.path(), Some(&first_config)).unwrap();
+    let summary = archive.audit_files(|_, _| ()).unwrap();
     assert_eq!((summary.last_sequence, summary.last_epoch), (Sequence(100), 10));
+    let mut sequences = Vec::new();
+    let result = archive.read_records(Sequence(93), Sequence(97), |_, record| {
+        sequences.push(record.sequence.0);
+        Ok::<_, OperationError>(())
+    });
+    assert_eq!((result.unwrap(), sequences), ((), vec![94, 95, 96, 97]));
 }
 
 #[tokio::test]
@@ -79,7 +89,7 @@ async fn archiver_reports_a_gap_a_second_archiver_and_another_cluster() {
 }
 
 #[tokio::test]
-async fn audit_detects_a_changed_truncated_or_missing_file() {
+async fn audit_detects_a_changed_truncated_extended_or_missing_file() {
     let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
     for _ in 0..3 {
         archive_requests(&cluster, directory.path(), 10).await;
@@ -93,7 +103,12 @@ async fn audit_detects_a_changed_truncated_or_missing_file() {
         assert!(get_audited_range(&directory).is_err(), "truncated to {offset} bytes");
         fs::write(&path, &original).unwrap();
     }
-    fs::remove_file(path).unwrap();
+    fs::write(&path, [&original[..], &[0]].concat()).unwrap();
+    assert!(get_audited_range(&directory).is_err(), "appended a byte");
+    fs::write(&path, &original).unwrap();
+    fs::rename(&path, get_file_path(&directory, 71)).unwrap();
+    assert!(get_audited_range(&directory).is_err(), "renamed the file");
+    fs::remove_file(get_file_path(&directory, 71)).unwrap();
     let message = get_audited_range(&directory).unwrap_err().to_string();
     assert!(message.contains("requests 61 to 70 are missing"), "{message}");
 
@@ -112,17 +127,11 @@ async fn reexecution_from_a_backup_repeats_every_outcome_or_names_a_difference()
     run_backup(&cluster.connect(), backup.path()).await.unwrap();
     archive_requests(&cluster, archive.path(), 1500).await;
 
-    let audit = audit_archive(archive.path(), None, |_, _| ()).unwrap();
-    let reexecute = |backup: &TempDir, create_service: ServiceFactory| {
-        let (backup, scratch) = (Backup::open(backup.path(), None)?, tempdir().unwrap());
-        reexecute_archive(
-            archive.path(),
-            &audit,
-            &backup,
-            create_service,
-            scratch.path(),
-            |_, _| (),
-        )
+    let (archive, scratch) = (&Archive::open(archive.path(), None).unwrap(), tempdir().unwrap());
+    let reexecute = |backup: &TempDir, create_service: ServiceFactory, until_sequence| {
+        let scratch_directory = scratch.path();
+        let options = ReplayOptions { archive, until_sequence, create_service, scratch_directory };
+        RecoveredState::replay_archive(Backup::open(backup.path(), None)?, &options, |_, _| ())
     };
     let same_service: ServiceFactory = |_| Ok(Arc::new(AppendService { divergence: u64::MAX }));
     let history = cluster.lock_state().ledger.history.split_off(120);
@@ -130,11 +139,27 @@ async fn reexecution_from_a_backup_repeats_every_outcome_or_names_a_difference()
     let expected_count =
         results.filter(|result| !matches!(result, Err(Failure::UnknownObject(_)))).count();
     assert!(expected_count < 1500);
-    assert_eq!(reexecute(&backup, same_service).unwrap(), expected_count as u64);
+    assert_eq!(
+        reexecute(&backup, same_service, None).unwrap().get_executed_count(),
+        expected_count as u64
+    );
 
-    let result = reexecute(&early_backup, same_service);
+    let state = reexecute(&backup, same_service, Some(Sequence(1000))).unwrap();
+    let genesis = restore_genesis(&state, &scratch.path().join("new"), LostObjectPolicy::Refuse);
+    let versions = cluster.lock_state().ledger.versions.clone().into_iter();
+    let expected: BTreeMap<_, _> = (versions.filter(|(key, _)| key.version <= Sequence(1000)))
+        .map(|(key, object)| (key.object, (key.version, object.digest())))
+        .collect();
+    let actual = genesis.iter_objects().map(|entry| (entry.object, (entry.version, entry.digest)));
+    assert_eq!((genesis.position().sequence, actual.collect()), (Sequence(1000), expected));
+    for until in [119, 1621].map(Sequence) {
+        let error = reexecute(&backup, same_service, Some(until)).err();
+        assert!(matches!(error, Some(OperationError::UnreachableSequence { .. })), "{error:?}");
+    }
+
+    let result = reexecute(&early_backup, same_service, None).map(drop);
     assert!(matches!(result, Err(OperationError::BackupOutsideArchive { .. })), "{result:?}");
-    let result = reexecute(&backup, |_| Ok(Arc::new(AppendService { divergence: 1300 })));
+    let result = reexecute(&backup, |_| Ok(Arc::new(AppendService { divergence: 1300 })), None);
     assert!(
         matches!(result, Err(OperationError::OutcomeMismatch { sequence, .. }) if sequence.0 >= 1300)
     );

@@ -1,13 +1,16 @@
 use std::fs;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterDirectory, ProcessId};
-use selex_operations::{Backup, OperationError, RemoteCluster, create_backup, restore_cluster};
+use selex_operations::{
+    Backup, CreatedBackup, LostObjectPolicy, OperationError, RecoveredState, RemoteCluster,
+    create_backup, restore_cluster,
+};
 use selex_replica::Topology;
 use selex_store::CheckpointStore;
-use selex_types::{ClientId, ReplicaId, SecretKey, Sequence, SessionId, StableCheckpoint};
+use selex_types::{ClientId, ObjectId, ReplicaId, SecretKey, Sequence, SessionId, Snapshot};
 use tempfile::tempdir;
 
 use crate::flip_bit;
@@ -16,8 +19,24 @@ use crate::mock_cluster::{Behavior, FAULTY_BEHAVIORS, MockCluster};
 pub async fn run_backup(
     cluster: &RemoteCluster,
     path: &Path,
-) -> Result<StableCheckpoint, OperationError> {
+) -> Result<CreatedBackup, OperationError> {
     create_backup(cluster, Sequence(0), path, |_, _| ()).await
+}
+
+fn load_genesis(restored: &ClusterDirectory) -> Arc<Snapshot> {
+    let data = &restored.list_data_directories(ProcessId::coordinator(ReplicaId(0))).unwrap()[0];
+    let store = CheckpointStore::open(&data.join("checkpoints")).unwrap();
+    store.load().unwrap().unwrap().snapshot
+}
+
+/// Restores a cluster into `path`, and returns its initial state.
+pub fn restore_genesis(
+    state: &RecoveredState,
+    path: &Path,
+    policy: LostObjectPolicy,
+) -> Arc<Snapshot> {
+    let topology = Topology::create_local(4, 0, None).unwrap();
+    load_genesis(&restore_cluster(state, path, &topology, None, policy, |_, _| ()).unwrap())
 }
 
 fn run_restore(
@@ -26,10 +45,11 @@ fn run_restore(
     keys: Option<&ClusterDirectory>,
 ) -> Result<ClusterDirectory, OperationError> {
     restore_cluster(
-        &Backup::open(backup, None)?,
+        &RecoveredState::from_backup(Backup::open(backup, None)?)?,
         path,
         &Topology::create_local(4, 0, None)?,
         keys,
+        LostObjectPolicy::Refuse,
         |_, _| (),
     )
 }
@@ -64,9 +84,29 @@ async fn failed_backup_leaves_nothing() {
     assert!(matches!(run_backup(&unauthorized, &path).await, Err(OperationError::Unauthorized)));
 
     cluster.lock_state().ledger.versions.retain(|key, _| key.object.0 != 7);
+    cluster.lock_state().behaviors[..4].fill(Behavior::Stalling);
     let result = run_backup(&cluster.connect().with_timeout(Duration::from_secs(3)), &path).await;
     assert!(matches!(result, Err(OperationError::ObjectUnavailable { .. })), "{result:?}");
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn backup_saves_the_rest_and_names_lost_objects() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Corrupting).await, tempdir().unwrap());
+    let (path, restored) = (directory.path().join("backup"), directory.path().join("new"));
+    let lost = [7, 95].map(ObjectId);
+    cluster.lock_state().ledger.versions.retain(|key, _| !lost.contains(&key.object));
+    let remote = cluster.connect().with_timeout(Duration::from_secs(3));
+    let CreatedBackup { checkpoint, mut lost_objects } = run_backup(&remote, &path).await.unwrap();
+    lost_objects.sort();
+    assert_eq!(lost_objects, lost);
+
+    let result = run_restore(&path, &restored, None);
+    assert!(matches!(result, Err(OperationError::IncompleteBackup { .. })), "{result:?}");
+    let state = RecoveredState::from_backup(Backup::open(&path, None).unwrap()).unwrap();
+    let genesis = restore_genesis(&state, &restored, LostObjectPolicy::Omit);
+    let expected = checkpoint.snapshot.iter_objects().filter(|entry| !lost.contains(&entry.object));
+    assert!(genesis.iter_objects().eq(expected));
 }
 
 #[tokio::test]
@@ -85,7 +125,7 @@ async fn checkpoint_fetch_waits_for_the_requested_sequence() {
 async fn restore_creates_a_new_cluster_with_the_same_objects_and_clients() {
     let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
     let backup = directory.path().join("backup");
-    let original = run_backup(&cluster.connect(), &backup).await.unwrap().snapshot;
+    let original = run_backup(&cluster.connect(), &backup).await.unwrap().checkpoint.snapshot;
     let previous = ClusterDirectory::new(directory.path().join("previous"));
     let key =
         ClientKey { client: ClientId(1), key: cluster.lock_state().ledger.administrator.clone() };
@@ -97,13 +137,11 @@ async fn restore_creates_a_new_cluster_with_the_same_objects_and_clients() {
         restored.load_client_key(ADMINISTRATOR_NAME).unwrap().key.to_seed(),
         key.key.to_seed()
     );
-    let data = &restored.list_data_directories(ProcessId::coordinator(ReplicaId(0))).unwrap()[0];
-    let store = CheckpointStore::open(&data.join("checkpoints")).unwrap();
-    let genesis = store.load().unwrap().unwrap().snapshot;
+    let genesis = load_genesis(&restored);
     assert_eq!(genesis.position().sequence, Sequence(50));
     assert!(genesis.iter_objects().eq(original.iter_objects()));
     let client = &genesis.decode_client_tables().unwrap()[1][&ClientId(1)];
-    assert_eq!((client.sessions.len(), client.session_floor), (0, SessionId(6)));
+    assert_eq!((client.sessions.len(), client.session_floor), (0, SessionId(0)));
 }
 
 #[tokio::test]
@@ -128,5 +166,7 @@ async fn restore_refuses_a_damaged_or_foreign_backup_and_leaves_nothing() {
             fs::write(&path, &original[..offset]).unwrap();
             assert_refused();
         }
+        fs::write(&path, [&original[..], &[0]].concat()).unwrap();
+        assert_refused();
     }
 }

@@ -64,7 +64,7 @@ pub use job::{Job, JobOutput};
 use outbox::{Event, Outbox};
 use replicator::Replicator;
 use state::ReplicatedState;
-pub use state::{Registry, apply_admin_command};
+pub use state::{RecordReplayer, ReplayTask, check_outcome};
 use state_sync::StateSync;
 use tracker::{RequestLog, RequestTracker};
 

@@ -66,7 +66,8 @@ impl Outputs {
                 tracing::info!(epoch = membership.epoch, "adopted a membership");
                 self.peers.mesh.set_membership(&membership);
                 // This is rare, and must be durable before a replaced replica halts.
-                self.process.directory.save_membership(self.process.id.replica, &membership)?;
+                let Process { directory, id, cluster, .. } = &self.process;
+                directory.save_membership(id.replica, cluster.id, &membership)?;
             }
             Action::RunJob(job) => {
                 let run_job = || Ok(ControlEvent::Input(Input::JobFinished(job.run())));

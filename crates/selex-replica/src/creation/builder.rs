@@ -7,7 +7,7 @@ use selex_config::{
     ClientKey, ClusterConfig, ClusterDirectory, GenesisConfig, InitialClient, InitialWorker,
 };
 use selex_types::{
-    ClientId, ClientRecord, ClusterId, Object, ObjectId, Parameters, SecretKey, Sequence,
+    ClientId, ClientRecord, ClusterId, Object, ObjectId, Parameters, Rules, SecretKey, Sequence,
 };
 
 use super::{StagingDirectory, StateLoader, Topology};
@@ -65,6 +65,11 @@ impl ClusterBuilder {
         &self.loader
     }
 
+    /// See [`StateLoader::set_rules`].
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.loader.set_rules(rules);
+    }
+
     /// Registers a client. Its `key`, if given, is saved under the name in its profile.
     pub fn add_client(&mut self, client: ClientId, record: ClientRecord, key: Option<SecretKey>) {
         let name = record.profile.name.clone();
@@ -90,6 +95,7 @@ impl ClusterBuilder {
             let clients = self.clients.iter();
             let clients = clients.map(|(&id, record)| InitialClient::from_record(id, record));
             directory.save_genesis(&GenesisConfig {
+                sequence,
                 workers: self.workers,
                 clients: clients.collect(),
             })?;

@@ -10,7 +10,7 @@ use selex_config::{ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId};
 use selex_store::{BulkLoader, CheckpointStore};
 use selex_types::{
     BucketId, ClientId, ClientRecord, ControlState, Digest, Object, ObjectEntry, ObjectId,
-    PublicKey, ReplicaSet, Sequence, Snapshot, StableCheckpoint, WorkerAddress, WorkerInfo,
+    PublicKey, ReplicaSet, Rules, Sequence, Snapshot, StableCheckpoint, WorkerAddress, WorkerInfo,
     find_bucket_owner, get_bucket,
 };
 
@@ -62,6 +62,11 @@ impl StateLoader {
         let bucket_stores = assign_buckets(&control, workers, &store_indexes);
         let entries = Mutex::default();
         Ok(Self { control, object_stores, bucket_stores, checkpoint_stores, entries })
+    }
+
+    /// Replaces the rules of a new cluster by those of the state that is restored.
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.control.rules = rules;
     }
 
     /// See [`BulkLoader::bypass_page_cache`].

@@ -60,8 +60,8 @@ fn flood_history(cluster: &mut Cluster, duration: Duration) -> bool {
             weight: 1,
             object_quota: 0,
         };
-        let handle =
-            cluster.submit_admin(CLIENT, AdminCommand::AddClient { client: CLIENT, profile });
+        let handle = cluster
+            .submit_admin(ADMINISTRATOR, AdminCommand::AddClient { client: CLIENT, profile });
         cluster.run_for(30 * MILLISECOND);
         let refusals = &cluster.get_submission(handle).refusals;
         is_refused = refusals.iter().any(|(_, reason)| *reason == Refusal::Overloaded);

@@ -91,17 +91,22 @@ fn backup_without_a_quorum_needs_an_explicit_sequence() {
 fn backup_of_separate_workers_is_restored_onto_a_host_list() {
     let workspace = Workspace::with_cluster("--replicas 4 --workers 2");
     let cluster = workspace.start_cluster();
-    let deposit = make_deposit(&workspace);
+    drop(start_archiver(&workspace));
+    make_deposit(&workspace);
     workspace.run_command("backup --output backup");
+    let deposit = make_deposit(&workspace);
+    complete_archive(&workspace);
     drop(cluster);
     destroy_replicas(&workspace);
 
     let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\n".repeat(4);
     let host_list = format!("[defaults]\nfirst_port = {}\n{replicas}", allocate_ports(16).unwrap());
     fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
-    workspace.run_command("restore --backup backup --source-cluster source --hosts hosts.toml");
+    let sources = "--backup backup --archive archive --source-cluster source";
+    workspace.run_command(&format!("restore {sources} --until-sequence 2 --hosts hosts.toml"));
+    workspace.assert_error("load --replica 0 --backup backup", "restored to request 2");
     for replica in 0..4 {
-        workspace.run_command(&format!("load --replica {replica} --backup backup"));
+        workspace.run_command(&format!("load --replica {replica} {sources}"));
     }
     let _cluster = workspace.start_cluster();
     assert_state_continues(&workspace, &deposit);
@@ -135,4 +140,65 @@ fn archive_spans_a_replacement_and_a_restart_of_all_replicas() {
     complete_archive(&workspace);
     let output = workspace.run_command("audit --archive archive --backup backup");
     assert!(output.contains("Verified 6 requests"), "{output}");
+
+    let path = workspace.get_path(format!("archive/{:020}.history", 6));
+    fs::write(&path, [fs::read(&path).unwrap(), b"more".into()].concat()).unwrap();
+    workspace.assert_error("audit --archive archive", "bytes after its certified contents");
+}
+
+#[test]
+fn archive_has_no_gap_after_all_replicas_are_killed_under_load_and_lose_their_history_in_turn() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    drop(start_archiver(&workspace));
+    workspace.run_command("backup --output backup");
+    let (deposits, replicas) = (Deposits::start(&workspace), [0, 1, 2, 3].map(ReplicaId));
+    let get_stable_sequence = || workspace.get_status()["stable_sequence"].as_u64();
+    for _ in 0..2 {
+        deposits.wait_for_progress();
+        let previous = get_stable_sequence();
+        wait_until("a later checkpoint", || get_stable_sequence() > previous);
+        replicas.iter().for_each(|&replica| cluster.kill(replica).unwrap());
+        replicas.iter().for_each(|&replica| cluster.restart(replica).unwrap());
+    }
+    deposits.finish();
+
+    // In the end, every disk that had the first records is gone.
+    for replica in replicas {
+        cluster.kill(replica).unwrap();
+        fs::remove_dir_all(workspace.get_path(format!("cluster/replica-{replica}/data/history")))
+            .unwrap();
+        cluster.restart(replica).unwrap();
+        workspace.wait_for_status("a complete history", |status| {
+            let status = &status["replicas"][replica.index()]["status"];
+            status["history"]["first_sequence"] == 1 && status["is_ready"] == true
+        });
+    }
+    complete_archive(&workspace);
+    let output = workspace.run_command("audit --archive archive --backup backup");
+    assert!(output.contains("after request 0 up") && output.contains("every outcome"), "{output}");
+}
+
+#[test]
+fn client_with_a_stored_membership_trusts_only_the_restored_cluster() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let deposit = make_deposit(&workspace);
+    workspace.run_command("replace --replica 1 --output new");
+    let path = workspace.get_path("cluster/membership.toml");
+    wait_until("a stored membership", || workspace.get_status()["epoch"] == 1 && path.exists());
+    let stored = fs::read_to_string(&path).unwrap();
+    workspace.run_command("backup --output backup");
+    drop(cluster);
+    destroy_replicas(&workspace);
+
+    workspace.run_command("restore --backup backup --source-cluster source --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let as_of_release_0_1: String =
+        stored.split_inclusive('\n').filter(|line| !line.starts_with("cluster = ")).collect();
+    assert_ne!(stored, as_of_release_0_1);
+    for contents in [stored, as_of_release_0_1] {
+        fs::write(&path, contents).unwrap();
+        assert_eq!(workspace.call_operation("get_margin 50")["margin"], deposit["margin"]);
+    }
 }

@@ -118,6 +118,21 @@ fn backup_is_restored() {
 }
 
 #[test]
+fn backup_is_restored_with_the_archive() {
+    let workspace = unpack_fixture();
+    std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
+    let history = workspace.run_command("history --archive archive");
+    assert_eq!(history.lines().count(), 7);
+    let last: Value = history.lines().last().unwrap().parse().unwrap();
+    workspace
+        .run_command("restore --backup backup --archive archive --source-cluster old --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let reply = workspace.call_operation("get_margin 1");
+    assert_eq!(reply["sequence"], last["sequence"].as_u64().unwrap() + 1);
+    workspace.assert_error("call --key-file firm-500.key open_portfolio 9", "unauthorized");
+}
+
+#[test]
 fn export_is_imported() {
     let workspace = unpack_fixture();
     std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();

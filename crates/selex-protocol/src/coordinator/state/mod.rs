@@ -6,6 +6,7 @@
 mod administration;
 pub(super) mod demotion;
 mod registry;
+mod replay;
 mod selector;
 pub(super) mod session;
 
@@ -23,6 +24,7 @@ use super::PlannedRequest;
 use crate::HashMap;
 pub use administration::apply_admin_command;
 pub use registry::Registry;
+pub use replay::{RecordReplayer, ReplayTask, check_outcome};
 use selector::Balancer;
 pub(super) use selector::{AVOID_REPLICA, Assignment, Inputs};
 use session::Disposition;
@@ -123,10 +125,21 @@ impl ReplicatedState {
         let result_slot = session::record_request(record, request, sequence, time)?;
         let caller = Caller { client, roles: record.profile.roles };
         self.position.sequence = sequence;
+        let decision = self.decide_request(caller, request);
+        Ok(OrderedRequest { sequence, caller, result_slot, decision })
+    }
+
+    /// Applies the request at the present position. Returns its assignment, or its result if the
+    /// order alone decides that.
+    fn decide_request(
+        &mut self,
+        caller: Caller,
+        request: &PlannedRequest,
+    ) -> Result<Assignment, RequestResult> {
         if !request.request.body.is_legacy_format() {
             self.upgrade_rules();
         }
-        let decision = match &request.request.body.command {
+        match &request.request.body.command {
             Command::Service(_) => self.assign_request(caller, &request.plan).map_err(Err),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {
@@ -135,13 +148,12 @@ impl ReplicatedState {
                     &mut self.registry,
                     &mut self.control,
                     height,
-                    client,
+                    caller.client,
                     command,
                 );
                 Err(result.map(|()| Bytes::new()).map_err(Failure::Admin))
             }
-        };
-        Ok(OrderedRequest { sequence, caller, result_slot, decision })
+        }
     }
 
     /// Leaves the rules of release 0.1 behind, at the first request that is newer than it.

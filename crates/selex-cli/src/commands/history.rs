@@ -1,0 +1,144 @@
+//! `selex history`: prints an archive's requests and outcomes as JSON lines.
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::marker::PhantomData;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use selex_service::{Service, plan_request};
+use selex_types::{AdminCommand, ClientId, Command, Failure, HistoryRecord, ObjectId, Sequence};
+use serde::Serialize;
+
+use super::recovery::SourceArgument;
+use crate::Application;
+
+#[derive(clap::Args)]
+pub struct Arguments<A: Application> {
+    /// The directory that `selex archive` wrote
+    #[arg(long, value_name = "DIR")]
+    archive: PathBuf,
+    #[command(flatten)]
+    source: SourceArgument,
+    /// Only the requests of this client: its identifier, or its name in --source-cluster
+    #[arg(long, value_name = "CLIENT")]
+    client: Option<String>,
+    #[arg(long = A::OBJECT_NOUN, value_name = "NAME", value_parser = A::parse_object_name)]
+    #[arg(help = format!("Only the requests that name this {}", A::OBJECT_NOUN))]
+    object: Option<ObjectId>,
+    /// Only the request with this sequence number
+    #[arg(long, value_name = "SEQUENCE", conflicts_with_all = ["from_sequence", "until_sequence"])]
+    sequence: Option<Sequence>,
+    /// Begin with this request [default: the first in the archive]
+    #[arg(long, value_name = "SEQUENCE")]
+    from_sequence: Option<Sequence>,
+    /// End with this request [default: the last in the archive]
+    #[arg(long, value_name = "SEQUENCE")]
+    until_sequence: Option<Sequence>,
+    #[arg(skip)]
+    application: PhantomData<A>,
+}
+
+/// One line of output. Absent fields are left out.
+#[derive(Serialize)]
+#[serde(bound = "")]
+struct Line<'a, A: Application> {
+    sequence: Sequence,
+    /// The block time, in microseconds since 1970.
+    time_us: u64,
+    client: ClientId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operation: Option<A::Operation>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    command: Option<&'a AdminCommand>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reply: Option<A::Reply>,
+    /// The earlier request with the same idempotency key, whose reply this one got.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    repeats_sequence: Option<Sequence>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()> {
+    let Arguments {
+        archive, source, client, object, sequence, from_sequence, until_sequence, ..
+    } = arguments;
+    let archive = source.open_archive(&archive)?;
+    let service = A::SERVICE(&archive.parameters().service).map_err(anyhow::Error::msg)?;
+    let client = client.map(|client| find_client(&client, &source)).transpose()?;
+    let (base, end) = (archive.base_sequence(), archive.last_sequence());
+    let first = sequence.or(from_sequence).map_or(base.next(), |first| first.max(Sequence(1)));
+    let last = sequence.or(until_sequence).unwrap_or(end);
+    anyhow::ensure!(
+        first > base && last <= end,
+        "the archive has the requests from {} to {end}, and not all from {first} to {last}",
+        base.next()
+    );
+    let mut output = BufWriter::new(io::stdout().lock());
+    let result = archive.read_records(Sequence(first.0 - 1), last, |_, record| {
+        if client.is_none_or(|client| record.caller.client == client)
+            && object.is_none_or(|object| is_object_named(&*service, &record, object))
+        {
+            let line = create_line::<A>(&record).map_err(anyhow::Error::msg);
+            let line =
+                line.with_context(|| format!("cannot decode request {}", record.sequence))?;
+            writeln!(output, "{}", serde_json::to_string(&line)?)?;
+        }
+        anyhow::Ok(())
+    });
+    match result.and_then(|()| Ok(output.flush()?)) {
+        // A reader that has exited, such as `head`, is no error.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
+fn find_client(client: &str, source: &SourceArgument) -> anyhow::Result<ClientId> {
+    if let Ok(id) = client.parse() {
+        return Ok(id);
+    }
+    let directory = source.get_directory().with_context(|| {
+        format!(
+            "--client is {client:?}; pass its identifier, or --source-cluster with its key file"
+        )
+    })?;
+    Ok(directory.load_client_key(client)?.client)
+}
+
+fn is_object_named(service: &dyn Service, record: &HistoryRecord, object: ObjectId) -> bool {
+    let Command::Service(payload) = &record.request.body.command else { return false };
+    let plan = plan_request(service, payload);
+    plan.is_ok_and(|plan| plan.accesses.iter().any(|access| access.object == object))
+}
+
+fn create_line<A: Application>(record: &HistoryRecord) -> Result<Line<'_, A>, String> {
+    let result = &record.outcome.result;
+    let mut line = Line {
+        sequence: record.sequence,
+        time_us: record.time.0,
+        client: record.caller.client,
+        operation: None,
+        command: None,
+        reply: None,
+        repeats_sequence: None,
+        error: None,
+    };
+    match &record.request.body.command {
+        Command::Service(payload) => {
+            let operation = line.operation.insert(A::decode_operation(payload)?);
+            match result {
+                Ok(reply) => line.reply = Some(A::decode_reply(payload, reply)?),
+                Err(Failure::Repeated { sequence, .. }) => line.repeats_sequence = Some(*sequence),
+                Err(failure) => line.error = Some(A::describe_failure(operation, failure)),
+            }
+        }
+        Command::Admin(command) => {
+            line.command = Some(command);
+            line.error = result.as_ref().err().map(Failure::to_string);
+        }
+        Command::Acknowledge => {}
+    }
+    Ok(line)
+}

@@ -1,0 +1,86 @@
+//! What the commands that read a backup or an archive have in common.
+
+use std::path::{Path, PathBuf};
+
+use selex_config::{ClusterConfig, ClusterDirectory};
+use selex_operations::{Archive, Backup, LostObjectPolicy, RecoveredState, ReplayOptions};
+use selex_service::ServiceFactory;
+use selex_types::Sequence;
+
+use crate::progress::Progress;
+
+#[derive(clap::Args)]
+pub struct SourceArgument {
+    /// Verify against this directory's cluster.toml, which also detects a forgery; `restore` copies
+    /// its client keys too [default: the cluster.toml within the backup or archive]
+    #[arg(long, value_name = "DIR")]
+    source_cluster: Option<PathBuf>,
+}
+
+impl SourceArgument {
+    pub fn get_directory(&self) -> Option<ClusterDirectory> {
+        self.source_cluster.as_ref().map(ClusterDirectory::new)
+    }
+
+    pub fn open_backup(&self, path: &Path) -> anyhow::Result<Backup> {
+        Ok(Backup::open(path, self.load_cluster()?.as_ref())?)
+    }
+
+    pub fn open_archive(&self, path: &Path) -> anyhow::Result<Archive> {
+        Ok(Archive::open(path, self.load_cluster()?.as_ref())?)
+    }
+
+    fn load_cluster(&self) -> anyhow::Result<Option<ClusterConfig>> {
+        Ok(self.get_directory().map(|directory| directory.load_cluster()).transpose()?)
+    }
+}
+
+/// The flags that `restore` shares with `load --backup`.
+#[derive(clap::Args)]
+pub struct RecoveryArguments {
+    #[command(flatten)]
+    pub source: SourceArgument,
+    /// Also apply the requests after the backup from this archive, and check each outcome
+    #[arg(long, value_name = "DIR")]
+    pub archive: Option<PathBuf>,
+    /// Where to keep the objects that those requests write [default: beside the cluster directory]
+    #[arg(long, value_name = "DIR", requires = "archive")]
+    scratch_directory: Option<PathBuf>,
+    /// Leave out the objects that were already lost when the backup was taken
+    #[arg(long)]
+    omit_lost_objects: bool,
+}
+
+impl RecoveryArguments {
+    /// Returns the state for the cluster in `cluster_path`.
+    pub fn recover_state(
+        &self,
+        backup: Backup,
+        until_sequence: Option<Sequence>,
+        create_service: ServiceFactory,
+        cluster_path: &Path,
+    ) -> anyhow::Result<RecoveredState> {
+        let Some(path) = &self.archive else { return Ok(RecoveredState::from_backup(backup)?) };
+        let (archive, cluster_path) =
+            (&self.source.open_archive(path)?, std::path::absolute(cluster_path)?);
+        let parent = cluster_path.ancestors().skip(1).find(|path| path.is_dir());
+        let scratch_directory =
+            self.scratch_directory.as_deref().or(parent).unwrap_or(&cluster_path);
+        replay_archive(
+            backup,
+            &ReplayOptions { archive, until_sequence, create_service, scratch_directory },
+        )
+    }
+
+    pub fn get_lost_object_policy(&self) -> LostObjectPolicy {
+        if self.omit_lost_objects { LostObjectPolicy::Omit } else { LostObjectPolicy::Refuse }
+    }
+}
+
+/// Runs [`RecoveredState::replay_archive`] with a progress bar.
+pub fn replay_archive(backup: Backup, options: &ReplayOptions) -> anyhow::Result<RecoveredState> {
+    let progress = Progress::new("requests");
+    Ok(RecoveredState::replay_archive(backup, options, |done, total| {
+        progress.set_counts(done, total)
+    })?)
+}

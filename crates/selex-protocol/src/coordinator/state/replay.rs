@@ -1,0 +1,118 @@
+//! Applies history records to the replicated state, for an audit or a restore.
+//!
+//! Records have no blocks, so the sessions, the membership and the demotions are not followed.
+//! Everything that decides an outcome is, by the code that the replicas run.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use selex_service::{Context, Service};
+use selex_types::{
+    AdminCommand, Caller, ClientId, ClientRecord, Command, DecodeError, HistoryRecord, ObjectId,
+    Outcome, Plan, Rules, Sequence, Snapshot,
+};
+
+use super::ReplicatedState;
+use crate::coordinator::PlannedRequest;
+
+/// The replicated state from one checkpoint on.
+pub struct RecordReplayer {
+    state: ReplicatedState,
+}
+
+/// A request whose outcome depends on its execution.
+pub struct ReplayTask {
+    pub context: Context,
+    pub payload: Bytes,
+    pub plan: Plan,
+    /// The version of each access, or `None` for an object that starts empty.
+    pub inputs: Vec<Option<Sequence>>,
+}
+
+impl RecordReplayer {
+    pub fn new(snapshot: Arc<Snapshot>) -> Result<Self, DecodeError> {
+        Ok(Self { state: ReplicatedState::decode(snapshot)? })
+    }
+
+    /// Applies the next record. Returns its task, or `None` if the order alone gives its recorded
+    /// outcome. An error says how the record contradicts the state.
+    pub fn apply_record(
+        &mut self,
+        service: &dyn Service,
+        record: &HistoryRecord,
+    ) -> Result<Option<ReplayTask>, String> {
+        let (state, body) = (&mut self.state, &record.request.body);
+        let client = state.registry.get(body.id.client);
+        let caller =
+            client.map(|client| Caller { client: body.id.client, roles: client.profile.roles });
+        if caller != Some(record.caller) || body.command == Command::Acknowledge {
+            return Err(format!("the caller is {caller:?}; expected {:?}", record.caller));
+        }
+        let planned = PlannedRequest::new(service, record.request.clone())
+            .map_err(|invalid| format!("the service rejects it: {}", invalid.reason))?;
+        (state.position.sequence, state.position.time) = (record.sequence, record.time);
+        let decision = state.decide_request(record.caller, &planned);
+        let logic_version = state.control.rules.logic_version;
+        if logic_version > service.get_max_logic_version() {
+            return Err(format!(
+                "this program lacks logic version {logic_version}; use a newer one"
+            ));
+        }
+        match (decision, &body.command) {
+            (Ok(assignment), Command::Service(payload)) => {
+                let context = Context {
+                    logic_version,
+                    idempotency_key: body.get_idempotency_key().map(|key| key.0),
+                    ..Context::new(record.sequence, record.time, record.caller)
+                };
+                let (payload, inputs) = (payload.clone(), assignment.inputs.to_vec());
+                Ok(Some(ReplayTask { context, payload, plan: planned.plan, inputs }))
+            }
+            (_, Command::Admin(command)) if is_replacement(command) => Ok(None),
+            (decision, _) => {
+                let outcome =
+                    decision.err().map(|result| Outcome { result, write_digests: vec![] });
+                check_outcome(outcome.as_ref(), record).map(|()| None)
+            }
+        }
+    }
+
+    /// The last request that was applied.
+    pub fn get_sequence(&self) -> Sequence {
+        self.state.position.sequence
+    }
+
+    pub fn get_rules(&self) -> &Rules {
+        &self.state.control.rules
+    }
+
+    pub fn iter_clients(&self) -> impl Iterator<Item = (ClientId, &ClientRecord)> {
+        self.state.registry.iter()
+    }
+
+    /// Returns the version of `object` if it was written after the checkpoint.
+    pub fn find_changed_version(&self, object: ObjectId) -> Option<Sequence> {
+        self.state.find_recent_version(object)
+    }
+
+    /// Lists the objects that were written after the checkpoint, with their versions.
+    pub fn list_changed_versions(&self) -> Vec<(ObjectId, Sequence)> {
+        self.state.versions.iter().map(|(&object, &version)| (object, version)).collect()
+    }
+}
+
+/// Returns how `outcome` differs from that of `record`, if it does.
+pub fn check_outcome(outcome: Option<&Outcome>, record: &HistoryRecord) -> Result<(), String> {
+    if outcome == Some(&record.outcome) {
+        return Ok(());
+    }
+    Err(format!("the outcome is {outcome:?}; expected {:?}", record.outcome))
+}
+
+/// A replacement's outcome depends on heights and demotions, and affects no other outcome.
+fn is_replacement(command: &AdminCommand) -> bool {
+    matches!(
+        command,
+        AdminCommand::ReplaceReplica { .. } | AdminCommand::ForceReplaceReplica { .. }
+    )
+}

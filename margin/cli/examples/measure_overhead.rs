@@ -52,7 +52,8 @@ impl Target {
             if is_paced {
                 tokio::time::sleep(Duration::from_millis(rand::random_range(0..100))).await;
             }
-            let operation = Operation::GetMargin { portfolio: rand::random_range(0..100) };
+            let operation =
+                Operation::GetMargin { portfolio: rand::random_range(0..100u64).into() };
             let start = Instant::now();
             match route {
                 Route::Direct => drop(self.client.call(&self.identity, operation.encode()).await?),

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use selex_cli::Api;
-use selex_margin::{Operation, Reply, ReplyBody, Status};
+use selex_margin::{Operation, Reply};
+use selex_types::{ClientId, Failure};
 
 use crate::Margin;
 
@@ -26,17 +27,22 @@ impl Api for Margin {
         Operation::decode(payload).map_err(|error| error.to_string())
     }
 
-    fn decode_reply(_payload: &[u8], reply: &[u8]) -> Result<Reply, String> {
-        Reply::decode(reply).map_err(|error| error.to_string())
+    fn decode_reply(payload: &[u8], reply: &[u8]) -> Result<Reply, String> {
+        Reply::decode_for_payload(payload, reply).map_err(|error| error.to_string())
     }
 
     fn is_rejected(reply: &Reply) -> bool {
-        let (ReplyBody::BookTrade { status, .. }
-        | ReplyBody::AdjustCollateral { status, .. }
-        | ReplyBody::TransferPosition { status, .. }) = reply.body
-        else {
-            return false;
-        };
-        !matches!(status, Status::Applied | Status::DuplicateTrade)
+        reply.is_rejected()
+    }
+
+    fn describe_failure(operation: &Operation, failure: &Failure) -> String {
+        operation.describe_failure(failure)
+    }
+
+    fn resolve_client_names(
+        operation: &mut Operation,
+        find_client: &dyn Fn(&str) -> Option<ClientId>,
+    ) -> Result<(), String> {
+        operation.resolve_owner(find_client).map_err(|error| error.to_string())
     }
 }

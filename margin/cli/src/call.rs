@@ -1,84 +1,220 @@
 //! The operations of `selex call`.
 
-use selex_margin::{Operation, PriceUpdate};
+use selex_margin::{
+    DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Decimal, Name, Operation, PriceUpdate,
+};
 
-/// A positive quantity is long or a purchase. Prices and amounts are in the currency's minor unit.
+/// A positive quantity is long or a purchase. In a book with a currency, prices are as quoted and an
+/// amount has a decimal point. In a book without one, both are integers in the minor unit.
 #[derive(clap::Subcommand)]
 #[command(rename_all = "snake_case")]
 pub enum OperationArguments {
-    /// Print a portfolio's requirement, collateral and excess
-    GetMargin { portfolio: u64 },
+    /// Print a portfolio's requirement, equity and excess
+    GetMargin { portfolio: Name },
     /// Print the margin as if an order filled, and whether it would pass
     CheckOrder {
-        portfolio: u64,
+        portfolio: Name,
         #[command(flatten)]
         position: Position,
-    },
-    /// Book a trade if the portfolio stays covered
-    BookTrade {
-        portfolio: u64,
-        /// A repeated identifier books nothing
-        #[arg(long = "trade-id")]
-        trade_id: u64,
-        #[command(flatten)]
-        position: Position,
-        #[arg(long)]
-        price: i64,
-    },
-    /// Deposit a positive amount, or withdraw a negative one
-    AdjustCollateral {
-        portfolio: u64,
+        /// [default: the market price]
         #[arg(long, allow_negative_numbers = true)]
-        amount: i64,
+        price: Option<Decimal>,
     },
-    /// Move part of a position if both portfolios stay covered
+    /// Book a trade if the portfolio stays covered or its excess improves
+    BookTrade {
+        portfolio: Name,
+        #[command(flatten)]
+        trade: Trade,
+        /// The reservation that the trade fills
+        #[arg(long = "order-id")]
+        order_id: Option<Name>,
+    },
+    /// Withdraw a negative amount, or deposit a positive one as the clearing house
+    AdjustCollateral {
+        portfolio: Name,
+        #[arg(long, allow_negative_numbers = true)]
+        amount: Decimal,
+    },
+    /// Move part of a position at the market price
     TransferPosition {
-        source: u64,
-        destination: u64,
+        source: Name,
+        destination: Name,
         #[command(flatten)]
         position: Position,
     },
     /// Print the netted margin of 2 to 16 portfolios
     GetGroupMargin {
         #[arg(required = true)]
-        portfolios: Vec<u64>,
+        portfolios: Vec<Name>,
     },
     /// Set prices
     UpdatePrices {
         #[arg(required = true, value_name = "INSTRUMENT=PRICE", value_parser = parse_price_update)]
         prices: Vec<PriceUpdate>,
+        /// Accept prices outside their band
+        #[arg(long)]
+        confirm: bool,
     },
     /// Create an empty portfolio
     OpenPortfolio {
-        portfolio: u64,
-        /// The owner's client identifier [default: the caller's]
+        portfolio: Name,
+        /// The owner's name or client identifier [default: the caller]
         #[arg(long)]
-        owner: Option<u32>,
+        owner: Option<Name>,
     },
     /// List a portfolio's lots, oldest first
     GetPositions {
-        portfolio: u64,
+        portfolio: Name,
         #[arg(long, default_value_t = 0)]
         offset: u32,
-        #[arg(long, default_value_t = 100)]
+        #[arg(long, default_value_t = DEFAULT_LISTED_LOT_COUNT)]
         limit: u32,
     },
+    /// Look up a trade by its identifier
+    GetTrade {
+        portfolio: Name,
+        #[arg(long = "trade-id")]
+        trade_id: Name,
+    },
+    /// Reserve the margin of an order, so that its trade passes
+    ReserveMargin {
+        portfolio: Name,
+        #[arg(long = "order-id")]
+        order_id: Name,
+        #[command(flatten)]
+        position: Position,
+        /// The worst price at which the order may fill [default: the market price]
+        #[arg(long, allow_negative_numbers = true)]
+        price: Option<Decimal>,
+        /// The time until the reservation expires
+        #[arg(long = "duration-ms", default_value_t = DEFAULT_RESERVATION_MS)]
+        duration_ms: u32,
+    },
+    /// End a reservation
+    ReleaseMargin {
+        portfolio: Name,
+        #[arg(long = "order-id")]
+        order_id: Name,
+    },
+    /// Print an instrument's price and terms
+    GetInstrument { instrument: Name },
+    /// Print the book's currency, its scenarios and the time of its last price update
+    GetMarket,
+    /// Book a trade in two portfolios, or in neither (clearing house)
+    ClearTrade {
+        buyer: Name,
+        seller: Name,
+        #[command(flatten)]
+        trade: Trade,
+        /// The buyer's reservation
+        #[arg(long = "buyer-order-id")]
+        buyer_order_id: Option<Name>,
+        /// The seller's reservation
+        #[arg(long = "seller-order-id")]
+        seller_order_id: Option<Name>,
+    },
+    /// Reverse a trade at its own price (clearing house)
+    CancelTrade {
+        #[command(flatten)]
+        booked: BookedTrade,
+    },
+    /// Replace a trade's quantity and price (clearing house)
+    CorrectTrade {
+        #[command(flatten)]
+        booked: BookedTrade,
+        /// Positive if PORTFOLIO buys
+        #[arg(long, allow_negative_numbers = true)]
+        quantity: i64,
+        #[arg(long, allow_negative_numbers = true)]
+        price: Decimal,
+    },
+    /// Add an instrument (clearing house)
+    ListInstrument {
+        instrument: Name,
+        /// future, forward, stock, spot or cfd
+        #[arg(long = "type", value_name = "TYPE")]
+        instrument_type: String,
+        /// The book's currency; required if it has one
+        #[arg(long)]
+        currency: Option<String>,
+        #[arg(long, allow_negative_numbers = true)]
+        price: Decimal,
+        /// One contract is worth the price times this
+        #[arg(long)]
+        multiplier: Decimal,
+        #[arg(long = "risk-class")]
+        risk_class: Name,
+        /// The least price to which shocks apply [default: half the absolute price]
+        #[arg(long = "price-floor")]
+        price_floor: Option<Decimal>,
+    },
+    /// Change the least price to which an instrument's shocks apply (clearing house)
+    SetPriceFloor {
+        instrument: Name,
+        #[arg(long = "price-floor")]
+        price_floor: Decimal,
+    },
+    /// Add a risk class, or replace all its parameters (clearing house)
+    SetScenarios {
+        risk_class: Name,
+        /// 2 to 16 price changes in basis points, such as -800,800
+        #[arg(
+            long = "shocks-bp",
+            required = true,
+            value_delimiter = ',',
+            allow_hyphen_values = true
+        )]
+        shocks_bp: Vec<i16>,
+        /// The classes of one group offset each other [default: none]
+        #[arg(long = "offset-group")]
+        offset_group: Option<Name>,
+        /// A larger change of a price needs --confirm [default: no band]
+        #[arg(long = "price-band-bp")]
+        price_band_bp: Option<u32>,
+    },
+    /// Move all positions and collateral to another portfolio (clearing house)
+    PortPortfolio { source: Name, destination: Name },
+    /// Close all positions at market prices (clearing house)
+    CloseOut { portfolio: Name },
+    /// Move the profit or loss into the collateral (clearing house)
+    SettlePortfolio { portfolio: Name },
 }
 
 #[derive(clap::Args)]
 pub struct Position {
     #[arg(long)]
-    instrument: u32,
+    instrument: Name,
     /// Positive for long or a purchase, negative for short or a sale
     #[arg(long, allow_negative_numbers = true)]
     quantity: i64,
 }
 
-fn parse_price_update(text: &str) -> Result<PriceUpdate, &'static str> {
-    let parse_pair = |(instrument, price): (&str, &str)| {
-        Some(PriceUpdate { instrument: instrument.parse().ok()?, price: price.parse().ok()? })
+#[derive(clap::Args)]
+pub struct Trade {
+    /// A repeated identifier books nothing
+    #[arg(long)]
+    trade_id: Name,
+    #[command(flatten)]
+    position: Position,
+    #[arg(long, allow_negative_numbers = true)]
+    price: Decimal,
+}
+
+#[derive(clap::Args)]
+pub struct BookedTrade {
+    portfolio: Name,
+    #[arg(long)]
+    trade_id: Name,
+    /// The other portfolio of a cleared trade
+    #[arg(long)]
+    counterparty: Option<Name>,
+}
+
+fn parse_price_update(text: &str) -> anyhow::Result<PriceUpdate> {
+    let Some((instrument, price)) = text.rsplit_once('=') else {
+        anyhow::bail!("expected an instrument and its price, such as ESH7=6012.25");
     };
-    text.split_once('=').and_then(parse_pair).ok_or("expected two integers, such as 7=10250")
+    Ok(PriceUpdate { instrument: instrument.parse()?, price: price.parse()? })
 }
 
 impl From<OperationArguments> for Operation {
@@ -86,27 +222,84 @@ impl From<OperationArguments> for Operation {
         use OperationArguments::*;
         match arguments {
             GetMargin { portfolio } => Self::GetMargin { portfolio },
-            CheckOrder { portfolio, position: Position { instrument, quantity } } => {
-                Self::CheckOrder { portfolio, instrument, quantity }
+            CheckOrder { portfolio, position: Position { instrument, quantity }, price } => {
+                Self::CheckOrder { portfolio, instrument, quantity, price }
             }
-            BookTrade {
-                portfolio,
-                trade_id,
-                position: Position { instrument, quantity },
-                price,
-            } => Self::BookTrade { portfolio, trade_id, instrument, quantity, price },
+            BookTrade { portfolio, trade: Trade { trade_id, position, price }, order_id } => {
+                let Position { instrument, quantity } = position;
+                Self::BookTrade { portfolio, trade_id, instrument, quantity, price, order_id }
+            }
             AdjustCollateral { portfolio, amount } => Self::AdjustCollateral { portfolio, amount },
-            TransferPosition {
-                source,
-                destination,
-                position: Position { instrument, quantity },
-            } => Self::TransferPosition { source, destination, instrument, quantity },
+            TransferPosition { source, destination, position } => {
+                let Position { instrument, quantity } = position;
+                Self::TransferPosition { source, destination, instrument, quantity }
+            }
             GetGroupMargin { portfolios } => Self::GetGroupMargin { portfolios },
-            UpdatePrices { prices } => Self::UpdatePrices { prices },
+            UpdatePrices { prices, confirm } => Self::UpdatePrices { prices, confirm },
             OpenPortfolio { portfolio, owner } => Self::OpenPortfolio { portfolio, owner },
             GetPositions { portfolio, offset, limit } => {
                 Self::GetPositions { portfolio, offset, limit }
             }
+            GetTrade { portfolio, trade_id } => Self::GetTrade { portfolio, trade_id },
+            ReserveMargin { portfolio, order_id, position, price, duration_ms } => {
+                let Position { instrument, quantity } = position;
+                Self::ReserveMargin {
+                    portfolio,
+                    order_id,
+                    instrument,
+                    quantity,
+                    price,
+                    duration_ms,
+                }
+            }
+            ReleaseMargin { portfolio, order_id } => Self::ReleaseMargin { portfolio, order_id },
+            GetInstrument { instrument } => Self::GetInstrument { instrument },
+            GetMarket => Self::GetMarket {},
+            ClearTrade { buyer, seller, trade, buyer_order_id, seller_order_id } => {
+                Self::ClearTrade {
+                    buyer,
+                    seller,
+                    trade_id: trade.trade_id,
+                    instrument: trade.position.instrument,
+                    quantity: trade.position.quantity,
+                    price: trade.price,
+                    buyer_order_id,
+                    seller_order_id,
+                }
+            }
+            CancelTrade { booked: BookedTrade { portfolio, trade_id, counterparty } } => {
+                Self::CancelTrade { portfolio, trade_id, counterparty }
+            }
+            CorrectTrade { booked, quantity, price } => {
+                let BookedTrade { portfolio, trade_id, counterparty } = booked;
+                Self::CorrectTrade { portfolio, trade_id, counterparty, quantity, price }
+            }
+            ListInstrument {
+                instrument,
+                instrument_type,
+                currency,
+                price,
+                multiplier,
+                risk_class,
+                price_floor,
+            } => Self::ListInstrument {
+                instrument,
+                instrument_type,
+                currency,
+                price,
+                multiplier,
+                risk_class,
+                price_floor,
+            },
+            SetPriceFloor { instrument, price_floor } => {
+                Self::SetPriceFloor { instrument, price_floor }
+            }
+            SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp } => {
+                Self::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp }
+            }
+            PortPortfolio { source, destination } => Self::PortPortfolio { source, destination },
+            CloseOut { portfolio } => Self::CloseOut { portfolio },
+            SettlePortfolio { portfolio } => Self::SettlePortfolio { portfolio },
         }
     }
 }

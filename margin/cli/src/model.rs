@@ -7,11 +7,13 @@ use bytes::Bytes;
 use selex_cli::{ClientTemplate, Cost, Generator, Model, StateParameters, TimeSource};
 use selex_margin::limits::{MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT};
 use selex_margin::{
-    Operation, Reply, ReplyBody, Settings, StandardClient, StateGenerator, TrafficKind,
-    create_service, get_clearing_house_client, list_standard_clients,
+    MARKET_OBJECT, Operation, Reply, ReplyBody, Settings, StandardClient, StateGenerator,
+    TrafficKind, create_service, get_clearing_house_client, is_portfolio_object,
+    list_standard_clients,
 };
 use selex_service::Service;
-use selex_types::{ClientId, Object, ObjectId};
+use selex_types::limits::PAGE_BYTES;
+use selex_types::{ClientId, Object, ObjectId, Timestamp};
 
 type CreateKind = fn(&[u64]) -> TrafficKind;
 
@@ -60,14 +62,15 @@ impl Model for MarginModel {
     }
 
     fn estimate_object_bytes(&self, object: ObjectId) -> u64 {
-        match object.is_shared() {
-            true => u64::from(self.0.description().instrument_count) * 8,
-            false => self.0.get_portfolio_bytes(object.0),
+        match object {
+            MARKET_OBJECT => u64::from(self.0.description().instrument_count) * 16,
+            _ if is_portfolio_object(object) => self.0.get_portfolio_bytes(object.0),
+            _ => PAGE_BYTES as u64,
         }
     }
 
     fn get_time_source(&self) -> TimeSource {
-        TimeSource::Reply(|_| None)
+        TimeSource::Reply(|reply| Reply::decode(reply).ok().map(|reply| Timestamp(reply.time)))
     }
 
     fn describe_payload(&self, payload: &[u8]) -> String {
@@ -112,7 +115,7 @@ impl Generator for MarginModel {
             let body = Reply::decode(reply).map(|reply| reply.body);
             matches!(body, Ok(ReplyBody::GetPositions { lot_count, .. }) if offset < lot_count)
         };
-        let operation = Operation::GetPositions { portfolio: object.0, offset, limit };
+        let operation = Operation::GetPositions { portfolio: object.0.into(), offset, limit };
         let client = get_clearing_house_client(object.0 as u32);
         replies.last().is_none_or(has_more_lots).then(|| (client, operation.encode()))
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use selex_margin::{
-    MARKET_OBJECT, MarginError, MarginService, Reply, ReplyBody, Settings, StateDescription,
-    StateGenerator, Status, TrafficKind,
+    MARKET_OBJECT, MarginError, MarginService, ROLE_CLEARING_HOUSE, ROLE_FIRM, Reply, ReplyBody,
+    Settings, StateDescription, StateGenerator, Status, TrafficKind,
 };
 use selex_service::{Caller, Context, Object, ObjectId, ObjectView, Sequence, Service, Timestamp};
 
@@ -82,13 +82,14 @@ fn measure_execution(
         let payload = operation.encode_with_nonce(nonce);
         let plan = service.plan(&payload).expect("generated operations are valid");
         let views = plan.accesses.iter().map(|&access| {
-            ObjectView::new(
-                access,
-                portfolios.get(access.object.0 as usize).unwrap_or(&market).clone(),
-            )
+            let object = match access.object {
+                MARKET_OBJECT => Some(&market),
+                object => portfolios.get(object.0 as usize),
+            };
+            ObjectView::new(access, object.cloned().unwrap_or_default())
         });
         let mut views: Vec<ObjectView> = views.collect();
-        let caller = Caller { client, roles: u32::MAX };
+        let caller = Caller { client, roles: ROLE_FIRM | ROLE_CLEARING_HOUSE };
         let context = Context::new(Sequence(1), Timestamp(0), caller);
         let start = read_cpu_time();
         let reply = service.execute(&context, &payload, &mut views).expect("the request succeeds");

@@ -4,13 +4,22 @@ use selex_types::{Caller, ClientId, ClientProfile, PublicKey};
 
 /// May open portfolios for itself and access those that it owns.
 pub const ROLE_FIRM: u32 = 1;
-/// May access every portfolio, and open one for any owner.
+/// May access every portfolio, and has all operations except price updates.
 pub const ROLE_CLEARING_HOUSE: u32 = 2;
 /// May update prices.
 pub const ROLE_PRICES: u32 = 4;
+/// A restriction: may trade only to lower a portfolio's risk, and may not withdraw.
+pub const ROLE_REDUCE_ONLY: u32 = 8;
+/// A restriction: may do nothing, whatever its other roles.
+pub const ROLE_SUSPENDED: u32 = 16;
 /// Each role's name and bit.
-pub const ROLES: [(&str, u32); 3] =
-    [("firm", ROLE_FIRM), ("clearing_house", ROLE_CLEARING_HOUSE), ("prices", ROLE_PRICES)];
+pub const ROLES: [(&str, u32); 5] = [
+    ("firm", ROLE_FIRM),
+    ("clearing_house", ROLE_CLEARING_HOUSE),
+    ("prices", ROLE_PRICES),
+    ("reduce_only", ROLE_REDUCE_ONLY),
+    ("suspended", ROLE_SUSPENDED),
+];
 
 pub const ADMINISTRATOR_CLIENT: ClientId = ClientId(0);
 pub const PRICE_PUBLISHER_CLIENT: ClientId = ClientId(1);

@@ -1,21 +1,71 @@
-//! Deterministic filler work, which brings a request's CPU time to its target cost.
+//! The CPU time of requests, and the deterministic filler work that brings it to a target.
 
 use std::hint::black_box;
 
 use rustix::time::{ClockId, clock_gettime};
 use selex_service::{Digest, ObjectView};
 
-use crate::Settings;
+use crate::{Operation, Settings};
 
-/// The estimate of the real computation: a fixed part, and a part per lot of a valued portfolio.
-const BASE_COST_NS: u64 = 2_800;
-const LOT_COST_NS: u64 = 4;
+// The real computation, as `examples/measure_cost.rs` measures it.
+const PORTFOLIO_COST_NS: u64 = 4_000;
+const RECORD_COST_NS: u64 = 5;
+const TRADE_TABLE_COST_NS: u64 = 2_000;
+const LISTED_LOT_COST_NS: u64 = 100;
+/// A changed price, and a page of quotes that is copied and hashed again.
+const PRICE_COST_NS: u64 = 80;
+const QUOTE_PAGE_COST_NS: u64 = 4_000;
+const QUOTES_PER_PAGE: u64 = 512;
+/// An instrument when the whole market-data object is rewritten.
+const INSTRUMENT_COST_NS: u64 = 60;
+/// A payload does not tell a portfolio's size, so a plan assumes the usual 200 KB.
+const ASSUMED_RECORD_COUNT: usize = 6_250;
 
 const CALIBRATION_SAMPLE_COUNT: usize = 250;
 const CALIBRATION_OUTLIER_COUNT: usize = 5;
 const CALIBRATION_ITERATION_COUNT: u64 = 500_000;
 
-/// The filler work of one request.
+/// Returns the cost that the plan of `operation` declares.
+pub(crate) fn estimate_cost_us(operation: &Operation, settings: &Settings, payload: &[u8]) -> u32 {
+    let (portfolios, instrument_count) = (operation.list_portfolios(), settings.instrument_count);
+    let cost_ns = match operation {
+        Operation::UpdatePrices { prices, .. } => {
+            let price_count = prices.len() as u64;
+            let page_count = price_count.min(u64::from(instrument_count).div_ceil(QUOTES_PER_PAGE));
+            PORTFOLIO_COST_NS + price_count * PRICE_COST_NS + (page_count + 1) * QUOTE_PAGE_COST_NS
+        }
+        Operation::ListInstrument { .. } | Operation::SetScenarios { .. } => {
+            5 * QUOTE_PAGE_COST_NS + u64::from(instrument_count) * INSTRUMENT_COST_NS
+        }
+        _ if portfolios.is_empty() => 5 * QUOTE_PAGE_COST_NS,
+        _ if settings.max_cost_us > 0 => {
+            return Filler::new(settings, payload).get_target_us().max(1);
+        }
+        _ => estimate_execution_ns(operation, portfolios.iter().map(|_| ASSUMED_RECORD_COUNT)),
+    };
+    cost_ns.div_ceil(1_000) as u32
+}
+
+/// Returns the real computation of `operation` on portfolios with `record_counts`.
+pub(crate) fn estimate_execution_ns(
+    operation: &Operation,
+    record_counts: impl Iterator<Item = usize>,
+) -> u64 {
+    let table_ns = if operation.get_trade_id().is_some() { TRADE_TABLE_COST_NS } else { 0 };
+    let estimate_portfolio_ns = |record_count: usize| {
+        let listed_count = match *operation {
+            Operation::GetPositions { limit, .. } => record_count.min(limit as usize),
+            Operation::PortPortfolio { .. } => record_count,
+            _ => 0,
+        };
+        let lots_ns =
+            record_count as u64 * RECORD_COST_NS + listed_count as u64 * LISTED_LOT_COST_NS;
+        PORTFOLIO_COST_NS + table_ns + lots_ns
+    };
+    record_counts.map(estimate_portfolio_ns).sum()
+}
+
+/// The filler work of one request. Release 0.1's replies depend on every detail of it.
 pub(crate) struct Filler {
     payload_digest: Digest,
     target_ns: u64,
@@ -37,13 +87,12 @@ impl Filler {
         ((self.target_ns + 500) / 1000) as u32
     }
 
-    /// Does the work that remains after valuing `lot_count` lots, seeded by the payload and the
-    /// input version of each of `objects`.
-    pub fn run_remaining_work(&self, objects: &[ObjectView], lot_count: usize) -> u64 {
+    /// Does the work that remains after `spent_ns` of real computation, seeded by the payload and
+    /// the input version of each of `objects`.
+    pub fn run_remaining_work(&self, objects: &[ObjectView], spent_ns: u64) -> u64 {
         let inputs: Vec<Digest> = objects.iter().map(ObjectView::input_digest).collect();
         let seed = Digest::of_value("selex margin filler", &(self.payload_digest, inputs));
-        let remaining_ns =
-            self.target_ns.saturating_sub(BASE_COST_NS + LOT_COST_NS * lot_count as u64);
+        let remaining_ns = self.target_ns.saturating_sub(spent_ns);
         run_iterations(get_first_word(seed), remaining_ns * self.iterations_per_ms / 1_000_000)
     }
 }

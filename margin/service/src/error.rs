@@ -3,11 +3,19 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use selex_types::{ClientId, DecodeError};
+use selex_types::limits::MAX_OBJECT_BYTES;
+use selex_types::{ClientId, DecodeError, ObjectId};
 
-use crate::limits::MAX_LOT_COUNT;
+use crate::limits::{
+    MAX_IMPORTED_RECORD_COUNT, MAX_MULTIPLIER, MAX_MULTIPLIER_SCALE, MAX_NAME_BYTES,
+    MAX_PRICE_SCALE, MAX_RESERVATION_COUNT, RISK_CLASS_COUNT,
+};
+use crate::{Decimal, Name};
 
 /// No message has data of a portfolio that the caller may not access.
+///
+/// Replicas compare the messages of failed requests, so a message changes only with a new logic
+/// version.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MarginError {
     #[error(transparent)]
@@ -16,24 +24,104 @@ pub enum MarginError {
     UnsupportedVersion { format: &'static str, actual: u32, supported: u32 },
     #[error("an object of {byte_count} bytes is not a valid {format}")]
     InvalidObject { format: &'static str, byte_count: usize },
+
     #[error("{parameter} is {value}; it must be from {minimum} to {maximum}")]
     OutOfRange { parameter: &'static str, value: String, minimum: String, maximum: String },
     #[error("quantity must not be 0")]
     ZeroQuantity,
+    #[error("{0:?} is not a decimal number such as -37.63, with at most 18 decimals")]
+    InvalidDecimal(String),
+    #[error(
+        "{0:?} is not a valid name: it must have 1 to {MAX_NAME_BYTES} bytes, start with a letter \
+         or digit, and have no control character or final space"
+    )]
+    InvalidName(String),
+    #[error("{parameter} has {byte_count} bytes; the limit is {max_bytes}")]
+    NameTooLong { parameter: &'static str, byte_count: usize, max_bytes: usize },
+    #[error("currency {0:?} is not a code of three capital letters, such as USD")]
+    InvalidCurrency(String),
+    #[error(
+        "{parameter} is {number}, but this book has no currency and counts in minor units, such as \
+         cents; write an integer"
+    )]
+    DecimalInMinorUnits { parameter: &'static str, number: Decimal },
+    #[error(
+        "amount {0} could be in the book's currency or in its minor unit; write it in the \
+         currency with a decimal point, such as \"{0}.00\""
+    )]
+    AmbiguousAmount(Decimal),
+    #[error("{parameter} is {number}; it may have at most {max_scale} decimals")]
+    TooManyDecimals { parameter: &'static str, number: Decimal, max_scale: u8 },
+    #[error(
+        "{parameter} is {price}; it may have at most {MAX_PRICE_SCALE} decimals, and times the \
+         multiplier it must be from -{maximum} to {maximum} with at most {max_scale} decimals"
+    )]
+    InvalidPrice { parameter: &'static str, price: Decimal, maximum: String, max_scale: u8 },
+    #[error(
+        "multiplier is {0}; it must be above 0 and at most {MAX_MULTIPLIER}, with at most \
+         {MAX_MULTIPLIER_SCALE} decimals"
+    )]
+    InvalidMultiplier(Decimal),
+    #[error("price_floor is {0}; it must be above 0, or a price of 0 would need no margin")]
+    InvalidPriceFloor(Decimal),
+    #[error("pending_credit is {0}; it must not be negative")]
+    NegativeCredit(Decimal),
+
+    #[error("instrument {0} is not listed")]
+    UnknownInstrument(Name),
+    #[error("instrument {instrument}: {cause}")]
+    InvalidUpdate { instrument: Name, cause: Box<MarginError> },
+    #[error("{kind} {name} is defined twice")]
+    RepeatedName { kind: &'static str, name: Name },
+    #[error(
+        "type {0:?} cannot be valued; the service margins only linear instruments: future, \
+         forward, stock, spot or cfd"
+    )]
+    UnsupportedType(String),
+    #[error("currency is {actual}, but the book's is {expected}; a book has one currency")]
+    CurrencyMismatch { actual: String, expected: String },
+    #[error("risk class {0} has no scenarios with both a rise and a fall of its prices")]
+    MissingScenarios(Name),
+    #[error("all {RISK_CLASS_COUNT} risk classes are in use")]
+    TooManyRiskClasses,
+    #[error(
+        "{instrument_count} instruments take {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}"
+    )]
+    MarketFull { instrument_count: usize, byte_count: usize },
+
     #[error("the request names portfolio {0} twice")]
-    RepeatedPortfolio(u64),
+    RepeatedPortfolio(Name),
     #[error("portfolio {0} does not exist")]
-    UnknownPortfolio(u64),
+    UnknownPortfolio(Name),
     #[error("portfolio {0} already exists; choose another identifier")]
-    PortfolioExists(u64),
+    PortfolioExists(Name),
+    #[error("owner {0} is neither the name of a client that this program knows nor an identifier")]
+    UnknownOwner(Name),
+    #[error(
+        "the lots of portfolio {portfolio} take {record_count} records; the limit is \
+         {MAX_IMPORTED_RECORD_COUNT}"
+    )]
+    TooManyLots { portfolio: Name, record_count: usize },
+    #[error(
+        "portfolio {0} has no space to retain another trade identifier until older ones expire; \
+         use another portfolio"
+    )]
+    RetentionFull(Name),
+    #[error("portfolio {0} has {MAX_RESERVATION_COUNT} reservations; release one")]
+    TooManyReservations(Name),
+    #[error("the trade was cleared between two portfolios; counterparty must name the other one")]
+    MissingCounterparty,
+    #[error("object {0} is not a trade table, or has more trades than a table holds")]
+    InvalidTradeTable(ObjectId),
+    #[error("the value of the positions in risk class {0} is too large to margin")]
+    ExposureOverflow(Name),
+
     #[error("client {client} may not access portfolio {portfolio}")]
-    AccessDenied { client: ClientId, portfolio: u64 },
+    AccessDenied { client: ClientId, portfolio: Name },
     #[error("client {client} does not have the {role} role, which this request requires")]
     MissingRole { client: ClientId, role: &'static str },
-    #[error("portfolio {0} has {MAX_LOT_COUNT} lots after netting; use another portfolio")]
-    PortfolioFull(u64),
-    #[error("the margin requirement exceeds {}", i64::MAX)]
-    RequirementOverflow,
+    #[error("client {0} is suspended")]
+    Suspended(ClientId),
 }
 
 pub(crate) fn check_range<T: PartialOrd + Display>(

@@ -1,30 +1,49 @@
 //! The margin service: portfolios of lots and collateral, checked against price scenarios.
 //!
-//! Portfolio `p` is object `p`, and the market data is the shared object [`MARKET_OBJECT`]. Prices
-//! and amounts are integers in one currency's minor unit. A client encodes an [`Operation`] as the
+//! A portfolio is the object [`get_portfolio_object`], whose companions retain its trades. The
+//! market data is the shared object [`MARKET_OBJECT`]. A client encodes an [`Operation`] as the
 //! payload of a request and decodes a [`Reply`] from its result.
 
+mod authorization;
 mod clients;
 mod cost;
+mod decimal;
 mod error;
 mod execution;
 mod generator;
+mod legacy;
 pub mod limits;
 mod market;
+mod name;
+#[cfg(feature = "openapi")]
+mod openapi;
 mod operation;
+mod plan;
 mod portfolio;
 mod reply;
 mod risk;
 mod service;
 mod settings;
+mod trade_table;
+mod unit;
+mod varint;
 
 pub use clients::*;
 pub use cost::calibrate_iterations_per_ms;
+pub use decimal::Decimal;
 pub use error::MarginError;
 pub use generator::{StateDescription, StateGenerator, TrafficKind};
-pub use market::{Instrument, MARKET_OBJECT, MarketData, Shocks};
-pub use operation::{Operation, PriceUpdate};
-pub use portfolio::{Lot, Portfolio, PortfolioSummary};
-pub use reply::{Margin, Reply, ReplyBody, Status};
+pub use market::{
+    Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass, check_instrument_type,
+};
+pub use name::{Name, get_portfolio_object, is_portfolio_object};
+pub use operation::{DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Operation, PriceUpdate};
+pub use portfolio::{Lot, Portfolio};
+pub use reply::{ListedLot, Margin, Reply, ReplyBody, Status, Trade};
+pub use risk::MAX_LOGIC_VERSION;
 pub use service::{MarginService, create_service};
 pub use settings::Settings;
+pub use trade_table::{
+    RetainedTrade, TRADE_KEY_BYTES, TradeState, decode_retained_trades, encode_retained_trades,
+};
+pub use unit::Currency;

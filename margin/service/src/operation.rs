@@ -2,66 +2,175 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use selex_types::{ClientId, Failure};
 use serde::{Deserialize, Serialize};
 
-use crate::MarginError;
 use crate::error::{check_range, check_version};
 use crate::limits::{
-    MAX_COLLATERAL, MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT, MAX_PORTFOLIO_ID, MAX_PRICE_UPDATE_COUNT,
+    MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT, MAX_PRICE_UPDATE_COUNT, MAX_QUANTITY, MAX_RESERVATION_MS,
+    SCENARIO_COUNT,
 };
-use crate::market::{check_instrument, check_price};
-use crate::portfolio::check_quantity;
+use crate::portfolio::{check_portfolio_name, check_quantity};
+use crate::{
+    Decimal, MarginError, Name, RiskClass, check_instrument_type, get_portfolio_object, legacy,
+};
 
-const PAYLOAD_VERSION: u8 = 1;
+const PAYLOAD_VERSION: u8 = 2;
+/// The default `limit` of `get_positions`.
+pub const DEFAULT_LISTED_LOT_COUNT: u32 = 100;
+/// The default `duration_ms` of `reserve_margin`.
+pub const DEFAULT_RESERVATION_MS: u32 = 60_000;
 
 /// A positive quantity is long or a purchase, and a negative one is short or a sale.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Operation {
-    /// Returns a portfolio's requirement, collateral and excess.
-    GetMargin { portfolio: u64 },
-    /// Returns the margin as if the order filled, and whether it would pass.
-    CheckOrder { portfolio: u64, instrument: u32, quantity: i64 },
-    /// Adds a lot if the portfolio stays covered and has no lot with this `trade_id`.
-    BookTrade { portfolio: u64, trade_id: u64, instrument: u32, quantity: i64, price: i64 },
-    /// Deposits a positive amount, or withdraws a negative one if the portfolio stays covered.
-    AdjustCollateral { portfolio: u64, amount: i64 },
-    /// Moves part of the source's net position, whose sign `quantity` must have, if both
-    /// portfolios stay covered.
-    TransferPosition { source: u64, destination: u64, instrument: u32, quantity: i64 },
-    /// Returns the netted margin of 2 to 16 portfolios.
-    GetGroupMargin { portfolios: Vec<u64> },
-    /// Sets prices and increments the price version.
-    UpdatePrices { prices: Vec<PriceUpdate> },
-    /// Creates an empty portfolio. `owner` is a client identifier and defaults to the caller's.
-    OpenPortfolio {
-        portfolio: u64,
-        #[serde(default)]
-        owner: Option<u32>,
+    /// Returns a portfolio's requirement, equity and excess.
+    GetMargin { portfolio: Name },
+    /// Returns the margin as if the order filled, and whether `book_trade` would pass it.
+    CheckOrder {
+        portfolio: Name,
+        instrument: Name,
+        quantity: i64,
+        /// Defaults to the market price.
+        price: Option<Decimal>,
     },
-    /// Lists up to `limit` lots from index `offset`, oldest first.
+    /// Books a trade once per `trade_id`, if the portfolio stays covered or its excess improves.
+    BookTrade {
+        portfolio: Name,
+        trade_id: Name,
+        instrument: Name,
+        quantity: i64,
+        price: Decimal,
+        /// The reservation that the trade fills.
+        order_id: Option<Name>,
+    },
+    /// Withdraws a negative amount if it is withdrawable. The clearing house deposits a positive one.
+    AdjustCollateral { portfolio: Name, amount: Decimal },
+    /// Moves part of the source's net position, whose sign `quantity` must have, at the market price.
+    TransferPosition { source: Name, destination: Name, instrument: Name, quantity: i64 },
+    /// Returns the netted margin of 2 to 16 portfolios.
+    GetGroupMargin { portfolios: Vec<Name> },
+    /// Sets all of `prices` or none of them. It needs the prices role.
+    UpdatePrices {
+        prices: Vec<PriceUpdate>,
+        /// Accepts prices outside their risk class's band.
+        #[serde(default)]
+        confirm: bool,
+    },
+    /// Creates an empty portfolio.
+    OpenPortfolio {
+        portfolio: Name,
+        /// A client's name or identifier. Defaults to the caller.
+        owner: Option<Name>,
+    },
+    /// Lists up to `limit` lots from index `offset`, oldest first, as far as they fit in one reply.
     GetPositions {
-        portfolio: u64,
+        portfolio: Name,
         #[serde(default)]
         offset: u32,
         #[serde(default = "get_default_limit")]
         limit: u32,
     },
+    /// Returns a trade whose identifier is still retained.
+    GetTrade { portfolio: Name, trade_id: Name },
+    /// Reserves the margin of an order, so that a trade with its `order_id` passes until it expires.
+    ReserveMargin {
+        portfolio: Name,
+        order_id: Name,
+        instrument: Name,
+        quantity: i64,
+        /// The worst price at which the order may fill. Defaults to the market price.
+        price: Option<Decimal>,
+        #[serde(default = "get_default_duration")]
+        duration_ms: u32,
+    },
+    /// Ends a reservation.
+    ReleaseMargin { portfolio: Name, order_id: Name },
+    /// Returns an instrument's price and terms.
+    GetInstrument { instrument: Name },
+    /// Returns the book's currency, its scenarios and the time of its last price update.
+    GetMarket {},
+    /// Books a trade in both portfolios or in neither. It needs the clearing-house role.
+    ClearTrade {
+        buyer: Name,
+        seller: Name,
+        trade_id: Name,
+        instrument: Name,
+        /// Above 0.
+        quantity: i64,
+        price: Decimal,
+        buyer_order_id: Option<Name>,
+        seller_order_id: Option<Name>,
+    },
+    /// Reverses a trade at its own price, whatever the margin. It needs the clearing-house role.
+    CancelTrade {
+        portfolio: Name,
+        trade_id: Name,
+        /// The other portfolio of a cleared trade.
+        counterparty: Option<Name>,
+    },
+    /// Replaces a trade's quantity and price, whatever the margin. It needs the clearing-house role.
+    CorrectTrade {
+        portfolio: Name,
+        trade_id: Name,
+        /// The other portfolio of a cleared trade.
+        counterparty: Option<Name>,
+        /// Positive if `portfolio` buys.
+        quantity: i64,
+        price: Decimal,
+    },
+    /// Adds an instrument. It needs the clearing-house role.
+    ListInstrument {
+        instrument: Name,
+        /// `future`, `forward`, `stock`, `spot` or `cfd`.
+        #[serde(rename = "type")]
+        instrument_type: String,
+        /// The book's currency. It is required if the book has one.
+        currency: Option<String>,
+        price: Decimal,
+        multiplier: Decimal,
+        risk_class: Name,
+        /// Shocks apply to the absolute price or to this, whichever is larger. Defaults to half the
+        /// absolute price.
+        price_floor: Option<Decimal>,
+    },
+    /// Changes the least price to which shocks apply. It needs the clearing-house role.
+    SetPriceFloor { instrument: Name, price_floor: Decimal },
+    /// Adds a risk class, or replaces all its parameters. It needs the clearing-house role.
+    SetScenarios {
+        risk_class: Name,
+        /// 2 to 16 price changes in basis points, with a rise and a fall. The remaining ones are 0.
+        shocks_bp: Vec<i16>,
+        /// The classes of one group offset each other. Without one, the class offsets no other.
+        offset_group: Option<Name>,
+        /// A larger change of a price, in basis points, needs confirmation.
+        price_band_bp: Option<u32>,
+    },
+    /// Moves all positions, collateral and unsettled profit, whatever the margin. It needs the
+    /// clearing-house role.
+    PortPortfolio { source: Name, destination: Name },
+    /// Closes all positions at market prices. It needs the clearing-house role.
+    CloseOut { portfolio: Name },
+    /// Moves the profit or loss into the collateral. It needs the clearing-house role.
+    SettlePortfolio { portfolio: Name },
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct PriceUpdate {
-    pub instrument: u32,
-    pub price: i64,
+    pub instrument: Name,
+    pub price: Decimal,
 }
 
 fn get_default_limit() -> u32 {
-    100
+    DEFAULT_LISTED_LOT_COUNT
+}
+
+fn get_default_duration() -> u32 {
+    DEFAULT_RESERVATION_MS
 }
 
 impl Operation {
@@ -76,7 +185,11 @@ impl Operation {
         selex_types::encode(&(PAYLOAD_VERSION, self, nonce))
     }
 
+    /// Also decodes the payloads of release 0.1, which histories and archives still have.
     pub fn decode(payload: &[u8]) -> Result<Self, MarginError> {
+        if legacy::is_legacy_payload(payload) {
+            return legacy::convert_operation(payload);
+        }
         if let Some(&version) = payload.first() {
             check_version("payload", version.into(), PAYLOAD_VERSION.into())?;
         }
@@ -85,62 +198,152 @@ impl Operation {
     }
 
     /// Returns the portfolios that the operation names.
-    pub fn list_portfolios(&self) -> Vec<u64> {
+    pub fn list_portfolios(&self) -> Vec<&Name> {
         match self {
             Self::GetMargin { portfolio }
             | Self::CheckOrder { portfolio, .. }
             | Self::BookTrade { portfolio, .. }
             | Self::AdjustCollateral { portfolio, .. }
             | Self::OpenPortfolio { portfolio, .. }
-            | Self::GetPositions { portfolio, .. } => vec![*portfolio],
-            Self::TransferPosition { source, destination, .. } => vec![*source, *destination],
-            Self::GetGroupMargin { portfolios } => portfolios.clone(),
-            Self::UpdatePrices { .. } => Vec::new(),
+            | Self::GetPositions { portfolio, .. }
+            | Self::GetTrade { portfolio, .. }
+            | Self::ReserveMargin { portfolio, .. }
+            | Self::ReleaseMargin { portfolio, .. }
+            | Self::CloseOut { portfolio }
+            | Self::SettlePortfolio { portfolio } => vec![portfolio],
+            Self::TransferPosition { source, destination, .. }
+            | Self::PortPortfolio { source, destination } => vec![source, destination],
+            Self::ClearTrade { buyer, seller, .. } => vec![buyer, seller],
+            Self::CancelTrade { portfolio, counterparty, .. }
+            | Self::CorrectTrade { portfolio, counterparty, .. } => {
+                std::iter::once(portfolio).chain(counterparty).collect()
+            }
+            Self::GetGroupMargin { portfolios } => portfolios.iter().collect(),
+            Self::UpdatePrices { .. }
+            | Self::GetInstrument { .. }
+            | Self::GetMarket {}
+            | Self::ListInstrument { .. }
+            | Self::SetPriceFloor { .. }
+            | Self::SetScenarios { .. } => Vec::new(),
+        }
+    }
+
+    /// Returns the trade that the operation books, changes or looks up in each of its portfolios.
+    pub fn get_trade_id(&self) -> Option<&Name> {
+        match self {
+            Self::BookTrade { trade_id, .. }
+            | Self::GetTrade { trade_id, .. }
+            | Self::ClearTrade { trade_id, .. }
+            | Self::CancelTrade { trade_id, .. }
+            | Self::CorrectTrade { trade_id, .. } => Some(trade_id),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the operation never changes anything.
+    pub fn is_read(&self) -> bool {
+        matches!(
+            self,
+            Self::GetMargin { .. }
+                | Self::CheckOrder { .. }
+                | Self::GetGroupMargin { .. }
+                | Self::GetPositions { .. }
+                | Self::GetTrade { .. }
+                | Self::GetInstrument { .. }
+                | Self::GetMarket {}
+        )
+    }
+
+    pub(crate) fn is_deposit(&self) -> bool {
+        matches!(self, Self::AdjustCollateral { amount, .. } if amount.get_mantissa() > 0)
+    }
+
+    /// Replaces the name of an owner with its identifier, since the service knows no client's name.
+    pub fn resolve_owner(
+        &mut self,
+        find_client: impl FnOnce(&str) -> Option<ClientId>,
+    ) -> Result<(), MarginError> {
+        if let Self::OpenPortfolio { owner: Some(owner), .. } = self
+            && let Name::Text(name) = owner
+        {
+            let client =
+                find_client(name).ok_or_else(|| MarginError::UnknownOwner(owner.clone()))?;
+            *owner = Name::Number(client.0.into());
+        }
+        Ok(())
+    }
+
+    /// Returns the message of `failure`, with a portfolio's name where the engine has its object.
+    pub fn describe_failure(&self, failure: &Failure) -> String {
+        let mut portfolios = self.list_portfolios().into_iter();
+        match portfolios.find(|name| *failure == Failure::UnknownObject(get_portfolio_object(name)))
+        {
+            Some(name) => MarginError::UnknownPortfolio(name.clone()).to_string(),
+            None => failure.to_string(),
         }
     }
 
     /// Checks everything that does not depend on the state or the caller.
-    pub fn validate(&self, instrument_count: u32) -> Result<(), MarginError> {
-        self.validate_parameters(instrument_count)?;
+    pub fn validate(&self) -> Result<(), MarginError> {
+        self.validate_parameters()?;
         let portfolios = self.list_portfolios();
         for (index, &portfolio) in portfolios.iter().enumerate() {
-            check_range("portfolio", portfolio, 0..=MAX_PORTFOLIO_ID)?;
+            check_portfolio_name(portfolio)?;
             if portfolios[..index].contains(&portfolio) {
-                return Err(MarginError::RepeatedPortfolio(portfolio));
+                return Err(MarginError::RepeatedPortfolio(portfolio.clone()));
             }
         }
         Ok(())
     }
 
-    fn validate_parameters(&self, instrument_count: u32) -> Result<(), MarginError> {
-        match *self {
-            Self::GetMargin { .. } | Self::OpenPortfolio { .. } => Ok(()),
-            Self::CheckOrder { instrument, quantity, .. }
-            | Self::TransferPosition { instrument, quantity, .. } => {
-                check_instrument(instrument, instrument_count)?;
-                check_quantity(quantity)
+    fn validate_parameters(&self) -> Result<(), MarginError> {
+        match self {
+            Self::CheckOrder { quantity, .. }
+            | Self::BookTrade { quantity, .. }
+            | Self::TransferPosition { quantity, .. }
+            | Self::CorrectTrade { quantity, .. } => check_quantity(*quantity),
+            Self::ClearTrade { quantity, .. } => {
+                check_range("quantity", *quantity, 1..=MAX_QUANTITY)
             }
-            Self::BookTrade { instrument, quantity, price, .. } => {
-                check_instrument(instrument, instrument_count)?;
-                check_quantity(quantity)?;
-                check_price(price)
+            Self::ReserveMargin { quantity, duration_ms, .. } => {
+                check_quantity(*quantity)?;
+                check_range("duration_ms", *duration_ms, 1..=MAX_RESERVATION_MS)
             }
-            Self::AdjustCollateral { amount, .. } => {
-                check_range("amount", amount, -MAX_COLLATERAL..=MAX_COLLATERAL)
-            }
-            Self::GetGroupMargin { ref portfolios } => {
+            Self::GetGroupMargin { portfolios } => {
                 check_range("the number of portfolios", portfolios.len(), 2..=MAX_GROUP_SIZE)
             }
-            Self::UpdatePrices { ref prices } => {
-                check_range("the number of prices", prices.len(), 1..=MAX_PRICE_UPDATE_COUNT)?;
-                prices.iter().try_for_each(|update| {
-                    check_instrument(update.instrument, instrument_count)?;
-                    check_price(update.price)
-                })
+            Self::UpdatePrices { prices, .. } => {
+                check_range("the number of prices", prices.len(), 1..=MAX_PRICE_UPDATE_COUNT)
             }
             Self::GetPositions { limit, .. } => {
-                check_range("limit", limit, 1..=MAX_LISTED_LOT_COUNT)
+                check_range("limit", *limit, 1..=MAX_LISTED_LOT_COUNT)
             }
+            Self::OpenPortfolio { owner: Some(owner), .. } => convert_owner(owner).map(|_| ()),
+            Self::ListInstrument { instrument_type, .. } => check_instrument_type(instrument_type),
+            Self::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp } => {
+                create_risk_class(risk_class, shocks_bp, offset_group, *price_band_bp).map(|_| ())
+            }
+            _ => Ok(()),
         }
     }
+}
+
+pub(crate) fn convert_owner(owner: &Name) -> Result<ClientId, MarginError> {
+    match *owner {
+        Name::Number(number) if number <= u32::MAX.into() => Ok(ClientId(number as u32)),
+        _ => Err(MarginError::UnknownOwner(owner.clone())),
+    }
+}
+
+pub(crate) fn create_risk_class(
+    name: &Name,
+    shocks_bp: &[i16],
+    offset_group: &Option<Name>,
+    price_band_bp: Option<u32>,
+) -> Result<RiskClass, MarginError> {
+    check_range("the number of shocks_bp", shocks_bp.len(), 2..=SCENARIO_COUNT)?;
+    let shocks = std::array::from_fn(|index| shocks_bp.get(index).copied().unwrap_or(0));
+    let class =
+        RiskClass { name: name.clone(), shocks, offset_group: offset_group.clone(), price_band_bp };
+    class.validate().map(|()| class)
 }

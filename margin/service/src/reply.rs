@@ -1,51 +1,207 @@
 //! What the service answers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use selex_types::limits::MAX_REPLY_BYTES;
 use serde::{Deserialize, Serialize};
 
-use crate::{Lot, MarginError, Operation};
+use crate::limits::{
+    MAX_LISTED_INSTRUMENT_COUNT, MAX_NAME_BYTES, MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT,
+};
+use crate::{Decimal, MarginError, Name, Operation, RiskClass, legacy};
+
+const DECIMAL_BYTES: usize = 1 + 19;
+const NAME_BYTES: usize = 1 + MAX_NAME_BYTES;
+const SYMBOL_BYTES: usize = 1 + MAX_SYMBOL_BYTES;
+const MARGIN_BYTES: usize = 8 * DECIMAL_BYTES;
+/// The fields of every reply, and the few bytes of a body's status, owner and counts.
+const COMMON_BYTES: usize = 64;
+const LOT_BYTES: usize = SYMBOL_BYTES + 8 + DECIMAL_BYTES + 1 + NAME_BYTES;
+/// The space for the lots of one `get_positions` reply.
+pub(crate) const MAX_LISTING_BYTES: usize = MAX_REPLY_BYTES - COMMON_BYTES - 4 - DECIMAL_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Reply {
     /// The request's position in the total order.
     pub sequence: u64,
-    /// The version of the prices that the request used, or that it created.
+    /// The time of the request's block, in microseconds since the Unix epoch.
+    pub time: u64,
+    /// The version of the margin model that answered.
+    pub logic_version: u32,
+    /// The version of the market data that the request used, or that it created.
     pub price_version: u64,
     /// The result of the simulated CPU work, seeded by the request and the state that it read.
     pub work_result: u64,
+    /// The owner of each of [`Operation::list_portfolios`], who may follow its changes.
+    #[serde(skip)]
+    pub owners: Vec<u32>,
     #[serde(flatten)]
     pub body: ReplyBody,
 }
 
-/// With `insufficient_margin`, a `margin` is what the change would have led to. Otherwise it is the
-/// margin after the request.
+/// With `insufficient_margin` or `reduce_only`, a margin is what the change would have led to.
+/// Otherwise it is the margin after the request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "operation", rename_all = "snake_case")]
 pub enum ReplyBody {
-    GetMargin { margin: Margin },
-    CheckOrder { would_pass: bool, margin: Margin },
-    BookTrade { status: Status, margin: Margin },
-    AdjustCollateral { status: Status, margin: Margin },
-    TransferPosition { status: Status, source_margin: Margin, destination_margin: Margin },
-    GetGroupMargin { margin: Margin },
-    UpdatePrices,
-    OpenPortfolio { owner: u32 },
-    GetPositions { owner: u32, collateral: i64, lot_count: u32, lots: Vec<Lot> },
+    GetMargin {
+        /// Its name, also if the request gave its object's number. Absent in replies of release 0.1.
+        portfolio: Option<Name>,
+        owner: Option<u32>,
+        margin: Margin,
+    },
+    CheckOrder {
+        would_pass: bool,
+        /// Why the order would not pass.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reason: Option<Status>,
+        margin: Margin,
+    },
+    BookTrade {
+        status: Status,
+        margin: Margin,
+    },
+    AdjustCollateral {
+        status: Status,
+        margin: Margin,
+    },
+    TransferPosition {
+        status: Status,
+        source_margin: Margin,
+        destination_margin: Margin,
+    },
+    GetGroupMargin {
+        margin: Margin,
+    },
+    UpdatePrices {
+        status: Status,
+        /// The first instruments whose prices need confirmation.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        outside_band: Vec<Name>,
+    },
+    OpenPortfolio {
+        owner: u32,
+    },
+    GetPositions {
+        owner: u32,
+        collateral: Decimal,
+        lot_count: u32,
+        lots: Vec<ListedLot>,
+    },
+    GetTrade {
+        /// Absent if the identifier is unknown or no longer retained.
+        trade: Option<Trade>,
+    },
+    ReserveMargin {
+        status: Status,
+        /// When the reservation ends, in microseconds since the Unix epoch.
+        expiry: Option<u64>,
+        margin: Margin,
+    },
+    ReleaseMargin {
+        status: Status,
+        margin: Margin,
+    },
+    GetInstrument {
+        instrument: Name,
+        price: Decimal,
+        multiplier: Decimal,
+        price_floor: Decimal,
+        risk_class: Name,
+    },
+    GetMarket {
+        /// Absent if the book counts in minor units.
+        currency: Option<String>,
+        instrument_count: u32,
+        /// The time of the last price update in microseconds since the Unix epoch, or 0.
+        price_time: u64,
+        risk_classes: Vec<RiskClass>,
+    },
+    ClearTrade {
+        status: Status,
+        buyer_margin: Margin,
+        seller_margin: Margin,
+    },
+    CancelTrade {
+        status: Status,
+        margin: Margin,
+        counterparty_margin: Option<Margin>,
+    },
+    CorrectTrade {
+        status: Status,
+        margin: Margin,
+        counterparty_margin: Option<Margin>,
+    },
+    ListInstrument {
+        status: Status,
+    },
+    SetPriceFloor {
+        status: Status,
+    },
+    SetScenarios {
+        status: Status,
+    },
+    PortPortfolio {
+        status: Status,
+        source_margin: Margin,
+        destination_margin: Margin,
+    },
+    CloseOut {
+        status: Status,
+        margin: Margin,
+    },
+    SettlePortfolio {
+        status: Status,
+        /// What the collateral gained. Negative for a loss.
+        amount: Decimal,
+        margin: Margin,
+    },
 }
 
-/// A portfolio is covered if `excess` is not negative.
+/// A portfolio is covered if `excess` is not negative, and in deficit otherwise.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Margin {
-    /// The worst loss over all scenarios, rounded up, and at least 0.
-    pub requirement: i64,
-    pub collateral: i64,
-    /// `collateral - requirement`.
-    pub excess: i64,
+    /// The sum of the offset groups' worst losses over all scenarios, rounded up.
+    pub requirement: Decimal,
+    pub collateral: Decimal,
+    /// `equity - requirement - reserved`.
+    pub excess: Decimal,
+    /// The profit at current prices since the last settlement, rounded down. Negative for a loss.
+    pub unrealized_profit: Decimal,
+    /// `collateral + unrealized_profit`.
+    pub equity: Decimal,
+    /// The most that the fills of reserved orders can take from the excess.
+    pub reserved: Decimal,
+    /// The excess without an unrealized gain, and at least 0.
+    pub withdrawable: Decimal,
+    /// The gain of trades at better prices than the market's, which counts from the next settlement.
+    pub pending_credit: Decimal,
+}
+
+/// Part of a position. The position in an instrument is the sum of its lots' quantities.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ListedLot {
+    pub instrument: Name,
+    pub quantity: i64,
+    /// The trade's price, or the market price at the time of a transfer or of netting.
+    pub price: Decimal,
+    /// Present if the lot is a trade that has not been cancelled or corrected since.
+    pub trade_id: Option<Name>,
+}
+
+/// A trade as it stands after any correction.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Trade {
+    pub instrument: Name,
+    pub quantity: i64,
+    pub price: Decimal,
+    pub is_cancelled: bool,
 }
 
 /// Whether a write took effect. Only `applied` changes anything.
@@ -56,40 +212,109 @@ pub struct Margin {
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     Applied,
-    /// A portfolio would not be covered.
+    /// A portfolio would be in deficit without improving, or the amount is not withdrawable.
     InsufficientMargin,
     /// The source's net position is smaller than the quantity, or has the opposite sign.
     InsufficientPosition,
-    /// The portfolio already has a lot with this `trade_id`.
+    /// The same trade is already booked.
     DuplicateTrade,
+    /// The state already is what the request asks for.
+    Unchanged,
+    /// The identifier belongs to a trade, reservation or instrument with other fields.
+    Conflict,
+    /// The identifier belongs to a trade that was cancelled.
+    CancelledTrade,
+    /// No trade with this identifier is retained.
+    UnknownTrade,
+    /// The caller may only reduce its risk.
+    ReduceOnly,
+    /// A portfolio has too many lots that do not net.
+    PortfolioFull,
+    /// A price is outside its band, and the request does not confirm it.
+    OutsideBand,
+}
+
+impl Status {
+    /// Returns whether the write has taken effect, now or earlier.
+    pub fn is_success(self) -> bool {
+        matches!(self, Self::Applied | Self::DuplicateTrade | Self::Unchanged)
+    }
 }
 
 impl Margin {
     pub fn is_covered(&self) -> bool {
-        self.excess >= 0
+        self.excess.get_mantissa() >= 0
+    }
+}
+
+impl ReplyBody {
+    /// Returns the status of a write, and `None` for a read.
+    pub fn get_status(&self) -> Option<Status> {
+        match *self {
+            Self::BookTrade { status, .. }
+            | Self::AdjustCollateral { status, .. }
+            | Self::TransferPosition { status, .. }
+            | Self::UpdatePrices { status, .. }
+            | Self::ReserveMargin { status, .. }
+            | Self::ReleaseMargin { status, .. }
+            | Self::ClearTrade { status, .. }
+            | Self::CancelTrade { status, .. }
+            | Self::CorrectTrade { status, .. }
+            | Self::ListInstrument { status }
+            | Self::SetPriceFloor { status }
+            | Self::SetScenarios { status }
+            | Self::PortPortfolio { status, .. }
+            | Self::CloseOut { status, .. }
+            | Self::SettlePortfolio { status, .. } => Some(status),
+            Self::OpenPortfolio { .. } => Some(Status::Applied),
+            Self::GetMargin { .. }
+            | Self::CheckOrder { .. }
+            | Self::GetGroupMargin { .. }
+            | Self::GetPositions { .. }
+            | Self::GetTrade { .. }
+            | Self::GetInstrument { .. }
+            | Self::GetMarket { .. } => None,
+        }
     }
 }
 
 impl Reply {
+    /// Decodes the reply to a payload of [`Operation::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, MarginError> {
         Ok(selex_types::decode(bytes)?)
     }
 
-    /// Returns the size of the largest encoded reply to `operation`.
+    /// Decodes the reply to `payload`, which release 0.1 may have ordered. Such a reply has no time,
+    /// no owners and no profit.
+    pub fn decode_for_payload(payload: &[u8], bytes: &[u8]) -> Result<Self, MarginError> {
+        match legacy::is_legacy_payload(payload) {
+            true => legacy::convert_reply(bytes),
+            false => Self::decode(bytes),
+        }
+    }
+
+    /// Returns whether the request is a write that has not taken effect, now or earlier.
+    pub fn is_rejected(&self) -> bool {
+        self.body.get_status().is_some_and(|status| !status.is_success())
+    }
+
+    /// Returns a bound on the size of the encoded reply to `operation`.
     pub(crate) fn get_max_bytes(operation: &Operation) -> u32 {
-        const COMMON_BYTES: u32 = 3 * 8 + 1;
-        const MARGIN_BYTES: u32 = 3 * 8;
-        const LISTED_LOT_BYTES: u32 = 4 + 8 + 8 + 9;
+        let portfolio_count = operation.list_portfolios().len();
         let body_bytes = match operation {
-            Operation::GetMargin { .. } | Operation::GetGroupMargin { .. } => MARGIN_BYTES,
-            Operation::CheckOrder { .. }
-            | Operation::BookTrade { .. }
-            | Operation::AdjustCollateral { .. } => 1 + MARGIN_BYTES,
-            Operation::TransferPosition { .. } => 1 + 2 * MARGIN_BYTES,
-            Operation::UpdatePrices { .. } => 0,
-            Operation::OpenPortfolio { .. } => 4,
-            Operation::GetPositions { limit, .. } => 4 + 8 + 4 + 4 + limit * LISTED_LOT_BYTES,
+            Operation::GetMargin { .. } => NAME_BYTES + MARGIN_BYTES,
+            Operation::GetGroupMargin { .. } => MARGIN_BYTES,
+            Operation::UpdatePrices { .. } => MAX_LISTED_INSTRUMENT_COUNT * SYMBOL_BYTES,
+            Operation::GetPositions { limit, .. } => {
+                DECIMAL_BYTES + MAX_LISTING_BYTES.min(*limit as usize * LOT_BYTES)
+            }
+            Operation::GetInstrument { .. } => 2 * SYMBOL_BYTES + 3 * DECIMAL_BYTES,
+            Operation::GetMarket {} => {
+                RISK_CLASS_COUNT * (2 * SYMBOL_BYTES + 2 * SCENARIO_COUNT + 6)
+            }
+            Operation::SettlePortfolio { .. } => DECIMAL_BYTES + MARGIN_BYTES,
+            _ => portfolio_count * MARGIN_BYTES,
         };
-        COMMON_BYTES + body_bytes
+        (COMMON_BYTES + portfolio_count * 4 + body_bytes) as u32
     }
 }

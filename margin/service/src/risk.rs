@@ -1,45 +1,272 @@
-//! The margin calculation.
+//! The margin calculation, on the amounts and values of [`crate::unit`].
 //!
-//! In a scenario, a lot gains `quantity * price * shock / 10,000`. The shock depends only on the
+//! In a scenario, a lot gains `quantity * base * shock / 10,000`. The shock depends only on the
 //! risk class, so lots are first summed per class: one multiplication per lot, not sixteen.
 //!
-//! No sum overflows: 16 portfolios of 2^18 lots, times a quantity and a price below 2^40 each and a
-//! shock of at most 2^15, stay below 2^118.
+//! The sums over lots cannot overflow: 16 portfolios of 2^18 lots, times a quantity below 2^40 and
+//! a value below 2^60, stay below 2^122.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_service::Timestamp;
 
 use crate::limits::{RISK_CLASS_COUNT, SCENARIO_COUNT};
-use crate::{Instrument, Margin, MarginError, Shocks};
+use crate::market::Quote;
+use crate::unit::{Unit, VALUE_PER_AMOUNT};
+use crate::{Margin, MarginError, MarketView};
 
-const BASIS_POINTS_PER_UNIT: u128 = 10_000;
+pub(crate) const BASIS_POINTS_PER_UNIT: i128 = 10_000;
+/// The newest logic version. Version 2 adds the concentration charge.
+pub const MAX_LOGIC_VERSION: u32 = 2;
+/// The concentration charge is this fraction of the largest offset group's worst loss.
+const CONCENTRATION_DIVISOR: u128 = 10;
+/// Times a shock of at most 2^15, the exposures of 64 classes stay below 2^125.
+const MAX_EXPOSURE: u128 = 1 << 104;
 
-/// The net market value per risk class.
-pub(crate) struct Exposure([i128; RISK_CLASS_COUNT]);
+/// The sums over a set of lots.
+#[derive(Clone)]
+pub(crate) struct Exposure {
+    /// The net value to which each risk class's shocks apply.
+    bases: [i128; RISK_CLASS_COUNT],
+    market_value: i128,
+}
+
+impl Default for Exposure {
+    fn default() -> Self {
+        Self { bases: [0; RISK_CLASS_COUNT], market_value: 0 }
+    }
+}
 
 impl Exposure {
-    pub fn new() -> Self {
-        Self([0; RISK_CLASS_COUNT])
-    }
-
     #[inline]
-    pub fn add_position(&mut self, instrument: Instrument, quantity: i64) {
-        let value = i128::from(quantity) * i128::from(instrument.price);
-        self.0[usize::from(instrument.risk_class) % RISK_CLASS_COUNT] += value;
+    pub fn add_positions(&mut self, positions: impl Iterator<Item = (Quote, i64)>) {
+        let mut market_value = self.market_value;
+        for (quote, quantity) in positions {
+            let base = &mut self.bases[usize::from(quote.risk_class) % RISK_CLASS_COUNT];
+            *base = base.wrapping_add(multiply(quantity, quote.get_base()));
+            market_value = market_value.wrapping_add(multiply(quantity, quote.value));
+        }
+        self.market_value = market_value;
+    }
+}
+
+#[inline]
+fn multiply(quantity: i64, value: i64) -> i128 {
+    i128::from(quantity).wrapping_mul(value.into())
+}
+
+/// An order that may fill, wholly or in part, until it expires.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reservation {
+    /// The start of the digest of the order's identifier.
+    pub key: [u8; 16],
+    pub instrument: u32,
+    pub quantity: i64,
+    /// The value of one contract at the order's worst price.
+    pub value: i64,
+    pub expiry: Timestamp,
+}
+
+/// The money of a portfolio.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Funds {
+    /// An amount. The other fields are values.
+    pub collateral: i128,
+    /// The market value of the positions at which they have no unrealized profit.
+    pub cost_basis: i128,
+    pub pending_credit: i128,
+    pub reservations: Vec<Reservation>,
+}
+
+/// All that a portfolio's margin depends on, besides the market.
+#[derive(Clone, Default)]
+pub(crate) struct Balance {
+    pub funds: Funds,
+    pub exposure: Exposure,
+}
+
+impl Balance {
+    pub fn get_unrealized_profit(&self) -> i128 {
+        self.exposure.market_value - self.funds.cost_basis
     }
 
-    pub fn compute_requirement(&self, shocks: &Shocks) -> Result<i64, MarginError> {
-        let mut losses = [0; SCENARIO_COUNT];
-        for (&value, class_shocks) in self.0.iter().zip(shocks).filter(|(value, _)| **value != 0) {
-            for (loss, &shock) in losses.iter_mut().zip(class_shocks) {
-                *loss -= value * i128::from(shock);
+    /// Books `quantity` contracts at `value` each.
+    ///
+    /// A price that is worse than the market's is a loss at once, and a better one is no gain before
+    /// settlement. So a trade never raises the equity.
+    pub fn add_trade(&mut self, quote: Quote, quantity: i64, value: i64) {
+        let credit = multiply(quantity, quote.value - value).max(0);
+        self.exposure.add_positions([(quote, quantity)].into_iter());
+        self.funds.cost_basis += multiply(quantity, value) + credit;
+        self.funds.pending_credit += credit;
+    }
+
+    /// Undoes [`Self::add_trade`]. `credit` is the part of its credit that is still pending.
+    pub fn remove_trade(&mut self, quote: Quote, quantity: i64, value: i64, credit: i128) {
+        self.exposure.add_positions([(quote, -quantity)].into_iter());
+        self.funds.cost_basis -= multiply(quantity, value) + credit;
+        self.funds.pending_credit -= credit;
+    }
+
+    pub fn add_balance(&mut self, other: &Self) {
+        let pairs = self.exposure.bases.iter_mut().zip(other.exposure.bases);
+        pairs.for_each(|(base, other_base)| *base += other_base);
+        self.exposure.market_value += other.exposure.market_value;
+        self.funds.collateral += other.funds.collateral;
+        self.funds.cost_basis += other.funds.cost_basis;
+        self.funds.pending_credit += other.funds.pending_credit;
+        self.funds.reservations.extend_from_slice(&other.funds.reservations);
+    }
+
+    /// Closes all positions at market prices, which fixes the unrealized profit.
+    pub fn close_positions(&mut self) {
+        self.funds.cost_basis -= std::mem::take(&mut self.exposure).market_value;
+        self.funds.reservations.clear();
+    }
+
+    /// Moves the unrealized profit and the pending credit into the collateral, and returns that
+    /// amount. A fraction of the minor unit stays unrealized, so no rounding is ever lost.
+    pub fn settle_profit(&mut self) -> i128 {
+        self.funds.cost_basis -= std::mem::take(&mut self.funds.pending_credit);
+        let amount = round_down(self.get_unrealized_profit());
+        self.funds.cost_basis += amount * i128::from(VALUE_PER_AMOUNT);
+        self.funds.collateral += amount;
+        amount
+    }
+
+    pub fn compute_valuation(
+        &self,
+        market: &MarketView,
+        logic_version: u32,
+    ) -> Result<Valuation, MarginError> {
+        let Funds { collateral, pending_credit, ref reservations, .. } = self.funds;
+        let requirement = self.compute_requirement(market, logic_version, &[])?;
+        let mut committed = requirement;
+        if !reservations.is_empty() {
+            committed = self.compute_requirement(market, logic_version, reservations)?;
+            for order in reservations {
+                let quote = market.get_quote(order.instrument);
+                committed += multiply(order.quantity, order.value - quote.value).max(0);
             }
         }
-        let worst_loss = losses.into_iter().fold(0, i128::max).unsigned_abs();
-        let requirement = worst_loss.div_ceil(BASIS_POINTS_PER_UNIT);
-        requirement.try_into().map_err(|_| MarginError::RequirementOverflow)
+        let unrealized_profit = self.get_unrealized_profit();
+        Ok(Valuation { collateral, unrealized_profit, pending_credit, requirement, committed })
     }
 
-    pub fn compute_margin(&self, shocks: &Shocks, collateral: i64) -> Result<Margin, MarginError> {
-        let requirement = self.compute_requirement(shocks)?;
-        let excess = collateral.checked_sub(requirement).ok_or(MarginError::RequirementOverflow)?;
-        Ok(Margin { requirement, collateral, excess })
+    /// Returns the sum of the offset groups' worst losses. In each scenario, exactly those `orders`
+    /// fill that lose in it, so no combination of fills needs more.
+    fn compute_requirement(
+        &self,
+        market: &MarketView,
+        logic_version: u32,
+        orders: &[Reservation],
+    ) -> Result<i128, MarginError> {
+        let orders: Vec<(usize, i128)> = orders
+            .iter()
+            .map(|order| (market.get_quote(order.instrument), order.quantity))
+            .map(|(quote, size)| (quote.risk_class.into(), multiply(size, quote.get_base())))
+            .collect();
+        let held = self.exposure.bases.iter().enumerate().filter(|(_, base)| **base != 0);
+        let classes = held.map(|(class, _)| class).chain(orders.iter().map(|order| order.0));
+        let mut remaining_mask = classes.fold(0u64, |mask, class| mask | 1 << class);
+        let (mut total, mut largest) = (0, 0);
+        while remaining_mask != 0 {
+            let first = remaining_mask.trailing_zeros() as usize;
+            let mut member_mask = market.get_class(first).group_mask & remaining_mask | 1 << first;
+            remaining_mask &= !member_mask;
+            let mut losses = [0; SCENARIO_COUNT];
+            while member_mask != 0 {
+                let class = member_mask.trailing_zeros() as usize;
+                member_mask &= member_mask - 1;
+                self.add_class_losses(&mut losses, market, class, &orders)?;
+            }
+            let worst_loss = losses.into_iter().fold(0, i128::max).unsigned_abs();
+            total += worst_loss;
+            largest = largest.max(worst_loss);
+        }
+        if logic_version >= 2 {
+            total += largest.div_ceil(CONCENTRATION_DIVISOR);
+        }
+        Ok(total.div_ceil(BASIS_POINTS_PER_UNIT.unsigned_abs()).cast_signed())
+    }
+
+    fn add_class_losses(
+        &self,
+        losses: &mut [i128; SCENARIO_COUNT],
+        market: &MarketView,
+        class: usize,
+        orders: &[(usize, i128)],
+    ) -> Result<(), MarginError> {
+        let (shocks, base) = (market.get_class(class).shocks, self.exposure.bases[class]);
+        // Only the market data of release 0.1 can have instruments in such a class.
+        if shocks == [0; SCENARIO_COUNT] {
+            return Err(MarginError::MissingScenarios(market.get_class_name(class)?));
+        }
+        let order_bases = || orders.iter().filter(|order| order.0 == class).map(|order| order.1);
+        if base.unsigned_abs() + order_bases().map(i128::unsigned_abs).sum::<u128>() > MAX_EXPOSURE
+        {
+            return Err(MarginError::ExposureOverflow(market.get_class_name(class)?));
+        }
+        let bought: i128 = order_bases().filter(|&base| base > 0).sum();
+        let sold: i128 = order_bases().filter(|&base| base < 0).sum();
+        let (longest, shortest) = (base + bought, base + sold);
+        for (loss, shock) in losses.iter_mut().zip(shocks) {
+            let base = if shock < 0 { longest } else { shortest };
+            *loss = loss.wrapping_sub(base.wrapping_mul(shock.into()));
+        }
+        Ok(())
+    }
+}
+
+fn round_down(value: i128) -> i128 {
+    value.div_euclid(VALUE_PER_AMOUNT.into())
+}
+
+/// A balance at one price version. `collateral` is an amount, and the other fields are values.
+#[derive(Clone, Copy)]
+pub(crate) struct Valuation {
+    collateral: i128,
+    unrealized_profit: i128,
+    pending_credit: i128,
+    requirement: i128,
+    /// The requirement, and what the reservations can add to it or lose against market prices.
+    committed: i128,
+}
+
+impl Valuation {
+    /// Rounds the profit down and the requirement up.
+    fn get_excess(&self) -> i128 {
+        self.collateral + round_down(self.unrealized_profit) + round_down(-self.committed)
+    }
+
+    pub fn is_covered(&self) -> bool {
+        self.get_excess() >= 0
+    }
+
+    /// Returns the excess as a value, so that a change of less than the minor unit shows.
+    pub fn get_exact_excess(&self) -> i128 {
+        self.collateral * i128::from(VALUE_PER_AMOUNT) + self.unrealized_profit - self.committed
+    }
+
+    pub fn get_committed(&self) -> i128 {
+        self.committed
+    }
+
+    /// Returns the excess without an unrealized gain. It may be negative.
+    pub fn get_settled_excess(&self) -> i128 {
+        self.get_excess() - round_down(self.unrealized_profit).max(0)
+    }
+
+    pub fn format_margin(&self, unit: Unit) -> Margin {
+        let (requirement, profit) = (-round_down(-self.requirement), self.unrealized_profit);
+        Margin {
+            requirement: unit.format_amount(requirement),
+            collateral: unit.format_amount(self.collateral),
+            excess: unit.format_amount(self.get_excess()),
+            unrealized_profit: unit.format_amount(round_down(profit)),
+            equity: unit.format_amount(self.collateral + round_down(profit)),
+            reserved: unit.format_amount(-round_down(-self.committed) - requirement),
+            withdrawable: unit.format_amount(self.get_settled_excess().max(0)),
+            pending_credit: unit.format_amount(round_down(self.pending_credit)),
+        }
     }
 }

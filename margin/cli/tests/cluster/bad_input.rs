@@ -100,7 +100,7 @@ async fn bad_requests_are_rejected_without_being_ordered() {
         request.sign_attempt(time, std::time::Duration::from_secs(2));
         request.get_attempt().unwrap()
     };
-    let mut unsigned = sign_request(Operation::GetMargin { portfolio: 0 }.encode());
+    let mut unsigned = sign_request(Operation::GetMargin { portfolio: 0.into() }.encode());
     unsigned.signature.0 = [0; 64];
     let submit = |request| encode(&ClientMessage::Submit(request));
     for (frame, expected_reason) in [

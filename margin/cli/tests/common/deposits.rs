@@ -74,28 +74,29 @@ struct Depositor {
 
 impl Depositor {
     async fn run(self, is_stopping: Arc<AtomicBool>) {
-        let portfolio = self.portfolio;
-        let mut expected = self.get_collateral(Operation::GetMargin { portfolio }).await;
-        let partner = portfolio + PORTFOLIO_COUNT;
-        let partner_collateral =
-            self.get_collateral(Operation::GetMargin { portfolio: partner }).await;
+        let [portfolio, partner] = [self.portfolio, self.portfolio + PORTFOLIO_COUNT];
+        let get_margin = |number: u64| Operation::GetMargin { portfolio: number.into() };
+        let mut expected = self.get_collateral(get_margin(portfolio)).await;
+        let partner_collateral = self.get_collateral(get_margin(partner)).await;
         while !is_stopping.load(Ordering::Relaxed) {
             expected += 1;
-            let deposit = Operation::AdjustCollateral { portfolio, amount: 1 };
+            let deposit =
+                Operation::AdjustCollateral { portfolio: portfolio.into(), amount: 1.into() };
             assert_eq!(self.get_collateral(deposit).await, expected);
-            let group = Operation::GetGroupMargin { portfolios: vec![partner, portfolio] };
+            let group =
+                Operation::GetGroupMargin { portfolios: vec![partner.into(), portfolio.into()] };
             assert_eq!(self.get_collateral(group).await, expected + partner_collateral);
             self.deposit_count.fetch_add(1, Ordering::Relaxed);
             tokio::time::sleep(DEPOSIT_INTERVAL).await;
         }
     }
 
-    async fn get_collateral(&self, operation: Operation) -> i64 {
+    async fn get_collateral(&self, operation: Operation) -> i128 {
         let accepted = self.client.call(&self.identity, operation.encode()).await.unwrap();
         match Reply::decode(&accepted.reply).unwrap().body {
-            ReplyBody::GetMargin { margin }
+            ReplyBody::GetMargin { margin, .. }
             | ReplyBody::AdjustCollateral { margin, .. }
-            | ReplyBody::GetGroupMargin { margin } => margin.collateral,
+            | ReplyBody::GetGroupMargin { margin } => margin.collateral.get_mantissa(),
             body => panic!("unexpected reply {body:?}"),
         }
     }

@@ -1,8 +1,7 @@
 //! Generated market data and portfolios.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use selex_service::{ClientId, Object, ObjectId};
+use selex_service::{ClientId, LogicVersion, Object, ObjectId, Timestamp};
 use selex_types::limits::MAX_CLIENT_COUNT;
 use serde::{Deserialize, Serialize};
 
@@ -10,13 +9,14 @@ use super::random::{Random, Stream};
 use crate::error::check_range;
 use crate::limits::{MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::portfolio::RECORD_BYTES;
-use crate::risk::Exposure;
 use crate::{
-    FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError, MarketData, Portfolio,
-    PortfolioSummary, get_firm_client,
+    Decimal, FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError, MarketData,
+    MarketView, Name, Portfolio, RiskClass, get_firm_client,
 };
 
 const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
+/// The size of a generated portfolio's summary, in records.
+const SUMMARY_RECORD_COUNT: u64 = 3;
 const MAX_PORTFOLIO_COUNT: u64 = u32::MAX as u64;
 /// Collateral beyond the proportional cushion, so that small portfolios can trade too.
 const BASE_COLLATERAL: i64 = 100_000_000;
@@ -59,12 +59,18 @@ impl StateDescription {
 pub struct StateGenerator {
     description: StateDescription,
     market: MarketData,
+    market_object: Object,
+    /// The initial prices again, compactly, since every lot needs one.
+    prices: Vec<i32>,
 }
 
 impl StateGenerator {
     pub fn new(description: StateDescription) -> Result<Self, MarginError> {
         description.validate()?;
-        Ok(Self { description, market: generate_market(&description) })
+        let market = generate_market(&description);
+        let market_object = Object::from_bytes(market.encode()?).expect("encode checks the size");
+        let prices = market.instruments.iter().map(|listed| listed.price.get_mantissa() as i32);
+        Ok(Self { description, prices: prices.collect(), market, market_object })
     }
 
     pub fn description(&self) -> &StateDescription {
@@ -86,38 +92,39 @@ impl StateGenerator {
 
     /// Returns the initial contents of `object`, or `None` if the state does not have it.
     pub fn generate_object(&self, object: ObjectId) -> Option<Object> {
-        let bytes = self.contains_object(object).then(|| self.generate_bytes(object))?;
+        if object == MARKET_OBJECT {
+            return Some(self.market_object.clone());
+        }
+        let portfolio = self.contains_object(object).then(|| self.generate_portfolio(object.0))?;
+        let bytes = portfolio.encode(&self.view_market()).expect("generated portfolios are valid");
         Some(Object::from_bytes(bytes).expect("generated objects are within the size limit"))
     }
 
-    fn generate_bytes(&self, object: ObjectId) -> Bytes {
-        match object {
-            MARKET_OBJECT => self.market.encode().expect("generated market data is valid"),
-            _ => self.generate_portfolio(object.0).encode(),
-        }
+    fn view_market(&self) -> MarketView<'_> {
+        MarketView::new(&self.market_object).expect("generated market data is valid")
     }
 
     /// Returns the size of `portfolio`'s object without generating it.
     pub fn get_portfolio_bytes(&self, portfolio: u64) -> u64 {
-        (self.get_lot_count(portfolio) + 1) * RECORD_BYTES as u64
+        (self.get_lot_count(portfolio) + SUMMARY_RECORD_COUNT) * RECORD_BYTES as u64
     }
 
+    /// Returns a portfolio that has just been settled.
     pub fn generate_portfolio(&self, portfolio: u64) -> Portfolio {
         let lots_random = self.create_random(Stream::Lots, portfolio);
         let indexes = 0..self.get_lot_count(portfolio);
-        let lots: Vec<Lot> = indexes.map(|index| self.generate_lot(lots_random, index)).collect();
-        let mut exposure = Exposure::new();
-        for lot in &lots {
-            exposure.add_position(self.get_instrument(lot.instrument), lot.quantity);
-        }
-        let requirement = exposure.compute_requirement(&self.market.shocks);
-        let mut collateral = requirement.expect("generated quantities and prices are small");
+        let owner = self.description.get_owner(portfolio);
+        let mut generated = Portfolio::new(portfolio.into(), owner, Decimal::ZERO);
+        generated.lots = indexes.map(|index| self.generate_lot(lots_random, index)).collect();
+        let margin = generated.compute_margin(&self.view_market(), LogicVersion::INITIAL.0);
+        let margin = margin.expect("generated quantities and prices are small");
+        let mut collateral = margin.requirement.get_mantissa() as i64;
         let mut random = self.create_random(Stream::Collateral, portfolio);
         if !random.draw_chance(UNCUSHIONED_PERCENT) {
             collateral += collateral * random.draw_in(25..=100) / 100 + BASE_COLLATERAL;
         }
-        let owner = self.description.get_owner(portfolio);
-        Portfolio { summary: PortfolioSummary { owner, collateral }, lots }
+        let (collateral, settled_profit) = (collateral.into(), margin.unrealized_profit);
+        Portfolio { collateral, settled_profit, ..generated }
     }
 
     pub(super) fn get_lot_count(&self, portfolio: u64) -> u64 {
@@ -126,7 +133,8 @@ impl StateGenerator {
         let factor = libm::exp(sigma * normal - sigma * sigma / 2.0);
         let byte_count = self.description.portfolio_bytes_mean as f64 * factor;
         let record_count = libm::round(byte_count / RECORD_BYTES as f64) as u64;
-        record_count.clamp(2, MAX_PORTFOLIO_BYTES / RECORD_BYTES as u64) - 1
+        let max_record_count = MAX_PORTFOLIO_BYTES / RECORD_BYTES as u64;
+        record_count.clamp(SUMMARY_RECORD_COUNT + 1, max_record_count) - SUMMARY_RECORD_COUNT
     }
 
     /// All of a portfolio's lots in one instrument have the same sign, so any one of them shows a
@@ -156,30 +164,34 @@ impl StateGenerator {
 
     /// Returns a price within 2% of the instrument's initial one.
     #[inline]
-    pub(super) fn draw_price(&self, random: &mut Random, instrument: u32) -> i64 {
-        self.get_instrument(instrument).price * random.draw_in(980..=1020) / 1000
-    }
-
-    #[inline]
-    fn get_instrument(&self, instrument: u32) -> Instrument {
-        self.market.instruments[instrument as usize]
+    pub(super) fn draw_price(&self, random: &mut Random, instrument: u32) -> Decimal {
+        (i64::from(self.prices[instrument as usize]) * random.draw_in(980..=1020) / 1000).into()
     }
 }
 
 /// Scenarios come in opposite pairs, so that both long and short positions have a loss.
 fn generate_market(description: &StateDescription) -> MarketData {
     let mut random = Random::new(description.seed, Stream::Market, 0);
-    let mut shocks = [[0; SCENARIO_COUNT]; RISK_CLASS_COUNT];
-    for class_shocks in &mut shocks {
-        let range = random.draw_in(500..=2_000);
-        for pair in class_shocks.as_chunks_mut().0 {
+    let generate_class = |index| {
+        let (range, mut shocks) = (random.draw_in(500..=2_000), [0; SCENARIO_COUNT]);
+        for pair in shocks.as_chunks_mut().0 {
             let shock = random.draw_in(-range..=range) as i16;
             *pair = [shock, -shock];
         }
-    }
-    let instruments = (0..description.instrument_count).map(|_| Instrument {
-        price: random.draw_in(1_000..=50_000),
-        risk_class: random.draw_index(RISK_CLASS_COUNT as u64) as u8,
+        RiskClass { name: Name::Number(index), shocks, offset_group: None, price_band_bp: None }
+    };
+    let risk_classes = (0..RISK_CLASS_COUNT as u64).map(generate_class).collect();
+    let instruments = (0..description.instrument_count).map(|index| {
+        let price = random.draw_in(1_000..=50_000).into();
+        let risk_class = random.draw_index(RISK_CLASS_COUNT as u64) as u8;
+        Instrument::new(Name::Number(index.into()), price, risk_class)
     });
-    MarketData { price_version: 0, shocks, instruments: instruments.collect() }
+    let instruments = instruments.collect();
+    MarketData {
+        price_version: 0,
+        price_time: Timestamp(0),
+        currency: None,
+        risk_classes,
+        instruments,
+    }
 }

@@ -4,7 +4,7 @@ use selex_service::ClientId;
 
 use super::StateGenerator;
 use super::random::{Random, Stream};
-use crate::{Operation, PRICE_PUBLISHER_CLIENT, PriceUpdate, get_clearing_house_client};
+use crate::{Name, Operation, PRICE_PUBLISHER_CLIENT, PriceUpdate, get_clearing_house_client};
 
 const PRICES_PER_UPDATE: u32 = 100;
 const OVERSIZED_PERCENT: u64 = 4;
@@ -25,54 +25,70 @@ pub enum TrafficKind {
 
 impl StateGenerator {
     /// Returns an operation of `kind` and the client that sends it: the portfolio's owner, a
-    /// clearing-house identity for several portfolios, or the price publisher.
+    /// clearing-house identity for a deposit or for several portfolios, or the price publisher.
     ///
     /// `nonce` seeds the parameters and is a trade's identifier, so each request needs its own.
     /// Pass it to [`Operation::encode_with_nonce`] too.
     pub fn generate_operation(&self, kind: TrafficKind, nonce: u64) -> (ClientId, Operation) {
         let mut random = self.create_random(Stream::Traffic, nonce);
+        let clearing_house = get_clearing_house_client(random.draw_word() as u32);
+        let operation = self.draw_operation(&mut random, &kind, nonce);
         let client = match kind {
+            _ if operation.is_deposit() => clearing_house,
             TrafficKind::GetMargin(portfolio)
             | TrafficKind::CheckOrder(portfolio)
             | TrafficKind::BookTrade(portfolio)
             | TrafficKind::AdjustCollateral(portfolio) => self.description().get_owner(portfolio),
-            TrafficKind::TransferPosition { .. } | TrafficKind::GetGroupMargin(_) => {
-                get_clearing_house_client(random.draw_word() as u32)
-            }
+            TrafficKind::TransferPosition { .. } | TrafficKind::GetGroupMargin(_) => clearing_house,
             TrafficKind::UpdatePrices => PRICE_PUBLISHER_CLIENT,
         };
-        (client, self.draw_operation(&mut random, kind, nonce))
+        (client, operation)
     }
 
-    fn draw_operation(&self, random: &mut Random, kind: TrafficKind, trade_id: u64) -> Operation {
+    fn draw_operation(&self, random: &mut Random, kind: &TrafficKind, nonce: u64) -> Operation {
         let is_oversized = random.draw_chance(OVERSIZED_PERCENT);
-        let instrument = self.draw_instrument(random);
+        let index = self.draw_instrument(random);
+        let instrument = Name::Number(index.into());
         let size = if is_oversized { OVERSIZED_QUANTITY } else { random.draw_in(1..=100) };
         let quantity = size * random.draw_sign();
-        match kind {
-            TrafficKind::GetMargin(portfolio) => Operation::GetMargin { portfolio },
-            TrafficKind::CheckOrder(portfolio) => {
-                Operation::CheckOrder { portfolio, instrument, quantity }
+        match *kind {
+            TrafficKind::GetMargin(portfolio) => {
+                Operation::GetMargin { portfolio: portfolio.into() }
             }
-            TrafficKind::BookTrade(portfolio) => {
-                let price = self.draw_price(random, instrument);
-                Operation::BookTrade { portfolio, trade_id, instrument, quantity, price }
-            }
+            TrafficKind::CheckOrder(portfolio) => Operation::CheckOrder {
+                portfolio: portfolio.into(),
+                instrument,
+                quantity,
+                price: None,
+            },
+            TrafficKind::BookTrade(portfolio) => Operation::BookTrade {
+                portfolio: portfolio.into(),
+                trade_id: nonce.into(),
+                instrument,
+                quantity,
+                price: self.draw_price(random, index),
+                order_id: None,
+            },
             TrafficKind::AdjustCollateral(portfolio) => {
                 let amount = random.draw_in(-500_000..=1_000_000);
                 let amount = if is_oversized { -OVERSIZED_WITHDRAWAL } else { amount };
-                Operation::AdjustCollateral { portfolio, amount }
+                Operation::AdjustCollateral { portfolio: portfolio.into(), amount: amount.into() }
             }
             TrafficKind::TransferPosition { source, destination } => {
                 let index = random.draw_index(self.get_lot_count(source));
                 let lot = self.generate_lot(self.create_random(Stream::Lots, source), index);
-                let quantity = (size / 10 + 1) * lot.quantity.signum();
-                let instrument = lot.instrument;
-                Operation::TransferPosition { source, destination, instrument, quantity }
+                Operation::TransferPosition {
+                    source: source.into(),
+                    destination: destination.into(),
+                    instrument: Name::Number(lot.instrument.into()),
+                    quantity: (size / 10 + 1) * lot.quantity.signum(),
+                }
             }
-            TrafficKind::GetGroupMargin(portfolios) => Operation::GetGroupMargin { portfolios },
+            TrafficKind::GetGroupMargin(ref portfolios) => Operation::GetGroupMargin {
+                portfolios: portfolios.iter().copied().map(Name::Number).collect(),
+            },
             TrafficKind::UpdatePrices => {
-                Operation::UpdatePrices { prices: self.draw_prices(random) }
+                Operation::UpdatePrices { prices: self.draw_prices(random), confirm: false }
             }
         }
     }
@@ -84,7 +100,8 @@ impl StateGenerator {
         let range_length = instrument_count / price_count;
         let draw_update = |index| {
             let instrument = index * range_length + random.draw_index(range_length.into()) as u32;
-            PriceUpdate { instrument, price: self.draw_price(random, instrument) }
+            let price = self.draw_price(random, instrument);
+            PriceUpdate { instrument: Name::Number(instrument.into()), price }
         };
         (0..price_count).map(draw_update).collect()
     }

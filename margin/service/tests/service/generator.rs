@@ -37,8 +37,10 @@ fn generated_state_never_changes() {
     let generator = create_generator(1_000, 0.8);
     let objects = generator.iter_object_ids().map(|id| generator.generate_object(id).unwrap());
     let digests: Vec<Digest> = objects.map(|object| object.digest()).collect();
-    assert_eq!(format!("{:?}", Digest::of_value("state", &digests)), "31b6b3c1e91a");
+    assert_eq!(format!("{:?}", Digest::of_value("state", &digests)), "baa5153c2238");
     assert_eq!(generator.generate_object(ObjectId(200)), None);
+    let byte_count = generator.generate_object(ObjectId(7)).unwrap().len();
+    assert_eq!(generator.get_portfolio_bytes(7), byte_count as u64);
     let market = generator.generate_object(MARKET_OBJECT).unwrap();
     assert_eq!(MarketData::decode(&market).as_ref(), Ok(generator.market()));
 }
@@ -48,7 +50,7 @@ fn most_generated_writes_succeed_and_some_fail() {
     let generator = create_generator(1_000, 0.8);
     let clients = list_standard_clients(30);
     let mut fixture = Fixture::new(generator.market());
-    (0..200).for_each(|id| fixture.set_portfolio(id, &generator.generate_portfolio(id)));
+    (0..200).for_each(|id| fixture.set_portfolio(&generator.generate_portfolio(id)));
     let mut applied_counts = [0; 3];
     for round in 0..2_000 {
         let (source, destination) = (round % 200, (round + 7) % 200);
@@ -61,9 +63,9 @@ fn most_generated_writes_succeed_and_some_fail() {
         for (index, kind) in kinds.into_iter().enumerate() {
             let (id, operation) = generator.generate_operation(kind, round * 4 + index as u64);
             let caller = clients.iter().find(|client| client.id == id).unwrap().to_caller();
-            let body = fixture.call(caller, &operation).unwrap();
+            let body = fixture.execute_payload(caller, &operation.encode()).unwrap().body;
             if let Some(count) = applied_counts.get_mut(index) {
-                *count += u32::from(get_status(&body) == Status::Applied);
+                *count += u32::from(body.get_status() == Some(Status::Applied));
             }
         }
     }

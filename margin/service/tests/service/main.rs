@@ -1,6 +1,14 @@
 //! Tests of the margin service through its public interface.
 
+mod amendments;
+mod capacity;
+mod defaults;
 mod fixture;
 mod generator;
+mod interface;
+mod margins;
+mod market;
+mod migration;
 mod model;
-mod operations;
+mod release_1;
+mod reservations;

@@ -1,0 +1,63 @@
+//! Who may send which operation. The payload and the caller's roles decide this without any object,
+//! so a replica can refuse a request before it is ordered. Execution checks the ownership.
+
+use selex_service::{Caller, ClientId};
+
+use crate::operation::convert_owner;
+use crate::{
+    MarginError, Operation, ROLE_CLEARING_HOUSE, ROLE_FIRM, ROLE_PRICES, ROLE_REDUCE_ONLY,
+    ROLE_SUSPENDED,
+};
+
+pub(crate) fn check_roles(caller: Caller, operation: &Operation) -> Result<(), MarginError> {
+    let Caller { client, roles } = caller;
+    if roles & ROLE_SUSPENDED != 0 {
+        return Err(MarginError::Suspended(client));
+    }
+    let clearing_house = ("clearing_house", ROLE_CLEARING_HOUSE);
+    let (role, sufficient_roles) = match operation {
+        Operation::GetInstrument { .. } | Operation::GetMarket {} => return Ok(()),
+        Operation::UpdatePrices { .. } => ("prices", ROLE_PRICES),
+        Operation::AdjustCollateral { .. } if operation.is_deposit() => clearing_house,
+        Operation::OpenPortfolio { owner: Some(owner), .. } if convert_owner(owner)? != client => {
+            clearing_house
+        }
+        Operation::ClearTrade { .. }
+        | Operation::CancelTrade { .. }
+        | Operation::CorrectTrade { .. }
+        | Operation::ListInstrument { .. }
+        | Operation::SetPriceFloor { .. }
+        | Operation::SetScenarios { .. }
+        | Operation::PortPortfolio { .. }
+        | Operation::CloseOut { .. }
+        | Operation::SettlePortfolio { .. } => clearing_house,
+        Operation::GetMargin { .. }
+        | Operation::CheckOrder { .. }
+        | Operation::BookTrade { .. }
+        | Operation::AdjustCollateral { .. }
+        | Operation::TransferPosition { .. }
+        | Operation::GetGroupMargin { .. }
+        | Operation::OpenPortfolio { .. }
+        | Operation::GetPositions { .. }
+        | Operation::GetTrade { .. }
+        | Operation::ReserveMargin { .. }
+        | Operation::ReleaseMargin { .. } => ("firm", ROLE_FIRM | ROLE_CLEARING_HOUSE),
+    };
+    if roles & sufficient_roles == 0 {
+        return Err(MarginError::MissingRole { client, role });
+    }
+    Ok(())
+}
+
+pub(crate) fn is_clearing_house(caller: Caller) -> bool {
+    caller.roles & ROLE_CLEARING_HOUSE != 0
+}
+
+pub(crate) fn is_reduce_only(caller: Caller) -> bool {
+    caller.roles & ROLE_REDUCE_ONLY != 0
+}
+
+/// `caller` has passed [`check_roles`].
+pub(crate) fn may_access(caller: Caller, owner: ClientId) -> bool {
+    is_clearing_house(caller) || caller.client == owner
+}

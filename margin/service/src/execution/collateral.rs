@@ -1,0 +1,95 @@
+//! The operations that move money: deposits, withdrawals, settlement, close-out and porting.
+
+use super::{Account, Execution};
+use crate::authorization::is_reduce_only;
+use crate::limits::{MAX_COLLATERAL, MAX_RECORD_COUNT};
+use crate::risk::Balance;
+use crate::{Decimal, MarginError, ReplyBody, Status};
+
+impl Execution<'_> {
+    pub(super) fn adjust_collateral(
+        &self,
+        account: &mut Account,
+        amount: Decimal,
+    ) -> Result<ReplyBody, MarginError> {
+        let unit = self.market.get_unit();
+        let amount = unit.convert_requested_amount(amount)?;
+        let mut balance = self.compute_balance(account);
+        balance.funds.collateral += amount;
+        if amount > 0 && balance.funds.collateral > MAX_COLLATERAL.into() {
+            unit.convert_amount("collateral", unit.format_amount(balance.funds.collateral))?;
+        }
+        let valuation = self.compute_valuation(&balance)?;
+        let status = if amount < 0 && is_reduce_only(self.caller) {
+            Status::ReduceOnly
+        } else if amount < 0 && valuation.get_settled_excess() < 0 {
+            Status::InsufficientMargin
+        } else {
+            self.write_changes(account, balance, &[]);
+            Status::Applied
+        };
+        Ok(ReplyBody::AdjustCollateral { status, margin: self.format_margin(&valuation) })
+    }
+
+    pub(super) fn settle_portfolio(&self, account: &mut Account) -> Result<ReplyBody, MarginError> {
+        let mut balance = self.compute_balance(account);
+        let had_credit = balance.funds.pending_credit != 0;
+        let amount = balance.settle_profit();
+        let margin = self.compute_margin(&balance)?;
+        // Settlement also gives a full portfolio the space of the lots that have become nettable.
+        let status = if amount != 0 || had_credit || account.is_full() {
+            account.end_pending_credits();
+            account.portfolio.request_netting();
+            self.write_changes(account, balance, &[]);
+            Status::Applied
+        } else {
+            Status::Unchanged
+        };
+        let amount = self.market.get_unit().format_amount(amount);
+        Ok(ReplyBody::SettlePortfolio { status, amount, margin })
+    }
+
+    pub(super) fn close_out(&self, account: &mut Account) -> Result<ReplyBody, MarginError> {
+        let mut balance = self.compute_balance(account);
+        balance.close_positions();
+        let margin = self.compute_margin(&balance)?;
+        account.portfolio.close_lots();
+        self.write_changes(account, balance, &[]);
+        Ok(ReplyBody::CloseOut { status: Status::Applied, margin })
+    }
+
+    /// An empty destination has space for any source.
+    pub(super) fn port_portfolio(
+        &self,
+        source: &mut Account,
+        destination: &mut Account,
+    ) -> Result<ReplyBody, MarginError> {
+        let lots = source.portfolio.list_netted_lots(&self.market);
+        let mut source_balance = self.compute_balance(source);
+        let mut destination_balance = self.compute_balance(destination);
+        let has_space = destination.portfolio.get_record_count() + lots.len() <= MAX_RECORD_COUNT;
+        if has_space {
+            source_balance.funds.reservations.clear();
+            destination_balance.add_balance(&source_balance);
+            source_balance = Balance::default();
+        }
+        let source_margin = self.compute_margin(&source_balance)?;
+        let destination_margin = self.compute_margin(&destination_balance)?;
+        if has_space {
+            source.end_pending_credits();
+            source.portfolio.close_lots();
+            self.write_changes(source, source_balance, &[]);
+            self.write_changes(destination, destination_balance, &lots);
+        }
+        let status = if has_space { Status::Applied } else { Status::PortfolioFull };
+        Ok(ReplyBody::PortPortfolio { status, source_margin, destination_margin })
+    }
+}
+
+impl Account<'_> {
+    /// Records that the credits of the trades so far are no longer pending in this portfolio.
+    fn end_pending_credits(&mut self) {
+        let summary = &mut self.portfolio.summary;
+        summary.settlement_count = summary.settlement_count.wrapping_add(1);
+    }
+}

@@ -1,0 +1,182 @@
+//! The operations on the market data. Every change increments the price version.
+
+use selex_service::{ObjectView, Timestamp};
+
+use crate::limits::{MAX_LISTED_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
+use crate::market::{Quote, StoredMarket, write_prices};
+use crate::operation::create_risk_class;
+use crate::risk::BASIS_POINTS_PER_UNIT;
+use crate::{
+    Instrument, MarginError, MarketView, Name, Operation, PriceUpdate, ReplyBody, RiskClass, Status,
+};
+
+pub(super) fn execute_operation(
+    operation: &Operation,
+    object: &mut ObjectView,
+    now: Timestamp,
+) -> Result<ReplyBody, MarginError> {
+    let market = MarketView::from_view(object)?;
+    match operation {
+        Operation::GetInstrument { instrument } => {
+            let Instrument { name, price, multiplier, price_floor, risk_class } =
+                market.get_instrument(market.find_instrument(instrument)?);
+            let risk_class = market.get_class_name(risk_class.into())?;
+            Ok(ReplyBody::GetInstrument {
+                instrument: name,
+                price,
+                multiplier,
+                price_floor,
+                risk_class,
+            })
+        }
+        Operation::GetMarket {} => {
+            let mut risk_classes = market.list_risk_classes()?;
+            risk_classes.retain(|class| class.shocks != [0; SCENARIO_COUNT]);
+            Ok(ReplyBody::GetMarket {
+                currency: market.get_currency().map(|currency| currency.code),
+                instrument_count: market.get_instrument_count(),
+                price_time: market.header.price_time.0,
+                risk_classes,
+            })
+        }
+        Operation::UpdatePrices { prices, confirm } => update_prices(object, prices, *confirm, now),
+        Operation::ListInstrument {
+            instrument,
+            currency,
+            price,
+            multiplier,
+            risk_class,
+            price_floor,
+            ..
+        } => {
+            check_currency(&market, currency.as_deref())?;
+            let mut classes = market.list_risk_classes()?.into_iter();
+            let class_index = classes.position(|class| class.name == *risk_class);
+            let class_index =
+                class_index.ok_or_else(|| MarginError::MissingScenarios(risk_class.clone()))?;
+            let defaults = Instrument::new(instrument.clone(), *price, class_index as u8);
+            let price_floor = price_floor.unwrap_or(defaults.price_floor);
+            let instrument = Instrument { multiplier: *multiplier, price_floor, ..defaults };
+            Ok(ReplyBody::ListInstrument { status: list_instrument(object, &instrument)? })
+        }
+        Operation::SetPriceFloor { instrument, price_floor } => {
+            let index = market.find_instrument(instrument)?;
+            let instrument =
+                Instrument { price_floor: *price_floor, ..market.get_instrument(index) };
+            let quote = instrument.compute_quote(market.get_unit())?;
+            write_quotes(object, &[(index, quote)], None)?;
+            Ok(ReplyBody::SetPriceFloor { status: Status::Applied })
+        }
+        Operation::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp } => {
+            let class = create_risk_class(risk_class, shocks_bp, offset_group, *price_band_bp)?;
+            change_sections(object, |sections| set_risk_class(sections, class))?;
+            Ok(ReplyBody::SetScenarios { status: Status::Applied })
+        }
+        _ => unreachable!("every other operation names a portfolio"),
+    }
+}
+
+fn update_prices(
+    object: &mut ObjectView,
+    prices: &[PriceUpdate],
+    is_confirmed: bool,
+    now: Timestamp,
+) -> Result<ReplyBody, MarginError> {
+    let market = MarketView::from_view(object)?;
+    let bands: [u32; RISK_CLASS_COUNT] =
+        std::array::from_fn(|class| market.get_class(class).price_band_bp);
+    let (mut quotes, mut outside_band) = (Vec::with_capacity(prices.len()), Vec::new());
+    for PriceUpdate { instrument, price } in prices {
+        let index = market.find_instrument(instrument)?;
+        let value = market.convert_price(index, *price).map_err(|cause| {
+            MarginError::InvalidUpdate { instrument: instrument.clone(), cause: Box::new(cause) }
+        })?;
+        let quote = market.get_quote(index);
+        let band = i128::from(bands[usize::from(quote.risk_class)]);
+        let change = i128::from(value.abs_diff(quote.value)) * BASIS_POINTS_PER_UNIT;
+        if !is_confirmed && band != 0 && change > band * i128::from(quote.get_base()) {
+            outside_band.push(instrument);
+        }
+        quotes.push((index, Quote { value, ..quote }));
+    }
+    let outside_band: Vec<Name> =
+        outside_band.into_iter().take(MAX_LISTED_INSTRUMENT_COUNT).cloned().collect();
+    if !outside_band.is_empty() {
+        return Ok(ReplyBody::UpdatePrices { status: Status::OutsideBand, outside_band });
+    }
+    write_quotes(object, &quotes, Some(now))?;
+    Ok(ReplyBody::UpdatePrices { status: Status::Applied, outside_band })
+}
+
+/// Converts an object of format 1 first, which fixes the marks before any price changes.
+fn write_quotes(
+    object: &mut ObjectView,
+    quotes: &[(u32, Quote)],
+    price_time: Option<Timestamp>,
+) -> Result<(), MarginError> {
+    let market = MarketView::from_view(object)?;
+    if market.has_format_1() {
+        market.load_sections()?.write_object(object)?;
+    }
+    let mut header = MarketView::from_view(object)?.header;
+    header.price_version = header.price_version.wrapping_add(1);
+    header.price_time = price_time.unwrap_or(header.price_time);
+    write_prices(object, &header, quotes);
+    Ok(())
+}
+
+fn change_sections(
+    object: &mut ObjectView,
+    change: impl FnOnce(&mut StoredMarket) -> Result<(), MarginError>,
+) -> Result<(), MarginError> {
+    let mut sections = MarketView::from_view(object)?.load_sections()?;
+    change(&mut sections)?;
+    sections.header.price_version = sections.header.price_version.wrapping_add(1);
+    sections.write_object(object)
+}
+
+fn check_currency(market: &MarketView, actual: Option<&str>) -> Result<(), MarginError> {
+    let expected = market.get_currency().map(|currency| currency.code);
+    if actual != expected.as_deref() {
+        return Err(MarginError::CurrencyMismatch {
+            actual: actual.unwrap_or("missing").chars().take(20).collect(),
+            expected: expected.unwrap_or_else(|| "not stated, as it counts in minor units".into()),
+        });
+    }
+    Ok(())
+}
+
+fn list_instrument(
+    object: &mut ObjectView,
+    instrument: &Instrument,
+) -> Result<Status, MarginError> {
+    let market = MarketView::from_view(object)?;
+    if let Ok(index) = market.find_instrument(&instrument.name) {
+        // The price may have changed since the first attempt.
+        let listed = market.get_instrument(index);
+        let is_same = (listed.multiplier, listed.risk_class)
+            == (instrument.multiplier, instrument.risk_class);
+        return Ok(if is_same { Status::Unchanged } else { Status::Conflict });
+    }
+    change_sections(object, |sections| sections.add_instrument(instrument))?;
+    Ok(Status::Applied)
+}
+
+/// A book of release 0.1 has all classes, named by their indexes. A new class replaces the last of
+/// those that has no instrument.
+fn set_risk_class(sections: &mut StoredMarket, class: RiskClass) -> Result<(), MarginError> {
+    let classes = &mut sections.risk_classes;
+    if let Some(existing) = classes.iter_mut().find(|existing| existing.name == class.name) {
+        *existing = class;
+    } else if classes.len() < RISK_CLASS_COUNT {
+        classes.push(class);
+    } else {
+        let used_mask =
+            sections.quotes.iter().fold(0u64, |mask, quote| mask | 1 << quote.risk_class);
+        let is_unused = |index: usize| used_mask >> index & 1 == 0;
+        let index = (0..RISK_CLASS_COUNT)
+            .rfind(|&index| is_unused(index) && classes[index].name == Name::Number(index as u64));
+        classes[index.ok_or(MarginError::TooManyRiskClasses)?] = class;
+    }
+    Ok(())
+}

@@ -1,0 +1,211 @@
+//! The business rules of the operations. A rejected write changes no object.
+
+mod amendment;
+mod collateral;
+mod market;
+mod reading;
+mod reservation;
+mod trading;
+
+use selex_service::{Caller, Context, ObjectView, Timestamp};
+
+use crate::authorization::may_access;
+use crate::cost::Filler;
+use crate::operation::convert_owner;
+use crate::portfolio::{PortfolioView, Summary};
+use crate::risk::{Balance, Funds, Valuation};
+use crate::{
+    Lot, Margin, MarginError, MarketView, Name, Operation, Reply, ReplyBody, Settings, cost,
+};
+
+/// Executes a validated `operation`, for which the caller has the roles, on the objects of its plan.
+pub(crate) fn execute_operation(
+    settings: &Settings,
+    context: &Context,
+    payload: &[u8],
+    operation: &Operation,
+    objects: &mut [ObjectView],
+) -> Result<Reply, MarginError> {
+    let (market, others) = objects.split_last_mut().expect("a plan names the market data");
+    let create_reply = |price_version, work_result, owners, body| Reply {
+        sequence: context.sequence.0,
+        time: context.time.0,
+        logic_version: context.logic_version.0,
+        price_version,
+        work_result,
+        owners,
+        body,
+    };
+    if others.is_empty() {
+        let body = market::execute_operation(operation, market, context.time)?;
+        let price_version = MarketView::from_view(market)?.header.price_version;
+        return Ok(create_reply(price_version, 0, Vec::new(), body));
+    }
+    let execution = Execution {
+        caller: context.caller,
+        now: context.time,
+        logic_version: context.logic_version.0,
+        market: MarketView::from_view(market)?,
+    };
+    let price_version = execution.market.header.price_version;
+    let mut accounts = execution.open_accounts(operation, others)?;
+    let body = execution.dispatch_operation(operation, &mut accounts)?;
+    let owners = accounts.iter().map(|account| account.portfolio.summary.owner.0).collect();
+    let record_counts = accounts.iter().map(|account| account.portfolio.get_record_count());
+    let spent_ns = cost::estimate_execution_ns(operation, record_counts);
+    let work_result = Filler::new(settings, payload).run_remaining_work(objects, spent_ns);
+    Ok(create_reply(price_version, work_result, owners, body))
+}
+
+/// One request's execution on portfolios, at one price version.
+struct Execution<'a> {
+    caller: Caller,
+    now: Timestamp,
+    logic_version: u32,
+    market: MarketView<'a>,
+}
+
+/// A portfolio that the caller may access.
+struct Account<'a> {
+    portfolio: PortfolioView<'a>,
+    /// The table of the request's trade identifier, if it has one.
+    trade_table: Option<&'a mut ObjectView>,
+}
+
+impl Execution<'_> {
+    fn open_accounts<'a>(
+        &self,
+        operation: &Operation,
+        objects: &'a mut [ObjectView],
+    ) -> Result<Vec<Account<'a>>, MarginError> {
+        if let Operation::OpenPortfolio { portfolio, owner } = operation {
+            // A failed `open_portfolio` leaves an empty object.
+            if !objects[0].is_empty() {
+                return Err(MarginError::PortfolioExists(portfolio.clone()));
+            }
+            let owner = owner.as_ref().map_or(Ok(self.caller.client), convert_owner)?;
+            objects[0]
+                .append(&Summary::new(portfolio.clone(), owner, Funds::default(), 0).encode());
+        }
+        let names = operation.list_portfolios();
+        let (portfolios, tables) = objects.split_at_mut(names.len());
+        let mut tables = tables.iter_mut();
+        let accounts = names.into_iter().zip(portfolios).map(|(name, object)| {
+            Ok(Account {
+                portfolio: self.open_portfolio(name, object)?,
+                trade_table: tables.next(),
+            })
+        });
+        accounts.collect()
+    }
+
+    fn open_portfolio<'a>(
+        &self,
+        name: &Name,
+        object: &'a mut ObjectView,
+    ) -> Result<PortfolioView<'a>, MarginError> {
+        if object.is_empty() {
+            return Err(MarginError::UnknownPortfolio(name.clone()));
+        }
+        let mut portfolio = PortfolioView::open(object, &self.market)?;
+        // Another name may have the same hash.
+        if matches!(name, Name::Text(_)) && *name != portfolio.summary.name {
+            return Err(MarginError::UnknownPortfolio(name.clone()));
+        }
+        if !may_access(self.caller, portfolio.summary.owner) {
+            let client = self.caller.client;
+            return Err(MarginError::AccessDenied { client, portfolio: name.clone() });
+        }
+        portfolio.summary.funds.reservations.retain(|reservation| reservation.expiry > self.now);
+        Ok(portfolio)
+    }
+
+    fn dispatch_operation(
+        &self,
+        operation: &Operation,
+        accounts: &mut [Account],
+    ) -> Result<ReplyBody, MarginError> {
+        use Operation::*;
+        match (operation, accounts) {
+            (GetMargin { .. }, [account]) => self.get_margin(account),
+            (GetGroupMargin { .. }, accounts) => self.get_group_margin(accounts),
+            (&GetPositions { offset, limit, .. }, [account]) => {
+                Ok(self.list_positions(account, offset, limit))
+            }
+            (GetTrade { trade_id, .. }, [account]) => self.get_trade(account, trade_id),
+            (OpenPortfolio { .. }, [account]) => {
+                Ok(ReplyBody::OpenPortfolio { owner: account.portfolio.summary.owner.0 })
+            }
+            (CheckOrder { instrument, quantity, price, .. }, [account]) => {
+                self.check_order(account, self.create_order(instrument, *quantity, *price)?)
+            }
+            (BookTrade { trade_id, instrument, quantity, price, order_id, .. }, [account]) => {
+                let order = self.create_order(instrument, *quantity, Some(*price))?;
+                self.book_trade(account, trade_id, order, order_id.as_ref())
+            }
+            (
+                ClearTrade {
+                    trade_id,
+                    instrument,
+                    quantity,
+                    price,
+                    buyer_order_id,
+                    seller_order_id,
+                    ..
+                },
+                [buyer, seller],
+            ) => {
+                let order = self.create_order(instrument, *quantity, Some(*price))?;
+                let order_ids = [buyer_order_id.as_ref(), seller_order_id.as_ref()];
+                self.clear_trade([buyer, seller], trade_id, order, order_ids)
+            }
+            (TransferPosition { instrument, quantity, .. }, [source, destination]) => {
+                let order = self.create_order(instrument, *quantity, None)?;
+                self.transfer_position(source, destination, order)
+            }
+            (CancelTrade { trade_id, .. }, accounts) => self.cancel_trade(accounts, trade_id),
+            (CorrectTrade { trade_id, quantity, price, .. }, accounts) => {
+                self.correct_trade(accounts, trade_id, *quantity, *price)
+            }
+            (
+                ReserveMargin { order_id, instrument, quantity, price, duration_ms, .. },
+                [account],
+            ) => {
+                let order = self.create_order(instrument, *quantity, *price)?;
+                self.reserve_margin(account, order_id, order, price.is_some(), *duration_ms)
+            }
+            (ReleaseMargin { order_id, .. }, [account]) => self.release_margin(account, order_id),
+            (AdjustCollateral { amount, .. }, [account]) => {
+                self.adjust_collateral(account, *amount)
+            }
+            (SettlePortfolio { .. }, [account]) => self.settle_portfolio(account),
+            (CloseOut { .. }, [account]) => self.close_out(account),
+            (PortPortfolio { .. }, [source, destination]) => {
+                self.port_portfolio(source, destination)
+            }
+            _ => unreachable!("the objects follow the operation's plan"),
+        }
+    }
+
+    /// Reads all lots of `account`.
+    fn compute_balance(&self, account: &Account) -> Balance {
+        let funds = account.portfolio.summary.funds.clone();
+        Balance { funds, exposure: account.portfolio.compute_exposure(&self.market) }
+    }
+
+    fn compute_valuation(&self, balance: &Balance) -> Result<Valuation, MarginError> {
+        balance.compute_valuation(&self.market, self.logic_version)
+    }
+
+    fn compute_margin(&self, balance: &Balance) -> Result<Margin, MarginError> {
+        Ok(self.format_margin(&self.compute_valuation(balance)?))
+    }
+
+    fn format_margin(&self, valuation: &Valuation) -> Margin {
+        valuation.format_margin(self.market.get_unit())
+    }
+
+    fn write_changes(&self, account: &mut Account, balance: Balance, lots: &[Lot]) {
+        account.portfolio.write_changes(balance.funds, lots, &self.market, self.now);
+    }
+}

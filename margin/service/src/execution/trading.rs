@@ -1,0 +1,269 @@
+//! Orders, trades and transfers. One function decides them all, so a check and a booking agree.
+
+use super::reservation::consume_reservation;
+use super::{Account, Execution};
+use crate::authorization::{is_clearing_house, is_reduce_only};
+use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT};
+use crate::market::Quote;
+use crate::portfolio::MAX_LOT_RECORD_COUNT;
+use crate::risk::Balance;
+use crate::trade_table::{TradeKey, TradeRecord};
+use crate::{Decimal, Lot, Margin, MarginError, Name, ReplyBody, Status, TradeState};
+
+/// A quantity of a listed instrument at a valid price.
+#[derive(Clone, Copy)]
+pub(super) struct Order {
+    pub instrument: u32,
+    pub quantity: i64,
+    pub price: Decimal,
+    /// The value of one contract at `price`.
+    pub value: i64,
+    pub quote: Quote,
+}
+
+impl Order {
+    /// Returns the other side.
+    pub fn reverse(self) -> Self {
+        Self { quantity: -self.quantity, ..self }
+    }
+
+    pub fn to_lot(self, trade_id: Option<&Name>) -> Lot {
+        let Self { instrument, quantity, price, .. } = self;
+        Lot { instrument, quantity, price, trade_id: trade_id.cloned() }
+    }
+}
+
+/// Whether an order may fill in one portfolio, and what that leads to.
+struct Decision {
+    status: Status,
+    balance: Balance,
+    margin: Margin,
+}
+
+impl Account<'_> {
+    pub(super) fn is_full(&self) -> bool {
+        self.portfolio.get_record_count() >= FULL_RECORD_COUNT
+    }
+
+    /// Returns whether the object can take `lot_count` more lots of any size, even if it is full.
+    pub(super) fn has_space(&self, lot_count: usize) -> bool {
+        self.portfolio.get_record_count() + lot_count * MAX_LOT_RECORD_COUNT <= MAX_RECORD_COUNT
+    }
+}
+
+impl Execution<'_> {
+    /// `price` defaults to the market price.
+    pub(super) fn create_order(
+        &self,
+        instrument: &Name,
+        quantity: i64,
+        price: Option<Decimal>,
+    ) -> Result<Order, MarginError> {
+        self.create_order_at_index(self.market.find_instrument(instrument)?, quantity, price)
+    }
+
+    pub(super) fn create_order_at_index(
+        &self,
+        instrument: u32,
+        quantity: i64,
+        price: Option<Decimal>,
+    ) -> Result<Order, MarginError> {
+        let quote = self.market.get_quote(instrument);
+        let (price, value) = match price {
+            Some(price) => (price, self.market.convert_price(instrument, price)?),
+            None => (self.market.compute_price(instrument), quote.value),
+        };
+        Ok(Order { instrument, quantity, price, value, quote })
+    }
+
+    pub(super) fn check_order(
+        &self,
+        account: &Account,
+        order: Order,
+    ) -> Result<ReplyBody, MarginError> {
+        let Decision { status, margin, .. } = self.decide_order(account, order, None)?;
+        let reason = (status != Status::Applied).then_some(status);
+        Ok(ReplyBody::CheckOrder { would_pass: reason.is_none(), reason, margin })
+    }
+
+    pub(super) fn book_trade(
+        &self,
+        account: &mut Account,
+        trade_id: &Name,
+        order: Order,
+        order_id: Option<&Name>,
+    ) -> Result<ReplyBody, MarginError> {
+        if let Some(status) = self.check_repetition(account, trade_id, order)? {
+            return Ok(ReplyBody::BookTrade {
+                status,
+                margin: self.compute_current_margin(account)?,
+            });
+        }
+        let Decision { status, balance, margin } = self.decide_order(account, order, order_id)?;
+        if status == Status::Applied {
+            self.retain_trade(account, trade_id, order, TradeState::Booked)?;
+            self.write_changes(account, balance, &[order.to_lot(Some(trade_id))]);
+        }
+        Ok(ReplyBody::BookTrade { status, margin })
+    }
+
+    /// The buyer is first, and `order` is its side.
+    pub(super) fn clear_trade<'a>(
+        &self,
+        [buyer, seller]: [&mut Account<'a>; 2],
+        trade_id: &Name,
+        order: Order,
+        order_ids: [Option<&Name>; 2],
+    ) -> Result<ReplyBody, MarginError> {
+        let repetitions = (
+            self.check_repetition(buyer, trade_id, order)?,
+            self.check_repetition(seller, trade_id, order.reverse())?,
+        );
+        if repetitions != (None, None) {
+            let common = repetitions.0.filter(|_| repetitions.0 == repetitions.1);
+            return Ok(ReplyBody::ClearTrade {
+                status: common.unwrap_or(Status::Conflict),
+                buyer_margin: self.compute_current_margin(buyer)?,
+                seller_margin: self.compute_current_margin(seller)?,
+            });
+        }
+        let sides = [(buyer, order, order_ids[0]), (seller, order.reverse(), order_ids[1])];
+        let (status, [buyer_margin, seller_margin]) =
+            self.book_both_sides(sides, Some(trade_id))?;
+        Ok(ReplyBody::ClearTrade { status, buyer_margin, seller_margin })
+    }
+
+    pub(super) fn transfer_position<'a>(
+        &self,
+        source: &mut Account<'a>,
+        destination: &mut Account<'a>,
+        order: Order,
+    ) -> Result<ReplyBody, MarginError> {
+        let (status, [source_margin, destination_margin]) = if source
+            .portfolio
+            .is_reduced_by(order.instrument, -order.quantity)
+        {
+            let sides = [(source, order.reverse(), None), (destination, order, None)];
+            self.book_both_sides(sides, None)?
+        } else {
+            let margins =
+                [self.compute_current_margin(source)?, self.compute_current_margin(destination)?];
+            (Status::InsufficientPosition, margins)
+        };
+        Ok(ReplyBody::TransferPosition { status, source_margin, destination_margin })
+    }
+
+    /// Each side is a portfolio, its order, and the identifier of its reservation.
+    fn book_both_sides<'a>(
+        &self,
+        sides: [(&mut Account<'a>, Order, Option<&Name>); 2],
+        trade_id: Option<&Name>,
+    ) -> Result<(Status, [Margin; 2]), MarginError> {
+        let [first, second] = sides
+            .each_ref()
+            .map(|(account, order, order_id)| self.decide_order(account, *order, *order_id));
+        let decisions = [first?, second?];
+        let margins = decisions.each_ref().map(|decision| decision.margin);
+        let mut statuses = decisions.iter().map(|decision| decision.status);
+        if let Some(status) = statuses.find(|&status| status != Status::Applied) {
+            return Ok((status, margins));
+        }
+        for ((account, order, _), decision) in sides.into_iter().zip(decisions) {
+            if let Some(trade_id) = trade_id {
+                self.retain_trade(account, trade_id, order, TradeState::Cleared)?;
+            }
+            self.write_changes(account, decision.balance, &[order.to_lot(trade_id)]);
+        }
+        Ok((Status::Applied, margins))
+    }
+
+    fn decide_order(
+        &self,
+        account: &Account,
+        order: Order,
+        order_id: Option<&Name>,
+    ) -> Result<Decision, MarginError> {
+        let previous = self.compute_balance(account);
+        let mut balance = previous.clone();
+        let is_reserved = order_id.is_some_and(|id| consume_reservation(&mut balance, id, order));
+        balance.add_trade(order.quote, order.quantity, order.value);
+        let valuation = self.compute_valuation(&balance)?;
+        let is_reducing = || account.portfolio.is_reduced_by(order.instrument, order.quantity);
+
+        let status = if !account.has_space(1) {
+            Status::PortfolioFull
+        } else if is_reserved {
+            Status::Applied
+        } else if account.is_full() && !is_reducing() {
+            Status::PortfolioFull
+        } else if is_reduce_only(self.caller)
+            && valuation.get_committed() >= self.compute_valuation(&previous)?.get_committed()
+        {
+            Status::ReduceOnly
+        } else if valuation.is_covered()
+            || (is_clearing_house(self.caller) && is_reducing())
+            || valuation.get_exact_excess() > self.compute_valuation(&previous)?.get_exact_excess()
+        {
+            Status::Applied
+        } else {
+            Status::InsufficientMargin
+        };
+        Ok(Decision { status, balance, margin: self.format_margin(&valuation) })
+    }
+
+    pub(super) fn compute_current_margin(&self, account: &Account) -> Result<Margin, MarginError> {
+        self.compute_margin(&self.compute_balance(account))
+    }
+
+    /// Returns the status of `order` if `trade_id` is in use.
+    fn check_repetition(
+        &self,
+        account: &Account,
+        trade_id: &Name,
+        order: Order,
+    ) -> Result<Option<Status>, MarginError> {
+        Ok(self.find_trade(account, trade_id)?.map(|record| {
+            if !record.has_terms(order.instrument, order.quantity, order.price) {
+                Status::Conflict
+            } else if record.state == TradeState::Cancelled {
+                Status::CancelledTrade
+            } else {
+                Status::DuplicateTrade
+            }
+        }))
+    }
+
+    /// The table has the recent trades. Older and imported ones are known as long as their lots.
+    pub(super) fn find_trade(
+        &self,
+        account: &Account,
+        trade_id: &Name,
+    ) -> Result<Option<TradeRecord>, MarginError> {
+        let table = account.trade_table.as_ref().expect("the plan names the trade's table");
+        let key = TradeKey::new(account.portfolio.get_id(), trade_id);
+        let find_lot = || account.portfolio.find_lot(trade_id);
+        let record = TradeRecord::find(table, key, self.now)?;
+        Ok(record.or_else(|| find_lot().map(|(_, lot)| TradeRecord::from_lot(&lot))))
+    }
+
+    /// A full table is an error, which discards the writes to the other side too.
+    pub(super) fn retain_trade(
+        &self,
+        account: &mut Account,
+        trade_id: &Name,
+        order: Order,
+        state: TradeState,
+    ) -> Result<(), MarginError> {
+        let summary = &account.portfolio.summary;
+        let mut record = TradeRecord::new(order.instrument, order.quantity, order.price, state);
+        let contract_credit = (order.quote.value - order.value) * order.quantity.signum();
+        if contract_credit > 0 && state != TradeState::Cancelled {
+            record.contract_credit = contract_credit;
+            record.settlement_count = summary.settlement_count;
+        }
+        let table = account.trade_table.as_mut().expect("the plan names the trade's table");
+        let key = TradeKey::new(account.portfolio.get_id(), trade_id);
+        let result = record.insert(table, key, self.now);
+        result.map_err(|_| MarginError::RetentionFull(summary.name.clone()))
+    }
+}

@@ -1,0 +1,256 @@
+//! Format 2 of the market-data object.
+//!
+//! | Section | Contents |
+//! |---|---|
+//! | page 0 | the [`Header`], a [`ClassRecord`] per risk class, and the classes' names |
+//! | quotes | a [`Quote`] per instrument: all that a valuation reads or a price update writes |
+//! | marks | the value of each instrument of release 0.1 when the rules changed |
+//! | details | the [`Details`] of each instrument after the numbered ones |
+//! | index | a hash table from those instruments' names to their indexes, with linear probing |
+//!
+//! The numbered instruments are the first ones, as long as each is named by its index and has a
+//! multiplier of 1.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_service::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+use selex_service::{ObjectView, Timestamp};
+use selex_types::append_encoded;
+
+use crate::limits::{MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT};
+use crate::unit::Unit;
+use crate::{Currency, Decimal, Instrument, MarginError, Name, RiskClass};
+
+pub(super) const FORMAT_VERSION: u32 = 2;
+pub(super) const CLASSES_OFFSET: usize = 64;
+pub(super) const CLASS_BYTES: usize = 44;
+pub(super) const CLASS_NAMES_OFFSET: usize = CLASSES_OFFSET + RISK_CLASS_COUNT * CLASS_BYTES;
+pub(super) const QUOTES_OFFSET: usize = PAGE_BYTES;
+pub(super) const QUOTE_BYTES: usize = 16;
+pub(super) const MARK_BYTES: usize = 8;
+pub(super) const DETAILS_BYTES: usize = 48;
+/// A slot is 0 if it is free, or else an instrument's index plus 1.
+pub(super) const SLOT_BYTES: usize = 4;
+const SLOTS_PER_NAME: usize = 2;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Header {
+    pub format_version: u64,
+    pub price_version: u64,
+    pub price_time: Timestamp,
+    pub instrument_count: u32,
+    pub numbered_count: u32,
+    pub mark_count: u32,
+    /// The code and the decimals.
+    pub currency: Option<([u8; 3], u8)>,
+}
+
+impl Header {
+    /// Returns the header of a market without instruments. `currency` is valid.
+    pub fn new(price_version: u64, price_time: Timestamp, currency: Option<&Currency>) -> Self {
+        let encode_currency = |currency: &Currency| {
+            (currency.code.as_bytes().try_into().expect("a code has 3 bytes"), currency.decimals)
+        };
+        Self {
+            format_version: FORMAT_VERSION.into(),
+            price_version,
+            price_time,
+            instrument_count: 0,
+            numbered_count: 0,
+            mark_count: 0,
+            currency: currency.map(encode_currency),
+        }
+    }
+
+    #[inline]
+    pub fn get_unit(&self) -> Unit {
+        Unit(self.currency.map(|(_, decimals)| decimals))
+    }
+
+    pub(super) fn get_marks_offset(&self) -> usize {
+        QUOTES_OFFSET + self.instrument_count as usize * QUOTE_BYTES
+    }
+
+    pub(super) fn get_details_offset(&self) -> usize {
+        self.get_marks_offset() + self.mark_count as usize * MARK_BYTES
+    }
+
+    pub(super) fn get_index_offset(&self) -> usize {
+        self.get_details_offset() + self.get_named_count() * DETAILS_BYTES
+    }
+
+    pub(super) fn get_object_bytes(&self) -> usize {
+        self.get_index_offset() + self.get_named_count() * SLOTS_PER_NAME * SLOT_BYTES
+    }
+
+    fn get_named_count(&self) -> usize {
+        self.instrument_count.saturating_sub(self.numbered_count) as usize
+    }
+
+    /// Iterates over the slots of the index in which `symbol` may be, by its FNV-1a hash.
+    pub(super) fn iter_slots(&self, symbol: &[u8]) -> impl Iterator<Item = usize> + use<> {
+        let mix_byte = |hash: u64, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+        let hash = symbol.iter().fold(0xcbf2_9ce4_8422_2325, mix_byte);
+        let slot_count = self.get_named_count() * SLOTS_PER_NAME;
+        let first = hash.checked_rem(slot_count as u64).unwrap_or(0) as usize;
+        (first..slot_count).chain(0..first)
+    }
+}
+
+/// What a valuation needs of a risk class.
+#[derive(Clone, Copy, BorshSerialize)]
+pub(crate) struct ClassRecord {
+    pub shocks: [i16; SCENARIO_COUNT],
+    /// One bit for each class of its offset group, including itself.
+    pub group_mask: u64,
+    /// 0 is no band.
+    pub price_band_bp: u32,
+}
+
+/// The values of one contract at its price and at its price floor.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Quote {
+    pub value: i64,
+    pub floor: i64,
+    pub risk_class: u8,
+}
+
+impl Quote {
+    /// Returns the value to which shocks apply.
+    #[inline]
+    pub fn get_base(self) -> i64 {
+        self.value.wrapping_abs().max(self.floor)
+    }
+
+    /// The value takes the top 61 bits, the floor the next 61, and the class the last 6.
+    #[inline]
+    pub(super) fn decode(bytes: [u8; QUOTE_BYTES]) -> Self {
+        let bits = i128::from_le_bytes(bytes);
+        let floor = (bits >> 6) as i64 & ((1 << 61) - 1);
+        Self { value: (bits >> 67) as i64, floor, risk_class: bits as u8 % RISK_CLASS_COUNT as u8 }
+    }
+
+    fn encode(self) -> [u8; QUOTE_BYTES] {
+        let bits = i128::from(self.value) << 67 | i128::from(self.floor) << 6;
+        (bits | i128::from(self.risk_class)).to_le_bytes()
+    }
+}
+
+/// An instrument's name, after its length, and from byte 39 the scale and mantissa of its multiplier.
+#[derive(Clone, Copy)]
+pub(crate) struct Details(pub [u8; DETAILS_BYTES]);
+
+impl Details {
+    fn new(name: &Name, multiplier: Decimal) -> Self {
+        let (symbol, mut bytes) = (name.to_string(), [0; DETAILS_BYTES]);
+        bytes[0] = symbol.len() as u8;
+        bytes[1..=symbol.len()].copy_from_slice(symbol.as_bytes());
+        bytes[39] = multiplier.get_scale();
+        bytes[40..].copy_from_slice(&(multiplier.get_mantissa() as i64).to_le_bytes());
+        Self(bytes)
+    }
+
+    pub(super) fn get_symbol(&self) -> &[u8] {
+        &self.0[1..=usize::from(self.0[0]).min(MAX_SYMBOL_BYTES)]
+    }
+
+    #[inline]
+    pub(super) fn get_multiplier(&self) -> Decimal {
+        Decimal::new(i64::from_le_bytes(self.0.as_chunks().0[5]).into(), self.0[39])
+    }
+}
+
+/// The object's sections in memory, for the rare changes that move them.
+pub(crate) struct StoredMarket {
+    pub header: Header,
+    pub risk_classes: Vec<RiskClass>,
+    pub quotes: Vec<Quote>,
+    pub marks: Vec<i64>,
+    pub details: Vec<Details>,
+}
+
+impl StoredMarket {
+    /// Validates and appends `instrument`, whose name is new.
+    pub fn add_instrument(&mut self, instrument: &Instrument) -> Result<(), MarginError> {
+        let quote = instrument.compute_quote(self.header.get_unit())?;
+        match self.risk_classes.get(usize::from(quote.risk_class)) {
+            Some(class) => class.validate()?,
+            None => return Err(MarginError::MissingScenarios(u64::from(quote.risk_class).into())),
+        }
+        let is_numbered = self.details.is_empty()
+            && instrument.name == Name::Number(self.quotes.len() as u64)
+            && instrument.multiplier == Decimal::ONE;
+        if !is_numbered {
+            self.details.push(Details::new(&instrument.name, instrument.multiplier.normalize()));
+        }
+        self.quotes.push(quote);
+        Ok(())
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>, MarginError> {
+        let header = Header {
+            format_version: FORMAT_VERSION.into(),
+            instrument_count: self.quotes.len() as u32,
+            numbered_count: (self.quotes.len() - self.details.len()) as u32,
+            mark_count: self.marks.len() as u32,
+            ..self.header
+        };
+        let byte_count = header.get_object_bytes();
+        if byte_count > MAX_OBJECT_BYTES {
+            return Err(MarginError::MarketFull {
+                instrument_count: self.quotes.len(),
+                byte_count,
+            });
+        }
+        let mut bytes = Vec::with_capacity(byte_count);
+        append_encoded(&mut bytes, &header);
+        bytes.resize(CLASSES_OFFSET, 0);
+        self.append_risk_classes(&mut bytes);
+        bytes.resize(QUOTES_OFFSET, 0);
+        self.quotes.iter().for_each(|quote| bytes.extend_from_slice(&quote.encode()));
+        self.marks.iter().for_each(|mark| bytes.extend_from_slice(&mark.to_le_bytes()));
+        self.details.iter().for_each(|details| bytes.extend_from_slice(&details.0));
+        let mut slots = vec![[0; SLOT_BYTES]; self.details.len() * SLOTS_PER_NAME];
+        for (index, details) in (header.numbered_count..).zip(&self.details) {
+            let free = header.iter_slots(details.get_symbol()).find(|&slot| slots[slot] == [0; 4]);
+            slots[free.expect("half of the slots stay free")] = (index + 1).to_le_bytes();
+        }
+        bytes.extend_from_slice(slots.as_flattened());
+        Ok(bytes)
+    }
+
+    fn append_risk_classes(&self, bytes: &mut Vec<u8>) {
+        let classes = || self.risk_classes.iter().enumerate();
+        for (index, class) in classes() {
+            let is_in_group = |other: &RiskClass| {
+                class.offset_group.is_some() && other.offset_group == class.offset_group
+            };
+            let members = classes().filter(|(_, other)| is_in_group(other));
+            let record = ClassRecord {
+                shocks: class.shocks,
+                group_mask: members.fold(1 << index, |mask, (member, _)| mask | 1 << member),
+                price_band_bp: class.price_band_bp.unwrap_or(0),
+            };
+            append_encoded(bytes, &record);
+        }
+        bytes.resize(CLASS_NAMES_OFFSET, 0);
+        let names: Vec<_> =
+            classes().map(|(_, class)| (&class.name, &class.offset_group)).collect();
+        append_encoded(bytes, &names);
+    }
+
+    /// Replaces the contents of `object`.
+    pub fn write_object(&self, object: &mut ObjectView) -> Result<(), MarginError> {
+        let bytes = self.encode()?;
+        object.resize(0);
+        object.append(&bytes);
+        Ok(())
+    }
+}
+
+/// Overwrites the header and the given instruments' quotes in an object of format 2.
+pub(crate) fn write_prices(object: &mut ObjectView, header: &Header, quotes: &[(u32, Quote)]) {
+    object.write_at(0, &selex_types::encode(header));
+    for &(index, quote) in quotes {
+        object.write_at(QUOTES_OFFSET + index as usize * QUOTE_BYTES, &quote.encode());
+    }
+}

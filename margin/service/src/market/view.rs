@@ -1,0 +1,247 @@
+//! Reads the market data from its object's pages, without copying them.
+//!
+//! An object that release 0.1 wrote keeps format 1 until its first write: the format version, the
+//! price version, each class's shocks, and a word per instrument with its price and its class. It
+//! reads exactly as the object to which that write converts it, and its prices are the marks.
+
+use borsh::BorshDeserialize;
+use selex_service::limits::PAGE_BYTES;
+use selex_service::{Object, ObjectView, Timestamp};
+
+use super::layout::{
+    CLASS_BYTES, CLASS_NAMES_OFFSET, CLASSES_OFFSET, ClassRecord, DETAILS_BYTES, FORMAT_VERSION,
+    MARK_BYTES, QUOTE_BYTES, QUOTES_OFFSET, SLOT_BYTES,
+};
+use super::{Details, Header, Quote, StoredMarket};
+use crate::error::check_version;
+use crate::limits::{RISK_CLASS_COUNT, SCENARIO_COUNT};
+use crate::unit::{Unit, VALUE_PER_AMOUNT};
+use crate::{Currency, Decimal, Instrument, MarginError, Name, RiskClass};
+
+const FORMAT: &str = "market-data object";
+const SHOCKS_BYTES: usize = 2 * SCENARIO_COUNT;
+const FORMAT_1_SHOCKS_OFFSET: usize = 16;
+const FORMAT_1_PRICES_OFFSET: usize = FORMAT_1_SHOCKS_OFFSET + RISK_CLASS_COUNT * SHOCKS_BYTES;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// The market data in its object. Creating one costs a pointer per page.
+pub struct MarketView<'a> {
+    pub(crate) header: Header,
+    pages: Vec<&'a [u8]>,
+}
+
+impl<'a> MarketView<'a> {
+    pub fn new(object: &'a Object) -> Result<Self, MarginError> {
+        Self::from_pages(object.pages().iter().map(|page| &page.bytes()[..]), object.len())
+    }
+
+    pub(crate) fn from_view(object: &'a ObjectView) -> Result<Self, MarginError> {
+        Self::from_pages(object.iter_pages(), object.len())
+    }
+
+    fn from_pages(
+        pages: impl Iterator<Item = &'a [u8]>,
+        byte_count: usize,
+    ) -> Result<Self, MarginError> {
+        let invalid = || MarginError::InvalidObject { format: FORMAT, byte_count };
+        if byte_count <= FORMAT_1_PRICES_OFFSET {
+            return Err(invalid());
+        }
+        let pages: Vec<&[u8]> = pages.collect();
+        let [version, price_version] =
+            [0, 1].map(|index| u64::from_le_bytes(pages[0].as_chunks().0[index]));
+        if version == 1 {
+            let count = ((byte_count - FORMAT_1_PRICES_OFFSET) / MARK_BYTES) as u32;
+            let header = Header {
+                format_version: 1,
+                instrument_count: count,
+                numbered_count: count,
+                mark_count: count,
+                ..Header::new(price_version, Timestamp(0), None)
+            };
+            return Ok(Self { header, pages });
+        }
+        check_version(FORMAT, version as u32, FORMAT_VERSION)?;
+        let header = Header::deserialize(&mut &*pages[0]).map_err(|_| invalid())?;
+        if header.get_object_bytes() != byte_count {
+            return Err(invalid());
+        }
+        Ok(Self { header, pages })
+    }
+
+    #[inline]
+    pub(crate) fn has_format_1(&self) -> bool {
+        self.header.format_version == 1
+    }
+
+    pub fn get_instrument_count(&self) -> u32 {
+        self.header.instrument_count
+    }
+
+    pub fn get_currency(&self) -> Option<Currency> {
+        let (code, decimals) = self.header.currency?;
+        Some(Currency { code: String::from_utf8_lossy(&code).into(), decimals })
+    }
+
+    #[inline]
+    pub(crate) fn get_unit(&self) -> Unit {
+        self.header.get_unit()
+    }
+
+    /// Returns the index of the instrument that has `name`.
+    pub fn find_instrument(&self, name: &Name) -> Result<u32, MarginError> {
+        let index = match name {
+            &Name::Number(index) if index < self.header.numbered_count.into() => Some(index as u32),
+            Name::Number(number) => self.find_symbol(number.to_string().as_bytes()),
+            Name::Text(text) => self.find_symbol(text.as_bytes()),
+        };
+        index.ok_or_else(|| MarginError::UnknownInstrument(name.clone()))
+    }
+
+    fn find_symbol(&self, symbol: &[u8]) -> Option<u32> {
+        let offset = self.header.get_index_offset();
+        let read_slot = |slot| u32::from_le_bytes(self.read_aligned(offset + slot * SLOT_BYTES));
+        let slots = self.header.iter_slots(symbol).map(read_slot);
+        let has_symbol = |details: Details| details.get_symbol() == symbol;
+        slots
+            .map_while(|slot| slot.checked_sub(1))
+            .find(|&index| self.get_details(index).is_some_and(has_symbol))
+    }
+
+    /// # Panics
+    ///
+    /// If `index` is not below [`Self::get_instrument_count`].
+    pub fn get_instrument(&self, index: u32) -> Instrument {
+        assert!(index < self.header.instrument_count, "instrument {index} does not exist");
+        let (unit, quote) = (self.get_unit(), self.get_quote(index));
+        let multiplier = self.get_multiplier(index);
+        let [price, price_floor] = [quote.value, quote.floor]
+            .map(|value| unit.format_number(unit.compute_price(value, multiplier)));
+        let name = self.get_instrument_name(index);
+        Instrument { name, price, multiplier, price_floor, risk_class: quote.risk_class }
+    }
+
+    pub(crate) fn get_instrument_name(&self, index: u32) -> Name {
+        self.get_details(index).map_or(Name::Number(index.into()), |details| {
+            String::from_utf8_lossy(details.get_symbol()).parse().expect("a listed name is valid")
+        })
+    }
+
+    #[inline]
+    fn get_multiplier(&self, index: u32) -> Decimal {
+        self.get_details(index).map_or(Decimal::ONE, |details| details.get_multiplier())
+    }
+
+    /// Returns the value of one contract of instrument `index` at `price`.
+    #[inline]
+    pub(crate) fn convert_price(&self, index: u32, price: Decimal) -> Result<i64, MarginError> {
+        self.get_unit().convert_price("price", price, self.get_multiplier(index))
+    }
+
+    /// Returns the normalized price of instrument `index`.
+    pub(crate) fn compute_price(&self, index: u32) -> Decimal {
+        self.get_unit().compute_price(self.get_quote(index).value, self.get_multiplier(index))
+    }
+
+    #[inline]
+    pub(crate) fn get_quote(&self, index: u32) -> Quote {
+        if self.has_format_1() {
+            let word = self.read_aligned(FORMAT_1_PRICES_OFFSET + index as usize * MARK_BYTES);
+            let price = i64::from_le_bytes(word) >> 8;
+            let [value, floor] = [price, ((price + 1) / 2).max(1)].map(|at| at * VALUE_PER_AMOUNT);
+            return Quote { value, floor, risk_class: word[0] % RISK_CLASS_COUNT as u8 };
+        }
+        Quote::decode(self.read_aligned(QUOTES_OFFSET + index as usize * QUOTE_BYTES))
+    }
+
+    /// Returns the value that an instrument of release 0.1 had when the rules changed.
+    #[inline]
+    pub(crate) fn get_mark(&self, index: u32) -> i64 {
+        if self.has_format_1() {
+            return self.get_quote(index).value;
+        }
+        assert!(index < self.header.mark_count, "instrument {index} has no mark");
+        let offset = self.header.get_marks_offset() + index as usize * MARK_BYTES;
+        i64::from_le_bytes(self.read_aligned(offset))
+    }
+
+    /// Prepares for `lookup_count` quotes. If they would reach most of the quotes' cache lines, it
+    /// reads those in order, which is several times faster than missing them one by one.
+    pub(crate) fn prefetch_quotes(&self, lookup_count: usize) {
+        let byte_count = self.header.get_marks_offset();
+        if lookup_count >= byte_count / CACHE_LINE_BYTES / 2 {
+            for page in self.pages.iter().take(byte_count.div_ceil(PAGE_BYTES)) {
+                let bytes = page.iter().step_by(CACHE_LINE_BYTES);
+                std::hint::black_box(bytes.fold(0, |sum, byte| sum ^ byte));
+            }
+        }
+    }
+
+    /// In format 1 each class is an offset group of its own, since nothing says otherwise.
+    pub(crate) fn get_class(&self, class: usize) -> ClassRecord {
+        let read_shocks = |offset| {
+            let bytes: [u8; SHOCKS_BYTES] = self.read_aligned(offset);
+            std::array::from_fn(|index| i16::from_le_bytes(bytes.as_chunks().0[index]))
+        };
+        if self.has_format_1() {
+            let shocks = read_shocks(FORMAT_1_SHOCKS_OFFSET + class * SHOCKS_BYTES);
+            return ClassRecord { shocks, group_mask: 1 << class, price_band_bp: 0 };
+        }
+        let offset = CLASSES_OFFSET + class * CLASS_BYTES;
+        ClassRecord {
+            shocks: read_shocks(offset),
+            group_mask: u64::from_le_bytes(self.read_aligned(offset + SHOCKS_BYTES)),
+            price_band_bp: u32::from_le_bytes(self.read_aligned(offset + SHOCKS_BYTES + 8)),
+        }
+    }
+
+    pub(crate) fn list_risk_classes(&self) -> Result<Vec<RiskClass>, MarginError> {
+        let names: Vec<(Name, Option<Name>)> = if self.has_format_1() {
+            (0..RISK_CLASS_COUNT as u64).map(|class| (class.into(), None)).collect()
+        } else {
+            let byte_count = self.header.get_object_bytes();
+            Vec::deserialize(&mut &self.pages[0][CLASS_NAMES_OFFSET..])
+                .map_err(|_| MarginError::InvalidObject { format: FORMAT, byte_count })?
+        };
+        let classes = names.into_iter().enumerate().map(|(index, (name, offset_group))| {
+            let ClassRecord { shocks, price_band_bp: band, .. } = self.get_class(index);
+            RiskClass { name, shocks, offset_group, price_band_bp: (band != 0).then_some(band) }
+        });
+        Ok(classes.collect())
+    }
+
+    pub(crate) fn get_class_name(&self, class: usize) -> Result<Name, MarginError> {
+        Ok(self.list_risk_classes()?.swap_remove(class).name)
+    }
+
+    /// Copies the object's sections, to change them.
+    pub(crate) fn load_sections(&self) -> Result<StoredMarket, MarginError> {
+        let indexes = 0..self.header.instrument_count;
+        Ok(StoredMarket {
+            header: self.header,
+            risk_classes: self.list_risk_classes()?,
+            quotes: indexes.clone().map(|index| self.get_quote(index)).collect(),
+            marks: (0..self.header.mark_count).map(|index| self.get_mark(index)).collect(),
+            details: indexes.filter_map(|index| self.get_details(index)).collect(),
+        })
+    }
+
+    /// Returns `None` for a numbered instrument.
+    #[inline]
+    fn get_details(&self, index: u32) -> Option<Details> {
+        let position = index.checked_sub(self.header.numbered_count)? as usize;
+        let offset = self.header.get_details_offset() + position * DETAILS_BYTES;
+        let mut bytes = [0; DETAILS_BYTES];
+        for (word_index, word) in bytes.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+            *word = self.read_aligned(offset + word_index * 8);
+        }
+        Some(Details(bytes))
+    }
+
+    /// Reads bytes that are all in one page.
+    #[inline]
+    fn read_aligned<const BYTE_COUNT: usize>(&self, offset: usize) -> [u8; BYTE_COUNT] {
+        let bytes = &self.pages[offset / PAGE_BYTES][offset % PAGE_BYTES..];
+        *bytes.first_chunk().expect("a field does not cross pages")
+    }
+}

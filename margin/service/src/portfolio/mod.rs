@@ -1,0 +1,171 @@
+//! Portfolio objects: the lots, oldest first, and then a summary.
+//!
+//! Trades and transfers only append lots, and profit and loss follow from one running cost basis.
+//! So no write, not even a settlement, depends on the portfolio's size in the pages that it changes.
+
+mod netting;
+mod record;
+mod summary;
+mod view;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+pub(crate) use record::{MAX_LOT_RECORD_COUNT, RECORD_BYTES};
+use selex_service::{Access, AccessMode, ClientId, Object, ObjectId, ObjectView};
+pub(crate) use summary::Summary;
+pub(crate) use view::PortfolioView;
+
+use crate::error::check_range;
+use crate::limits::{MAX_IMPORTED_RECORD_COUNT, MAX_NAME_BYTES, MAX_PORTFOLIO_ID, MAX_QUANTITY};
+use crate::risk::{Balance, Exposure, Funds};
+use crate::{Decimal, Margin, MarginError, MarketView, Name};
+
+/// Part of a position. The position in an instrument is the sum of its lots' quantities.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lot {
+    /// An index into [`crate::MarketData::instruments`].
+    pub instrument: u32,
+    pub quantity: i64,
+    /// The trade's price, or the market price at the time of a transfer or of netting.
+    pub price: Decimal,
+    pub trade_id: Option<Name>,
+}
+
+impl Lot {
+    pub fn validate(&self, market: &MarketView) -> Result<(), MarginError> {
+        self.compute_cost(market).map(|_| ())
+    }
+
+    /// Validates the lot, and returns its value at its own price.
+    #[inline]
+    fn compute_cost(&self, market: &MarketView) -> Result<i128, MarginError> {
+        if self.instrument >= market.get_instrument_count() {
+            return Err(MarginError::UnknownInstrument(u64::from(self.instrument).into()));
+        }
+        check_quantity(self.quantity)?;
+        self.trade_id.iter().try_for_each(|id| id.check_length("trade_id", MAX_NAME_BYTES))?;
+        let value = market.convert_price(self.instrument, self.price)?;
+        Ok(i128::from(self.quantity) * i128::from(value))
+    }
+}
+
+#[inline]
+pub(crate) fn check_quantity(quantity: i64) -> Result<(), MarginError> {
+    if quantity == 0 {
+        return Err(MarginError::ZeroQuantity);
+    }
+    check_range("quantity", quantity, -MAX_QUANTITY..=MAX_QUANTITY)
+}
+
+pub(crate) fn check_portfolio_name(name: &Name) -> Result<(), MarginError> {
+    match *name {
+        Name::Number(number) => check_range("portfolio", number, 0..=MAX_PORTFOLIO_ID),
+        Name::Text(_) => name.check_length("portfolio", MAX_NAME_BYTES),
+    }
+}
+
+/// A decoded portfolio object, without its reservations. Amounts are in the book's unit.
+///
+/// Its unrealized profit is that of the lots from their own prices to the market's, less
+/// `settled_profit` and `pending_credit`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Portfolio {
+    pub name: Name,
+    pub owner: ClientId,
+    /// Negative if a settlement took more than there was.
+    pub collateral: Decimal,
+    /// The part of the lots' profit that the collateral already includes.
+    pub settled_profit: Decimal,
+    /// The gain of trades at better prices than the market's, which counts from the next settlement.
+    pub pending_credit: Decimal,
+    pub lots: Vec<Lot>,
+}
+
+impl Portfolio {
+    /// Returns a portfolio without lots.
+    pub fn new(name: Name, owner: ClientId, collateral: Decimal) -> Self {
+        let (settled_profit, pending_credit) = (Decimal::ZERO, Decimal::ZERO);
+        Self { name, owner, collateral, settled_profit, pending_credit, lots: Vec::new() }
+    }
+
+    /// Validates and encodes the portfolio, whose object is [`crate::get_portfolio_object`].
+    pub fn encode(&self, market: &MarketView) -> Result<Bytes, MarginError> {
+        check_portfolio_name(&self.name)?;
+        let funds = self.compute_funds(market)?;
+        let mut records = Vec::with_capacity(self.lots.len() + 8);
+        self.lots.iter().for_each(|lot| record::append_lot(&mut records, lot));
+        let record_count = records.len();
+        if record_count > MAX_IMPORTED_RECORD_COUNT {
+            return Err(MarginError::TooManyLots { portfolio: self.name.clone(), record_count });
+        }
+        let mut bytes = records.into_flattened();
+        bytes.extend(Summary::new(self.name.clone(), self.owner, funds, record_count).encode());
+        Ok(bytes.into())
+    }
+
+    /// Decodes object `id`, which must not be empty. The lots of release 0.1 keep their prices, and
+    /// `settled_profit` marks them at the prices that were in force when the rules changed.
+    pub fn decode(id: ObjectId, object: &Object, market: &MarketView) -> Result<Self, MarginError> {
+        let access = Access { object: id, mode: AccessMode::Read };
+        let mut object = ObjectView::new(access, object.clone());
+        let view = PortfolioView::open(&mut object, market)?;
+        let unit = market.get_unit();
+        let mut lots = Vec::with_capacity(view.get_record_count());
+        lots.extend(view.iter_lots(0));
+        let cost = sum_costs(&lots, market)?;
+        lots.iter_mut().for_each(|lot| lot.price = unit.format_number(lot.price));
+        let Summary { name, owner, funds, .. } = view.summary;
+        Ok(Self {
+            name,
+            owner,
+            collateral: unit.format_amount(funds.collateral),
+            settled_profit: unit.format_value(funds.cost_basis - cost - funds.pending_credit),
+            pending_credit: unit.format_value(funds.pending_credit),
+            lots,
+        })
+    }
+
+    /// Sets `settled_profit` so that the portfolio has no unrealized profit or loss.
+    pub fn mark_to_market(&mut self, market: &MarketView) -> Result<(), MarginError> {
+        let unrealized = self.compute_balance(market)?.get_unrealized_profit();
+        let settled = market.get_unit().convert_profit("settled_profit", self.settled_profit)?;
+        self.settled_profit = market.get_unit().format_value(settled + unrealized);
+        Ok(())
+    }
+
+    /// Returns what `get_margin` answers under `logic_version`, if there are no reservations.
+    pub fn compute_margin(
+        &self,
+        market: &MarketView,
+        logic_version: u32,
+    ) -> Result<Margin, MarginError> {
+        let valuation = self.compute_balance(market)?.compute_valuation(market, logic_version)?;
+        Ok(valuation.format_margin(market.get_unit()))
+    }
+
+    fn compute_balance(&self, market: &MarketView) -> Result<Balance, MarginError> {
+        let (funds, mut exposure) = (self.compute_funds(market)?, Exposure::default());
+        let lots = self.lots.iter();
+        exposure.add_positions(lots.map(|lot| (market.get_quote(lot.instrument), lot.quantity)));
+        Ok(Balance { funds, exposure })
+    }
+
+    fn compute_funds(&self, market: &MarketView) -> Result<Funds, MarginError> {
+        let unit = market.get_unit();
+        let settled_profit = unit.convert_profit("settled_profit", self.settled_profit)?;
+        let pending_credit = unit.convert_profit("pending_credit", self.pending_credit)?;
+        if pending_credit < 0 {
+            return Err(MarginError::NegativeCredit(self.pending_credit));
+        }
+        Ok(Funds {
+            collateral: unit.convert_amount("collateral", self.collateral)?,
+            cost_basis: sum_costs(&self.lots, market)? + settled_profit + pending_credit,
+            pending_credit,
+            reservations: Vec::new(),
+        })
+    }
+}
+
+fn sum_costs(lots: &[Lot], market: &MarketView) -> Result<i128, MarginError> {
+    lots.iter().try_fold(0, |sum, lot| Ok(sum + lot.compute_cost(market)?))
+}

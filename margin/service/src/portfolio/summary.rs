@@ -1,0 +1,95 @@
+//! All of a portfolio except its lots. It follows them in the object, so that a write changes only
+//! the last pages.
+//!
+//! The encoded summary is padded to whole records, and ends with the format version and its padded
+//! length, of 4 bytes each.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use selex_service::{ClientId, ObjectView, Timestamp};
+
+use super::record::{RECORD_BYTES, Record};
+use crate::error::check_version;
+use crate::limits::NETTING_RECORD_COUNT;
+use crate::risk::Funds;
+use crate::{MarginError, Name};
+
+const FORMAT: &str = "portfolio";
+const FORMAT_VERSION: u32 = 2;
+const FOOTER_BYTES: usize = 8;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Summary {
+    pub name: Name,
+    pub owner: ClientId,
+    /// How often the pending credit has been paid out or ported.
+    pub settlement_count: u32,
+    /// The first records, whose positions were closed out or ported. They remain until netting.
+    pub closed_record_count: u32,
+    /// The first records, which came from an import or from release 0.1. No trade table has their
+    /// identifiers, so netting keeps those that have one until `imported_expiry`.
+    pub imported_record_count: u32,
+    /// 0 until the first write, because an import has no block time.
+    pub imported_expiry: Timestamp,
+    /// The number of records at which a write nets them.
+    pub netting_record_count: u32,
+    pub funds: Funds,
+}
+
+/// A summary as it was found in an object.
+pub(super) struct StoredSummary {
+    pub summary: Summary,
+    pub record_count: usize,
+    /// Format 1 has no cost basis. The reader derives it from the marks.
+    pub has_format_1: bool,
+}
+
+impl Summary {
+    pub fn new(name: Name, owner: ClientId, funds: Funds, imported_record_count: usize) -> Self {
+        Self {
+            name,
+            owner,
+            settlement_count: 0,
+            closed_record_count: 0,
+            imported_record_count: imported_record_count as u32,
+            imported_expiry: Timestamp(0),
+            netting_record_count: NETTING_RECORD_COUNT as u32,
+            funds,
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(4 * RECORD_BYTES);
+        selex_types::append_encoded(&mut bytes, self);
+        let byte_count = (bytes.len() + FOOTER_BYTES).next_multiple_of(RECORD_BYTES);
+        bytes.resize(byte_count - FOOTER_BYTES, 0);
+        selex_types::append_encoded(&mut bytes, &(FORMAT_VERSION, byte_count as u32));
+        bytes
+    }
+
+    pub(super) fn read(object: &ObjectView) -> Result<StoredSummary, MarginError> {
+        let invalid = || MarginError::InvalidObject { format: FORMAT, byte_count: object.len() };
+        if object.is_empty() || !object.len().is_multiple_of(RECORD_BYTES) {
+            return Err(invalid());
+        }
+        let mut last = Record::default();
+        object.read_at(object.len() - RECORD_BYTES, &mut last);
+        let [version, byte_count] =
+            [6, 7].map(|index| u32::from_le_bytes(last.as_chunks().0[index]));
+        if version == 1 {
+            // Format 1 ends with four words: 0, the owner, the collateral and the version.
+            let [owner, collateral] =
+                [1, 2].map(|index| i64::from_le_bytes(last.as_chunks().0[index]));
+            let funds = Funds { collateral: collateral.into(), ..Funds::default() };
+            let record_count = object.len() / RECORD_BYTES - 1;
+            let (name, owner) = (Name::Number(object.id().0), ClientId(owner as u32));
+            let summary = Self::new(name, owner, funds, record_count);
+            return Ok(StoredSummary { summary, record_count, has_format_1: true });
+        }
+        check_version(FORMAT, version, FORMAT_VERSION)?;
+        let offset = object.len().checked_sub(byte_count as usize).ok_or_else(invalid)?;
+        let mut bytes = vec![0; byte_count as usize];
+        object.read_at(offset, &mut bytes);
+        let summary = Self::deserialize(&mut &bytes[..]).map_err(|_| invalid())?;
+        Ok(StoredSummary { summary, record_count: offset / RECORD_BYTES, has_format_1: false })
+    }
+}

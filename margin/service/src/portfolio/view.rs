@@ -1,0 +1,168 @@
+//! Reads and writes a portfolio in its object's pages.
+
+use selex_service::limits::PAGE_BYTES;
+use selex_service::{ObjectId, ObjectView, Timestamp};
+
+use super::netting::{create_netted_lots, net_records};
+use super::record::{self, KIND_OFFSET, KIND_WITHOUT_ID, RECORD_BYTES, Record};
+use super::summary::{StoredSummary, Summary};
+use crate::limits::{NETTING_RECORD_COUNT, TRADE_RETENTION};
+use crate::risk::{Exposure, Funds};
+use crate::{Decimal, Lot, MarginError, MarketView, Name};
+
+/// Changes of `summary` reach the object with [`Self::write_changes`].
+pub(crate) struct PortfolioView<'a> {
+    object: &'a mut ObjectView,
+    pub summary: Summary,
+    record_count: usize,
+}
+
+impl<'a> PortfolioView<'a> {
+    /// The lots of release 0.1 had no profit or loss, so their cost is their value at the marks.
+    pub fn open(object: &'a mut ObjectView, market: &MarketView) -> Result<Self, MarginError> {
+        let StoredSummary { summary, record_count, has_format_1 } = Summary::read(object)?;
+        let mut portfolio = Self { object, summary, record_count };
+        if has_format_1 {
+            let values = portfolio.iter_positions().map(|(instrument, quantity)| {
+                i128::from(quantity) * i128::from(market.get_mark(instrument))
+            });
+            portfolio.summary.funds.cost_basis = values.sum();
+        }
+        Ok(portfolio)
+    }
+
+    pub fn get_id(&self) -> ObjectId {
+        self.object.id()
+    }
+
+    pub fn get_record_count(&self) -> usize {
+        self.record_count
+    }
+
+    /// Iterates over the records from index `first`, by page.
+    #[inline]
+    fn iter_pages(&self, first: usize) -> impl Iterator<Item = &[Record]> {
+        const RECORDS_PER_PAGE: usize = PAGE_BYTES / RECORD_BYTES;
+        let end = self.record_count;
+        self.object.iter_pages().enumerate().map(move |(index, page)| {
+            let (records, start) = (page.as_chunks().0, index * RECORDS_PER_PAGE);
+            let to_offset = |index: usize| index.saturating_sub(start).min(records.len());
+            &records[to_offset(first)..to_offset(end)]
+        })
+    }
+
+    #[inline]
+    fn iter_open_records(&self) -> impl Iterator<Item = &Record> {
+        self.iter_pages(self.summary.closed_record_count as usize).flatten()
+    }
+
+    /// Iterates over the instrument and the quantity of each lot.
+    #[inline]
+    pub fn iter_positions(&self) -> impl Iterator<Item = (u32, i64)> {
+        self.iter_open_records().filter(|record| record::is_lot(record)).map(record::get_position)
+    }
+
+    /// Iterates over the lots after the first `offset`.
+    pub fn iter_lots(&self, mut offset: usize) -> impl Iterator<Item = Lot> {
+        let mut records = self.iter_open_records();
+        std::iter::from_fn(move || {
+            let mut lots = records.by_ref().filter(|record| record::is_lot(record));
+            let first = lots.nth(std::mem::take(&mut offset))?;
+            Some(record::decode_lot(first, &mut records))
+        })
+    }
+
+    pub fn compute_exposure(&self, market: &MarketView) -> Exposure {
+        market.prefetch_quotes(self.record_count);
+        let mut exposure = Exposure::default();
+        for records in self.iter_pages(self.summary.closed_record_count as usize) {
+            let lots = records.iter().filter(|record| record::is_lot(record));
+            let positions = lots.map(record::get_position);
+            exposure.add_positions(positions.map(|(index, size)| (market.get_quote(index), size)));
+        }
+        exposure
+    }
+
+    /// Returns whether a trade of `quantity` moves the position toward 0, and not past it.
+    pub fn is_reduced_by(&self, instrument: u32, quantity: i64) -> bool {
+        let lots = self.iter_positions().filter(|position| position.0 == instrument);
+        let position: i64 = lots.map(|position| position.1).sum();
+        -position * quantity.signum() >= quantity.abs()
+    }
+
+    /// Returns the lot that has `trade_id`, also if it is closed, and the index of its record.
+    pub fn find_lot(&self, trade_id: &Name) -> Option<(usize, Lot)> {
+        let trade_id = Some(trade_id.clone());
+        let (probe, mut expected) =
+            (Lot { instrument: 0, quantity: 0, price: Decimal::ZERO, trade_id }, Vec::new());
+        record::append_lot(&mut expected, &probe);
+        // Identifiers tend to differ at their end, which is in a lot's last record.
+        let (last, distance) = (expected[expected.len() - 1], expected.len() - 1);
+        let is_candidate = |record: &Record| match distance {
+            0 => record::has_same_id_prefix(record, &last),
+            _ => *record == last,
+        };
+        let mut start = 0;
+        self.iter_pages(0).find_map(|records| {
+            let indexed = (start..).zip(records);
+            start += records.len();
+            indexed.filter(|(_, record)| is_candidate(record)).find_map(|(index, _)| {
+                let first = index.checked_sub(distance)?;
+                let mut records = self.iter_pages(first).flatten();
+                let head = records.next().filter(|head| record::has_trade_id(head))?;
+                let lot = record::decode_lot(head, records);
+                (lot.trade_id == probe.trade_id).then_some((first, lot))
+            })
+        })
+    }
+
+    /// Makes the lot of `trade_id` anonymous, so that a lot with an identifier is always a trade
+    /// that stands as it was booked.
+    pub fn remove_trade_id(&mut self, trade_id: &Name) {
+        if let Some((index, _)) = self.find_lot(trade_id) {
+            self.object.write_at(index * RECORD_BYTES + KIND_OFFSET, &[KIND_WITHOUT_ID]);
+        }
+    }
+
+    /// Returns the fewest lots that have the same positions, at market prices.
+    pub fn list_netted_lots(&self, market: &MarketView) -> Vec<Lot> {
+        create_netted_lots(self.iter_positions(), market)
+    }
+
+    /// Ends all positions without rewriting their lots.
+    pub fn close_lots(&mut self) {
+        self.summary.closed_record_count = self.record_count as u32;
+        self.request_netting();
+    }
+
+    /// Lets the next write net a large portfolio, even if it has not grown since its last netting.
+    pub fn request_netting(&mut self) {
+        self.summary.netting_record_count = NETTING_RECORD_COUNT as u32;
+    }
+
+    /// Appends `lots`, for which the caller has checked the space, and stores the summary.
+    pub fn write_changes(
+        &mut self,
+        funds: Funds,
+        lots: &[Lot],
+        market: &MarketView,
+        now: Timestamp,
+    ) {
+        self.summary.funds = funds;
+        if self.summary.imported_expiry == Timestamp(0) {
+            self.summary.imported_expiry = now + TRADE_RETENTION;
+        }
+        let mut records = Vec::new();
+        lots.iter().for_each(|lot| record::append_lot(&mut records, lot));
+        if self.record_count + records.len() >= self.summary.netting_record_count as usize {
+            let mut all_records: Vec<Record> = self.iter_pages(0).flatten().copied().collect();
+            all_records.append(&mut records);
+            records = net_records(&all_records, &mut self.summary, market, now);
+            self.record_count = 0;
+        }
+        self.object.resize(self.record_count * RECORD_BYTES);
+        self.object.append(records.as_flattened());
+        self.object.append(&self.summary.encode());
+        self.record_count += records.len();
+    }
+}

@@ -1,0 +1,146 @@
+//! Large and full portfolios.
+
+use std::time::Duration;
+
+use selex_margin::limits::*;
+use selex_margin::*;
+use selex_service::ObjectId;
+use serde_json::json;
+
+use crate::fixture::*;
+
+/// Portfolio 1 has `lot_count` lots that do not net, and is in deficit.
+fn create_unnettable(lot_count: usize, has_ids: bool) -> Fixture {
+    let instruments = vec![(100, 0); lot_count + 1];
+    let mut fixture = Fixture::new(&create_market(vec![create_class("A", 1_000)], &instruments));
+    let create = |index: u32| create_lot(index, 2, 100, has_ids.then(|| u64::from(index).into()));
+    fixture.set_lots(0, (0..lot_count as u32).map(create).collect());
+    fixture.set_portfolio(&Portfolio::new(2.into(), OTHER_FIRM.client, 0.into()));
+    fixture
+}
+
+#[test]
+fn write_changes_at_most_two_pages_of_a_portfolio() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.set_lots(
+        MAX_COLLATERAL,
+        (0..100_000).map(|id| create_lot(0, 1, 5, Some(id.into()))).collect(),
+    );
+    let trade =
+        json!({"portfolio": 1, "trade_id": "A", "instrument": 0, "quantity": 1, "price": 1});
+    for (operation, fields) in [
+        ("book_trade", trade),
+        ("settle_portfolio", json!({"portfolio": 1})),
+        ("cancel_trade", json!({"portfolio": 1, "trade_id": 7})),
+        ("port_portfolio", json!({"source": 1, "destination": 2})),
+        ("close_out", json!({"portfolio": 1})),
+    ] {
+        let mut fixture = fixture.clone();
+        let base = fixture.objects[&ObjectId(1)].get_page_digests();
+        assert_eq!(fixture.call(HOUSE, operation, fields)["status"], "applied");
+        let delta = fixture.objects[&ObjectId(1)].compute_delta(&base);
+        assert!((1..=2).contains(&delta.pages.iter().flatten().count()), "{operation}");
+    }
+}
+
+#[test]
+fn portfolio_whose_lots_do_not_net_can_be_reduced_ported_and_closed() {
+    for lot_count in [NETTING_RECORD_COUNT, MAX_IMPORTED_RECORD_COUNT] {
+        for has_ids in [false, true] {
+            let mut fixture = create_unnettable(lot_count, has_ids);
+            for instrument in 0..3 {
+                assert_eq!(fixture.book_trade(FIRM, 1, (instrument, -2, 100)), "applied");
+            }
+            let is_full = lot_count >= FULL_RECORD_COUNT;
+            let expected = if is_full { "portfolio_full" } else { "applied" };
+            assert_eq!(fixture.book_trade(FIRM, 1, (lot_count as u64, -1, 100)), expected);
+
+            let margin = fixture.get_margin(1);
+            let port = json!({"source": 1, "destination": 2});
+            assert_eq!(
+                fixture.clone().call(HOUSE, "port_portfolio", port)["destination_margin"],
+                margin
+            );
+            let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1}));
+            assert_eq!(reply["margin"]["requirement"], 0);
+            assert_eq!(fixture.get_portfolio(1).lots, []);
+        }
+    }
+}
+
+#[test]
+fn netting_keeps_the_margin_and_every_identifier_for_its_retention() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let imported = (0..10).map(|id| create_lot(0, 2, 90, Some(parse(&format!("IMPORTED-{id}")))));
+    let anonymous =
+        (0..NETTING_RECORD_COUNT - 25).map(|index| create_lot(index as u32 % 3, 2, 95, None));
+    fixture.set_lots(MAX_COLLATERAL, imported.chain(anonymous).collect());
+    let mut expected = fixture.get_portfolio(1);
+    for id in 0..5 {
+        assert_eq!(fixture.book_with_id(id, 1, 100), "applied");
+        expected.lots.push(create_lot(0, 1, 100, None));
+    }
+    let netted = fixture.get_portfolio(1);
+    assert_eq!(netted.lots.len(), 10 + 3 + SPARED_RECORD_COUNT);
+    let compute_margin =
+        |portfolio: &Portfolio| portfolio.compute_margin(&fixture.view_market(), 1);
+    assert_eq!(compute_margin(&netted), compute_margin(&expected));
+    assert_eq!(fixture.book_with_id("IMPORTED-3", 2, 90), "duplicate_trade");
+}
+
+#[test]
+fn identifier_outlives_its_netted_lot_until_its_retention_ends() {
+    // Nothing else nets, so netting takes even the newest lot.
+    let mut fixture = create_unnettable(NETTING_RECORD_COUNT, false);
+    assert_eq!(fixture.book_with_id("NETTED", -1, 100), "applied");
+    assert!(fixture.get_portfolio(1).lots.iter().all(|lot| lot.trade_id.is_none()));
+    fixture.advance_time(TRADE_RETENTION);
+    assert_eq!(fixture.book_with_id("NETTED", -1, 100), "duplicate_trade");
+    assert_eq!(fixture.book_with_id("NETTED", 1, 100), "conflict");
+    fixture.advance_time(Duration::from_secs(60));
+    assert_eq!(fixture.book_with_id("NETTED", -1, 100), "applied");
+}
+
+#[test]
+fn settlement_nets_imported_lots_after_their_retention() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let lots = (0..FULL_RECORD_COUNT as u64).map(|id| create_lot(0, 1, 100, Some(id.into())));
+    fixture.set_lots(MAX_COLLATERAL, lots.collect());
+    for (delay, expected) in [(Duration::ZERO, "portfolio_full"), (TRADE_RETENTION, "applied")] {
+        fixture.advance_time(delay);
+        fixture.settle_portfolio(1);
+        assert_eq!(fixture.book_trade(FIRM, 1, (0, 1, 100)), expected);
+    }
+}
+
+#[test]
+fn listing_is_paged_and_stops_at_the_size_of_a_reply() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let mut count_listed = |create_id: fn(u64) -> Name, offset: u32| {
+        let price = MAX_CONTRACT_AMOUNT;
+        fixture.set_lots(
+            0,
+            (0..2_100).map(|id| create_lot(1, 1, price, Some(create_id(id)))).collect(),
+        );
+        let fields = json!({"portfolio": 1, "offset": offset, "limit": 2_000});
+        fixture.call(FIRM, "get_positions", fields)["lots"].as_array().unwrap().len()
+    };
+    assert_eq!(count_listed(|id| (u64::MAX - id).into(), 0), 2_000);
+    assert_eq!(count_listed(Name::Number, 2_000), 100);
+    assert_eq!(count_listed(Name::Number, u32::MAX), 0);
+    assert_eq!(count_listed(|id| parse(&format!("T{id:063}")), 0), 788);
+}
+
+#[test]
+fn largest_values_give_an_error_and_can_still_be_closed_out() {
+    let classes = vec![create_class("A", i16::MAX)];
+    let mut fixture = Fixture::new(&create_market(classes, &[(MAX_CONTRACT_AMOUNT, 0)]));
+    let lot = create_lot(0, MAX_QUANTITY, -MAX_CONTRACT_AMOUNT, None);
+    fixture.set_lots(MAX_COLLATERAL, vec![lot; MAX_IMPORTED_RECORD_COUNT]);
+    let full = fixture.objects[&ObjectId(1)].clone();
+    fixture.objects.extend((0..16).map(|id| (ObjectId(id), full.clone())));
+    let group = json!({"portfolios": (0..16).collect::<Vec<_>>()});
+    fixture.assert_error(FIRM, "get_group_margin", group, "risk class A is too large to margin");
+    let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1}));
+    assert_eq!(reply["margin"]["unrealized_profit"], format!("491520{}", "0".repeat(24)));
+}

@@ -1,0 +1,264 @@
+//! Roles, notations, validation and planned costs.
+
+use selex_margin::*;
+use selex_service::{AccessMode, Service};
+use selex_types::Failure;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+fn create_payload(name: &str, mut fields: Value) -> bytes::Bytes {
+    fields["operation"] = name.into();
+    serde_json::from_value::<Operation>(fields).unwrap().encode()
+}
+
+#[test]
+fn firm_reaches_only_its_own_portfolios() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    for (operation, fields) in [
+        ("get_margin", json!({"portfolio": 3})),
+        ("check_order", json!({"portfolio": 3, "instrument": 0, "quantity": 1})),
+        (
+            "book_trade",
+            json!({"portfolio": 3, "trade_id": 1, "instrument": 0, "quantity": 1, "price": 1}),
+        ),
+        ("adjust_collateral", json!({"portfolio": 3, "amount": -1})),
+        (
+            "transfer_position",
+            json!({"source": 1, "destination": 3, "instrument": 0, "quantity": 1}),
+        ),
+        (
+            "transfer_position",
+            json!({"source": 3, "destination": 1, "instrument": 0, "quantity": 1}),
+        ),
+        ("get_group_margin", json!({"portfolios": [1, 3]})),
+        ("get_positions", json!({"portfolio": 3})),
+        ("get_trade", json!({"portfolio": 3, "trade_id": 1})),
+        ("reserve_margin", json!({"portfolio": 3, "order_id": 1, "instrument": 0, "quantity": 1})),
+        ("release_margin", json!({"portfolio": 3, "order_id": 1})),
+    ] {
+        fixture.assert_error(
+            FIRM,
+            operation,
+            fields.clone(),
+            "client 100 may not access portfolio 3",
+        );
+        fixture.assert_error(PUBLISHER, operation, fields.clone(), "the firm role");
+        fixture.call(HOUSE, operation, fields);
+    }
+}
+
+#[test]
+fn privileged_operations_are_refused_before_ordering_and_in_execution() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let listing = json!({"instrument": "X", "type": "future", "price": 1, "multiplier": 1, "risk_class": "A"});
+    for (operation, fields) in [
+        (
+            "clear_trade",
+            json!({"buyer": 1, "seller": 2, "trade_id": 1, "instrument": 0, "quantity": 1, "price": 1}),
+        ),
+        (
+            "correct_trade",
+            json!({"portfolio": 1, "counterparty": 2, "trade_id": 1, "quantity": 2, "price": 1}),
+        ),
+        ("cancel_trade", json!({"portfolio": 1, "counterparty": 2, "trade_id": 1})),
+        ("adjust_collateral", json!({"portfolio": 1, "amount": 1})),
+        ("open_portfolio", json!({"portfolio": 9, "owner": 101})),
+        ("list_instrument", listing),
+        ("set_price_floor", json!({"instrument": 0, "price_floor": 1})),
+        ("set_scenarios", json!({"risk_class": "C", "shocks_bp": [1, -1]})),
+        ("port_portfolio", json!({"source": 1, "destination": 2})),
+        ("close_out", json!({"portfolio": 1})),
+        ("settle_portfolio", json!({"portfolio": 1})),
+        ("update_prices", json!({"prices": [{"instrument": 0, "price": 1}]})),
+    ] {
+        let (allowed, other) =
+            if operation == "update_prices" { (PUBLISHER, HOUSE) } else { (HOUSE, PUBLISHER) };
+        let payload = create_payload(operation, fields.clone());
+        for caller in [FIRM, other] {
+            let error = fixture.service.authorize(caller, &payload).unwrap_err();
+            assert!(error.contains("does not have the"), "{error}");
+            fixture.assert_error(caller, operation, fields.clone(), &error);
+        }
+        assert!(!fixture.execute_payload(allowed, &payload).unwrap().is_rejected(), "{operation}");
+    }
+}
+
+#[test]
+fn named_portfolio_is_opened_once_and_answers_to_its_object_number() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let fields = json!({"portfolio": "GSI-HOUSE-01"});
+    fixture.assert_error(
+        FIRM,
+        "get_margin",
+        fields.clone(),
+        "portfolio GSI-HOUSE-01 does not exist",
+    );
+    assert_eq!(fixture.call(FIRM, "open_portfolio", fields.clone())["owner"], 100);
+    fixture.assert_error(OTHER_FIRM, "open_portfolio", fields, "already exists");
+
+    let portfolio: Name = parse("GSI-HOUSE-01");
+    let object = get_portfolio_object(&portfolio);
+    assert_eq!(
+        fixture.call(FIRM, "get_margin", json!({"portfolio": object.0}))["portfolio"],
+        "GSI-HOUSE-01"
+    );
+    let message =
+        Operation::GetMargin { portfolio }.describe_failure(&Failure::UnknownObject(object));
+    assert_eq!(message, "portfolio GSI-HOUSE-01 does not exist");
+}
+
+#[test]
+fn unit_of_a_number_is_never_guessed() {
+    let withdrawal =
+        |portfolio: Value, amount: Value| json!({"portfolio": portfolio, "amount": amount});
+    let mut fixture = Fixture::with_empty_portfolios();
+    for amount in [json!("-5.00"), json!(-5.0), json!(-0.5)] {
+        fixture.assert_error(
+            FIRM,
+            "adjust_collateral",
+            withdrawal(1.into(), amount),
+            "counts in minor units",
+        );
+    }
+    let order = json!({"portfolio": 1, "instrument": 0, "quantity": 1, "price": "150.00"});
+    fixture.assert_error(
+        FIRM,
+        "check_order",
+        order,
+        "price is 150.00, but this book has no currency",
+    );
+
+    let mut fixture = Fixture::with_futures();
+    for (amount, expected) in [
+        (json!(-500), "amount -500 could be in the book's currency or in its minor unit"),
+        (json!("-0.005"), "it may have at most 2 decimals"),
+        (json!(-0.1 - 0.2), "may have been rounded"),
+        (json!("-1,000.00"), "is not a decimal number"),
+        (json!("-1e3"), "is not a decimal number"),
+        (json!(format!("-{}.0", "9".repeat(37))), "it must be from"),
+    ] {
+        fixture.assert_error(
+            FIRM,
+            "adjust_collateral",
+            withdrawal("GSI-HOUSE-01".into(), amount),
+            expected,
+        );
+    }
+    let reply =
+        fixture.call(FIRM, "adjust_collateral", withdrawal("GSI-HOUSE-01".into(), json!(-500.5)));
+    assert_eq!(reply["margin"]["collateral"], "24999499.50");
+}
+
+#[test]
+fn invalid_parameters_are_named() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let order = |quantity: i64| json!({"portfolio": 1, "instrument": 3, "quantity": quantity});
+    for (operation, fields, expected) in [
+        ("check_order", order(0), "quantity must not be 0"),
+        ("check_order", order(i64::MIN), "quantity is -9223372036854775808; it must be from"),
+        ("check_order", order(1), "instrument 3 is not listed"),
+        ("get_margin", json!({"portfolio": MARKET_OBJECT.0}), "portfolio is 9223372036854775808"),
+        ("get_margin", json!({"portfolio": ""}), "is not a valid name"),
+        ("get_margin", json!({"portfolio": "A\nB"}), "is not a valid name"),
+        ("get_margin", json!({"portfolio": "A".repeat(65)}), "is not a valid name"),
+        ("get_margin", json!({"portfolio": 1, "limits": 5}), "unknown field `limits`"),
+        ("port_portfolio", json!({"source": 1, "destination": 1}), "names portfolio 1 twice"),
+        ("get_group_margin", json!({"portfolios": [1]}), "the number of portfolios is 1"),
+        ("get_positions", json!({"portfolio": 1, "limit": u32::MAX}), "limit is 4294967295"),
+        ("open_portfolio", json!({"portfolio": 9, "owner": "GSI"}), "owner GSI is neither"),
+    ] {
+        fixture.assert_error(HOUSE, operation, fields, expected);
+    }
+    let update = json!({"prices": [{"instrument": 2, "price": 1_000_000_000_001_i64}]});
+    fixture.assert_error(
+        PUBLISHER,
+        "update_prices",
+        update,
+        "instrument 2: price is 1000000000001",
+    );
+    assert!(fixture.service.plan(&[9]).unwrap_err().contains("format version 9"));
+    assert!(create_service(&[]).is_err());
+}
+
+#[test]
+fn largest_price_update_fits_in_a_payload() {
+    let price = limits::MAX_CONTRACT_AMOUNT;
+    let prices: Vec<Value> =
+        (495_000..500_000).map(|index| json!({"instrument": index, "price": price})).collect();
+    let payload = create_payload("update_prices", json!({"prices": prices}));
+    assert!(payload.len() <= selex_service::limits::MAX_PAYLOAD_BYTES);
+}
+
+#[test]
+fn trade_writes_only_its_portfolio_and_one_companion() {
+    let trade =
+        json!({"portfolio": "P", "trade_id": "T", "instrument": 0, "quantity": 1, "price": 1});
+    let plan = Fixture::with_empty_portfolios()
+        .service
+        .plan(&create_payload("book_trade", trade))
+        .unwrap();
+    let [portfolio, table, market] = plan.accesses[..] else { panic!("{plan:?}") };
+    assert!(
+        (0..16).any(
+            |index| table.object == selex_service::ObjectId::companion(portfolio.object, index)
+        )
+    );
+    assert_eq!((market.object, market.mode), (MARKET_OBJECT, AccessMode::Read));
+}
+
+#[test]
+fn planned_cost_without_filler_grows_with_the_work() {
+    let service = MarginService::new(Settings::without_filler(20_000)).unwrap();
+    let get_cost = |name, fields| service.plan(&create_payload(name, fields)).unwrap().cost_us;
+    let single = get_cost("get_margin", json!({"portfolio": 1}));
+    let group = get_cost("get_group_margin", json!({"portfolios": (0..16).collect::<Vec<_>>()}));
+    assert!(group >= 15 * single);
+    assert!(get_cost("get_positions", json!({"portfolio": 1, "limit": 2_000})) >= 3 * single);
+    let get_update_cost = |count| {
+        get_cost(
+            "update_prices",
+            json!({"prices": vec![json!({"instrument": 0, "price": 1}); count]}),
+        )
+    };
+    assert!(get_update_cost(5_000) >= 20 * get_update_cost(1));
+}
+
+#[test]
+fn planned_cost_with_filler_is_uniform_over_the_range() {
+    let service = MarginService::new(Settings::calibrate(2.0, 6.0, 2).unwrap()).unwrap();
+    let mut counts_per_ms = [0_u32; 4];
+    for nonce in 0..8_000 {
+        let payload = Operation::GetMargin { portfolio: 1.into() }.encode_with_nonce(nonce);
+        let plan = service.plan(&payload).unwrap();
+        counts_per_ms[(plan.cost_us.min(5_999) as usize - 2_000) / 1_000] += 1;
+    }
+    assert!(counts_per_ms.iter().all(|count| count.abs_diff(2_000) < 150), "{counts_per_ms:?}");
+}
+
+#[test]
+fn filler_depends_on_the_payload_the_state_and_the_iteration_count() {
+    let compute_work = |nonce, deposit, iterations_per_ms| {
+        let mut fixture = Fixture::with_empty_portfolios();
+        fixture.adjust_collateral(HOUSE, 1, deposit);
+        let settings =
+            Settings { min_cost_us: 50, max_cost_us: 50, iterations_per_ms, instrument_count: 2 };
+        fixture.service = MarginService::new(settings).unwrap();
+        let payload = Operation::GetMargin { portfolio: 1.into() }.encode_with_nonce(nonce);
+        fixture.execute_payload(FIRM, &payload).unwrap().work_result
+    };
+    let reference = compute_work(0, 0, 1_000);
+    assert_eq!(compute_work(0, 0, 1_000), reference);
+    let others = [compute_work(1, 0, 1_000), compute_work(0, 1, 1_000), compute_work(0, 0, 1_100)];
+    assert!(!others.contains(&reference));
+}
+
+#[test]
+fn reply_survives_json() {
+    let mut fixture = Fixture::with_futures();
+    let json = fixture.call(FIRM, "get_positions", json!({"portfolio": "GSI-HOUSE-01"}));
+    let lot = json!({"instrument": "CLG7", "quantity": -300, "price": "72.10", "trade_id": "T20270108-000002"});
+    assert_eq!(json["lots"][1], lot);
+    let reply: Reply = serde_json::from_value(json.clone()).unwrap();
+    assert_eq!(serde_json::to_value(reply).unwrap(), json);
+}

@@ -4,14 +4,15 @@ use std::pin::pin;
 use std::time::Instant;
 
 use anyhow::Context;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use selex_cli::connection::CheckpointArguments;
 use selex_cli::progress::Progress;
 use selex_cli::runtime::block_on_until_signal;
+use selex_margin::MARKET_OBJECT;
 use selex_margin_csv::Exporter;
 use selex_operations::CheckpointReader;
 use selex_replica::StagingDirectory;
-use selex_types::StableCheckpoint;
+use selex_types::{ObjectEntry, StableCheckpoint};
 
 /// Objects that are formatted in parallel. The reader fetches the next ones meanwhile.
 const BATCH_OBJECT_COUNT: usize = 32;
@@ -36,10 +37,14 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
     let min_sequence = arguments.resolve_min_sequence().await?;
     let reader = CheckpointReader::open(&cluster, min_sequence).await?;
     let snapshot = &reader.checkpoint().snapshot;
-    let mut entries: Vec<_> = snapshot.iter_objects().collect();
+    let market_entry = snapshot.find_object(MARKET_OBJECT);
+    let market_entry = market_entry.context("the checkpoint is not of the margin service")?;
+    let market = reader.read_objects([market_entry].into_iter()).try_collect::<Vec<_>>().await?;
+    let is_needed = |entry: &ObjectEntry| Exporter::needs_object(entry.object);
+    let mut entries: Vec<_> = snapshot.iter_objects().filter(is_needed).collect();
     entries.sort_unstable_by_key(|entry| entry.object);
 
-    let mut exporter = Exporter::create(staging.directory().path())?;
+    let mut exporter = Exporter::create(staging.directory().path(), snapshot, &market[0].1)?;
     let (progress, total_count) = (Progress::new("objects"), entries.len() as u64);
     let mut batches = pin!(reader.read_objects(entries.into_iter()).chunks(BATCH_OBJECT_COUNT));
     let mut written_count = 0;
@@ -49,7 +54,7 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
         written_count += objects.len() as u64;
         progress.set_counts(written_count, total_count);
     }
-    exporter.finish(snapshot)?;
+    exporter.finish()?;
     staging.publish()?;
     Ok(reader.checkpoint().clone())
 }

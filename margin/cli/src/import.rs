@@ -7,16 +7,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};
 use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
-use selex_margin::{MARKET_OBJECT, Settings};
-use selex_margin_csv::{Import, ImportedClient};
+use selex_margin::{Settings, is_portfolio_object};
+use selex_margin_csv::{ControlTotals, Import, ImportedClient};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
-use selex_types::{
-    ClientId, ClientRecord, ExecutionMode, Object, ObjectId, Parameters, SecretKey, Sequence,
-};
+use selex_types::{ClientId, ClientRecord, ExecutionMode, Parameters, SecretKey, Sequence};
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
-    /// Read the state from portfolios.csv, positions.csv and prices.csv in this directory
+    /// Read the state from portfolios.csv, positions.csv, prices.csv and scenarios.csv in this directory
     #[arg(long, value_name = "DIR", required = false, conflicts_with = "source")]
     import: PathBuf,
 }
@@ -28,77 +26,66 @@ impl selex_cli::Import for ImportArguments {
         topology: &Topology,
         execution: ExecutionMode,
     ) -> anyhow::Result<String> {
-        let import = open_import(&self.import)?;
+        let _guard = InterruptGuard::acquire();
+        // The temporary files go to the cluster's file system, which has room for the state.
+        let absolute_path = std::path::absolute(path)?;
+        let existing_parent = absolute_path.ancestors().find(|ancestor| ancestor.is_dir());
+        let mut import = read_import(&self.import, existing_parent.unwrap_or(path))?;
         let (firm_count, portfolio_count) = (import.count_firms(), import.portfolio_count());
-        import_cluster(path, topology, import, execution)?;
+        let settings = Settings::without_filler(import.instrument_count());
+        let parameters = Parameters::new(execution, portfolio_count, settings.encode());
+        let mut builder = ClusterBuilder::create(path, topology, parameters)?;
+        let clients = std::mem::take(&mut import.clients);
+        let (directory, loader) = (builder.directory(), builder.loader());
+        // Creating thousands of key files takes as long as importing hundreds of megabytes.
+        let (totals, records) = std::thread::scope(|scope| {
+            let records = scope.spawn(|| create_client_keys(directory, clients));
+            let totals = write_objects(import, loader)?;
+            let records = records.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            records.map(|records| (totals, records))
+        })?;
+        records.into_iter().for_each(|(id, record)| builder.add_client(id, record, None));
+        builder.finish(Sequence(0))?;
+        println!("{totals}");
         Ok(format!("{firm_count} firms, {portfolio_count} portfolios"))
     }
 
     fn load_objects(self, loader: &StateLoader, temporary_directory: &Path) -> anyhow::Result<()> {
-        import_objects(open_import(&self.import)?, loader, temporary_directory)
+        println!("{}", write_objects(read_import(&self.import, temporary_directory)?, loader)?);
+        Ok(())
     }
 }
 
-/// Reads the small files of `source`, and prints their warnings.
-fn open_import(source: &Path) -> anyhow::Result<Import> {
-    let import = Import::open(source)?;
-    import.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-    Ok(import)
-}
-
-/// Creates the cluster at `path`, completely or not at all.
-fn import_cluster(
-    path: &Path,
-    topology: &Topology,
-    mut import: Import,
-    execution: ExecutionMode,
-) -> anyhow::Result<()> {
-    let _guard = InterruptGuard::acquire();
-    let settings = Settings::without_filler(import.market.instruments.len() as u32);
-    let parameters = Parameters::new(execution, import.portfolio_count(), settings.encode());
-    let mut builder = ClusterBuilder::create(path, topology, parameters)?;
-    let clients = std::mem::take(&mut import.clients);
-    let (directory, loader) = (builder.directory(), builder.loader());
-    // Creating thousands of key files takes as long as importing hundreds of megabytes.
-    let records = std::thread::scope(|scope| {
-        let records = scope.spawn(|| create_client_keys(directory, clients));
-        import_objects(import, loader, directory.path())?;
-        records.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })?;
-    records.into_iter().for_each(|(id, record)| builder.add_client(id, record, None));
-    builder.finish(Sequence(0))?;
-    Ok(())
-}
-
-/// Validates all positions, and gives `loader` the objects that it needs.
-fn import_objects(
-    import: Import,
-    loader: &StateLoader,
-    temporary_directory: &Path,
-) -> anyhow::Result<()> {
-    loader.bypass_page_cache()?;
-    let add_object = |id, bytes| loader.add_object(id, Sequence(0), &Object::from_bytes(bytes)?);
-    add_object(MARKET_OBJECT, import.market.encode()?)?;
-    let portfolio_count = import.portfolio_count();
-    let file_bytes = import.positions_path().metadata()?.len();
-    let (progress, mut read_bytes) = (Progress::new("bytes of positions"), 0);
-    let portfolios = import.sort_positions(temporary_directory, move |byte_count| {
-        read_bytes += byte_count;
+fn read_import(source: &Path, temporary_directory: &Path) -> anyhow::Result<Import> {
+    let progress = Progress::new("bytes of the file");
+    let import = Import::read(source, temporary_directory, move |read_bytes, file_bytes| {
         progress.set_counts(read_bytes, file_bytes);
         check_interrupt()
     })?;
+    for path in &import.unused_files {
+        eprintln!("warning: {} is not a file of an import, so it is not read", path.display());
+    }
+    Ok(import)
+}
+
+/// Gives `loader` the objects that it needs.
+fn write_objects(import: Import, loader: &StateLoader) -> anyhow::Result<ControlTotals> {
+    loader.bypass_page_cache()?;
+    let portfolio_count = import.portfolio_count();
     let (progress, done_count) = (Progress::new("portfolios"), AtomicU64::new(0));
-    portfolios.read_portfolios(|id, portfolio| {
-        if loader.needs_object(ObjectId(id)) {
-            add_object(ObjectId(id), portfolio.encode())?;
+    import.write_objects(|id, object| {
+        if loader.needs_object(id) {
+            loader.add_object(id, Sequence(0), object)?;
         }
-        progress.set_counts(done_count.fetch_add(1, Ordering::Relaxed) + 1, portfolio_count);
+        if is_portfolio_object(id) {
+            progress.set_counts(done_count.fetch_add(1, Ordering::Relaxed) + 1, portfolio_count);
+        }
         check_interrupt()
     })
 }
 
-/// Gives each client a new key, which is saved unless the client is revoked. A client whose
-/// name is not a usable or unique file name gets `client-ID.key`.
+/// Gives each client without a public key a new key, which is saved unless the client is revoked.
+/// A client whose name is not a usable or unique file name gets `client-ID.key`.
 fn create_client_keys(
     directory: &ClusterDirectory,
     clients: BTreeMap<ClientId, ImportedClient>,
@@ -106,6 +93,10 @@ fn create_client_keys(
     let mut records = Vec::new();
     let mut used_names: HashSet<String> = clients.keys().map(|id| format!("client-{id}")).collect();
     for (id, client) in clients {
+        if let Some(public_key) = client.public_key {
+            records.push((id, client.into_record(public_key)));
+            continue;
+        }
         let key = SecretKey::generate();
         let record = client.into_record(key.public_key());
         if !record.is_revoked {

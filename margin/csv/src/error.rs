@@ -6,21 +6,19 @@ use std::path::{Path, PathBuf};
 use selex_margin::MarginError;
 use selex_types::{DecodeError, ObjectId};
 
+use crate::ErrorReport;
+
+/// Why an import or export failed.
 #[derive(Debug, thiserror::Error)]
 pub enum CsvError {
     #[error("cannot access {path}: {cause}")]
     Io { path: PathBuf, cause: io::Error },
-    /// `row` is the line number, from 1.
-    #[error("{path}, row {row}: {cause}")]
-    InvalidRow { path: PathBuf, row: u64, cause: String },
-    #[error("{path}: {cause}")]
-    InvalidFile { path: PathBuf, cause: String },
+    #[error(transparent)]
+    InvalidFiles(#[from] ErrorReport),
     #[error("object {object} is not of the margin service: {cause}")]
     InvalidObject { object: ObjectId, cause: MarginError },
     #[error("the checkpoint's client table is invalid")]
     InvalidClients(#[from] DecodeError),
-    #[error("the checkpoint has no market data, so it is not of the margin service")]
-    MissingMarketData,
     #[error("cannot start threads")]
     Threads(#[from] rayon::ThreadPoolBuildError),
 }
@@ -31,7 +29,7 @@ impl CsvError {
         move |cause| Self::Io { path: path.into(), cause: cause.into() }
     }
 
-    pub(crate) fn for_file(path: &Path, cause: impl ToString) -> Self {
-        Self::InvalidFile { path: path.into(), cause: cause.to_string() }
+    pub(crate) fn for_object(object: ObjectId) -> impl Fn(MarginError) -> Self {
+        move |cause| Self::InvalidObject { object, cause }
     }
 }

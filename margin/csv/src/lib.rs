@@ -1,12 +1,14 @@
 //! Streams the margin service's state from and to a directory of CSV files, in memory that does not
-//! grow with the positions. `docs/margin.md` describes the files.
+//! grow with the positions. `docs/import.md` describes the files.
 
 mod error;
 mod export;
 mod import;
+mod report;
 mod schema;
 mod table;
 
 pub use error::CsvError;
 pub use export::Exporter;
-pub use import::{Import, ImportedClient, SortedPortfolios};
+pub use import::{ControlTotals, Import, ImportedClient};
+pub use report::ErrorReport;

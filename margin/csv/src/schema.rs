@@ -1,68 +1,191 @@
 //! The files of an import or export, and their columns.
 
+use selex_margin::TradeState;
 use selex_margin::limits::SCENARIO_COUNT;
-use selex_types::{Digest, Height, Sequence};
+use selex_types::{Digest, Height, LogicVersion, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub(crate) struct Schema<const COLUMN_COUNT: usize> {
     pub file_name: &'static str,
-    pub columns: [&'static str; COLUMN_COUNT],
-    /// The columns after the first `required_count` may be absent or empty.
+    pub columns: [Column; COLUMN_COUNT],
+    /// The columns after the first `required_count` may be absent.
     pub required_count: usize,
+    /// The index of the column that a totals row must agree with, if the file may have one.
+    pub total_column: Option<usize>,
+    /// They only describe a row, or an export has computed them from the others.
+    pub ignored_columns: &'static [&'static str],
 }
 
-pub(crate) const PORTFOLIOS: Schema<3> = Schema {
+impl<const COLUMN_COUNT: usize> Schema<COLUMN_COUNT> {
+    /// Returns the names of the first `count` columns.
+    pub fn list_columns(&self, count: usize) -> Vec<&'static str> {
+        self.columns[..count].iter().map(|column| column.name).collect()
+    }
+}
+
+pub(crate) struct Column {
+    pub name: &'static str,
+    pub aliases: &'static [&'static str],
+    pub is_number: bool,
+}
+
+impl Column {
+    const fn new_text(name: &'static str, aliases: &'static [&'static str]) -> Self {
+        Self { name, aliases, is_number: false }
+    }
+
+    const fn new_number(name: &'static str, aliases: &'static [&'static str]) -> Self {
+        Self { name, aliases, is_number: true }
+    }
+}
+
+const PORTFOLIO: Column = Column::new_text("portfolio", &["account"]);
+const INSTRUMENT: Column = Column::new_text("instrument", &["symbol", "contract", "ticker"]);
+const RISK_CLASS: Column = Column::new_text("risk_class", &[]);
+pub(crate) const CURRENCY: Column = Column::new_text("currency", &["ccy"]);
+const MULTIPLIER: Column =
+    Column::new_number("multiplier", &["contract_multiplier", "point_value"]);
+const TYPE: Column = Column::new_text("type", &["instrument_type", "security_type"]);
+const STRIKE: Column = Column::new_number("strike", &["strike_price"]);
+const EXPIRY: Column = Column::new_text("expiry", &["expiration", "expiry_date", "maturity"]);
+
+/// What an export computes for each portfolio.
+pub(crate) const MARGIN_COLUMNS: [&str; 4] =
+    ["unrealized_profit", "equity", "requirement", "excess"];
+
+pub(crate) static PORTFOLIOS: Schema<6> = Schema {
     file_name: "portfolios.csv",
-    columns: ["portfolio", "owner", "collateral"],
+    columns: [
+        PORTFOLIO,
+        Column::new_text("owner", &["firm", "member"]),
+        Column::new_number("collateral", &[]),
+        Column::new_number("settled_profit", &[]),
+        Column::new_number("pending_credit", &[]),
+        CURRENCY,
+    ],
     required_count: 3,
+    total_column: Some(2),
+    ignored_columns: &MARGIN_COLUMNS,
 };
 
-pub(crate) const POSITIONS: Schema<5> = Schema {
+pub(crate) static POSITIONS: Schema<11> = Schema {
     file_name: "positions.csv",
-    columns: ["portfolio", "instrument", "quantity", "price", "trade_id"],
+    columns: [
+        PORTFOLIO,
+        INSTRUMENT,
+        Column::new_number("quantity", &["qty"]),
+        Column::new_number("price", &["trade_price", "average_price"]),
+        Column::new_text("trade_id", &[]),
+        Column::new_text("side", &["buy_sell", "b_s", "long_short", "direction"]),
+        CURRENCY,
+        MULTIPLIER,
+        TYPE,
+        STRIKE,
+        EXPIRY,
+    ],
     required_count: 3,
+    total_column: Some(2),
+    ignored_columns: &["trade_date", "order_id"],
 };
 
-pub(crate) const PRICES: Schema<3> = Schema {
+pub(crate) static PRICES: Schema<9> = Schema {
     file_name: "prices.csv",
-    columns: ["instrument", "price", "risk_class"],
+    columns: [
+        INSTRUMENT,
+        Column::new_number("price", &["settlement_price"]),
+        RISK_CLASS,
+        MULTIPLIER,
+        Column::new_number("price_floor", &[]),
+        CURRENCY,
+        TYPE,
+        STRIKE,
+        EXPIRY,
+    ],
     required_count: 2,
+    total_column: Some(1),
+    ignored_columns: &["tick_size"],
 };
 
 #[rustfmt::skip]
-pub(crate) const SCENARIOS: Schema<{ 1 + SCENARIO_COUNT }> = Schema {
+pub(crate) static SCENARIOS: Schema<{ SCENARIO_COUNT + 3 }> = Schema {
     file_name: "scenarios.csv",
     columns: [
-        "risk_class", "shock_1", "shock_2", "shock_3", "shock_4", "shock_5", "shock_6", "shock_7",
-        "shock_8", "shock_9", "shock_10", "shock_11", "shock_12", "shock_13", "shock_14",
-        "shock_15", "shock_16",
+        RISK_CLASS,
+        Column::new_number("shock_1", &[]), Column::new_number("shock_2", &[]),
+        Column::new_number("shock_3", &[]), Column::new_number("shock_4", &[]),
+        Column::new_number("shock_5", &[]), Column::new_number("shock_6", &[]),
+        Column::new_number("shock_7", &[]), Column::new_number("shock_8", &[]),
+        Column::new_number("shock_9", &[]), Column::new_number("shock_10", &[]),
+        Column::new_number("shock_11", &[]), Column::new_number("shock_12", &[]),
+        Column::new_number("shock_13", &[]), Column::new_number("shock_14", &[]),
+        Column::new_number("shock_15", &[]), Column::new_number("shock_16", &[]),
+        Column::new_text("offset_group", &[]),
+        Column::new_number("price_band", &[]),
     ],
     required_count: 1 + SCENARIO_COUNT,
+    total_column: None,
+    ignored_columns: &[],
 };
 
-pub(crate) const CLIENTS: Schema<8> = Schema {
+/// Only an export writes this file.
+pub(crate) static TRADES: Schema<6> = Schema {
+    file_name: "retained_trades.csv",
+    columns: [
+        Column::new_text("key", &[]),
+        INSTRUMENT,
+        Column::new_number("quantity", &[]),
+        Column::new_number("price", &[]),
+        Column::new_text("state", &[]),
+        Column::new_number("retained_until", &[]),
+    ],
+    required_count: 6,
+    total_column: None,
+    ignored_columns: &[],
+};
+
+pub(crate) const TRADE_STATES: [(TradeState, &str); 3] = [
+    (TradeState::Booked, "booked"),
+    (TradeState::Cleared, "cleared"),
+    (TradeState::Cancelled, "cancelled"),
+];
+
+/// An export has the clients' keys under this name, so that its import creates new keys.
+pub(crate) const EXPORTED_KEY_COLUMN: &str = "exported_public_key";
+
+pub(crate) static CLIENTS: Schema<9> = Schema {
     file_name: "clients.csv",
     columns: [
-        "client",
-        "name",
-        "roles",
-        "weight",
-        "object_quota",
-        "created_object_count",
-        "is_administrator",
-        "is_revoked",
+        Column::new_text("name", &[]),
+        Column::new_number("client", &[]),
+        Column::new_text("roles", &[]),
+        Column::new_number("weight", &[]),
+        Column::new_number("object_quota", &[]),
+        Column::new_number("created_object_count", &[]),
+        Column::new_text("is_administrator", &[]),
+        Column::new_text("is_revoked", &[]),
+        Column::new_text("public_key", &[]),
     ],
-    required_count: 5,
+    required_count: 1,
+    total_column: None,
+    ignored_columns: &[EXPORTED_KEY_COLUMN],
 };
 
 /// A spreadsheet shows a cell that starts with this character as text, never as a formula, number
-/// or date. An export puts it before text that does not start with a letter; an import removes it.
+/// or date. An import removes it, and takes the rest as written.
 pub(crate) const TEXT_PREFIX: char = '\'';
 
-pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.toml";
-pub(crate) const FORMAT_VERSION: u32 = 1;
+/// Whether a row that starts with `field` is a totals row.
+#[inline]
+pub(crate) fn is_totals_label(field: &[u8]) -> bool {
+    const LABELS: [&[u8]; 4] = [b"total", b"totals", b"sum", b"grand total"];
+    let field = field.strip_suffix(b":").unwrap_or(field);
+    LABELS.iter().any(|label| label.eq_ignore_ascii_case(field))
+}
 
-/// The checkpoint that an export was made from.
+pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.toml";
+pub(crate) const FORMAT_VERSION: u32 = 2;
+
+/// The checkpoint that an export was made from. Format 1 ends with `price_version`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportManifest {
     pub format_version: u32,
@@ -70,4 +193,11 @@ pub(crate) struct ExportManifest {
     pub sequence: Sequence,
     pub root: Digest,
     pub price_version: u64,
+    #[serde(default)]
+    pub price_time: Timestamp,
+    /// The version of the model that computed the margins.
+    pub logic_version: Option<LogicVersion>,
+    /// The data rows of each file, by the file's name. A file with fewer has been cut short.
+    #[serde(default)]
+    pub row_counts: std::collections::BTreeMap<String, u64>,
 }

@@ -2,70 +2,149 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use selex_replica::allocate_ports;
 use selex_types::ReplicaId;
+use serde_json::{Value, json};
 
 use crate::common::Workspace;
 
-const SAMPLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/import");
+const EXAMPLES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 
+/// Leaves out the clients' keys, which differ between clusters.
 fn read_csv_files(directory: &Path) -> BTreeMap<String, String> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "csv"));
-    let read_file = |path: &Path| fs::read_to_string(path).unwrap();
+    let read_file = |path: &Path| {
+        let text = fs::read_to_string(path).unwrap();
+        let remove_key = |row: &str| format!("{},\n", row.rsplit_once(',').unwrap().0);
+        if path.ends_with("clients.csv") { text.lines().map(remove_key).collect() } else { text }
+    };
     paths.map(|path| (path.file_name().unwrap().display().to_string(), read_file(&path))).collect()
 }
 
-/// Returns a workspace whose directory `input` has the CSV files of `source`.
+/// Returns a workspace whose directory `input` has the CSV files of `source`, which may be relative
+/// to the examples.
 fn create_workspace(source: impl AsRef<Path>) -> Workspace {
     let workspace = Workspace::new();
     fs::create_dir(workspace.get_path("input")).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+    for entry in
+        fs::read_dir(Path::new(EXAMPLES_DIRECTORY).join(source)).unwrap().map(Result::unwrap)
+    {
         fs::copy(entry.path(), workspace.get_path("input").join(entry.file_name())).unwrap();
     }
     workspace
 }
 
+/// The commands of the README's quick start, with the margins that docs/margin.md works out by hand.
+#[test]
+fn firm_checks_and_books_a_trade_by_symbol_in_the_example_book() {
+    let workspace = create_workspace("futures");
+    let output = workspace.run_command("init --import input");
+    assert!(
+        output.contains("60550000.50") && output.contains("No portfolio starts in"),
+        "{output}"
+    );
+    let _cluster = workspace.start_cluster();
+    let call_as_firm = |arguments: &str| workspace.call_operation(&format!("--as GSI {arguments}"));
+    let get_amounts = |reply: &Value| {
+        json!(["requirement", "unrealized_profit", "excess"].map(|name| &reply["margin"][name]))
+    };
+    let reply = call_as_firm("get_margin GSI-HOUSE-01");
+    assert_eq!(get_amounts(&reply), json!(["6100230.00", "264000.00", "19163770.00"]));
+
+    let expected = json!(["6340720.00", "264000.00", "18923280.00"]);
+    let order = "GSI-HOUSE-01 --instrument ESH7 --quantity 10";
+    let reply = call_as_firm(&format!("check_order {order}"));
+    assert_eq!((&reply["would_pass"], &get_amounts(&reply)), (&json!(true), &expected));
+    let reply =
+        call_as_firm(&format!("book_trade {order} --trade-id T20270108-000010 --price 6012.25"));
+    assert_eq!((&reply["status"], &get_amounts(&reply)), (&json!("applied"), &expected));
+}
+
 #[test]
 fn export_has_accepted_writes_and_imports_to_the_same_state() {
-    let first = create_workspace(SAMPLE_DIRECTORY);
-    let clients = "client,name,roles,weight,object_quota\n101,=1+1,1,1,5\n";
+    let first = create_workspace("futures");
+    let clients = "client,name\n100,GSI\n101,MRX\n102,NTC\n103,=1+1\n";
     fs::write(first.get_path("input/clients.csv"), clients).unwrap();
     first.run_command("init --replicas 4 --import input");
     let mut cluster = first.start_cluster();
     cluster.kill(ReplicaId(1)).unwrap();
-    first.call_operation("update_prices 0=10300");
-    first.call_operation("open_portfolio 40");
-    first.call_operation(
-        "--as client-101 book_trade 3 --trade-id 5 --instrument 1 --quantity -2 --price 7",
-    );
-    let mut expected_reply = first.call_operation("get_group_margin 1 3 40");
+    let trade =
+        "book_trade NTC-HOUSE-01 --instrument 6JH7 --quantity -2 --price 0.0064330 --trade-id";
+    for arguments in [
+        "update_prices ESH7=5990.5",
+        "settle_portfolio GSI-HOUSE-01",
+        "update_prices ZNH7=110.0078125",
+        "open_portfolio Total",
+        &format!("--as NTC {trade} 1,200"),
+        &format!("--as NTC {trade} T-2"),
+        "cancel_trade NTC-HOUSE-01 --trade-id T-2",
+    ] {
+        first.call_operation(arguments);
+    }
+    let query = "get_group_margin GSI-HOUSE-01 MRX-CLIENT-07 NTC-HOUSE-01 Total";
+    let expected_margin = first.call_operation(query)["margin"].take();
     first.run_command("export --output output");
     first.assert_error("export --output output", "never overwritten");
     drop(cluster);
     let files = read_csv_files(&first.get_path("output"));
-    assert!(files["positions.csv"].ends_with("\n3,1,-2,7,5\n"), "{files:?}");
-    assert!(files["clients.csv"].contains("\n101,'=1+1,"), "{files:?}");
+    assert!(
+        files["positions.csv"].contains("\nNTC-HOUSE-01,6JH7,-2,0.006433,\"'1,200\"\n"),
+        "{files:?}"
+    );
+    assert!(files["clients.csv"].contains("\n103,'=1+1,"), "{files:?}");
+    // 120 x 50 x 5990.50 x 8% + 300 x 1000 x 71.43 x 15%, after a settlement of 133500.00.
+    let row =
+        "\nGSI-HOUSE-01,100,25133500.00,133500,0,0.00,25133500.00,6089790.00,19043710.00,USD\n";
+    assert!(files["portfolios.csv"].contains(row), "{files:?}");
+    for entry in fs::read_dir(first.get_path("output")).unwrap().map(Result::unwrap) {
+        assert_eq!(entry.metadata().unwrap().mode() & 0o077, 0, "{entry:?}");
+    }
 
     let second = create_workspace(first.get_path("output"));
     second.run_command("init --replicas 4 --import input");
     let _cluster = second.start_cluster();
-    // `work_result` is seeded by the digests of the objects, so it shows that they are equal.
-    expected_reply["sequence"] = 1.into();
-    assert_eq!(second.call_operation("get_group_margin 1 3 40"), expected_reply);
+    assert_eq!(second.call_operation(query)["margin"], expected_margin);
+    assert_eq!(second.call_operation(&format!("{trade} 1,200"))["status"], "duplicate_trade");
+    let cancelled = second.call_operation("get_trade NTC-HOUSE-01 --trade-id T-2");
+    assert_eq!(cancelled["trade"]["is_cancelled"], true);
     second.run_command("export --output output");
     assert_eq!(read_csv_files(&second.get_path("output")), files);
+
+    let positions = files["positions.csv"].trim_end().rsplit_once('\n').unwrap().0;
+    fs::write(second.get_path("input/positions.csv"), format!("{positions}\n")).unwrap();
+    second.assert_error(
+        "init --cluster third --import input",
+        "has 20 rows, and the export wrote 21",
+    );
+}
+
+#[test]
+fn firm_that_is_imported_by_public_key_calls_with_its_own_key() {
+    let workspace = create_workspace("futures");
+    let output = workspace.run_command("keygen --client 100 --output gsi.key");
+    let clients = format!("client,name,public_key\n100,GSI,{}\n,MRX,\n,NTC,\n", output.trim());
+    fs::write(workspace.get_path("input/clients.csv"), clients).unwrap();
+    workspace.run_command("init --replicas 4 --import input");
+    let has_key_file = |name| workspace.get_path(format!("cluster/clients/{name}.key")).exists();
+    assert_eq!(["GSI", "MRX"].map(has_key_file), [false, true]);
+    let _cluster = workspace.start_cluster();
+    assert_eq!(
+        workspace.call_operation("--key-file gsi.key get_margin GSI-HOUSE-01")["owner"],
+        100
+    );
 }
 
 #[test]
 fn failed_import_or_export_leaves_nothing() {
-    let workspace = create_workspace(SAMPLE_DIRECTORY);
+    let workspace = create_workspace("import");
     let count_entries = || fs::read_dir(workspace.get_path(".")).unwrap().count();
     let path = workspace.get_path("input/positions.csv");
     let positions = fs::read_to_string(&path).unwrap();
-    fs::write(&path, format!("{positions}1,0,12.5\n")).unwrap();
+    fs::write(&path, format!("{positions}1,0,12.5,,\n")).unwrap();
     workspace.assert_error("init --import input", "positions.csv, row 8: quantity is \"12.5\"");
     assert_eq!(count_entries(), 1);
 
@@ -79,7 +158,7 @@ fn failed_import_or_export_leaves_nothing() {
 
 #[test]
 fn machines_of_a_host_list_load_their_shares_from_the_files() {
-    let workspace = create_workspace(SAMPLE_DIRECTORY);
+    let workspace = create_workspace("import");
     let clients = "client,name,roles,weight,object_quota,created_object_count,is_revoked\n\
                    100,firm-100,1,1,5,5,false\n101,former,1,1,5,2,true\n";
     fs::write(workspace.get_path("input/clients.csv"), clients).unwrap();
@@ -96,5 +175,5 @@ fn machines_of_a_host_list_load_their_shares_from_the_files() {
     workspace.assert_error("call --as firm-100 open_portfolio 40", "quota");
     workspace.run_command("export --output output");
     let clients = &read_csv_files(&workspace.get_path("output"))["clients.csv"];
-    assert!(clients.contains("\n101,former,1,1,5,2,false,true\n"), "{clients}");
+    assert!(clients.contains("\n101,former,1,1,5,2,false,true,"), "{clients}");
 }

@@ -1,98 +1,221 @@
-//! Reads the clients, and adds those that the cluster needs besides.
+//! Reads the clients, resolves the owners of portfolios, and adds the clients that the cluster needs
+//! besides.
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use selex_margin::{FIRST_FIRM_CLIENT, StandardClient, list_standard_clients};
+use selex_margin::{FIRST_FIRM_CLIENT, ROLES, StandardClient, list_standard_clients};
 use selex_types::limits::{MAX_CLIENT_COUNT, MAX_CLIENT_WEIGHT, MAX_TEXT_BYTES};
 use selex_types::{ClientId, ClientRecord, PublicKey};
 
-use crate::CsvError;
+use super::source::Source;
 use crate::schema::CLIENTS;
-use crate::table::{Cell, RowError, Table};
+use crate::table::{Cell, NameForm, Number, classify_name};
 
-/// A client's record, except its key and its sessions.
+const MAX_IMPORTED_CLIENT_COUNT: usize = MAX_CLIENT_COUNT - FIRST_FIRM_CLIENT.0 as usize;
+
+/// A client's record, except its sessions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ImportedClient {
     pub registration: StandardClient,
     pub created_object_count: u64,
     pub is_revoked: bool,
+    /// Present if the client has created its own key.
+    pub public_key: Option<PublicKey>,
 }
 
 impl ImportedClient {
     fn new(registration: StandardClient) -> Self {
-        Self { registration, created_object_count: 0, is_revoked: false }
+        Self { registration, created_object_count: 0, is_revoked: false, public_key: None }
     }
 
+    /// Returns the record that registers the client with `key`.
     pub fn into_record(self, key: PublicKey) -> ClientRecord {
-        let Self { registration, created_object_count, is_revoked } = self;
+        let Self { registration, created_object_count, is_revoked, .. } = self;
         let record = ClientRecord::new(registration.into_profile(key));
         ClientRecord { created_object_count, is_revoked, ..record }
     }
 }
 
-/// The clients so far. The standard ones are added last, so that none becomes an owner by mistake.
-pub(super) struct Registry(BTreeMap<ClientId, ImportedClient>);
+/// The clients in the order in which the files name them. One that has only a name gets its
+/// identifier last, once all those that the files state are known.
+#[derive(Default)]
+pub(super) struct Registry {
+    clients: Vec<ImportedClient>,
+    indexes_by_id: HashMap<ClientId, usize>,
+    /// `None` if several clients have the name.
+    indexes_by_name: HashMap<String, Option<usize>>,
+    /// In lower case.
+    folded_names: HashSet<String>,
+    /// Whether the clients have a valid file, which must then have each owner that is a name.
+    has_file: bool,
+}
 
 impl Registry {
-    pub fn read_clients(directory: &Path, warnings: &mut Vec<String>) -> Result<Self, CsvError> {
-        let mut registry = Self(BTreeMap::new());
-        if let Some(mut table) = Table::open_optional(directory, &CLIENTS, warnings)? {
-            table.read_rows(|cells| registry.add_client(cells[0], parse_client(cells)?))?;
-        }
-        Ok(registry)
+    pub fn read_clients(source: &mut Source) -> Self {
+        let (mut registry, mut keys) = (Self::default(), HashSet::new());
+        let Some(mut table) = source.open_optional_table(&CLIENTS) else { return registry };
+        let row_count = table.read_rows(&mut source.errors, |cells| {
+            let [name, id, .., public_key] = cells;
+            let (client_id, client) = parse_client(cells)?;
+            if client.public_key.is_some_and(|key| !keys.insert(key)) {
+                return public_key.reject("an earlier row has it too");
+            }
+            if client_id.is_none() && registry.indexes_by_name.contains_key(name.parse_text()?) {
+                return name.reject("an earlier row has it too");
+            }
+            registry.add_client(if client_id.is_some() { id } else { name }, client_id, client)?;
+            Some(Number::default())
+        });
+        source.check_row_count(CLIENTS.file_name, Some(row_count));
+        registry.has_file = row_count == registry.clients.len() as u64;
+        registry
     }
 
-    fn add_client(&mut self, cell: Cell, client: ImportedClient) -> Result<(), RowError> {
-        let limit = MAX_CLIENT_COUNT - FIRST_FIRM_CLIENT.0 as usize;
-        if self.0.len() >= limit {
-            return Err(cell.create_error(&format!("an import has at most {limit} clients")));
+    fn add_client(
+        &mut self,
+        cell: Cell,
+        id: Option<ClientId>,
+        client: ImportedClient,
+    ) -> Option<usize> {
+        let (index, name) = (self.clients.len(), &client.registration.name);
+        if index >= MAX_IMPORTED_CLIENT_COUNT {
+            return cell.reject_with("the limit on clients is ", MAX_IMPORTED_CLIENT_COUNT);
         }
-        match self.0.insert(client.registration.id, client) {
-            Some(_) => Err(cell.create_error("an earlier row has it too")),
-            None => Ok(()),
+        if id.is_some_and(|id| *self.indexes_by_id.entry(id).or_insert(index) != index) {
+            return cell.reject("an earlier row has it too");
         }
+        let entry = self.indexes_by_name.entry(name.clone());
+        entry.and_modify(|index| *index = None).or_insert(Some(index));
+        self.folded_names.insert(name.to_lowercase());
+        self.clients.push(client);
+        Some(index)
     }
 
-    /// Returns the client in `cell`, and registers it as a firm unless it is known.
-    pub fn register_owner(&mut self, cell: Cell) -> Result<ClientId, RowError> {
-        let owner = ClientId(cell.parse_integer()?);
-        if self.0.contains_key(&owner) {
-            return Ok(owner);
+    /// Returns the index of the client in `cell`, and registers it as a firm unless it is known.
+    pub fn register_owner(&mut self, cell: Cell) -> Option<usize> {
+        let text = cell.parse_text()?;
+        if text.chars().any(char::is_alphabetic) {
+            return self.register_named_owner(cell, text);
         }
-        if owner < FIRST_FIRM_CLIENT {
-            return Err(cell.create_error(&format!(
-                "identifiers below {FIRST_FIRM_CLIENT} are reserved for the clearing house's \
-                 clients, so number firms from {FIRST_FIRM_CLIENT}"
-            )));
-        }
-        self.add_client(cell, ImportedClient::new(StandardClient::for_firm(owner))).map(|()| owner)
+        self.register_numbered_owner(cell, ClientId(cell.parse_integer()?))
     }
 
-    pub fn into_clients(mut self) -> BTreeMap<ClientId, ImportedClient> {
-        for client in list_standard_clients(0) {
-            self.0.entry(client.id).or_insert(ImportedClient::new(client));
+    fn register_numbered_owner(&mut self, cell: Cell, id: ClientId) -> Option<usize> {
+        if let Some(&index) = self.indexes_by_id.get(&id) {
+            return Some(index);
         }
-        self.0
+        if id < FIRST_FIRM_CLIENT {
+            let cause = "the clearing house's clients have the lowest identifiers, so name the \
+                         firms or number them from ";
+            return cell.reject_with(cause, FIRST_FIRM_CLIENT);
+        }
+        self.add_client(cell, Some(id), ImportedClient::new(StandardClient::for_firm(id)))
+    }
+
+    /// A misspelled owner must not become a new firm where the files can show the mistake.
+    fn register_named_owner(&mut self, cell: Cell, name: &str) -> Option<usize> {
+        if let Some(index) = self.indexes_by_name.get(name) {
+            return index.or_else(|| cell.reject("several clients have this name"));
+        }
+        if self.has_file {
+            return cell.reject_with("it has no row in ", CLIENTS.file_name);
+        }
+        if self.folded_names.contains(&name.to_lowercase()) {
+            return cell.reject("an earlier row has it in another letter case");
+        }
+        check_new_name(cell, name)?;
+        let firm =
+            StandardClient { name: name.into(), ..StandardClient::for_firm(FIRST_FIRM_CLIENT) };
+        self.add_client(cell, None, ImportedClient::new(firm))
+    }
+
+    /// Returns the identifier for each index, and all clients including the standard ones.
+    pub fn assign_identifiers(mut self) -> (Vec<ClientId>, BTreeMap<ClientId, ImportedClient>) {
+        let mut stated_ids = vec![None; self.clients.len()];
+        self.indexes_by_id.iter().for_each(|(&id, &index)| stated_ids[index] = Some(id));
+        let mut unused_ids = (FIRST_FIRM_CLIENT.0..).map(ClientId);
+        let mut find_unused_id = || unused_ids.find(|id| !self.indexes_by_id.contains_key(id));
+        let ids = stated_ids.into_iter().filter_map(|id| id.or_else(&mut find_unused_id));
+        let ids: Vec<_> = ids.collect();
+        for (client, &id) in self.clients.iter_mut().zip(&ids) {
+            client.registration.id = id;
+        }
+        let standard = list_standard_clients(0).into_iter().map(ImportedClient::new);
+        let clients = standard.chain(self.clients).map(|client| (client.registration.id, client));
+        (ids, clients.collect())
     }
 }
 
-fn parse_client(cells: [Cell; CLIENTS.columns.len()]) -> Result<ImportedClient, RowError> {
-    let [client, name, roles, weight, quota, created_count, is_administrator, is_revoked] = cells;
+/// Checks the name of a client that has no identifier yet.
+fn check_new_name(cell: Cell, name: &str) -> Option<()> {
+    if name.len() > MAX_TEXT_BYTES {
+        return cell.reject_with("the limit in bytes is ", MAX_TEXT_BYTES);
+    }
+    if !name.chars().any(char::is_alphabetic) || classify_name(cell.bytes()) != NameForm::Text {
+        return cell.reject("expected a firm's name or identifier");
+    }
+    match list_standard_clients(0).iter().find(|client| client.name == name) {
+        Some(client) => cell.reject_with("it is the name of the standard client ", client.id),
+        None => Some(()),
+    }
+}
+
+/// An empty cell has the value of the standard client with that identifier, or else of a firm.
+fn parse_client(cells: [Cell; 9]) -> Option<(Option<ClientId>, ImportedClient)> {
+    let [name, id, roles, weight, quota, created_count, is_administrator, is_revoked, key] = cells;
+    let id = id.parse_optional(|id| id.parse_integer().map(ClientId));
+    let roles = roles.parse_optional(parse_roles);
+    let weight = weight.parse_optional(|cell| match cell.parse_integer()? {
+        weight @ 1..=MAX_CLIENT_WEIGHT => Some(weight),
+        _ => cell.reject_with("it must be from 1 to ", MAX_CLIENT_WEIGHT),
+    });
+    let quota = quota.parse_optional(Cell::parse_integer);
+    let created_count = created_count.parse_optional(Cell::parse_integer);
+    let is_administrator = is_administrator.parse_optional(Cell::parse_flag);
+    let is_revoked = is_revoked.parse_flag();
+    let public_key = key.parse_optional(parse_public_key);
+    let (text, id) = (name.parse_text()?, id?);
+    if id.is_none() || text.len() > MAX_TEXT_BYTES {
+        check_new_name(name, text)?;
+    }
+    let standard = id
+        .filter(|&id| id < FIRST_FIRM_CLIENT)
+        .and_then(|id| list_standard_clients(0).into_iter().find(|client| client.id == id));
+    let default = standard.unwrap_or(StandardClient::for_firm(id.unwrap_or(FIRST_FIRM_CLIENT)));
     let registration = StandardClient {
-        id: ClientId(client.parse_integer()?),
-        name: name.parse_text(),
-        roles: roles.parse_integer()?,
-        is_administrator: is_administrator.parse_flag()?,
-        weight: weight.parse_integer()?,
-        object_quota: quota.parse_integer()?,
+        id: default.id,
+        name: text.into(),
+        roles: roles?.unwrap_or(default.roles),
+        is_administrator: is_administrator?.unwrap_or(default.is_administrator),
+        weight: weight?.unwrap_or(default.weight),
+        object_quota: quota?.unwrap_or(default.object_quota),
     };
-    if registration.name.len() > MAX_TEXT_BYTES {
-        return Err(name.create_error(&format!("the limit is {MAX_TEXT_BYTES} bytes")));
+    let client = ImportedClient {
+        registration,
+        created_object_count: created_count?.unwrap_or(0),
+        is_revoked: is_revoked?,
+        public_key: public_key?,
+    };
+    Some((id, client))
+}
+
+/// Parses the sum of the roles' bits, or their names.
+fn parse_roles(cell: Cell) -> Option<u32> {
+    let text = cell.parse_text()?;
+    if text.starts_with(|character: char| character.is_ascii_digit()) {
+        return cell.parse_integer();
     }
-    if !(1..=MAX_CLIENT_WEIGHT).contains(&registration.weight) {
-        return Err(weight.create_error(&format!("it must be from 1 to {MAX_CLIENT_WEIGHT}")));
-    }
-    let created_object_count = created_count.parse_optional_integer()?.unwrap_or(0);
-    Ok(ImportedClient { registration, created_object_count, is_revoked: is_revoked.parse_flag()? })
+    let mut names = text.split([' ', ',', '+', ';']).filter(|name| !name.is_empty());
+    names.try_fold(0, |roles, name| {
+        match ROLES.iter().find(|(role, _)| role.eq_ignore_ascii_case(name)) {
+            Some((_, bit)) => Some(roles | bit),
+            None => cell.reject_with("the roles are ", ROLES.map(|(role, _)| role).join(", ")),
+        }
+    })
+}
+
+fn parse_public_key(cell: Cell) -> Option<PublicKey> {
+    let key: Option<PublicKey> = cell.parse_text()?.parse().ok();
+    let cause = "expected the 64 hexadecimal digits that `selex keygen` prints";
+    key.or_else(|| cell.reject(cause)).filter(|key| cell.check_result(key.validate()).is_some())
 }

@@ -1,111 +1,139 @@
-//! Reads the prices, the scenarios and the price version.
+//! Reads the instruments, and checks the columns that decide whether the service can value one.
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use selex_margin::{Currency, Decimal, Instrument, MarketData, Name, check_instrument_type};
+use selex_types::Object;
 
-use selex_margin::limits::{MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
-use selex_margin::{Instrument, MarketData};
+use super::index::NameIndex;
+use super::scenarios::Scenarios;
+use super::source::Source;
+use crate::schema::PRICES;
+use crate::table::{Cell, Number, Table};
 
-use crate::CsvError;
-use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, PRICES, SCENARIOS};
-use crate::table::Table;
-
-type ClassShocks = [i16; SCENARIO_COUNT];
-
-const DEFAULT_SHOCKS: ClassShocks = [
-    -1600, -1400, -1200, -1000, -800, -600, -400, -200, 200, 400, 600, 800, 1000, 1200, 1400, 1600,
-];
-
-pub(super) fn read_market(
-    directory: &Path,
-    warnings: &mut Vec<String>,
-) -> Result<MarketData, CsvError> {
-    let shocks = read_shocks(directory, warnings)?;
-    let instruments = read_instruments(directory, &shocks, warnings)?;
-    let price_version = read_price_version(&directory.join(MANIFEST_FILE_NAME))?;
-    Ok(MarketData { price_version, shocks: shocks.map(Option::unwrap_or_default), instruments })
+pub(super) struct Market {
+    pub data: MarketData,
+    pub instruments: NameIndex,
+    /// Each instrument's `expiry` as written, which a position may only repeat.
+    pub expiries: Vec<Box<[u8]>>,
+    pub unit: MoneyUnit,
 }
 
-fn read_shocks(
-    directory: &Path,
-    warnings: &mut Vec<String>,
-) -> Result<[Option<ClassShocks>; RISK_CLASS_COUNT], CsvError> {
-    let Some(mut table) = Table::open_optional(directory, &SCENARIOS, warnings)? else {
-        let name = SCENARIOS.file_name;
-        warnings.push(format!("there is no {name}, so the scenarios move all prices by up to 16%"));
-        return Ok([Some(DEFAULT_SHOCKS); RISK_CLASS_COUNT]);
-    };
-    let mut shocks = [None; RISK_CLASS_COUNT];
-    table.read_rows(|[risk_class, cells @ ..]| {
-        let class_shocks = match shocks.get_mut(risk_class.parse_integer::<usize>()?) {
-            Some(entry @ None) => entry.insert(ClassShocks::default()),
-            Some(Some(_)) => return Err(risk_class.create_error("an earlier row has it too")),
-            None => {
-                return Err(
-                    risk_class.create_error(&format!("expected less than {RISK_CLASS_COUNT}"))
-                );
-            }
-        };
-        for (shock, cell) in class_shocks.iter_mut().zip(cells) {
-            *shock = cell.parse_integer()?;
-        }
-        Ok(())
-    })?;
-    Ok(shocks)
+/// The unit of all prices and amounts of a book.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MoneyUnit {
+    /// The files state a currency.
+    Currency,
+    MinorUnits,
 }
 
-fn read_instruments(
-    directory: &Path,
-    shocks: &[Option<ClassShocks>; RISK_CLASS_COUNT],
-    warnings: &mut Vec<String>,
-) -> Result<Vec<Instrument>, CsvError> {
-    // An instrument may leave out its risk class only if that makes no difference.
-    let are_classes_equal = shocks.iter().flatten().all(|row| Some(*row) == shocks[0]);
-    let mut instruments = BTreeMap::new();
-    let mut table = Table::open(directory, &PRICES, warnings)?;
-    table.read_rows(|[instrument, price, risk_class]| {
-        let id: u32 = instrument.parse_integer()?;
-        if id >= MAX_INSTRUMENT_COUNT {
-            return Err(
-                instrument.create_error(&format!("expected less than {MAX_INSTRUMENT_COUNT}"))
+impl MoneyUnit {
+    /// A fraction in a book without a currency suggests dollars where the book counts cents.
+    #[inline]
+    pub fn parse_money(self, cell: Cell) -> Option<(Number, Decimal)> {
+        let number = cell.parse_money()?;
+        if number.scale > 0 && self == Self::MinorUnits {
+            return cell.reject(
+                "the files state no currency, so it must be an integer in minor units, such as \
+                 cents; to import prices and amounts as written, add a currency column",
             );
         }
-        let class = match are_classes_equal {
-            true => risk_class.parse_optional_integer()?.unwrap_or(0),
-            false => risk_class.parse_integer()?,
-        };
-        let row = Instrument { price: price.parse_integer()?, risk_class: class };
-        row.validate()?;
-        if shocks[usize::from(class)].is_none() {
-            return Err(
-                risk_class.create_error(&format!("{} does not have it", SCENARIOS.file_name))
-            );
-        }
-        match instruments.insert(id, row) {
-            Some(_) => Err(instrument.create_error("an earlier row has it too")),
-            None => Ok(()),
-        }
-    })?;
-    // An instrument without a price would need no margin.
-    match (0..instruments.len().max(1) as u32).find(|id| !instruments.contains_key(id)) {
-        Some(id) => Err(CsvError::for_file(
-            &table.layout.path,
-            format!("instrument {id} has no row; number the instruments from 0 without gaps"),
-        )),
-        None => Ok(instruments.into_values().collect()),
+        Some((number, cell.to_decimal(number)?))
     }
 }
 
-fn read_price_version(path: &Path) -> Result<u64, CsvError> {
-    if !path.exists() {
-        return Ok(0);
+impl Market {
+    /// All files with prices or amounts must be open, since any of them may state the currency.
+    pub fn read(source: &mut Source, table: Option<Table<9>>) -> Self {
+        let scenarios = Scenarios::read(source);
+        let (price_version, price_time) = source
+            .manifest
+            .as_ref()
+            .map(|manifest| (manifest.price_version, manifest.price_time))
+            .unwrap_or_default();
+        let code = source.currency.get_code();
+        let unit = code.map_or(MoneyUnit::MinorUnits, |_| MoneyUnit::Currency);
+        let currency = code.map(Currency::from_code).transpose().unwrap_or_else(|error| {
+            source.errors.add_file_error(&source.directory, "currency", error);
+            None
+        });
+        let is_currency_valid = currency.is_some() == code.is_some();
+        let mut rows = Vec::new();
+        let mut index = NameIndex::new(PRICES.file_name, table.is_some());
+        let row_count = table.map(|mut table| {
+            table.read_rows(&mut source.errors, |cells| {
+                let [name_cell, .., expiry] = cells;
+                let name = name_cell.parse_name()?;
+                let parsed = parse_instrument(&name, cells, unit, &scenarios).filter(|(_, it)| {
+                    is_currency_valid
+                        && name_cell.check_result(it.validate(currency.as_ref())).is_some()
+                });
+                let (price, instrument) = parsed.unzip();
+                let row = instrument.map(|instrument| (instrument, expiry.bytes().into()));
+                index.insert_value(name_cell, &name, row, &mut rows)?;
+                price
+            })
+        });
+        source.check_row_count(PRICES.file_name, row_count);
+        // An instrument whose number is its index takes less space.
+        let get_key = |(instrument, _): &(Instrument, _)| match instrument.name {
+            Name::Number(number) => number,
+            Name::Text(_) => u64::MAX,
+        };
+        let (instruments, expiries) = index.sort_values(rows, get_key).into_iter().unzip();
+        let risk_classes = scenarios.risk_classes;
+        let data = MarketData { price_version, price_time, currency, risk_classes, instruments };
+        Self { data, instruments: index, expiries, unit }
     }
-    let text = std::fs::read_to_string(path).map_err(CsvError::for_io(path))?;
-    let ExportManifest { format_version, price_version, .. } =
-        toml::from_str(&text).map_err(|error| CsvError::for_file(path, error))?;
-    if format_version != FORMAT_VERSION {
-        let cause = format!("format_version is {format_version}; expected {FORMAT_VERSION}");
-        return Err(CsvError::for_file(path, cause));
+
+    /// Returns the object with the valid instruments. It returns `None` only if `source` has an error.
+    pub fn encode_object(&self, source: &mut Source) -> Option<Object> {
+        if self.data.instruments.is_empty() && !source.errors.is_empty() {
+            return None;
+        }
+        let bytes = self.data.encode().map_err(|error| error.to_string());
+        let object = bytes.and_then(|it| Object::from_bytes(it).map_err(|error| error.to_string()));
+        let path = source.directory.join(PRICES.file_name);
+        object.map_err(|cause| source.errors.add_file_error(&path, "market", cause)).ok()
     }
-    Ok(price_version)
+}
+
+/// Also returns the price as written.
+fn parse_instrument(
+    name: &Name,
+    [_, price, risk_class, multiplier, floor, currency, kind, strike, _]: [Cell; 9],
+    unit: MoneyUnit,
+    scenarios: &Scenarios,
+) -> Option<(Number, Instrument)> {
+    let is_supported = check_contract(currency, kind, strike);
+    let (price, risk_class) = (unit.parse_money(price), scenarios.find_class(risk_class));
+    let multiplier = multiplier.has_column().then(|| parse_multiplier(multiplier));
+    let floor = floor.parse_optional(|cell| unit.parse_money(cell));
+    let ((written_price, price), ()) = (price?, is_supported?);
+    let mut instrument = Instrument::new(name.clone(), price, risk_class?);
+    if let Some(multiplier) = multiplier {
+        instrument.multiplier = multiplier?;
+    }
+    if let Some((_, floor)) = floor? {
+        instrument.price_floor = floor;
+    }
+    Some((written_price, instrument))
+}
+
+/// A multiplier may state the currency, as in `$50` for each point of an index.
+#[inline]
+pub(super) fn parse_multiplier(cell: Cell) -> Option<Decimal> {
+    cell.to_decimal(cell.parse_money()?)
+}
+
+/// Refuses what the service cannot value: another currency, and an instrument that is not linear.
+#[inline]
+pub(super) fn check_contract(currency: Cell, kind: Cell, strike: Cell) -> Option<()> {
+    let is_same_currency = currency.check_currency();
+    if kind.has_column() {
+        kind.check_result(check_instrument_type(kind.parse_text()?))?;
+    }
+    if strike.parse_optional(Cell::parse_money)?.is_some_and(|strike| strike.mantissa != 0) {
+        return strike
+            .reject("an instrument with a strike is an option, and those are not supported");
+    }
+    is_same_currency
 }

@@ -1,71 +1,174 @@
-//! An import has three steps. [`Import::open`] reads the small files. [`Import::sort_positions`]
-//! validates the positions and sorts them on disk. [`SortedPortfolios`] then yields the portfolios.
+//! An import has two steps. [`Import::read`] checks every row, and sorts the positions on disk.
+//! [`Import::write_objects`] then checks and encodes each portfolio as a whole.
 
 mod clients;
+mod encoder;
+mod index;
 mod market;
+mod portfolios;
 mod positions;
+mod scenarios;
+mod sort;
+mod source;
+mod totals;
+mod trades;
 
-use std::collections::{BTreeMap, HashMap};
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 pub use clients::ImportedClient;
-pub use positions::SortedPortfolios;
-use selex_margin::limits::MAX_PORTFOLIO_ID;
-use selex_margin::{MarketData, PortfolioSummary, ROLE_FIRM};
-use selex_types::ClientId;
+use encoder::{Encoder, MAX_PORTFOLIO_ROW_COUNT};
+use market::Market;
+use portfolios::Portfolios;
+use positions::PositionParser;
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
+use selex_margin::{MARKET_OBJECT, MarketView, Portfolio, ROLE_FIRM};
+use selex_types::{ClientId, Object, ObjectId};
+use sort::SortedRows;
+use source::Source;
+pub use totals::ControlTotals;
+use trades::MAX_TABLE_ROW_COUNT;
 
 use crate::CsvError;
-use crate::schema::{PORTFOLIOS, POSITIONS};
-use crate::table::Table;
+use crate::schema::{PORTFOLIOS, POSITIONS, PRICES, TRADES};
+use crate::table::Cell;
 
+/// More threads than these outrun the disk, and each keeps memory of its own.
+const ENCODING_THREAD_COUNT: usize = 8;
+
+/// The files of a directory, whose rows are all valid.
 pub struct Import {
-    pub market: MarketData,
     /// The listed clients, the standard ones, and a firm for each other owner of a portfolio.
     pub clients: BTreeMap<ClientId, ImportedClient>,
-    /// Ignored columns and applied defaults, which the user should be shown.
-    pub warnings: Vec<String>,
-    summaries: HashMap<u64, PortfolioSummary>,
-    positions: Table<{ POSITIONS.columns.len() }>,
+    /// The directory's CSV files that are no part of an import, which the user should be shown.
+    pub unused_files: Vec<PathBuf>,
+    source: Source,
+    /// Absent only if `source` has errors.
+    market: Option<Object>,
+    portfolios: Vec<Portfolio>,
+    positions: SortedRows,
+    trades: SortedRows,
+    totals: ControlTotals,
 }
 
 impl Import {
-    /// Reads all files of `directory` except the rows of the positions.
-    pub fn open(directory: &Path) -> Result<Self, CsvError> {
-        if directory.is_file() {
-            return Err(CsvError::for_file(directory, "expected the directory of the CSV files"));
+    /// Reads the files of `directory`, using unnamed files in `temporary_directory`. If any row is
+    /// invalid, it fails with all errors, also those that [`Self::write_objects`] would find.
+    ///
+    /// `report_progress` gets the bytes of a large file that are read, and its size. It may stop the
+    /// import.
+    pub fn read<E: From<CsvError>>(
+        directory: &Path,
+        temporary_directory: &Path,
+        mut report_progress: impl FnMut(u64, u64) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let mut source = Source::open(directory)?;
+        let prices = source.open_table(&PRICES);
+        let portfolios = source.open_table(&PORTFOLIOS);
+        let positions = source.open_table(&POSITIONS);
+        let market = Market::read(&mut source, prices);
+        let market_object = market.encode_object(&mut source);
+        let Portfolios { portfolios, index, clients } =
+            Portfolios::read(&mut source, portfolios, market.unit);
+        let view = open_market(&market_object)?;
+        let parser = PositionParser::new(&market, view.as_ref(), &index);
+        let positions = positions.map(|table| {
+            let add_lot = |cells: [Cell; _], run: &mut _| parser.add_lot(cells, run);
+            SortedRows::sort_table(
+                table,
+                &mut source,
+                temporary_directory,
+                add_lot,
+                &mut report_progress,
+            )
+        });
+        let positions = positions.transpose()?.unwrap_or_default();
+        let trades = source.open_optional_table(&TRADES).map(|table| {
+            let add_trade = |cells: [Cell; _], run: &mut _| {
+                trades::add_trade(cells, &market, view.as_ref(), run)
+            };
+            SortedRows::sort_table(
+                table,
+                &mut source,
+                temporary_directory,
+                add_trade,
+                &mut report_progress,
+            )
+        });
+        let import = Self {
+            clients,
+            unused_files: source.list_unused_files(),
+            totals: ControlTotals::new(&market.data, positions.row_count),
+            trades: trades.transpose()?.unwrap_or_default(),
+            source,
+            market: market_object,
+            portfolios,
+            positions,
+        };
+        if import.source.errors.is_empty() {
+            return Ok(import);
         }
-        let mut warnings = Vec::new();
-        let market = market::read_market(directory, &mut warnings)?;
-        let mut registry = clients::Registry::read_clients(directory, &mut warnings)?;
-        let mut summaries = HashMap::new();
-        let mut portfolios = Table::open(directory, &PORTFOLIOS, &mut warnings)?;
-        portfolios.read_rows(|[portfolio, owner, collateral]| {
-            let id: u64 = portfolio.parse_integer()?;
-            if id > MAX_PORTFOLIO_ID {
-                return Err(portfolio.create_error(&format!("the limit is {MAX_PORTFOLIO_ID}")));
-            }
-            let owner = registry.register_owner(owner)?;
-            let summary = PortfolioSummary { owner, collateral: collateral.parse_integer()? };
-            summary.validate()?;
-            match summaries.insert(id, summary) {
-                Some(_) => Err(portfolio.create_error("an earlier row has it too")),
-                None => Ok(()),
-            }
-        })?;
-        let positions = Table::open(directory, &POSITIONS, &mut warnings)?;
-        Ok(Self { market, clients: registry.into_clients(), warnings, summaries, positions })
+        let result = import.write_objects(|_, _| Ok::<_, CsvError>(()));
+        Err(result.expect_err("the errors of rows fail write_objects").into())
     }
 
+    /// The number of portfolios.
     pub fn portfolio_count(&self) -> u64 {
-        self.summaries.len() as u64
+        self.portfolios.len() as u64
     }
 
+    /// The number of instruments.
+    pub fn instrument_count(&self) -> u32 {
+        self.totals.instrument_count as u32
+    }
+
+    /// Counts the clients that have the role of a firm.
     pub fn count_firms(&self) -> u32 {
         let is_firm = |client: &&ImportedClient| client.registration.roles & ROLE_FIRM != 0;
         self.clients.values().filter(is_firm).count() as u32
     }
 
-    pub fn positions_path(&self) -> &Path {
-        &self.positions.layout.path
+    /// Calls `add_object` with each object of the state, on several threads. After an error,
+    /// the caller must discard the objects.
+    pub fn write_objects<E: From<CsvError> + Send>(
+        self,
+        add_object: impl Fn(ObjectId, &Object) -> Result<(), E> + Sync,
+    ) -> Result<ControlTotals, E> {
+        let Self { mut source, market, portfolios, mut positions, mut trades, totals, .. } = self;
+        let errors = std::mem::take(&mut source.errors);
+        let Some((market, view)) = market.as_ref().zip(open_market(&market)?) else {
+            return Err(CsvError::from(errors).into());
+        };
+        add_object(MARKET_OBJECT, market)?;
+        let encoder = Encoder::new(&source, &view, errors, totals);
+        let to_error = |cause| CsvError::Io { path: "the import's temporary file".into(), cause };
+        let portfolios = portfolios.into_iter().zip(0..).map(|(portfolio, index)| {
+            positions.merge_groups(index, MAX_PORTFOLIO_ROW_COUNT).map(|lots| (portfolio, lots))
+        });
+        let portfolios = portfolios.par_bridge().map(|merged| {
+            merged.map(|(portfolio, lots)| encoder.encode_portfolio(portfolio, lots))
+        });
+        let tables = std::iter::from_fn(|| {
+            let table = trades.peek_key()?;
+            Some(
+                trades.merge_groups(table, MAX_TABLE_ROW_COUNT).map(|rows| (ObjectId(table), rows)),
+            )
+        });
+        let tables = tables
+            .par_bridge()
+            .map(|merged| merged.map(|(table, rows)| encoder.encode_trades(table, rows)));
+        let threads = ThreadPoolBuilder::new().num_threads(ENCODING_THREAD_COUNT).build();
+        threads.map_err(CsvError::from)?.install(|| {
+            portfolios.chain(tables).try_for_each(|encoded| match encoded.map_err(to_error)? {
+                Some((id, object)) => add_object(id, &object),
+                None => Ok(()),
+            })
+        })?;
+        Ok(encoder.finish().map_err(CsvError::from)?)
     }
+}
+
+fn open_market(object: &Option<Object>) -> Result<Option<MarketView<'_>>, CsvError> {
+    object.as_ref().map(MarketView::new).transpose().map_err(CsvError::for_object(MARKET_OBJECT))
 }

@@ -1,95 +1,251 @@
-//! The values of cells. A number that could be read in two ways is an error, never a guess.
+//! The values of cells. A method that returns `None` has recorded an error, so that a caller can
+//! parse all cells of a row before it gives up on the row.
 
-use selex_margin::MarginError;
+use std::cell::RefCell;
+use std::fmt::Display;
 
+use csv::ByteRecord;
+use selex_margin::{Decimal, Name};
+
+use super::header::Field;
+use super::number::{DecimalMark, Number, parse_formatted_number, parse_plain_number};
+use super::unit::{BookCurrency, Unit};
+use crate::report::ErrorKind;
 use crate::schema::TEXT_PREFIX;
 
-const MAX_QUOTED_CHARACTERS: usize = 40;
+const MAX_QUOTED_CHARACTERS: usize = 70;
+const MAX_DECIMAL_COUNT: u32 = 18;
 
-/// Why a row is invalid.
-pub(crate) struct RowError(pub String);
+/// How a file has one column of its schema.
+pub(super) struct ColumnFormat {
+    pub name: &'static str,
+    pub field: Option<Field>,
+    pub mark: DecimalMark,
+    /// No number of the file shows its decimal mark.
+    pub is_mark_assumed: bool,
+}
 
-impl From<MarginError> for RowError {
-    fn from(error: MarginError) -> Self {
-        Self(error.to_string())
+pub(super) struct Row<'a> {
+    pub record: &'a ByteRecord,
+    pub currency: &'a BookCurrency,
+    pub errors: &'a RefCell<Vec<(ErrorKind, String)>>,
+}
+
+impl Row<'_> {
+    #[cold]
+    pub fn reject(&self, cause: &'static str, detail: impl Display) {
+        let kind = ErrorKind { column: "", cause };
+        self.errors.borrow_mut().push((kind, format!("{cause}{detail}")));
     }
+}
+
+pub(super) fn quote_value(bytes: &[u8]) -> String {
+    let text = String::from_utf8_lossy(bytes);
+    format!("{:?}", text.trim().chars().take(MAX_QUOTED_CHARACTERS).collect::<String>())
 }
 
 /// One field of a row. A column that the file does not have has empty cells.
 #[derive(Clone, Copy)]
 pub(crate) struct Cell<'a> {
-    column: &'static str,
-    bytes: &'a [u8],
+    row: &'a Row<'a>,
+    format: &'a ColumnFormat,
 }
 
 impl<'a> Cell<'a> {
-    pub fn new(column: &'static str, bytes: &'a [u8]) -> Self {
-        Self { column, bytes }
-    }
-
-    pub fn parse_integer<T: TryFrom<i128>>(self) -> Result<T, RowError> {
-        self.parse_optional_integer()?.ok_or_else(|| RowError(format!("{} is empty", self.column)))
+    pub(super) fn new(row: &'a Row<'a>, format: &'a ColumnFormat) -> Self {
+        Self { row, format }
     }
 
     #[inline]
-    pub fn parse_optional_integer<T: TryFrom<i128>>(self) -> Result<Option<T>, RowError> {
-        if self.bytes.is_empty() {
-            return Ok(None);
-        }
-        let value = match str::from_utf8(self.bytes).ok().and_then(|text| text.parse::<i64>().ok())
-        {
-            Some(value) => Some(value.into()),
-            None => self.parse_formatted_integer()?,
-        };
-        let value = value.map(T::try_from).transpose();
-        value.map_err(|_| self.create_error("it is out of range"))
+    pub fn bytes(self) -> &'a [u8] {
+        let bytes = self.format.field.and_then(|field| self.row.record.get(field.index));
+        bytes.unwrap_or_default().trim_ascii()
     }
 
-    /// Accepts surrounding spaces, accountants' signs, a fraction of zeros and unambiguous groups.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.bytes().is_empty()
+    }
+
+    /// Whether the file has the cell's column.
+    #[inline]
+    pub fn has_column(self) -> bool {
+        self.format.field.is_some()
+    }
+
+    pub fn reject<T>(self, cause: &'static str) -> Option<T> {
+        self.reject_with(cause, "")
+    }
+
+    /// Errors with the same `cause` are of one kind. `detail` follows it in the message.
     #[cold]
-    fn parse_formatted_integer(self) -> Result<Option<i128>, RowError> {
-        let text = self.parse_text().trim().replace('\u{2212}', "-");
-        let bracketed = text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
-        let magnitude = bracketed.or(text.strip_suffix('-'));
-        let text = magnitude.map(|magnitude| format!("-{magnitude}")).unwrap_or(text);
-        let whole = match text.rsplit_once(['.', ',']) {
-            // Three zeros may be a group of thousands.
-            Some((whole, "0" | "00" | "0000")) => whole,
-            _ if text.is_empty() => return Ok(None),
-            _ => &text,
-        };
-        let expectation = "expected an integer without a fraction, exponent, unit or thousands \
-                           separator (prices and amounts are in minor units, such as cents)";
-        remove_group_separators(whole).parse().map(Some).map_err(|_| self.create_error(expectation))
+    pub fn reject_with<T>(self, cause: &'static str, detail: impl Display) -> Option<T> {
+        let column = self.format.name;
+        let value = if self.is_empty() { "empty".into() } else { quote_value(self.bytes()) };
+        let message = format!("{column} is {value}; {cause}{detail}");
+        self.row.errors.borrow_mut().push((ErrorKind { column, cause }, message));
+        None
+    }
+
+    /// Attributes the error of `result` to this cell.
+    #[inline]
+    pub fn check_result<T>(self, result: Result<T, impl Display>) -> Option<T> {
+        result.map_or_else(|error| self.reject_with("", error), Some)
+    }
+
+    /// Attributes the error of `result`, which names its own field, to this cell's row.
+    #[inline]
+    pub fn check_row_result<T>(self, result: Result<T, impl Display>) -> Option<T> {
+        result.map_err(|error| self.row.reject("", error)).ok()
+    }
+
+    /// Returns `Some(None)` for an empty cell.
+    #[inline]
+    pub fn parse_optional<T>(self, parse: impl FnOnce(Self) -> Option<T>) -> Option<Option<T>> {
+        if self.is_empty() { Some(None) } else { parse(self).map(Some) }
+    }
+
+    /// Returns the number, and the unit that the cell or else the column's name states.
+    #[inline]
+    pub fn parse_measurement(self) -> Option<(Number, Option<Unit>)> {
+        let column_unit = self.format.field.and_then(|field| field.unit);
+        if let Some(number) = parse_plain_number(self.bytes(), self.format.mark) {
+            return Some((number, column_unit));
+        }
+        match parse_formatted_number(self.bytes(), self.format.mark) {
+            Ok((_, Some(unit))) if column_unit.is_some_and(|other| unit.conflicts_with(other)) => {
+                self.reject("the column's name states another unit")
+            }
+            Ok((number, unit)) => Some((number, unit.or(column_unit))),
+            Err(cause) => self.reject(cause),
+        }
+    }
+
+    pub(super) fn parse_total(self) -> Option<Number> {
+        self.parse_measurement().map(|(number, _)| number)
+    }
+
+    /// Parses a number without a unit.
+    #[inline]
+    pub fn parse_number(self) -> Option<Number> {
+        match self.parse_measurement()? {
+            (number, None) => Some(number),
+            _ => self.reject("expected a number without a unit"),
+        }
+    }
+
+    #[inline]
+    pub fn parse_integer<T: TryFrom<i128>>(self) -> Option<T> {
+        let number = self.parse_number()?;
+        let Some(value) = number.rescale(0) else { return self.reject("expected an integer") };
+        if number.scale == 3 && self.format.is_mark_assumed {
+            return self.reject("the point may mark thousands or a fraction; write only digits");
+        }
+        T::try_from(value).ok().or_else(|| self.reject("it is out of range"))
+    }
+
+    /// Parses a price or an amount, which may state the book's currency.
+    #[inline]
+    pub fn parse_money(self) -> Option<Number> {
+        let (number, unit) = self.parse_measurement()?;
+        match unit.map(|unit| (unit.is_currency(), self.row.currency.check_unit(unit))) {
+            Some((false, _)) => self.reject("expected a number or an amount of money"),
+            Some((_, Err(currency))) => self.reject_currency(currency),
+            _ => Some(number),
+        }
+    }
+
+    #[inline]
+    pub fn to_decimal(self, number: Number) -> Option<Decimal> {
+        if number.scale > MAX_DECIMAL_COUNT {
+            return self.reject_with("the limit on decimals is ", MAX_DECIMAL_COUNT);
+        }
+        Some(Decimal::new(number.mantissa, number.scale as u8))
+    }
+
+    /// Checks a cell of a `currency` column.
+    #[inline]
+    pub fn check_currency(self) -> Option<()> {
+        if !self.has_column() {
+            return Some(());
+        }
+        match self.row.currency.check_code(self.parse_text()?) {
+            _ if self.is_empty() => self.reject("expected a currency code"),
+            Ok(()) => Some(()),
+            Err(currency) => self.reject_currency(currency),
+        }
+    }
+
+    fn reject_currency<T>(self, currency: &str) -> Option<T> {
+        self.reject_with("a book has one currency, and this one's is ", currency)
     }
 
     /// An empty cell is false.
-    pub fn parse_flag(self) -> Result<bool, RowError> {
-        match &self.bytes.trim_ascii().to_ascii_lowercase()[..] {
-            b"true" | b"yes" | b"1" => Ok(true),
-            b"false" | b"no" | b"0" | b"" => Ok(false),
-            _ => Err(self.create_error("expected true or false")),
+    pub fn parse_flag(self) -> Option<bool> {
+        match &self.bytes().to_ascii_lowercase()[..] {
+            b"true" | b"yes" | b"y" | b"1" => Some(true),
+            b"false" | b"no" | b"n" | b"0" | b"" => Some(false),
+            _ => self.reject("expected true or false"),
         }
     }
 
-    pub fn parse_text(self) -> String {
-        let text = String::from_utf8_lossy(self.bytes);
-        text.strip_prefix(TEXT_PREFIX).unwrap_or(&text).into()
+    #[inline]
+    pub fn parse_text(self) -> Option<&'a str> {
+        let text = str::from_utf8(self.bytes()).ok();
+        let text = text.or_else(|| self.reject("it is not UTF-8; save the file as UTF-8"))?;
+        Some(text.strip_prefix(TEXT_PREFIX).unwrap_or(text))
     }
 
-    pub fn create_error(self, expectation: &str) -> RowError {
-        let text: String = self.parse_text().chars().take(MAX_QUOTED_CHARACTERS).collect();
-        RowError(format!("{} is {text:?}; {expectation}", self.column))
+    /// Undoes a spreadsheet's formatting of a name that is a number, such as `9,001` or `9001.0`.
+    #[inline]
+    pub fn parse_name(self) -> Option<Name> {
+        let (bytes, text) = (self.bytes(), self.parse_text()?);
+        match classify_name(bytes) {
+            NameForm::Text => {}
+            NameForm::Missing => return self.reject("expected a name or a number"),
+            NameForm::Rounded => {
+                return self.reject("a spreadsheet may have rounded it; format the column as text");
+            }
+            NameForm::FormattedNumber => {
+                let number = parse_formatted_number(bytes, self.format.mark).ok();
+                let integer = number.and_then(|(number, _)| number.rescale(0)?.try_into().ok());
+                let cause = "expected an integer; if it is text, put ' before it";
+                return integer.map(Name::Number).or_else(|| self.reject(cause));
+            }
+        }
+        self.check_result(text.parse())
     }
 }
 
-/// Keeps a single comma or point, since `1,200` and `1.200` may be fractions.
-fn remove_group_separators(text: &str) -> String {
-    let is_grouped_by = |&separator: &char| {
-        let min_group_count = if ",.".contains(separator) { 2 } else { 1 };
-        let mut groups = text.split(separator).skip(1);
-        groups.clone().count() >= min_group_count && groups.all(|group| group.len() == 3)
-    };
-    let separator = ",. '\u{a0}\u{202f}".chars().find(is_grouped_by);
-    text.chars().filter(|&character| Some(character) != separator).collect()
+#[derive(PartialEq, Eq)]
+pub(crate) enum NameForm {
+    /// It is taken as written.
+    Text,
+    /// It is empty, or a program's placeholder for that.
+    Missing,
+    Rounded,
+    FormattedNumber,
+}
+
+#[inline]
+pub(crate) fn classify_name(bytes: &[u8]) -> NameForm {
+    match bytes {
+        [] | b"NaN" | b"nan" | b"NULL" | b"null" | b"None" | b"N/A" | b"n/a" | [b'#', ..] => {
+            NameForm::Missing
+        }
+        [b'1'..=b'9', ..] if !bytes.iter().all(u8::is_ascii_digit) => {
+            let is_number = |mark| matches!(parse_formatted_number(bytes, mark), Ok((_, None)));
+            let has_letter = bytes.iter().any(u8::is_ascii_alphabetic);
+            if has_letter && memchr::memmem::find(bytes, b"E+").is_some() {
+                NameForm::Rounded
+            } else if !has_letter
+                && (is_number(DecimalMark::Point) || is_number(DecimalMark::Comma))
+            {
+                NameForm::FormattedNumber
+            } else {
+                NameForm::Text
+            }
+        }
+        _ => NameForm::Text,
+    }
 }

@@ -1,14 +1,11 @@
 //! Cuts a file into chunks of whole rows, and keeps their row numbers.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::Path;
 
+use csv::{ByteRecord, Reader, ReaderBuilder};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
-
-use super::Layout;
-use crate::CsvError;
-use crate::schema::Schema;
 
 /// Also the longest row.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -49,45 +46,66 @@ pub(super) fn count_lines(bytes: &[u8]) -> u64 {
     count_terminators(b'\n').max(count_terminators(b'\r'))
 }
 
+pub(super) fn create_reader(bytes: &[u8], delimiter: u8) -> Reader<&[u8]> {
+    ReaderBuilder::new().has_headers(false).flexible(true).delimiter(delimiter).from_reader(bytes)
+}
+
+/// Reads the next record. A flexible reader of bytes in memory has no errors.
+pub(super) fn read_record(reader: &mut Reader<&[u8]>, record: &mut ByteRecord) -> bool {
+    reader.read_byte_record(record).is_ok_and(|is_read| is_read)
+}
+
 impl ChunkReader {
-    /// Reads the header, and returns its layout with a reader of the rows after it.
-    pub fn open<const COLUMN_COUNT: usize>(
-        path: &Path,
-        schema: &Schema<COLUMN_COUNT>,
-    ) -> Result<(Layout<COLUMN_COUNT>, Self), CsvError> {
-        let file = File::open(path).map_err(CsvError::for_io(path))?;
-        let file = DecodeReaderBytesBuilder::new().strip_bom(true).build(file);
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = DecodeReaderBytesBuilder::new().strip_bom(true).build(File::open(path)?);
         let pending = Chunk { bytes: Vec::new(), first_row: 1 };
         let mut chunks = Self { file, pending, is_at_end: false };
-        chunks.fill_pending(path)?;
-        let (layout, header_end) = Layout::find_header(path, schema, &chunks.pending.bytes)?;
-        chunks.pending.split_prefix(header_end);
-        Ok((layout, chunks))
+        chunks.fill_pending().map(|()| chunks)
     }
 
-    fn fill_pending(&mut self, path: &Path) -> Result<(), CsvError> {
+    /// Returns the next bytes, which may end within a row.
+    pub fn peek_bytes(&self) -> &[u8] {
+        &self.pending.bytes
+    }
+
+    pub fn skip_bytes(&mut self, byte_count: usize) {
+        self.pending.split_prefix(byte_count);
+    }
+
+    fn fill_pending(&mut self) -> io::Result<()> {
         let missing_count = CHUNK_BYTES - self.pending.bytes.len();
         self.pending.bytes.reserve_exact(missing_count);
-        let result =
-            (&mut self.file).take(missing_count as u64).read_to_end(&mut self.pending.bytes);
-        self.is_at_end = result.map_err(CsvError::for_io(path))? < missing_count;
+        let mut file = (&mut self.file).take(missing_count as u64);
+        self.is_at_end = file.read_to_end(&mut self.pending.bytes)? < missing_count;
         Ok(())
     }
 
-    pub fn read_chunk<const COLUMN_COUNT: usize>(
-        &mut self,
-        layout: &Layout<COLUMN_COUNT>,
-    ) -> Result<Option<Chunk>, CsvError> {
-        self.fill_pending(&layout.path)?;
+    pub fn read_chunk(&mut self, delimiter: u8) -> io::Result<Option<Chunk>> {
+        self.fill_pending()?;
         let bytes = &self.pending.bytes;
-        match if self.is_at_end { bytes.len() } else { layout.find_row_boundary(bytes) } {
+        match if self.is_at_end { bytes.len() } else { find_row_boundary(bytes, delimiter) } {
             0 if self.is_at_end => Ok(None),
-            0 => Err(CsvError::InvalidRow {
-                path: layout.path.clone(),
-                row: self.pending.get_row(0),
-                cause: format!("the row exceeds {CHUNK_BYTES} bytes; check for an unclosed quote"),
-            }),
+            0 => Err(io::Error::other(format!(
+                "row {} exceeds {CHUNK_BYTES} bytes; check for an unclosed quote",
+                self.pending.get_row(0)
+            ))),
             byte_count => Ok(Some(self.pending.split_prefix(byte_count))),
         }
     }
+}
+
+/// Returns the length of a prefix of `bytes` that consists of whole rows, or 0.
+fn find_row_boundary(bytes: &[u8], delimiter: u8) -> usize {
+    // The last byte is left out, since it may be the first half of a CRLF.
+    let bytes = &bytes[..bytes.len() - 1];
+    if memchr::memchr(b'"', bytes).is_none() {
+        return memchr::memrchr2(b'\n', b'\r', bytes).map_or(0, |index| index + 1);
+    }
+    // A quoted field may contain line breaks, so only the parser can tell.
+    let (mut reader, mut record) = (create_reader(bytes, delimiter), ByteRecord::new());
+    let mut last_start = 0;
+    while read_record(&mut reader, &mut record) {
+        last_start = record.position().map_or(0, |position| position.byte() as usize);
+    }
+    last_start
 }

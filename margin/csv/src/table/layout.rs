@@ -1,162 +1,271 @@
-//! Finds a file's header, and parses its rows into cells.
-//!
-//! The header is the first row that has all required columns, which also determines the delimiter.
-//! Columns may be in any order, and their names ignore case, punctuation and an `id` suffix.
+//! Parses a file's rows into cells, and checks what concerns a row as a whole: that it is complete,
+//! has no value of unknown meaning, and is not a totals row.
 
-use std::path::{Path, PathBuf};
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use csv::{ByteRecord, Reader, ReaderBuilder};
+use csv::ByteRecord;
 
-use super::chunk::{Chunk, count_lines};
-use super::{Cell, RowError};
-use crate::CsvError;
-use crate::schema::Schema;
+use super::cell::{Cell, ColumnFormat, Row, quote_value};
+use super::chunk::{Chunk, count_lines, create_reader, read_record};
+use super::header::Header;
+use super::number::{DecimalMark, Number, parse_formatted_number, parse_plain_number};
+use super::unit::{BookCurrency, Unit};
+use crate::report::{ErrorKind, ErrorReport};
+use crate::schema::{CURRENCY, Schema, TEXT_PREFIX, is_totals_label};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
-const MAX_TITLE_ROW_COUNT: usize = 50;
-
-/// Where a file has the columns of its schema.
+/// Where a file has the columns of its schema, and how it writes numbers.
 pub(crate) struct Layout<const COLUMN_COUNT: usize> {
     pub path: PathBuf,
-    delimiter: u8,
-    columns: [(&'static str, Option<usize>); COLUMN_COUNT],
-    header: ByteRecord,
+    schema: &'static Schema<COLUMN_COUNT>,
+    header: Header<COLUMN_COUNT>,
+    min_field_count: usize,
+    formats: [ColumnFormat; COLUMN_COUNT],
+    first_row: ByteRecord,
+    currency: Arc<BookCurrency>,
 }
 
-fn has_unclosed_quote(row: &[u8]) -> bool {
-    count_lines(row.trim_ascii()) > 0 && memchr::memchr_iter(b'"', row).count() % 2 == 1
+/// What is known of a file after some of its rows.
+#[derive(Default)]
+pub(crate) struct TableSummary {
+    errors: ErrorReport,
+    row_count: u64,
+    /// The sum of the schema's `total_column`, or `None` after an invalid row.
+    sum: Option<Number>,
+    /// The line number and value of the first totals row.
+    stated_total: Option<(u64, Number)>,
 }
 
-fn create_reader(bytes: &[u8], delimiter: u8) -> Reader<&[u8]> {
-    ReaderBuilder::new().has_headers(false).flexible(true).delimiter(delimiter).from_reader(bytes)
-}
+impl TableSummary {
+    pub fn new() -> Self {
+        Self { sum: Some(Number::default()), ..Self::default() }
+    }
 
-/// Reads the next record. A flexible reader of bytes in memory has no errors.
-fn read_record(reader: &mut Reader<&[u8]>, record: &mut ByteRecord) -> bool {
-    reader.read_byte_record(record).is_ok_and(|is_read| is_read)
-}
+    pub fn append(&mut self, other: Self) {
+        self.errors.append(other.errors);
+        self.row_count += other.row_count;
+        self.add_value(other.sum);
+        self.stated_total = self.stated_total.or(other.stated_total);
+    }
 
-fn normalize_name(name: &[u8]) -> Vec<u8> {
-    let name = name.iter().filter(|byte| byte.is_ascii_alphanumeric());
-    let name: Vec<u8> = name.map(u8::to_ascii_lowercase).collect();
-    name.strip_suffix(b"id").unwrap_or(&name).to_vec()
-}
-
-fn find_columns(header: &ByteRecord, column: &str) -> Vec<usize> {
-    let expected = normalize_name(column.as_bytes());
-    (0..header.len()).filter(|&index| normalize_name(&header[index]) == expected).collect()
+    fn add_value(&mut self, value: Option<Number>) {
+        self.sum = self.sum.zip(value).and_then(|(sum, value)| sum.checked_add(value));
+    }
 }
 
 impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
-    /// Finds the header in the first bytes of a file. Returns the layout and the header's end.
-    pub(super) fn find_header(
-        path: &Path,
-        schema: &Schema<COLUMN_COUNT>,
-        bytes: &[u8],
-    ) -> Result<(Self, usize), CsvError> {
-        let required = &schema.columns[..schema.required_count];
-        let mut fewest_missing = required.to_vec();
-        for delimiter in DELIMITERS {
-            let (mut reader, mut header) = (create_reader(bytes, delimiter), ByteRecord::new());
-            for _ in 0..=MAX_TITLE_ROW_COUNT {
-                read_record(&mut reader, &mut header);
-                let mut missing = required.to_vec();
-                missing.retain(|column| find_columns(&header, column).is_empty());
-                if missing.is_empty() {
-                    let layout = Self::new(path, schema, delimiter, header)?;
-                    return Ok((layout, reader.position().byte() as usize));
+    /// `sample` has the first rows. The first decimal mark in them is that of the file, and the first
+    /// currency becomes that of the book unless it has one.
+    pub(super) fn new(
+        path: PathBuf,
+        schema: &'static Schema<COLUMN_COUNT>,
+        header: Header<COLUMN_COUNT>,
+        sample: &[u8],
+        currency: Arc<BookCurrency>,
+    ) -> Self {
+        let fields = schema.columns.iter().zip(header.fields);
+        let fields: Vec<_> = fields.filter_map(|(column, field)| Some((column, field?))).collect();
+        // A conflict is reported for each row, once that is parsed.
+        let record_unit = |unit: Unit| _ = currency.check_unit(unit);
+        fields.iter().filter_map(|(_, field)| field.unit).for_each(record_unit);
+        let (mut reader, mut record) = (create_reader(sample, header.delimiter), ByteRecord::new());
+        let (mut first_row, mut inferred_mark) = (ByteRecord::new(), None);
+        while read_record(&mut reader, &mut record) {
+            if is_empty_row(&record) || record == header.names {
+                continue;
+            }
+            if first_row.is_empty() {
+                first_row = record.clone();
+            }
+            for (column, field) in &fields {
+                let bytes = record.get(field.index).unwrap_or_default().trim_ascii();
+                if column.name == CURRENCY.name {
+                    currency.check_code(&String::from_utf8_lossy(bytes)).ok();
+                } else if column.is_number {
+                    inferred_mark = inferred_mark.or_else(|| DecimalMark::infer(bytes));
+                    if parse_plain_number(bytes, DecimalMark::Point).is_none() {
+                        let mark = inferred_mark.unwrap_or(DecimalMark::Point);
+                        if let Ok((_, Some(unit))) = parse_formatted_number(bytes, mark) {
+                            record_unit(unit);
+                        }
+                    }
                 }
-                fewest_missing = std::cmp::min_by_key(fewest_missing, missing, Vec::len);
             }
         }
-        let (missing, required) = (fewest_missing.join(", "), required.join(", "));
-        let cause = format!("no header row has {missing}; the required columns are {required}");
-        Err(CsvError::for_file(path, cause))
+        // Where the comma is the decimal mark, spreadsheets separate fields by another character.
+        let default_mark =
+            if header.delimiter == b',' { DecimalMark::Point } else { DecimalMark::Unknown };
+        let formats = std::array::from_fn(|index| ColumnFormat {
+            name: schema.columns[index].name,
+            field: header.fields[index],
+            mark: inferred_mark.unwrap_or(default_mark),
+            is_mark_assumed: inferred_mark.is_none(),
+        });
+        let min_field_count = header.count_named_columns();
+        Self { path, schema, header, min_field_count, formats, first_row, currency }
     }
 
-    fn new(
-        path: &Path,
-        schema: &Schema<COLUMN_COUNT>,
-        delimiter: u8,
-        header: ByteRecord,
-    ) -> Result<Self, CsvError> {
-        let mut columns = schema.columns.map(|column| (column, None));
-        for (column, index) in &mut columns {
-            let indexes = find_columns(&header, column);
-            if indexes.len() > 1 {
-                return Err(CsvError::for_file(path, format!("the header has {column} twice")));
-            }
-            *index = indexes.first().copied();
-        }
-        Ok(Self { path: path.into(), delimiter, columns, header })
+    pub fn file_name(&self) -> &'static str {
+        self.schema.file_name
     }
 
-    pub(super) fn describe_ignored_columns(&self) -> impl Iterator<Item = String> {
-        let is_used = |index| self.columns.iter().any(|(_, used)| *used == Some(index));
-        let names = self.header.iter().enumerate().filter(move |(index, _)| !is_used(*index));
-        names.filter(|(_, name)| !name.trim_ascii().is_empty()).map(|(_, name)| {
-            let name = String::from_utf8_lossy(name);
-            format!("{}: the unknown column {name:?} is ignored", self.path.display())
-        })
+    pub fn delimiter(&self) -> u8 {
+        self.header.delimiter
     }
 
-    /// Calls `handle_row` with the cells of each row that is not empty, in the schema's order.
+    /// Calls `handle_row` with the cells of each data row, in the schema's order. It returns the
+    /// row's value in the schema's `total_column`, or `None` if it has rejected a cell.
     pub fn parse_chunk(
         &self,
         chunk: &Chunk,
-        mut handle_row: impl FnMut([Cell; COLUMN_COUNT]) -> Result<(), RowError>,
-    ) -> Result<(), CsvError> {
-        let mut reader = create_reader(&chunk.bytes, self.delimiter);
-        let mut record = ByteRecord::new();
+        mut handle_row: impl FnMut([Cell; COLUMN_COUNT]) -> Option<Number>,
+    ) -> TableSummary {
+        let mut reader = create_reader(&chunk.bytes, self.header.delimiter);
+        let (mut record, mut previous) = (ByteRecord::new(), ByteRecord::new());
+        let (mut summary, errors) = (TableSummary::new(), RefCell::default());
         while read_record(&mut reader, &mut record) {
-            if record.as_slice().trim_ascii().is_empty() {
+            let start = record.position().map_or(0, |position| position.byte() as usize);
+            // A file that ends after an opening quote also ends with an empty record.
+            let is_empty =
+                is_empty_row(&record) && chunk.bytes[start..].trim_ascii_start() != b"\"";
+            if is_empty || record == self.header.names {
                 continue;
             }
-            let [start, end] = [record.position(), Some(reader.position())]
-                .map(|position| position.map_or(0, |position| position.byte() as usize));
-            // The parser lets an unclosed quote take all remaining rows as one field.
-            let result = match end == chunk.bytes.len() && has_unclosed_quote(&chunk.bytes[start..])
-            {
-                true => Err(RowError("the row has an unclosed quote".into())),
-                false => self.select_cells(&record).and_then(&mut handle_row),
-            };
-            result.map_err(|RowError(cause)| CsvError::InvalidRow {
-                path: self.path.clone(),
-                row: chunk.get_row(start),
-                cause,
-            })?;
+            let row = Row { record: &record, currency: &self.currency, errors: &errors };
+            let cells = self.formats.each_ref().map(|format| Cell::new(&row, format));
+            if let Some(column) = self.schema.total_column.filter(|_| is_totals_row(&record)) {
+                if summary.stated_total.is_none() && !cells[column].is_empty() {
+                    let total = cells[column].parse_total();
+                    summary.stated_total = total.map(|total| (chunk.get_row(start), total));
+                }
+            } else {
+                let is_last = reader.position().byte() as usize == chunk.bytes.len();
+                let is_complete = (!is_last
+                    || self.check_last_row(&row, &chunk.bytes[start..], &previous))
+                    && self.check_fields(&row);
+                summary.row_count += 1;
+                summary.add_value(if is_complete { handle_row(cells) } else { None });
+            }
+            for (kind, message) in errors.borrow_mut().drain(..) {
+                summary.errors.add_row_error(&self.path, kind, || (chunk.get_row(start), message));
+            }
+            std::mem::swap(&mut record, &mut previous);
         }
-        Ok(())
+        summary
     }
 
-    fn select_cells<'a>(
-        &self,
-        record: &'a ByteRecord,
-    ) -> Result<[Cell<'a>; COLUMN_COUNT], RowError> {
-        let (actual, expected) = (record.len(), self.header.len());
-        if actual > expected && record.iter().skip(expected).any(|f| !f.trim_ascii().is_empty()) {
-            return Err(RowError(format!(
-                "the row has {actual} fields; the header has {expected}"
-            )));
+    /// A last row without a line break may be cut short within its last field. That is ruled out if
+    /// the field is quoted, or is text that is as long as in the previous row.
+    fn check_last_row(&self, row: &Row, bytes: &[u8], previous: &ByteRecord) -> bool {
+        // The parser lets an unclosed quote take all remaining rows as one field.
+        let has_odd_quote_count = memchr::memchr_iter(b'"', bytes).count() % 2 == 1;
+        let is_terminated = matches!(bytes.last(), Some(b'\n' | b'\r'));
+        if has_odd_quote_count && (!is_terminated || count_lines(bytes.trim_ascii()) > 0) {
+            row.reject("the row has an unclosed quote", "");
+            return false;
         }
-        Ok(self.columns.map(|(column, index)| {
-            Cell::new(column, index.and_then(|index| record.get(index)).unwrap_or_default())
-        }))
+        let index = row.record.len() - 1;
+        let mut columns = self.schema.columns.iter().zip(self.header.fields);
+        let is_number = columns.any(|(column, field)| {
+            column.is_number && field.is_some_and(|field| field.index == index)
+        });
+        let is_shorter = row.record[index].len() < previous.get(index).unwrap_or_default().len();
+        if !is_terminated && !bytes.ends_with(b"\"") && (is_number || is_shorter) {
+            let value = quote_value(&row.record[index]);
+            let detail = format_args!(
+                " after {value}, without a line break; if the row is complete, add the line break"
+            );
+            row.reject("the file may be cut short: it ends", detail);
+            return false;
+        }
+        true
     }
 
-    /// Returns the length of a prefix of `bytes` that consists of whole rows, or 0.
-    pub(super) fn find_row_boundary(&self, bytes: &[u8]) -> usize {
-        // The last byte is left out, since it may be the first half of a CRLF.
-        let bytes = &bytes[..bytes.len() - 1];
-        if memchr::memchr(b'"', bytes).is_none() {
-            return memchr::memrchr2(b'\n', b'\r', bytes).map_or(0, |index| index + 1);
+    /// Returns whether the row's fields line up with the header.
+    fn check_fields(&self, row: &Row) -> bool {
+        let (record, names) = (row.record, &self.header.names);
+        let (actual, expected) = (record.len(), self.min_field_count);
+        let has_value = |field: &[u8]| !field.trim_ascii().is_empty();
+        if actual < expected {
+            let detail = format_args!(": it has {actual} fields, and the header has {expected}");
+            row.reject("the row is cut short", detail);
+            return false;
         }
-        // A quoted field may contain line breaks, so only the parser can tell.
-        let (mut reader, mut record) = (create_reader(bytes, self.delimiter), ByteRecord::new());
-        let mut last_start = 0;
-        while read_record(&mut reader, &mut record) {
-            last_start = record.position().map_or(0, |position| position.byte() as usize);
+        if actual > expected && record.iter().skip(expected).any(has_value) {
+            let detail = format_args!(
+                ": {actual}, and the header has {expected}; quote values that contain the delimiter"
+            );
+            row.reject("the row has too many fields", detail);
+            return false;
         }
-        last_start
+        let unknown_indexes = self.header.unknown_indexes.iter().copied();
+        let unknown_names: Vec<_> = unknown_indexes
+            .filter(|&index| record.get(index).is_some_and(has_value))
+            .map(|index| quote_value(&names[index]))
+            .collect();
+        if !unknown_names.is_empty() {
+            let detail = format_args!(
+                ": {}; if a column only describes the row, start its name with #",
+                unknown_names.join(", ")
+            );
+            row.reject("an unknown column may change the row's meaning", detail);
+        }
+        for &index in &self.header.book_date_indexes {
+            let first = self.first_row.get(index).unwrap_or_default();
+            if record[index].trim_ascii() != first.trim_ascii() {
+                let [name, first, date] = [&names[index], first, &record[index]].map(quote_value);
+                let detail = format_args!(
+                    ": {name} is {date}, and {first} in the first row; if it is not the date of \
+                     the book, start its name with #"
+                );
+                row.reject("the file has several dates", detail);
+            }
+        }
+        true
     }
+
+    pub fn summarize_read_error(&self, error: std::io::Error) -> TableSummary {
+        let mut summary = TableSummary::default();
+        summary.errors.add_file_error(&self.path, "read", error);
+        summary
+    }
+
+    /// Adds the errors of the whole file, which `summary` covers, to `errors`. Returns the number of
+    /// data rows.
+    pub fn finish_file(&self, mut summary: TableSummary, errors: &mut ErrorReport) -> u64 {
+        self.check_total(&mut summary);
+        errors.append(summary.errors);
+        summary.row_count
+    }
+
+    fn check_total(&self, summary: &mut TableSummary) {
+        let (Some(column), Some(sum), Some((row, total))) =
+            (self.schema.total_column, summary.sum, summary.stated_total)
+        else {
+            return;
+        };
+        let scale = sum.scale.max(total.scale);
+        if sum.rescale(scale) != total.rescale(scale) {
+            let kind = ErrorKind { column: self.schema.columns[column].name, cause: "total" };
+            let message = format!(
+                "the totals row has {} {total}, but the rows sum to {sum}; if it is not the total \
+                 of the file, remove it, or put {TEXT_PREFIX} before a name that it starts with",
+                kind.column
+            );
+            summary.errors.add_row_error(&self.path, kind, || (row, message));
+        }
+    }
+}
+
+fn is_empty_row(record: &ByteRecord) -> bool {
+    record.as_slice().trim_ascii().is_empty()
+}
+
+fn is_totals_row(record: &ByteRecord) -> bool {
+    record
+        .iter()
+        .map(<[u8]>::trim_ascii)
+        .find(|field| !field.is_empty())
+        .is_some_and(is_totals_label)
 }

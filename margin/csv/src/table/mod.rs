@@ -3,15 +3,22 @@
 
 mod cell;
 mod chunk;
+mod header;
 mod layout;
+mod number;
+mod unit;
 
-use std::path::Path;
+use std::path::PathBuf;
+use std::sync::Arc;
 
-pub(crate) use cell::{Cell, RowError};
+pub(crate) use cell::{Cell, NameForm, classify_name};
 pub(crate) use chunk::{Chunk, ChunkReader};
-pub(crate) use layout::Layout;
+use header::Header;
+pub(crate) use layout::{Layout, TableSummary};
+pub(crate) use number::Number;
+pub(crate) use unit::{BookCurrency, Unit};
 
-use crate::CsvError;
+use crate::report::ErrorReport;
 use crate::schema::Schema;
 
 pub(crate) struct Table<const COLUMN_COUNT: usize> {
@@ -20,36 +27,35 @@ pub(crate) struct Table<const COLUMN_COUNT: usize> {
 }
 
 impl<const COLUMN_COUNT: usize> Table<COLUMN_COUNT> {
-    /// Opens the schema's file in `directory`, and adds a warning for each column that it ignores.
+    /// Reads the header. An error is the cause.
     pub fn open(
-        directory: &Path,
-        schema: &Schema<COLUMN_COUNT>,
-        warnings: &mut Vec<String>,
-    ) -> Result<Self, CsvError> {
-        let path = directory.join(schema.file_name);
-        let (layout, chunks) = ChunkReader::open(&path, schema)?;
-        warnings.extend(layout.describe_ignored_columns());
+        path: PathBuf,
+        schema: &'static Schema<COLUMN_COUNT>,
+        currency: Arc<BookCurrency>,
+    ) -> Result<Self, String> {
+        let mut chunks = ChunkReader::open(&path).map_err(|error| error.to_string())?;
+        let header = Header::find(schema, chunks.peek_bytes())?;
+        chunks.skip_bytes(header.end);
+        let layout = Layout::new(path, schema, header, chunks.peek_bytes(), currency);
         Ok(Self { layout, chunks })
     }
 
-    /// Like [`Self::open`], for a file that may be absent.
-    pub fn open_optional(
-        directory: &Path,
-        schema: &Schema<COLUMN_COUNT>,
-        warnings: &mut Vec<String>,
-    ) -> Result<Option<Self>, CsvError> {
-        let exists = directory.join(schema.file_name).exists();
-        exists.then(|| Self::open(directory, schema, warnings)).transpose()
-    }
-
-    /// Calls `handle_row` with each row's cells, in the schema's order.
+    /// Calls `handle_row` as [`Layout::parse_chunk`] does, and returns the number of data rows.
     pub fn read_rows(
         &mut self,
-        mut handle_row: impl FnMut([Cell; COLUMN_COUNT]) -> Result<(), RowError>,
-    ) -> Result<(), CsvError> {
-        while let Some(chunk) = self.chunks.read_chunk(&self.layout)? {
-            self.layout.parse_chunk(&chunk, &mut handle_row)?;
+        errors: &mut ErrorReport,
+        mut handle_row: impl FnMut([Cell; COLUMN_COUNT]) -> Option<Number>,
+    ) -> u64 {
+        let mut summary = TableSummary::new();
+        while let Some(result) = self.chunks.read_chunk(self.layout.delimiter()).transpose() {
+            match result {
+                Ok(chunk) => summary.append(self.layout.parse_chunk(&chunk, &mut handle_row)),
+                Err(error) => {
+                    summary.append(self.layout.summarize_read_error(error));
+                    break;
+                }
+            }
         }
-        Ok(())
+        self.layout.finish_file(summary, errors)
     }
 }

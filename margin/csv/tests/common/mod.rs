@@ -1,33 +1,72 @@
 //! What the tests and the fuzz target share.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Mutex;
 
-use selex_margin::Portfolio;
-use selex_margin_csv::{CsvError, Import};
+use selex_margin::{MARKET_OBJECT, Margin, MarketData, MarketView, Portfolio, is_portfolio_object};
+use selex_margin_csv::{CsvError, Import, ImportedClient};
+use selex_types::ClientId;
 
 pub const POSITIONS: &str = "portfolio,instrument,quantity\n7,1,-5\n9,0,3\n7,0,1200\n";
 
-/// Imports a small valid state in which `files` replace or add files.
-pub fn import_files(files: &[(&str, &[u8])]) -> Result<BTreeMap<u64, Portfolio>, String> {
-    let directory = tempfile::tempdir().unwrap();
-    let defaults: [(&str, &[u8]); 3] = [
+/// The result of an import.
+#[derive(Debug, PartialEq)]
+pub struct Book {
+    pub market: MarketData,
+    /// By name.
+    pub portfolios: BTreeMap<String, Portfolio>,
+    pub margins: BTreeMap<String, Margin>,
+    pub clients: BTreeMap<ClientId, ImportedClient>,
+    pub totals: String,
+}
+
+/// Returns `scenarios.csv` with a class for each name, whose shocks are `size` up and down.
+pub fn format_scenarios(classes: &[(&str, &str)]) -> String {
+    let header: String = (1..=16).map(|index| format!(",shock_{index}")).collect();
+    let format_row =
+        |(name, size): &(&str, &str)| format!("{name}{},-{size},{size}\n", ",0".repeat(14));
+    format!("risk_class{header}\n{}", classes.iter().map(format_row).collect::<String>())
+}
+
+/// Imports a small valid book in minor units, in which `files` replace or add files.
+pub fn import_files(files: &[(&str, &[u8])]) -> Result<Book, String> {
+    let scenarios = format_scenarios(&[("0", "1600")]);
+    let defaults: [(&str, &[u8]); 4] = [
         ("prices.csv", b"instrument,price\n1,250\n0,100\n"),
         ("portfolios.csv", b"portfolio,owner,collateral\n9,100,0\n7,4711,5000\n8,100,1\n"),
         ("positions.csv", POSITIONS.as_bytes()),
+        ("scenarios.csv", scenarios.as_bytes()),
     ];
+    let directory = tempfile::tempdir().unwrap();
     for (name, bytes) in defaults.iter().chain(files) {
         std::fs::write(directory.path().join(name), bytes).unwrap();
     }
-    let portfolios = Mutex::new(BTreeMap::new());
-    let result = Import::open(directory.path()).and_then(|import| {
-        let sorted = import.sort_positions(directory.path(), |_| Ok::<_, CsvError>(()))?;
-        sorted.read_portfolios(|id, portfolio| {
-            portfolios.lock().unwrap().insert(id, portfolio);
-            Ok(())
-        })
+    import_directory(directory.path())
+}
+
+/// An error has the paths relative to `directory`.
+pub fn import_directory(directory: &Path) -> Result<Book, String> {
+    let objects = Mutex::new(BTreeMap::new());
+    let result = Import::read(directory, &std::env::temp_dir(), |_, _| Ok::<_, CsvError>(()));
+    let result = result.and_then(|import| {
+        let clients = import.clients.clone();
+        let totals = import.write_objects(|id, object| {
+            objects.lock().unwrap().insert(id, object.clone());
+            Ok::<_, CsvError>(())
+        })?;
+        Ok((clients, totals.to_string()))
     });
-    let prefix = format!("{}/", directory.path().display());
-    result.map_err(|error| error.to_string().replace(&prefix, ""))?;
-    Ok(portfolios.into_inner().unwrap())
+    let prefix = format!("{}/", directory.display());
+    let (clients, totals) = result.map_err(|error| error.to_string().replace(&prefix, ""))?;
+    let objects = objects.into_inner().unwrap();
+    let view = MarketView::new(&objects[&MARKET_OBJECT]).unwrap();
+    let (mut portfolios, mut margins) = (BTreeMap::new(), BTreeMap::new());
+    for (&id, object) in objects.iter().filter(|(id, _)| is_portfolio_object(**id)) {
+        let portfolio = Portfolio::decode(id, object, &view).unwrap();
+        margins.insert(portfolio.name.to_string(), portfolio.compute_margin(&view, 1).unwrap());
+        portfolios.insert(portfolio.name.to_string(), portfolio);
+    }
+    let market = MarketData::decode(&objects[&MARKET_OBJECT]).unwrap();
+    Ok(Book { market, portfolios, margins, clients, totals })
 }

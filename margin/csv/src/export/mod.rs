@@ -1,0 +1,234 @@
+//! Writes a checkpoint's state as CSV files, a batch of objects at a time.
+
+mod rows;
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use rows::{RowFile, Rows, create_private_file};
+use selex_margin::{
+    MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio, decode_retained_trades,
+    is_portfolio_object,
+};
+use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot};
+
+use crate::CsvError;
+use crate::schema::{
+    CLIENTS, CURRENCY, EXPORTED_KEY_COLUMN, ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME,
+    MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, PRICES, SCENARIOS, TRADE_STATES, TRADES,
+};
+
+/// More threads than these outrun the disk, and each keeps memory of its own.
+const FORMATTING_THREAD_COUNT: usize = 8;
+
+/// Writes the files of one checkpoint.
+pub struct Exporter<'a> {
+    directory: PathBuf,
+    threads: ThreadPool,
+    formatter: ObjectFormatter<'a>,
+    portfolios: RowFile,
+    positions: RowFile,
+    trades: RowFile,
+}
+
+impl<'a> Exporter<'a> {
+    /// Writes into `directory`, which the caller makes durable and publishes after [`Self::finish`].
+    /// `market` is the market data of `snapshot`.
+    pub fn create(
+        directory: &Path,
+        snapshot: &'a Snapshot,
+        market: &'a Object,
+    ) -> Result<Self, CsvError> {
+        let formatter = ObjectFormatter::new(snapshot, market);
+        let formatter = formatter.map_err(CsvError::for_object(MARKET_OBJECT))?;
+        let columns = [&PORTFOLIOS.list_columns(5)[..], &MARGIN_COLUMNS].concat();
+        let columns = add_currency_column(columns, &formatter.market);
+        Ok(Self {
+            directory: directory.into(),
+            threads: ThreadPoolBuilder::new().num_threads(FORMATTING_THREAD_COUNT).build()?,
+            formatter,
+            portfolios: RowFile::create(directory, PORTFOLIOS.file_name, &columns)?,
+            positions: RowFile::create(directory, POSITIONS.file_name, &POSITIONS.list_columns(5))?,
+            trades: RowFile::create(directory, TRADES.file_name, &TRADES.list_columns(6))?,
+        })
+    }
+
+    /// Whether [`Self::write_objects`] needs `object`.
+    pub fn needs_object(object: ObjectId) -> bool {
+        is_portfolio_object(object) || object.is_companion()
+    }
+
+    /// Formats `objects` in parallel, and appends their rows in order. The empty object that a failed
+    /// `open_portfolio` leaves has no rows.
+    pub fn write_objects(&mut self, objects: &[(ObjectEntry, Object)]) -> Result<(), CsvError> {
+        let objects = objects.par_iter().filter(|(_, object)| !object.is_empty());
+        let formatted = objects.map(|(ObjectEntry { object: id, .. }, object)| {
+            let rows = match id.is_companion() {
+                true => self.formatter.format_trades(*id, object),
+                false => self.formatter.format_portfolio(*id, object),
+            };
+            rows.map_err(CsvError::for_object(*id))
+        });
+        for ObjectRows { portfolios, positions, trades } in
+            self.threads.install(|| formatted.collect::<Result<Vec<_>, _>>())?
+        {
+            self.portfolios.write_rows(&portfolios)?;
+            self.positions.write_rows(&positions)?;
+            self.trades.write_rows(&trades)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the market data, the clients and the manifest, once all objects have been written.
+    pub fn finish(self) -> Result<(), CsvError> {
+        let ObjectFormatter { snapshot, market, .. } = &self.formatter;
+        let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
+        let mut row_counts = BTreeMap::from([
+            self.portfolios.finish()?,
+            self.positions.finish()?,
+            self.trades.finish()?,
+        ]);
+        for (file_name, (columns, rows)) in [
+            (PRICES.file_name, format_prices(market)),
+            (SCENARIOS.file_name, format_scenarios(market)),
+            (CLIENTS.file_name, format_clients(&clients)),
+        ] {
+            let mut file = RowFile::create(&self.directory, file_name, &columns)?;
+            file.write_rows(&rows)?;
+            row_counts.extend([file.finish()?]);
+        }
+        let Position { height, sequence, .. } = snapshot.position();
+        let manifest = ExportManifest {
+            format_version: FORMAT_VERSION,
+            height,
+            sequence,
+            root: snapshot.root(),
+            price_version: market.price_version,
+            price_time: market.price_time,
+            logic_version: Some(snapshot.control().rules.logic_version),
+            row_counts,
+        };
+        let path = self.directory.join(MANIFEST_FILE_NAME);
+        let text = toml::to_string(&manifest).map_err(std::io::Error::other);
+        let mut file = create_private_file(&path)?;
+        text.and_then(|text| file.write_all(text.as_bytes())).map_err(CsvError::for_io(&path))
+    }
+}
+
+/// What one object adds to each file.
+#[derive(Default)]
+struct ObjectRows {
+    portfolios: Rows,
+    positions: Rows,
+    trades: Rows,
+}
+
+struct ObjectFormatter<'a> {
+    snapshot: &'a Snapshot,
+    market: MarketData,
+    view: MarketView<'a>,
+    /// Each instrument's name as a cell.
+    instrument_cells: Vec<Rows>,
+}
+
+impl<'a> ObjectFormatter<'a> {
+    fn new(snapshot: &'a Snapshot, object: &'a Object) -> Result<Self, MarginError> {
+        let market = MarketData::decode(object)?;
+        let names = market.instruments.iter().map(|instrument| &instrument.name);
+        let instrument_cells = names.map(Rows::from_name).collect();
+        Ok(Self { snapshot, market, view: MarketView::new(object)?, instrument_cells })
+    }
+
+    fn format_portfolio(&self, id: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
+        let portfolio = Portfolio::decode(id, object, &self.view)?;
+        let Margin { unrealized_profit, equity, requirement, excess, .. } =
+            portfolio.compute_margin(&self.view, self.snapshot.control().rules.logic_version.0)?;
+        let Portfolio { name, owner, collateral, settled_profit, pending_credit, lots } = portfolio;
+        let (name, mut summary) = (Rows::from_name(&name), Rows::default());
+        summary.add_cells(&name).add_integer(owner.0).add_decimal(collateral);
+        for amount in [settled_profit, pending_credit] {
+            summary.add_decimal(amount.normalize());
+        }
+        for amount in [unrealized_profit, equity, requirement, excess] {
+            summary.add_decimal(amount);
+        }
+        end_row_with_currency(&mut summary, &self.market);
+        let mut positions = Rows::with_capacity(object.len());
+        for lot in lots {
+            positions.add_cells(&name).add_cells(&self.instrument_cells[lot.instrument as usize]);
+            positions.add_integer(lot.quantity).add_decimal(lot.price);
+            positions.add_name(lot.trade_id.as_ref()).end_row();
+        }
+        Ok(ObjectRows { portfolios: summary, positions, ..ObjectRows::default() })
+    }
+
+    fn format_trades(&self, table: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
+        let mut trades = Rows::default();
+        for trade in decode_retained_trades(table, object, self.snapshot.position().time)? {
+            let states = TRADE_STATES.iter().filter(|(state, _)| *state == trade.state);
+            trades.add_text(&hex::encode([&table.0.to_be_bytes()[..], &trade.key].concat()));
+            trades.add_cells(&self.instrument_cells[trade.instrument as usize]);
+            trades.add_integer(trade.quantity).add_decimal(trade.price);
+            states.for_each(|(_, name)| _ = trades.add_bytes(name.as_bytes()));
+            trades.add_integer(trade.expiry.0).end_row();
+        }
+        Ok(ObjectRows { trades, ..ObjectRows::default() })
+    }
+}
+
+fn add_currency_column(mut columns: Vec<&'static str>, market: &MarketData) -> Vec<&'static str> {
+    columns.extend(market.currency.as_ref().map(|_| CURRENCY.name));
+    columns
+}
+
+fn end_row_with_currency(row: &mut Rows, market: &MarketData) {
+    if let Some(currency) = &market.currency {
+        row.add_text(&currency.code);
+    }
+    row.end_row();
+}
+
+fn format_prices(market: &MarketData) -> (Vec<&'static str>, Rows) {
+    let mut rows = Rows::default();
+    for instrument in &market.instruments {
+        let risk_class = &market.risk_classes[usize::from(instrument.risk_class)];
+        rows.add_name(Some(&instrument.name)).add_decimal(instrument.price);
+        rows.add_name(Some(&risk_class.name));
+        rows.add_decimal(instrument.multiplier).add_decimal(instrument.price_floor);
+        end_row_with_currency(&mut rows, market);
+    }
+    (add_currency_column(PRICES.list_columns(5), market), rows)
+}
+
+fn format_scenarios(market: &MarketData) -> (Vec<&'static str>, Rows) {
+    let mut rows = Rows::default();
+    for class in &market.risk_classes {
+        let row = rows.add_name(Some(&class.name));
+        class.shocks.iter().fold(row, |row, &shock| row.add_integer(shock));
+        let band = class.price_band_bp.map(|band| format!("{band}bp")).unwrap_or_default();
+        rows.add_name(class.offset_group.as_ref()).add_bytes(band.as_bytes()).end_row();
+    }
+    (SCENARIOS.list_columns(SCENARIOS.columns.len()), rows)
+}
+
+fn format_clients(clients: &ClientTable) -> (Vec<&'static str>, Rows) {
+    let mut rows = Rows::default();
+    for (id, record) in clients {
+        let profile = &record.profile;
+        rows.add_integer(id.0).add_text(&profile.name).add_integer(profile.roles);
+        rows.add_integer(profile.weight).add_integer(profile.object_quota);
+        rows.add_integer(record.created_object_count);
+        for flag in [profile.is_administrator, record.is_revoked] {
+            rows.add_bytes(flag.to_string().as_bytes());
+        }
+        rows.add_bytes(profile.key.to_string().as_bytes()).end_row();
+    }
+    let mut columns = CLIENTS.list_columns(8);
+    // The schema starts with its required column, and the file with the identifier.
+    columns.swap(0, 1);
+    columns.push(EXPORTED_KEY_COLUMN);
+    (columns, rows)
+}

@@ -1,0 +1,60 @@
+//! Resolves a name in one file to the row that defines it in another.
+
+use foldhash::HashMap;
+use selex_margin::Name;
+
+use crate::table::Cell;
+
+/// A name of an invalid row or file resolves to nothing without an error, since that error has been
+/// reported.
+pub(super) struct NameIndex {
+    file_name: &'static str,
+    /// Keyed by each name's canonical text, so that most cells need no parsing.
+    indexes: HashMap<Box<[u8]>, Option<u32>>,
+    is_file_valid: bool,
+}
+
+impl NameIndex {
+    pub fn new(file_name: &'static str, is_file_valid: bool) -> Self {
+        Self { file_name, indexes: HashMap::default(), is_file_valid }
+    }
+
+    /// Defines the name in `cell` as `value`'s index in `values`. `value` is `None` if its row is
+    /// invalid.
+    pub fn insert_value<T>(
+        &mut self,
+        cell: Cell,
+        name: &Name,
+        value: Option<T>,
+        values: &mut Vec<T>,
+    ) -> Option<()> {
+        let index = value.is_some().then_some(values.len() as u32);
+        if self.indexes.insert(name.to_string().into_bytes().into(), index).is_some() {
+            return cell.reject("an earlier row has it too");
+        }
+        value.map(|value| values.push(value))
+    }
+
+    /// Reorders `values`, and keeps their names pointing to them.
+    pub fn sort_values<T>(&mut self, values: Vec<T>, get_key: impl Fn(&T) -> u64) -> Vec<T> {
+        let mut values: Vec<_> = values.into_iter().enumerate().collect();
+        values.sort_by_key(|(_, value)| get_key(value));
+        let mut new_indexes = vec![0; values.len()];
+        values.iter().zip(0..).for_each(|(&(old, _), new)| new_indexes[old] = new);
+        self.indexes.values_mut().flatten().for_each(|index| *index = new_indexes[*index as usize]);
+        values.into_iter().map(|(_, value)| value).collect()
+    }
+
+    #[inline]
+    pub fn find_index(&self, cell: Cell) -> Option<u32> {
+        let entry = match self.indexes.get(cell.bytes()) {
+            Some(entry) => Some(entry),
+            None => self.indexes.get(cell.parse_name()?.to_string().as_bytes()),
+        };
+        match entry {
+            Some(&index) => index,
+            None if self.is_file_valid => cell.reject_with("it has no row in ", self.file_name),
+            None => None,
+        }
+    }
+}

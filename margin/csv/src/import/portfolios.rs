@@ -1,0 +1,62 @@
+//! Reads the portfolios, except their lots.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use selex_margin::{Decimal, Portfolio, get_portfolio_object};
+use selex_types::ClientId;
+
+use super::clients::{ImportedClient, Registry};
+use super::index::NameIndex;
+use super::market::MoneyUnit;
+use super::source::Source;
+use crate::schema::PORTFOLIOS;
+use crate::table::{Cell, Table};
+
+pub(super) struct Portfolios {
+    pub portfolios: Vec<Portfolio>,
+    pub index: NameIndex,
+    pub clients: BTreeMap<ClientId, ImportedClient>,
+}
+
+impl Portfolios {
+    pub fn read(source: &mut Source, table: Option<Table<6>>, unit: MoneyUnit) -> Self {
+        let mut registry = Registry::read_clients(source);
+        let (mut portfolios, mut objects) = (Vec::new(), HashSet::default());
+        let mut index = NameIndex::new(PORTFOLIOS.file_name, table.is_some());
+        let row_count = table.map(|mut table| {
+            table.read_rows(&mut source.errors, |cells| {
+                let [name_cell, owner, collateral, settled_profit, pending_credit, currency] =
+                    cells;
+                let (owner, collateral) =
+                    (registry.register_owner(owner), unit.parse_money(collateral));
+                let [settled_profit, pending_credit] =
+                    [settled_profit, pending_credit].map(parse_profit);
+                let (is_same_currency, name) = (currency.check_currency(), name_cell.parse_name()?);
+                let portfolio = is_same_currency.and_then(|()| {
+                    // The owner is an index in the registry until all identifiers are known.
+                    let portfolio =
+                        Portfolio::new(name.clone(), ClientId(owner? as u32), collateral?.1);
+                    let (settled_profit, pending_credit) = (settled_profit?, pending_credit?);
+                    Some(Portfolio { settled_profit, pending_credit, ..portfolio })
+                });
+                index.insert_value(name_cell, &name, portfolio, &mut portfolios)?;
+                if !objects.insert(get_portfolio_object(&name)) {
+                    return name_cell.reject("an earlier portfolio has the same object number");
+                }
+                Some(collateral?.0)
+            })
+        });
+        source.check_row_count(PORTFOLIOS.file_name, row_count);
+        let (ids, clients) = registry.assign_identifiers();
+        for Portfolio { owner, .. } in &mut portfolios {
+            *owner = ids[owner.0 as usize];
+        }
+        Self { portfolios, index, clients }
+    }
+}
+
+/// Profits may have fractions of a minor unit.
+fn parse_profit(cell: Cell) -> Option<Decimal> {
+    cell.to_decimal(cell.parse_optional(Cell::parse_money)?.unwrap_or_default())
+}

@@ -1,0 +1,177 @@
+//! An external merge sort of a file's rows by a key, such as their portfolio.
+//!
+//! Each chunk of the file becomes a run in one temporary file: Borsh-encoded groups of rows, one per
+//! key, in the order of the keys. The merge keeps each key's rows in file order.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::source::Source;
+use crate::CsvError;
+use crate::table::{Cell, Chunk, Number, Table, TableSummary};
+
+/// It bounds the memory of the sort.
+const PARALLEL_CHUNK_COUNT: usize = 16;
+const RUN_BUFFER_BYTES: usize = 8 << 10;
+
+/// One key's rows. They stay encoded until a parallel step needs them.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Group {
+    pub row_count: u64,
+    bytes: Vec<u8>,
+}
+
+impl Group {
+    pub fn decode_rows<Row: BorshDeserialize, T>(&self, convert: impl Fn(Row) -> T) -> Vec<T> {
+        let (mut bytes, mut rows) = (&self.bytes[..], Vec::with_capacity(self.row_count as usize));
+        while !bytes.is_empty() {
+            rows.push(convert(Row::deserialize(&mut bytes).expect("add_row encoded the rows")));
+        }
+        rows
+    }
+}
+
+/// Collects the rows of one chunk.
+#[derive(Default)]
+pub(super) struct RunBuilder(foldhash::HashMap<u64, Group>);
+
+impl RunBuilder {
+    #[inline]
+    pub fn add_row<Row: BorshSerialize>(&mut self, key: u64, row: &Row) {
+        let group = self.0.entry(key).or_default();
+        append_value(&mut group.bytes, row);
+        group.row_count += 1;
+    }
+
+    /// Returns each key as `Some` followed by its group, then `None`.
+    fn encode(self) -> Vec<u8> {
+        let mut groups: Vec<_> = self.0.into_iter().collect();
+        groups.sort_unstable_by_key(|&(key, _)| key);
+        let mut run = Vec::with_capacity(groups.iter().map(|(_, it)| it.bytes.len() + 20).sum());
+        groups.into_iter().for_each(|entry| append_value(&mut run, &Some(entry)));
+        append_value(&mut run, &None::<u64>);
+        run
+    }
+}
+
+fn append_value(bytes: &mut Vec<u8>, value: &impl BorshSerialize) {
+    value.serialize(bytes).expect("encoding to memory cannot fail");
+}
+
+/// The rows of a file, in the order of their keys.
+#[derive(Default)]
+pub(super) struct SortedRows {
+    /// The file's data rows, including those that were not added to a run.
+    pub row_count: u64,
+    runs: Vec<BufReader<RunReader>>,
+    /// The key of each unfinished run's next group, with the run's index.
+    next_groups: BinaryHeap<Reverse<(u64, usize)>>,
+}
+
+impl SortedRows {
+    /// Sorts what `handle_row` adds, using an unnamed file in `temporary_directory`. Reading, parsing
+    /// and writing overlap. `report_progress` gets the bytes that are read and their total, and may stop the sort.
+    pub fn sort_table<const COLUMN_COUNT: usize, E: From<CsvError>>(
+        Table { layout, mut chunks }: Table<COLUMN_COUNT>,
+        source: &mut Source,
+        temporary_directory: &Path,
+        handle_row: impl Fn([Cell; COLUMN_COUNT], &mut RunBuilder) -> Option<Number> + Sync,
+        mut report_progress: impl FnMut(u64, u64) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let to_error = CsvError::for_io(temporary_directory);
+        let mut file = Arc::new(tempfile::tempfile_in(temporary_directory).map_err(&to_error)?);
+        let file_bytes = layout.path.metadata().map_err(CsvError::for_io(&layout.path))?.len();
+        let mut read_bytes = 0;
+        let sort_chunk = |chunk: Chunk| {
+            let mut run = RunBuilder::default();
+            let summary = layout.parse_chunk(&chunk, |cells| handle_row(cells, &mut run));
+            (run.encode(), summary, chunk.bytes.len() as u64)
+        };
+        let (mut sorted, mut summary, mut offset) = (Self::default(), TableSummary::new(), 0);
+        std::thread::scope(|scope| {
+            let (sender, sorts) = mpsc::sync_channel(PARALLEL_CHUNK_COUNT);
+            let delimiter = layout.delimiter();
+            let reading = scope.spawn(move || {
+                // An error of the receiver drops it, which ends the reading.
+                while let Some(chunk) = chunks.read_chunk(delimiter)?
+                    && sender.send(scope.spawn(move || sort_chunk(chunk))).is_ok()
+                {}
+                Ok(())
+            });
+            for sort in sorts {
+                let (run, chunk_summary, chunk_bytes) =
+                    sort.join().unwrap_or_else(|panic| resume_unwind(panic));
+                summary.append(chunk_summary);
+                file.write_all(&run).map_err(&to_error)?;
+                let range = offset..offset + run.len() as u64;
+                offset = range.end;
+                let reader = RunReader { file: file.clone(), range };
+                sorted.runs.push(BufReader::with_capacity(RUN_BUFFER_BYTES, reader));
+                read_bytes = file_bytes.min(read_bytes + chunk_bytes);
+                report_progress(read_bytes, file_bytes)?;
+            }
+            if let Err(error) = reading.join().unwrap_or_else(|panic| resume_unwind(panic)) {
+                summary.append(layout.summarize_read_error(error));
+            }
+            Ok::<_, E>(())
+        })?;
+        sorted.row_count = layout.finish_file(summary, &mut source.errors);
+        source.check_row_count(layout.file_name(), Some(sorted.row_count));
+        (0..sorted.runs.len()).try_for_each(|run| sorted.advance_run(run)).map_err(&to_error)?;
+        Ok(sorted)
+    }
+
+    /// Returns the rows of `key`, which must be higher than in the previous call. Beyond
+    /// `max_row_count`, rows may only be counted.
+    pub fn merge_groups(&mut self, key: u64, max_row_count: u64) -> io::Result<Group> {
+        let mut merged = Group::default();
+        while let Some(&Reverse((next, run))) = self.next_groups.peek()
+            && next == key
+        {
+            self.next_groups.pop();
+            let group = Group::deserialize_reader(&mut self.runs[run])?;
+            self.advance_run(run)?;
+            merged.row_count += group.row_count;
+            if merged.bytes.is_empty() {
+                merged.bytes = group.bytes;
+            } else if merged.row_count <= max_row_count {
+                merged.bytes.extend(group.bytes);
+            }
+        }
+        Ok(merged)
+    }
+
+    /// Returns the lowest key that has not been merged.
+    pub fn peek_key(&self) -> Option<u64> {
+        self.next_groups.peek().map(|&Reverse((key, _))| key)
+    }
+
+    fn advance_run(&mut self, run: usize) -> io::Result<()> {
+        let key = Option::<u64>::deserialize_reader(&mut self.runs[run])?;
+        self.next_groups.extend(key.map(|key| Reverse((key, run))));
+        Ok(())
+    }
+}
+
+struct RunReader {
+    file: Arc<File>,
+    range: Range<u64>,
+}
+
+impl Read for RunReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = buffer.len().min((self.range.end - self.range.start) as usize);
+        let read_count = self.file.read_at(&mut buffer[..length], self.range.start)?;
+        self.range.start += read_count as u64;
+        Ok(read_count)
+    }
+}

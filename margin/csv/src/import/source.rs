@@ -1,0 +1,120 @@
+//! The directory of an import: its files, its manifest, and the errors that they have shown so far.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::CsvError;
+use crate::report::ErrorReport;
+use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, Schema};
+use crate::table::{BookCurrency, Table};
+
+pub(super) struct Source {
+    pub directory: PathBuf,
+    /// Present if the directory is an export.
+    pub manifest: Option<ExportManifest>,
+    pub currency: Arc<BookCurrency>,
+    pub errors: ErrorReport,
+    unopened_paths: Vec<PathBuf>,
+}
+
+impl Source {
+    pub fn open(directory: &Path) -> Result<Self, CsvError> {
+        let mut errors = ErrorReport::default();
+        if directory.is_file() {
+            errors.add_file_error(directory, "file", "expected the directory of the CSV files");
+            return Err(errors.into());
+        }
+        let entries = directory.read_dir().map_err(CsvError::for_io(directory))?;
+        let paths = entries.map(|entry| entry.map(|entry| entry.path()));
+        let mut unopened_paths: Vec<_> =
+            paths.collect::<Result<_, _>>().map_err(CsvError::for_io(directory))?;
+        unopened_paths.sort();
+        let (directory, currency) = (directory.into(), Arc::default());
+        let mut source = Self { directory, manifest: None, currency, errors, unopened_paths };
+        if let Some(path) = source.find_file(MANIFEST_FILE_NAME) {
+            match read_manifest(&path) {
+                Ok(manifest) => source.manifest = Some(manifest),
+                Err(cause) => source.errors.add_file_error(&path, "manifest", cause),
+            }
+        }
+        Ok(source)
+    }
+
+    /// Whether release 0.1 exported the files.
+    pub fn is_export_format_1(&self) -> bool {
+        self.manifest.as_ref().is_some_and(|manifest| manifest.format_version == 1)
+    }
+
+    /// File names ignore case.
+    fn find_file(&mut self, name: &str) -> Option<PathBuf> {
+        let has_name = |path: &mut PathBuf| {
+            path.file_name().is_some_and(|actual| actual.eq_ignore_ascii_case(name))
+        };
+        let mut paths = self.unopened_paths.extract_if(.., has_name);
+        let first = paths.next()?;
+        for other in paths {
+            let message = format_args!("{} has the same name; remove one", first.display());
+            self.errors.add_file_error(&other, "name", message);
+        }
+        Some(first)
+    }
+
+    /// Returns `None` after recording an error.
+    pub fn open_table<const COLUMN_COUNT: usize>(
+        &mut self,
+        schema: &'static Schema<COLUMN_COUNT>,
+    ) -> Option<Table<COLUMN_COUNT>> {
+        let Some(path) = self.find_file(schema.file_name) else {
+            let columns = schema.list_columns(schema.required_count).join(", ");
+            let message = format_args!("the file is missing; it needs the columns {columns}");
+            self.errors.add_file_error(&self.directory.join(schema.file_name), "missing", message);
+            return None;
+        };
+        let table = Table::open(path.clone(), schema, self.currency.clone());
+        table.map_err(|cause| self.errors.add_file_error(&path, "header", cause)).ok()
+    }
+
+    /// A file that the manifest lists with rows is not optional.
+    pub fn open_optional_table<const COLUMN_COUNT: usize>(
+        &mut self,
+        schema: &'static Schema<COLUMN_COUNT>,
+    ) -> Option<Table<COLUMN_COUNT>> {
+        let name = schema.file_name;
+        let mut names = self.unopened_paths.iter().filter_map(|path| path.file_name());
+        let is_present = names.any(|actual| actual.eq_ignore_ascii_case(name));
+        (is_present || self.get_exported_row_count(name) > 0).then(|| self.open_table(schema))?
+    }
+
+    fn get_exported_row_count(&self, file_name: &str) -> u64 {
+        let row_counts = self.manifest.as_ref().map(|manifest| &manifest.row_counts);
+        row_counts.and_then(|counts| counts.get(file_name).copied()).unwrap_or(0)
+    }
+
+    /// Detects an exported file that has lost whole rows. `row_count` is `None` for an unread file.
+    pub fn check_row_count(&mut self, file_name: &str, row_count: Option<u64>) {
+        let expected = self.get_exported_row_count(file_name);
+        if let Some(row_count) = row_count.filter(|&count| count < expected) {
+            let message = format_args!(
+                "it has {row_count} rows, and the export wrote {expected}; if rows were removed on \
+                 purpose, lower its count in {MANIFEST_FILE_NAME}"
+            );
+            self.errors.add_file_error(&self.directory.join(file_name), "row count", message);
+        }
+    }
+
+    /// Returns the CSV files that the import has not opened.
+    pub fn list_unused_files(&self) -> Vec<PathBuf> {
+        let is_csv =
+            |path: &&PathBuf| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv"));
+        self.unopened_paths.iter().filter(is_csv).cloned().collect()
+    }
+}
+
+fn read_manifest(path: &Path) -> Result<ExportManifest, String> {
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let manifest: ExportManifest = toml::from_str(&text).map_err(|error| error.to_string())?;
+    match manifest.format_version {
+        1..=FORMAT_VERSION => Ok(manifest),
+        version => Err(format!("format_version is {version}; expected 1 to {FORMAT_VERSION}")),
+    }
+}

@@ -1,0 +1,200 @@
+//! Finds a file's header, and decides what each of its columns means.
+//!
+//! The header is the first row that has all required columns, which also determines the delimiter.
+//! Columns may be in any order. Their names ignore case, punctuation and an `id` suffix, and may end
+//! with a unit.
+
+use csv::ByteRecord;
+
+use super::chunk::{create_reader, read_record};
+use super::number::{DecimalMark, parse_formatted_number};
+use super::unit::Unit;
+use crate::schema::{Column, Schema};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+const MAX_TITLE_ROW_COUNT: usize = 50;
+const MAX_NAME_BYTES: usize = 64;
+const MAX_COLUMN_COUNT: usize = 1_000;
+
+/// A column only describes its row if its name ends with one of these words.
+#[rustfmt::skip]
+const DESCRIPTIVE_WORDS: [&str; 23] = [
+    "note", "notes", "comment", "comments", "remark", "remarks", "description", "memo", "name",
+    "reference", "source", "exchange", "venue", "trader", "desk", "isin", "lei", "country",
+    "region", "email", "time", "timestamp", "row",
+];
+/// A file with several values in such a column has several books.
+const BOOK_DATE_NAMES: [&str; 6] =
+    ["date", "as_of", "as_of_date", "business_date", "report_date", "valuation_date"];
+/// A title with one of these words may change the unit of the numbers below it.
+const SCALE_WORDS: [&str; 7] =
+    ["thousands", "millions", "billions", "000s", "cents", "pence", "percent"];
+
+/// Where a file has one column of its schema.
+#[derive(Clone, Copy)]
+pub(super) struct Field {
+    pub index: usize,
+    /// The unit in the column's name.
+    pub unit: Option<Unit>,
+}
+
+pub(super) struct Header<const COLUMN_COUNT: usize> {
+    pub delimiter: u8,
+    pub names: ByteRecord,
+    pub fields: [Option<Field>; COLUMN_COUNT],
+    /// The indexes of the columns that must be empty, since they may change a row's meaning.
+    pub unknown_indexes: Vec<usize>,
+    pub book_date_indexes: Vec<usize>,
+    /// The offset of the first byte after the header.
+    pub end: usize,
+}
+
+impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
+    /// Finds the header in the first bytes of a file. An error is the cause.
+    pub fn find(schema: &Schema<COLUMN_COUNT>, bytes: &[u8]) -> Result<Self, String> {
+        let required = &schema.columns[..schema.required_count];
+        let mut fewest_missing: Vec<_> = required.iter().collect();
+        for delimiter in DELIMITERS {
+            let (mut reader, mut row) = (create_reader(bytes, delimiter), ByteRecord::new());
+            let mut titles = Vec::new();
+            while titles.len() <= MAX_TITLE_ROW_COUNT && read_record(&mut reader, &mut row) {
+                if row.len() > MAX_COLUMN_COUNT {
+                    return Err(format!("a row has more than {MAX_COLUMN_COUNT} columns"));
+                }
+                let is_missing = |column: &&Column| find_fields(&row, column).is_empty();
+                let missing: Vec<_> = required.iter().filter(is_missing).collect();
+                if missing.is_empty() {
+                    let header = Self::new(schema, delimiter, row, reader.position().byte())?;
+                    titles.iter().try_for_each(|title| header.check_title(schema, title))?;
+                    return Ok(header);
+                }
+                fewest_missing = std::cmp::min_by_key(fewest_missing, missing, Vec::len);
+                titles.push(row.clone());
+            }
+        }
+        let missing: Vec<_> = fewest_missing.iter().map(|column| column.name).collect();
+        let required: Vec<_> = schema.list_columns(schema.required_count);
+        Err(format!(
+            "no header row has {}; the required columns are {}, and the header must be above the data",
+            missing.join(", "),
+            required.join(", ")
+        ))
+    }
+
+    fn new(
+        schema: &Schema<COLUMN_COUNT>,
+        delimiter: u8,
+        names: ByteRecord,
+        end: u64,
+    ) -> Result<Self, String> {
+        let mut fields = [None; COLUMN_COUNT];
+        for (column, field) in schema.columns.iter().zip(&mut fields) {
+            let matches = find_fields(&names, column);
+            if let [first, second, ..] = matches[..] {
+                let [first, second] =
+                    [first, second].map(|field| String::from_utf8_lossy(&names[field.index]));
+                let name = column.name;
+                return Err(format!("the header has {name} twice, as {first:?} and {second:?}"));
+            }
+            *field = matches.first().copied();
+        }
+        let (mut unknown_indexes, mut book_date_indexes) = (Vec::new(), Vec::new());
+        for (index, name) in names.iter().enumerate() {
+            let name = String::from_utf8_lossy(name);
+            if BOOK_DATE_NAMES.iter().any(|date_name| is_same_name(date_name, &name)) {
+                book_date_indexes.push(index);
+            } else if !fields.iter().flatten().any(|field| field.index == index)
+                && !is_ignored(name.trim(), index, schema.ignored_columns)
+            {
+                unknown_indexes.push(index);
+            }
+        }
+        Ok(Self { delimiter, names, fields, unknown_indexes, book_date_indexes, end: end as usize })
+    }
+
+    /// A row above the header is skipped, so it must be neither data nor a statement of a unit.
+    fn check_title(&self, schema: &Schema<COLUMN_COUNT>, title: &ByteRecord) -> Result<(), String> {
+        let fields: Vec<_> = title.iter().map(String::from_utf8_lossy).collect();
+        let text = fields.join(&char::from(self.delimiter).to_string());
+        let mut columns = schema.columns.iter().zip(self.fields).take(schema.required_count);
+        let has_required_values = columns.all(|(column, field)| {
+            let value = field.and_then(|field| title.get(field.index)).unwrap_or_default();
+            let is_number = |mark| parse_formatted_number(value, mark).is_ok();
+            match column.is_number {
+                true => is_number(DecimalMark::Point) || is_number(DecimalMark::Comma),
+                false => !value.trim_ascii().is_empty(),
+            }
+        });
+        if has_required_values && title.len() >= self.count_named_columns() {
+            return Err(format!(
+                "the row {text:?} is above the header; move the header to the top"
+            ));
+        }
+        match split_words(&text).find(|word| SCALE_WORDS.contains(&&word[..])) {
+            Some(word) => Err(format!(
+                "the title {text:?} may state the unit {word}; write the numbers in full, and \
+                 remove the title"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Counts up to the last column that has a name.
+    pub fn count_named_columns(&self) -> usize {
+        let is_named = |&index: &usize| !self.names[index].trim_ascii().is_empty();
+        (0..self.names.len()).rfind(is_named).map_or(0, |index| index + 1)
+    }
+}
+
+/// A first column without a name has row numbers.
+fn is_ignored(name: &str, index: usize, ignored_columns: &[&str]) -> bool {
+    let last_word = split_words(name).last().unwrap_or_default();
+    name.starts_with('#')
+        || name.is_empty() && index == 0
+        || DESCRIPTIVE_WORDS.contains(&&last_word[..])
+        || ignored_columns.iter().any(|ignored| is_same_name(ignored, name))
+}
+
+fn find_fields(names: &ByteRecord, column: &Column) -> Vec<Field> {
+    let is_column = |name: &str| {
+        [column.name].iter().chain(column.aliases).any(|expected| is_same_name(expected, name))
+    };
+    let fields = names.iter().enumerate().filter_map(|(index, name)| {
+        let name = str::from_utf8(name).ok().filter(|name| name.len() <= MAX_NAME_BYTES)?.trim();
+        let unit = match split_unit(name) {
+            _ if name.starts_with('#') => return None,
+            Some((stem, unit)) if column.is_number && is_column(stem) => Some(unit),
+            _ if is_column(name) => None,
+            _ => return None,
+        };
+        Some(Field { index, unit })
+    });
+    fields.collect()
+}
+
+/// Splits `price (USD)`, `shock_1_bp` and `shock_1%`.
+fn split_unit(name: &str) -> Option<(&str, Unit)> {
+    let name = name.trim_end_matches([')', ']']);
+    let mut suffixes = name.char_indices().map(|(index, _)| name.split_at(index));
+    suffixes.find_map(|(stem, suffix)| {
+        let is_within_word =
+            stem.ends_with(char::is_alphabetic) && suffix.starts_with(char::is_alphabetic);
+        Some((stem, Unit::parse(suffix).filter(|_| !is_within_word)?))
+    })
+}
+
+fn split_words(text: &str) -> impl Iterator<Item = String> {
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    words.filter(|word| !word.is_empty()).map(str::to_lowercase)
+}
+
+/// Only separators are ignored. Another sign, such as `%` or `¢`, may state a unit.
+fn is_same_name(first: &str, second: &str) -> bool {
+    let normalize_name = |name: &str| {
+        let is_separator =
+            |character: char| character.is_whitespace() || "_-./#*:()[]".contains(character);
+        let name = name.replace(is_separator, "").to_lowercase();
+        name.strip_suffix("id").map(str::to_owned).unwrap_or(name)
+    };
+    normalize_name(first) == normalize_name(second)
+}

@@ -2,26 +2,26 @@
 
 import json
 import operator
-from collections.abc import Sequence
-from typing import Any
+import re
+from collections.abc import Callable, Sequence
+from decimal import Decimal
+from typing import Any, get_args
 
 from selex import operations, replies
 
-_OPERATION_TYPES: dict[str, tuple[type[operations.Operation[Any]], type[replies.Reply]]] = {
-    "get_margin": (operations.GetMargin, replies.MarginReply),
-    "check_order": (operations.CheckOrder, replies.OrderReply),
-    "book_trade": (operations.BookTrade, replies.WriteReply),
-    "adjust_collateral": (operations.AdjustCollateral, replies.WriteReply),
-    "transfer_position": (operations.TransferPosition, replies.TransferReply),
-    "get_group_margin": (operations.GetGroupMargin, replies.MarginReply),
-    "update_prices": (operations.UpdatePrices, replies.Reply),
-    "open_portfolio": (operations.OpenPortfolio, replies.OpenReply),
-    "get_positions": (operations.GetPositions, replies.PositionsReply),
+_OPERATION_NAMES = {
+    operation: re.sub("(?<=.)(?=[A-Z])", "_", operation.__name__).lower()
+    for operation in operations.Operation.__subclasses__()
 }
-_OPERATION_NAMES = {types[0]: name for name, types in _OPERATION_TYPES.items()}
+_REPLY_TYPES: dict[str, type[replies.Reply]] = {
+    name: get_args(vars(operation)["__orig_bases__"][0])[0]
+    for operation, name in _OPERATION_NAMES.items()
+}
 
 
 def _convert_value(value: Any) -> object:
+    if isinstance(value, Decimal):
+        return format(value, "f")
     if isinstance(value, operations.PriceUpdate):
         return vars(value)
     # `operator.index` accepts other integer types, such as NumPy's.
@@ -45,11 +45,32 @@ def parse_outcome(outcome: str) -> dict[str, Any]:
     return fields
 
 
-def decode_reply(fields: dict[str, Any]) -> replies.Reply:
-    _, reply_type = _OPERATION_TYPES[fields.pop("operation")]
+def _parse_amount(value: int | str) -> replies.Amount:
+    return Decimal(value) if isinstance(value, str) else value
+
+
+def _decode_margin(fields: dict[str, int | str]) -> replies.Margin:
+    return replies.Margin(**{name: _parse_amount(value) for name, value in fields.items()})
+
+
+def _decode_fields(fields: dict[str, Any]) -> dict[str, Any]:
     for name, value in fields.items():
-        if name.endswith("margin"):
-            fields[name] = replies.Margin(**value)
-        elif name == "lots":
-            fields[name] = [replies.Lot(**lot) for lot in value]
-    return reply_type(**fields)
+        if value is not None and (decode_field := _FIELD_DECODERS.get(name)):
+            fields[name] = decode_field(value)
+    return fields
+
+
+_FIELD_DECODERS: dict[str, Callable[[Any], object]] = {
+    **dict.fromkeys(["amount", "collateral", "multiplier", "price", "price_floor"], _parse_amount),
+    **{
+        f"{prefix}margin": _decode_margin
+        for prefix in ["", "source_", "destination_", "buyer_", "seller_", "counterparty_"]
+    },
+    "lots": lambda lots: [replies.Lot(**_decode_fields(lot)) for lot in lots],
+    "trade": lambda trade: replies.Trade(**_decode_fields(trade)),
+    "risk_classes": lambda classes: [replies.RiskClass(**fields) for fields in classes],
+}
+
+
+def decode_reply(fields: dict[str, Any]) -> replies.Reply:
+    return _REPLY_TYPES[fields.pop("operation")](**_decode_fields(fields))

@@ -2,19 +2,16 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Generic, TypeVar
 
-from selex.replies import (
-    MarginReply,
-    OpenReply,
-    OrderReply,
-    PositionsReply,
-    Reply,
-    TransferReply,
-    WriteReply,
-)
+from selex import replies
+from selex.replies import Name
 
-ReplyT = TypeVar("ReplyT", bound=Reply, covariant=True)
+Number = int | Decimal | str | float
+"""An exact price or amount. A `float` may have at most 15 significant digits."""
+
+ReplyT = TypeVar("ReplyT", bound=replies.Reply, covariant=True)
 
 
 class Operation(Generic[ReplyT]):
@@ -22,82 +19,224 @@ class Operation(Generic[ReplyT]):
 
 
 @dataclass(frozen=True, kw_only=True)
-class GetMargin(Operation[MarginReply]):
-    """Returns a portfolio's requirement, collateral and excess."""
+class GetMargin(Operation[replies.PortfolioMarginReply]):
+    """Returns a portfolio's requirement, equity and excess."""
 
-    portfolio: int
+    portfolio: Name
 
 
 @dataclass(frozen=True, kw_only=True)
-class CheckOrder(Operation[OrderReply]):
-    """Returns the margin as if the order filled, and whether it would pass."""
+class CheckOrder(Operation[replies.OrderReply]):
+    """Returns the margin as if the order filled, and whether `BookTrade` would pass it.
 
-    portfolio: int
-    instrument: int
+    `price` defaults to the market price.
+    """
+
+    portfolio: Name
+    instrument: Name
+    quantity: int
+    price: Number | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class BookTrade(Operation[replies.WriteReply]):
+    """Books a trade once per `trade_id`, if the portfolio stays covered or its excess improves.
+
+    `order_id` names the reservation that the trade fills.
+    """
+
+    portfolio: Name
+    trade_id: Name
+    instrument: Name
+    quantity: int
+    price: Number
+    order_id: Name | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class AdjustCollateral(Operation[replies.WriteReply]):
+    """Withdraws a negative amount. The clearing house deposits a positive one.
+
+    In a book with a currency, `amount` needs a decimal point, as in `Decimal("500.00")`.
+    """
+
+    portfolio: Name
+    amount: Number
+
+
+@dataclass(frozen=True, kw_only=True)
+class TransferPosition(Operation[replies.TransferReply]):
+    """Moves part of the source's net position, at the market price."""
+
+    source: Name
+    destination: Name
+    instrument: Name
     quantity: int
 
 
 @dataclass(frozen=True, kw_only=True)
-class BookTrade(Operation[WriteReply]):
-    """Adds a lot if the portfolio stays covered and has no lot with this `trade_id`."""
-
-    portfolio: int
-    trade_id: int
-    instrument: int
-    quantity: int
-    price: int
-
-
-@dataclass(frozen=True, kw_only=True)
-class AdjustCollateral(Operation[WriteReply]):
-    """Deposits a positive amount, or withdraws a negative one if the portfolio stays covered."""
-
-    portfolio: int
-    amount: int
-
-
-@dataclass(frozen=True, kw_only=True)
-class TransferPosition(Operation[TransferReply]):
-    """Moves part of the source's net position, if both portfolios stay covered."""
-
-    source: int
-    destination: int
-    instrument: int
-    quantity: int
-
-
-@dataclass(frozen=True, kw_only=True)
-class GetGroupMargin(Operation[MarginReply]):
+class GetGroupMargin(Operation[replies.MarginReply]):
     """Returns the netted margin of 2 to 16 portfolios."""
 
-    portfolios: Sequence[int]
+    portfolios: Sequence[Name]
 
 
 @dataclass(frozen=True, kw_only=True)
 class PriceUpdate:
-    instrument: int
-    price: int
+    instrument: Name
+    price: Number
 
 
 @dataclass(frozen=True, kw_only=True)
-class UpdatePrices(Operation[Reply]):
-    """Sets prices and increments the price version."""
+class UpdatePrices(Operation[replies.PricesReply]):
+    """Sets all of `prices` or none. `confirm` accepts prices outside their risk class's band."""
 
     prices: Sequence[PriceUpdate]
+    confirm: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)
-class OpenPortfolio(Operation[OpenReply]):
+class OpenPortfolio(Operation[replies.OpenReply]):
     """Creates an empty portfolio. `owner` is a client identifier and defaults to the caller's."""
 
-    portfolio: int
-    owner: int | None = None
+    portfolio: Name
+    owner: Name | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
-class GetPositions(Operation[PositionsReply]):
+class GetPositions(Operation[replies.PositionsReply]):
     """Lists up to `limit` lots from index `offset`, oldest first."""
 
-    portfolio: int
+    portfolio: Name
     offset: int = 0
     limit: int = 100
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetTrade(Operation[replies.TradeReply]):
+    """Returns a trade whose identifier is still retained."""
+
+    portfolio: Name
+    trade_id: Name
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReserveMargin(Operation[replies.ReservationReply]):
+    """Reserves an order's margin, so that a trade with its `order_id` passes until it expires.
+
+    `price` is the worst at which the order may fill, and defaults to the market price.
+    """
+
+    portfolio: Name
+    order_id: Name
+    instrument: Name
+    quantity: int
+    price: Number | None = None
+    duration_ms: int = 60_000
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReleaseMargin(Operation[replies.WriteReply]):
+    """Ends a reservation."""
+
+    portfolio: Name
+    order_id: Name
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetInstrument(Operation[replies.InstrumentReply]):
+    """Returns an instrument's price and terms."""
+
+    instrument: Name
+
+
+@dataclass(frozen=True, kw_only=True)
+class GetMarket(Operation[replies.MarketReply]):
+    """Returns the book's currency, its scenarios and the time of its last price update."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ClearTrade(Operation[replies.ClearingReply]):
+    """For the clearing house: books a trade in both portfolios or in neither."""
+
+    buyer: Name
+    seller: Name
+    trade_id: Name
+    instrument: Name
+    quantity: int
+    price: Number
+    buyer_order_id: Name | None = None
+    seller_order_id: Name | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class CancelTrade(Operation[replies.AmendmentReply]):
+    """For the clearing house: reverses a trade. A cleared one needs its `counterparty`."""
+
+    portfolio: Name
+    trade_id: Name
+    counterparty: Name | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class CorrectTrade(Operation[replies.AmendmentReply]):
+    """For the clearing house: replaces a trade's price and `portfolio`'s quantity."""
+
+    portfolio: Name
+    trade_id: Name
+    quantity: int
+    price: Number
+    counterparty: Name | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListInstrument(Operation[replies.StatusReply]):
+    """For the clearing house: adds an instrument. `currency` is required if the book has one."""
+
+    instrument: Name
+    type: str
+    price: Number
+    multiplier: Number
+    risk_class: Name
+    currency: str | None = None
+    price_floor: Number | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetPriceFloor(Operation[replies.StatusReply]):
+    """For the clearing house: changes the least price to which shocks apply."""
+
+    instrument: Name
+    price_floor: Number
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetScenarios(Operation[replies.StatusReply]):
+    """For the clearing house: adds a risk class, or replaces all its parameters."""
+
+    risk_class: Name
+    shocks_bp: Sequence[int]
+    offset_group: Name | None = None
+    price_band_bp: int | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class PortPortfolio(Operation[replies.TransferReply]):
+    """For the clearing house: moves all positions, collateral and unsettled profit."""
+
+    source: Name
+    destination: Name
+
+
+@dataclass(frozen=True, kw_only=True)
+class CloseOut(Operation[replies.WriteReply]):
+    """For the clearing house: closes all positions at market prices."""
+
+    portfolio: Name
+
+
+@dataclass(frozen=True, kw_only=True)
+class SettlePortfolio(Operation[replies.SettlementReply]):
+    """For the clearing house: moves the profit or loss into the collateral."""
+
+    portfolio: Name

@@ -1,36 +1,93 @@
-"""What the margin service answers. Amounts are integers in the currency's minor unit."""
+"""What the margin service answers. Times are microseconds since the Unix epoch."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from decimal import Decimal
 from typing import Literal
 
-Status = Literal["applied", "insufficient_margin", "insufficient_position", "duplicate_trade"]
-"""Whether a write took effect. Only `applied` changes anything."""
+Name = int | str
+"""Names a portfolio, instrument, risk class, trade or order. `"7"` is the same name as `7`."""
+
+Amount = int | Decimal
+"""An exact price or amount. It is an `int` if it has no decimals, as in a book in minor units."""
+
+Status = Literal[
+    "applied",
+    "duplicate_trade",
+    "unchanged",
+    "insufficient_margin",
+    "insufficient_position",
+    "conflict",
+    "cancelled_trade",
+    "unknown_trade",
+    "reduce_only",
+    "portfolio_full",
+    "retention_full",
+    "outside_band",
+]
+"""Only `applied` changes anything. With the next two, the write had already taken effect."""
 
 
 @dataclass(frozen=True, slots=True)
 class Margin:
-    """A portfolio is covered if `excess`, its collateral minus its requirement, is not negative."""
+    """A portfolio is covered if `excess`, `equity - requirement - reserved`, is not negative."""
 
-    requirement: int
-    collateral: int
-    excess: int
+    requirement: Amount
+    collateral: Amount
+    excess: Amount
+    unrealized_profit: Amount
+    equity: Amount
+    reserved: Amount
+    withdrawable: Amount
+    pending_credit: Amount
 
 
 @dataclass(frozen=True, slots=True)
 class Lot:
-    instrument: int
+    instrument: Name
     quantity: int
-    price: int
-    trade_id: int | None
+    price: Amount
+    trade_id: Name | None
+
+
+@dataclass(frozen=True, slots=True)
+class Trade:
+    """A trade as it stands after any correction."""
+
+    instrument: Name
+    quantity: int
+    price: Amount
+    is_cancelled: bool
+
+
+@dataclass(frozen=True, slots=True)
+class RiskClass:
+    risk_class: Name
+    shocks_bp: list[int]
+    offset_group: Name | None
+    price_band_bp: int | None
 
 
 @dataclass(frozen=True, slots=True)
 class Reply:
-    """`sequence` is the request's position in the total order."""
+    """`sequence` is the request's position in the total order, and `time` that of its block."""
 
     sequence: int
+    time: int
+    logic_version: int
     price_version: int
     work_result: int
+
+
+@dataclass(frozen=True, slots=True)
+class StatusReply(Reply):
+    status: Status
+
+
+@dataclass(frozen=True, slots=True)
+class PricesReply(StatusReply):
+    """`outside_band` has the first instruments whose prices need confirmation."""
+
+    outside_band: list[Name] = field(default_factory=list)
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,22 +96,53 @@ class MarginReply(Reply):
 
 
 @dataclass(frozen=True, slots=True)
+class PortfolioMarginReply(MarginReply):
+    portfolio: Name
+    owner: int
+
+
+@dataclass(frozen=True, slots=True)
 class OrderReply(MarginReply):
+    """`reason` is why the order would not pass."""
+
     would_pass: bool
+    reason: Status | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class WriteReply(MarginReply):
-    """With `insufficient_margin`, `margin` is what the change would have led to."""
+    """With `insufficient_margin` or `reduce_only`, `margin` is what the change would lead to."""
 
     status: Status
 
 
 @dataclass(frozen=True, slots=True)
-class TransferReply(Reply):
-    status: Status
+class ReservationReply(WriteReply):
+    expiry: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class AmendmentReply(WriteReply):
+    counterparty_margin: Margin | None
+
+
+@dataclass(frozen=True, slots=True)
+class SettlementReply(WriteReply):
+    """`amount` is what the collateral gained, and negative for a loss."""
+
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class TransferReply(StatusReply):
     source_margin: Margin
     destination_margin: Margin
+
+
+@dataclass(frozen=True, slots=True)
+class ClearingReply(StatusReply):
+    buyer_margin: Margin
+    seller_margin: Margin
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +155,32 @@ class PositionsReply(Reply):
     """`lots` is one page of the portfolio's `lot_count` lots."""
 
     owner: int
-    collateral: int
+    collateral: Amount
     lot_count: int
     lots: list[Lot]
+
+
+@dataclass(frozen=True, slots=True)
+class TradeReply(Reply):
+    """`trade` is `None` if the identifier is unknown or no longer retained."""
+
+    trade: Trade | None
+
+
+@dataclass(frozen=True, slots=True)
+class InstrumentReply(Reply):
+    instrument: Name
+    price: Amount
+    multiplier: Amount
+    price_floor: Amount
+    risk_class: Name
+
+
+@dataclass(frozen=True, slots=True)
+class MarketReply(Reply):
+    """`currency` is `None` if the book counts in minor units."""
+
+    currency: str | None
+    instrument_count: int
+    price_time: int
+    risk_classes: list[RiskClass]

@@ -49,7 +49,9 @@ fn run_bench(workspace: &Workspace, name: &str, arguments: &str) -> Value {
     assert!(report["sent_count"].as_u64().unwrap() > 50, "{report:#}");
     assert_eq!(report["accepted_count"], report["sent_count"]);
     assert_eq!(report["check"]["violation_count"], 0);
-    assert_eq!(report["check"]["final_object_count"], 201);
+    // The portfolios, the market data, and each trade table that a request has named.
+    let table_count = report["check"]["final_object_count"].as_u64().unwrap() - 201;
+    assert!((1..=200 * 16).contains(&table_count), "{report:#}");
     assert!(report["stage_ms"]["execution"][1].as_f64().unwrap() > 0.0);
     report
 }

@@ -125,7 +125,7 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
 #[test]
 fn firm_that_is_imported_by_public_key_calls_with_its_own_key() {
     let workspace = create_workspace("futures");
-    let output = workspace.run_command("keygen --client 100 --output gsi.key");
+    let output = workspace.run_command("keygen --client 100 gsi.key");
     let clients = format!("client,name,public_key\n100,GSI,{}\n,MRX,\n,NTC,\n", output.trim());
     fs::write(workspace.get_path("input/clients.csv"), clients).unwrap();
     workspace.run_command("init --replicas 4 --import input");

@@ -226,18 +226,20 @@ impl Persister {
     pub fn start_work(&mut self, context: &mut Context, acquirer: &mut Acquirer) {
         self.mean_bytes = acquirer.get_mean_bytes().max(MIN_ENTRY_BYTES);
         for priority in PersistPriority::ALL {
-            while self.can_write(priority)
+            while let Some(entry) = self.pop_startable_entry(context.now, priority) {
+                if let Some(entry) = self.finish_without_fetch(context, entry) {
+                    self.start_acquisition(context, acquirer, entry);
+                }
+            }
+            // Later checkpoints must not take the budget from the fetches that an earlier one awaits.
+            let is_behind = priority == PersistPriority::Substitute && !self.lanes[priority as usize].missing.is_empty();
+            while !is_behind && self.can_write(priority)
                 && let Some(entry) = self.lanes[priority as usize].queued.pop_front()
             {
                 let unfinished = self.finish_without_fetch(context, entry);
                 self.lanes[priority as usize].unchecked.extend(unfinished);
             }
             self.start_check(context, priority);
-            while let Some(entry) = self.pop_startable_entry(context.now, priority) {
-                if let Some(entry) = self.finish_without_fetch(context, entry) {
-                    self.start_acquisition(context, acquirer, entry);
-                }
-            }
             let lane = &mut self.lanes[priority as usize];
             if lane.job_count == 0 && std::mem::take(&mut lane.has_finished_job) {
                 self.store.schedule_sync(context.now);

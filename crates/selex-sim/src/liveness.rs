@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use selex_types::{ReplicaId, ReplicaSet, ReplicaStatus, Sequence, Timestamp};
 
-use crate::{Cluster, RequestHandle, Submission};
+use crate::{Cluster, Load, RequestHandle, Submission};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// Replicas keep the blocks of a few stable checkpoints for peers that are catching up.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(12);
 /// Repeated demotions have a long backoff.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(300);
+
+const RECOVERY_RATE: u32 = 80;
 
 fn check_condition(condition: bool, describe: impl FnOnce() -> String) -> Result<(), String> {
     if condition { Ok(()) } else { Err(describe()) }
@@ -47,6 +49,21 @@ impl Cluster {
             let stable_height = cluster.get_stable_snapshot().position().height;
             check_condition(stable_height > height, || {
                 format!("no checkpoint after {height} is stable")
+            })
+        })
+    }
+
+    /// Offers a load that every simulated cluster can execute, until it keeps up for a second.
+    #[track_caller]
+    pub fn wait_until_throughput_recovers(&mut self) -> Duration {
+        let load = Load { cost_us: 1000..=3000, zipf_exponent: 0.0, ..Load::new(RECOVERY_RATE) };
+        self.run_until(TIMEOUT, |cluster| {
+            let first = cluster.get_submissions().len();
+            let report = cluster.run_load(&load, Duration::from_secs(1));
+            let sent = &cluster.get_submissions()[first..];
+            let accepted_count = sent.iter().filter_map(Submission::get_latency).count();
+            check_condition(4 * accepted_count >= 3 * sent.len(), || {
+                format!("{accepted_count} of {} requests were accepted: {report}", sent.len())
             })
         })
     }

@@ -9,9 +9,10 @@ use selex_faults::Faults;
 use selex_types::{ClientId, ReplicaId, ReplicaSet};
 
 use crate::byzantine::{
-    Censor, FalseClaims, FalseHeights, FalseReports, HostileProposer, Mutation, Traffic, Withhold,
+    Censor, EmptyClaims, FalseClaims, FalseHeights, FalseReports, HostileProposer, Mutation,
+    Traffic, Withhold,
 };
-use crate::{Cluster, Conditions, Damage, DataLoss};
+use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum FaultClass {
@@ -24,10 +25,11 @@ pub(crate) enum FaultClass {
     DataLoss,
     Byzantine,
     Replacement,
+    SlowHardware,
 }
 
 impl FaultClass {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Network,
         Self::Partition,
         Self::Pause,
@@ -37,6 +39,7 @@ impl FaultClass {
         Self::DataLoss,
         Self::Byzantine,
         Self::Replacement,
+        Self::SlowHardware,
     ];
 }
 
@@ -71,6 +74,7 @@ impl Cluster {
                     self.crash_worker(replica, worker);
                 }
             }
+            FaultClass::SlowHardware => self.slow_down_hardware(replica),
             FaultClass::DataLoss => self.inject_data_loss(),
             FaultClass::Byzantine => self.inject_behavior(),
             FaultClass::Replacement if self.replacement.is_some() => {}
@@ -100,6 +104,10 @@ impl Cluster {
         if self.random.random_bool(0.3) {
             self.conditions = Conditions::default();
         }
+        if self.random.random_bool(0.15) {
+            self.restore_disk_speeds();
+            self.restore_link_speeds();
+        }
         self.advance_replacement();
         // An unfinished repair only keeps the replicas that lost data counted as faulty.
         let _ = self.check_repair();
@@ -112,6 +120,26 @@ impl Cluster {
             tracing::info!(%replica, "stopping");
             self.crash_replica(replica, DataLoss::None);
             self.get_node_mut(replica).is_byzantine = true;
+        }
+    }
+
+    /// Slows the link or one disk of `replica`, or many disks.
+    fn slow_down_hardware(&mut self, replica: ReplicaId) {
+        let bytes_per_second = 100_000 << self.random.random_range(0..5);
+        let disk = DiskSpeed {
+            sync_delay: self.draw_delay(Duration::from_secs(2)),
+            ..DiskSpeed::new(bytes_per_second)
+        };
+        match self.random.random_range(0..3) {
+            0 => self.set_link_speed(replica, bytes_per_second),
+            1 => self.set_disk_speed(replica, self.get_workers(replica)[0], disk),
+            _ => {
+                for replica in self.draw_replica_set().iter() {
+                    self.get_workers(replica)
+                        .into_iter()
+                        .for_each(|worker| self.set_disk_speed(replica, worker, disk));
+                }
+            }
         }
     }
 
@@ -139,7 +167,7 @@ impl Cluster {
     fn inject_behavior(&mut self) {
         let replica = self.draw_replica_within_budget();
         let (replicas, correct) = (self.draw_replica_set(), Faults::default());
-        match self.random.random_range(0..14) {
+        match self.random.random_range(0..15) {
             0 | 1 => self.add_behavior(replica, Faults { wrong_result: true, ..correct }),
             2 => self.add_behavior(replica, Faults { wrong_object: true, ..correct }),
             3 => self.add_behavior(replica, Faults { withhold: true, ..correct }),
@@ -159,6 +187,7 @@ impl Cluster {
                     .then(|| self.draw_delay(Duration::from_millis(300)));
                 self.add_behavior(replica, Withhold { traffic, recipients: replicas, delay });
             }
+            13 => self.add_behavior(replica, EmptyClaims),
             _ => self.add_twin(replica, replicas),
         }
         tracing::info!(%replica, behaviors = ?self.get_node(replica).behaviors, "made Byzantine");

@@ -9,12 +9,14 @@ use selex_protocol::Tuning;
 use selex_types::{Digest, ExecutionMode};
 
 use crate::random_faults::FaultClass;
-use crate::{Cluster, Conditions, Options};
+use crate::{Cluster, Conditions, DiskSpeed, Hardware, Load, Options};
 
 const FAULT_STEP_COUNT: usize = 16;
 /// More requests per second than most simulated clusters can execute.
 const BURST_RATE: u32 = 4000;
 const BURST_DURATION: Duration = Duration::from_millis(100);
+/// Callers give up during this overload.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(600);
 /// Long enough for peers to prune the blocks that an absent replica lacks.
 const LONG_STEP_DURATION: Duration = Duration::from_secs(10);
 const MAX_STEP_DURATION: Duration = Duration::from_millis(1000);
@@ -33,6 +35,8 @@ pub fn run_seed(seed: u64) -> RunSummary {
     let mut cluster = Cluster::start(draw_options(seed, &mut random));
     let start = cluster.now();
     let rate = random.random_range(10..60);
+    let overload =
+        Load { cost_us: 10_000..=90_000, timeout: OVERLOAD_DURATION / 2, ..Load::new(1000) };
 
     // Each run has its own mix of classes, so that a disruptive one does not mask the others.
     let classes: Vec<FaultClass> = (0..random.random_range(1..8))
@@ -47,6 +51,7 @@ pub fn run_seed(seed: u64) -> RunSummary {
         cluster.run_workload(duration, rate);
         match random.random_range(0..100) {
             0 => cluster.run_workload(BURST_DURATION, BURST_RATE),
+            2 => drop(cluster.run_load(&overload, OVERLOAD_DURATION)),
             1 => cluster.run_workload(LONG_STEP_DURATION, 3),
             _ => {}
         }
@@ -56,11 +61,14 @@ pub fn run_seed(seed: u64) -> RunSummary {
     tracing::info!("healing all but f replicas");
     cluster.set_conditions(Conditions::default());
     cluster.restore_links();
+    cluster.restore_disk_speeds();
+    cluster.restore_link_speeds();
     cluster.get_replicas().iter().for_each(|replica| cluster.resume_replica(replica));
     cluster.finish_replacement();
     cluster.stop_tolerated_replicas();
     cluster.run_workload(MAX_STEP_DURATION, rate);
     cluster.wait_for_all_answers();
+    cluster.wait_until_throughput_recovers();
     cluster.wait_for_checkpoint();
     cluster.wait_until_repaired();
 
@@ -70,6 +78,7 @@ pub fn run_seed(seed: u64) -> RunSummary {
         cluster.resume_replica(replica);
     }
     cluster.run_workload(MAX_STEP_DURATION, rate);
+    cluster.wait_until_throughput_recovers();
     cluster.wait_until_settled();
     RunSummary {
         request_count: cluster.get_submissions().len(),
@@ -96,7 +105,17 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         // These states are so small that substitutes would otherwise never wait.
         tuning: Tuning {
             max_prompt_copy_count: if random.random() { 0 } else { 256 },
+            max_replay_time: Duration::from_secs(if random.random_bool(0.2) { 1 } else { 60 }),
             ..Tuning::default()
+        },
+        mean_object_bytes: random.random_bool(0.3).then_some(40_000),
+        hardware: Hardware {
+            disk: DiskSpeed::new(20_000_000 << random.random_range(0..4)),
+            link_bytes_per_second: 20_000_000 << random.random_range(0..4),
+            one_way_delay: Duration::from_micros(random.random_range(0..1000)),
+            cpu_bytes_per_second: 1_000_000_000,
+            max_stall: Duration::from_millis(if random.random() { 0 } else { 100 }),
+            is_page_cache_warm: random.random(),
         },
         ..Options::new(1 + (seed % 3) as usize)
     }

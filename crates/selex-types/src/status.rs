@@ -29,6 +29,10 @@ pub struct ReplicaStatus {
     pub stable_sequence: Sequence,
     pub stable_root: Digest,
     pub stable_time: Timestamp,
+    /// The last request of the latest certified checkpoint, which is not older than the stable one.
+    pub certified_sequence: Sequence,
+    /// The work that no stable checkpoint covers. Admission stops at 100.
+    pub checkpoint_backlog_percent: u32,
     pub demoted: Vec<(ReplicaId, FaultKind)>,
     pub suspected: ReplicaSet,
     /// Buckets that the replica must repair before it holds all its objects.

@@ -57,6 +57,8 @@ impl Coordinator {
             stable_sequence: stable.sequence,
             stable_root: self.context.state.base.root(),
             stable_time: stable.time,
+            certified_sequence: self.checkpointer.get_certified_sequence(),
+            checkpoint_backlog_percent: (100.0 * self.context.checkpoint_backlog) as u32,
             demoted: demoted.collect(),
             suspected: self.context.suspicion.suspected,
             incomplete_bucket_count: self.replicator.count_incomplete_buckets(&self.context) as u32,

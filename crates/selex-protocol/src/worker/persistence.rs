@@ -232,8 +232,10 @@ impl Persister {
                 }
             }
             // Later checkpoints must not take the budget from the fetches that an earlier one awaits.
-            let is_behind = priority == PersistPriority::Substitute && !self.lanes[priority as usize].missing.is_empty();
-            while !is_behind && self.can_write(priority)
+            let is_behind = priority == PersistPriority::Substitute
+                && !self.lanes[priority as usize].missing.is_empty();
+            while !is_behind
+                && self.can_write(priority)
                 && let Some(entry) = self.lanes[priority as usize].queued.pop_front()
             {
                 let unfinished = self.finish_without_fetch(context, entry);

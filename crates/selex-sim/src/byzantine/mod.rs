@@ -1,5 +1,6 @@
 //! Byzantine behaviors. Each wraps the outputs of a replica that runs the unchanged protocol code.
 
+mod empty_claims;
 mod false_claims;
 mod false_heights;
 mod false_reports;
@@ -19,6 +20,7 @@ use selex_types::{
     Signed, Timestamp,
 };
 
+pub use self::empty_claims::EmptyClaims;
 pub use self::false_claims::FalseClaims;
 pub use self::false_heights::FalseHeights;
 pub use self::false_reports::FalseReports;

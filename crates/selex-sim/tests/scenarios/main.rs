@@ -13,6 +13,7 @@ mod history;
 mod repair;
 mod report_limits;
 mod sessions;
+mod slow_disks;
 mod workers;
 
 use std::time::Duration;

@@ -86,6 +86,13 @@ impl Checkpointer {
         &self.latest
     }
 
+    /// Returns the last request of the newest certified or stable checkpoint.
+    pub fn get_certified_sequence(&self) -> Sequence {
+        let newest = self.pending.iter().rfind(|pending| pending.is_certified());
+        let stable = self.stable.snapshot.position().sequence;
+        newest.map_or(stable, |newest| stable.max(newest.snapshot.position().sequence))
+    }
+
     pub fn get_pending(&self) -> &[PendingCheckpoint] {
         &self.pending
     }

@@ -84,10 +84,16 @@ class _BaseClient:
         self.timeout = timeout
 
     @overload
-    def prepare_request(self, operation: Operation[ReplyT], *, idempotency_key: str | None = None) -> PreparedRequest[ReplyT]: ...
+    def prepare_request(
+        self, operation: Operation[ReplyT], *, idempotency_key: str | None = None
+    ) -> PreparedRequest[ReplyT]: ...
     @overload
-    def prepare_request(self, operation: Mapping[str, Any], *, idempotency_key: str | None = None) -> PreparedRequest[Any]: ...
-    def prepare_request(self, operation: Operation[Any] | Mapping[str, Any], *, idempotency_key: str | None = None) -> PreparedRequest[Any]:
+    def prepare_request(
+        self, operation: Mapping[str, Any], *, idempotency_key: str | None = None
+    ) -> PreparedRequest[Any]: ...
+    def prepare_request(
+        self, operation: Operation[Any] | Mapping[str, Any], *, idempotency_key: str | None = None
+    ) -> PreparedRequest[Any]:
         """Numbers `operation` without sending it. A mapping gets its reply as plain JSON values."""
         try:
             if isinstance(operation, Mapping):
@@ -109,7 +115,9 @@ class _BaseClient:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _ensure_prepared(self, request: _AnyRequest, idempotency_key: str | None) -> PreparedRequest[Any]:
+    def _ensure_prepared(
+        self, request: _AnyRequest, idempotency_key: str | None
+    ) -> PreparedRequest[Any]:
         if not isinstance(request, PreparedRequest):
             request = self.prepare_request(request, idempotency_key=idempotency_key)
             request._is_held_by_caller = False
@@ -125,12 +133,30 @@ class Client(_BaseClient):
     """A blocking client. Threads may share it."""
 
     @overload
-    def call(self, request: Operation[ReplyT], timeout: float | None = None, *, idempotency_key: str | None = None) -> ReplyT: ...
+    def call(
+        self,
+        request: Operation[ReplyT],
+        timeout: float | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> ReplyT: ...
     @overload
-    def call(self, request: Mapping[str, Any], timeout: float | None = None, *, idempotency_key: str | None = None) -> Any: ...
+    def call(
+        self,
+        request: Mapping[str, Any],
+        timeout: float | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> Any: ...
     @overload
     def call(self, request: PreparedRequest[_T], timeout: float | None = None) -> _T: ...
-    def call(self, request: _AnyRequest, timeout: float | None = None, *, idempotency_key: str | None = None) -> Any:
+    def call(
+        self,
+        request: _AnyRequest,
+        timeout: float | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> Any:
         """Returns the reply that f + 1 replicas agree on, retrying for `timeout` seconds.
 
         The request never takes effect after that. Calls with the same `idempotency_key` within
@@ -174,12 +200,30 @@ class AsyncClient(_BaseClient):
     """An asyncio client. Any number of calls may run concurrently."""
 
     @overload
-    async def call(self, request: Operation[ReplyT], timeout: float | None = None, *, idempotency_key: str | None = None) -> ReplyT: ...
+    async def call(
+        self,
+        request: Operation[ReplyT],
+        timeout: float | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> ReplyT: ...
     @overload
-    async def call(self, request: Mapping[str, Any], timeout: float | None = None, *, idempotency_key: str | None = None) -> Any: ...
+    async def call(
+        self,
+        request: Mapping[str, Any],
+        timeout: float | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> Any: ...
     @overload
     async def call(self, request: PreparedRequest[_T], timeout: float | None = None) -> _T: ...
-    async def call(self, request: _AnyRequest, timeout: float | None = None, *, idempotency_key: str | None = None) -> Any:
+    async def call(
+        self,
+        request: _AnyRequest,
+        timeout: float | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> Any:
         """Like `Client.call`. Cancellation ends the retries, and leaves the outcome unknown."""
         loop = asyncio.get_running_loop()
         dispatcher = _get_dispatcher(loop)

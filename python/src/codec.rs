@@ -22,7 +22,8 @@ impl Codec {
             return Ok(Self::Margin(ClusterDirectory::new(cluster_directory)));
         };
         let process = CodecProcess::spawn(program, cluster_directory);
-        let process = process.map_err(|error| format!("cannot run {}: {error}", program.display()))?;
+        let process =
+            process.map_err(|error| format!("cannot run {}: {error}", program.display()))?;
         Ok(Self::Program(Mutex::new(process)))
     }
 

@@ -60,7 +60,8 @@ impl Completion {
 
 impl Drop for Completion {
     fn drop(&mut self) {
-        let outcome = self.outcome.take().unwrap_or_else(|| encode_error(&Uncertainty::Stopped.into()));
+        let outcome =
+            self.outcome.take().unwrap_or_else(|| encode_error(&Uncertainty::Stopped.into()));
         let mut outcomes = self.queue.outcomes.lock().expect("no holder of the lock panics");
         if outcomes.is_empty() {
             (&self.queue.writer).write_all(&[0]).expect("an empty socket pair accepts one byte");

@@ -20,8 +20,8 @@ use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 
 use crate::blocking::wait_for_future;
-use crate::completions::{Completion, Completions};
 use crate::codec::Codec;
+use crate::completions::{Completion, Completions};
 use crate::request::Request;
 
 #[pyclass(frozen, module = "selex._native")]
@@ -41,7 +41,11 @@ struct Session {
 #[pymethods]
 impl Connection {
     #[new]
-    fn new(cluster_directory: PathBuf, key_file: PathBuf, program: Option<PathBuf>) -> PyResult<Self> {
+    fn new(
+        cluster_directory: PathBuf,
+        key_file: PathBuf,
+        program: Option<PathBuf>,
+    ) -> PyResult<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("selex")
@@ -51,20 +55,28 @@ impl Connection {
         let client =
             Client::open(&cluster_directory, ClientOptions::default()).map_err(convert_error)?;
         let identity = client.load_identity(&key_file).map_err(convert_error)?;
-// A cancelled call must not leave its request queued for the rest of its timeout.
-identity.shorten_attempts();
-let codec = Arc::new(Codec::open(&cluster_directory, program.as_deref()).map_err(convert_error)?);
+        // A cancelled call must not leave its request queued for the rest of its timeout.
+        identity.shorten_attempts();
+        let codec =
+            Arc::new(Codec::open(&cluster_directory, program.as_deref()).map_err(convert_error)?);
         let session = Mutex::new(Some(Session { client, identity, codec, runtime }));
         Ok(Self { session, process_id: std::process::id() })
     }
 
     fn prepare_request(&self, operation: &str, idempotency_key: Option<&str>) -> PyResult<Request> {
-        let idempotency_key = idempotency_key.map(IdempotencyKey::parse).transpose().map_err(convert_error)?;
+        let idempotency_key =
+            idempotency_key.map(IdempotencyKey::parse).transpose().map_err(convert_error)?;
         self.use_session(|Session { identity, codec, .. }| {
-            let payload = bytes::Bytes::from(codec.encode_operation(operation).map_err(convert_error)?);
+            let payload =
+                bytes::Bytes::from(codec.encode_operation(operation).map_err(convert_error)?);
             let options = RequestOptions { idempotency_key, ..Default::default() };
             let prepared = identity.prepare_request_with(payload.clone(), options);
-            Ok(Request { prepared, payload, has_key: idempotency_key.is_some(), codec: codec.clone() })
+            Ok(Request {
+                prepared,
+                payload,
+                has_key: idempotency_key.is_some(),
+                codec: codec.clone(),
+            })
         })?
     }
 

@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::codec::Codec;
 
 #[derive(Clone)]
-#[pyclass(frozen, skip_from_py_object, module = "selex._native")]
+#[pyclass(frozen, module = "selex._native")]
 pub struct Request {
     pub prepared: PreparedRequest,
     pub payload: Bytes,

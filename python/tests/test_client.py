@@ -53,7 +53,7 @@ def test_misuse_has_clear_errors(cluster: Cluster, client: selex.Client, tmp_pat
     with pytest.raises(selex.ConfigurationError, match=r"has no cluster\.toml"):
         selex.Client(tmp_path, cluster.get_key_path())
     with pytest.raises(TypeError, match="expected an operation"):
-        client.call("get_margin")  # type: ignore[arg-type]
+        client.call("get_margin")  # type: ignore[call-overload]
     with pytest.raises(ValueError, match="timeout is -1"):
         client.call(DEPOSIT, timeout=-1)
     client.close()
@@ -134,14 +134,18 @@ def test_key_has_one_effect_across_clients(cluster: Cluster, client: selex.Clien
     assert get_collateral(client) == collateral + 1
 
 
-def test_program_converts_the_operations_of_any_service(cluster: Cluster, client: selex.Client) -> None:
+def test_program_converts_the_operations_of_any_service(
+    cluster: Cluster, client: selex.Client
+) -> None:
     read = {"operation": "get_margin", "portfolio": 0}
     with selex.Client(cluster.directory, cluster.get_key_path(), program=SELEX) as generic:
         assert generic.call(read)["margin"] == client.call(read)["margin"]
         with pytest.raises(selex.RejectedError, match="unknown variant"):
             generic.call({"operation": "get_weather"})
     with pytest.raises(selex.ConfigurationError, match="cannot run"):
-        selex.Client(cluster.directory, cluster.get_key_path(), program=cluster.directory / "absent")
+        selex.Client(
+            cluster.directory, cluster.get_key_path(), program=cluster.directory / "absent"
+        )
 
 
 def test_waiting_calls_can_be_ended(cluster: Cluster, client: selex.Client) -> None:

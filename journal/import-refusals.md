@@ -1,0 +1,22 @@
+# What the import refuses
+
+## Problem
+
+Release 0.1 imported books wrongly and without an error. `"3,000,000.00"` became 30,000 dollars, a `side` column turned sales
+into purchases, a file that was cut within its last number gave 5 for 50, and a missing `scenarios.csv` gave invented shocks.
+A book with symbols and decimals did not import, and each run showed one error. `margin/csv/tests/books` has the inputs.
+
+## Decisions
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Unit of prices and amounts | (a) Decimals mean dollars, integers cents. (b) A flag. (c) The files state a currency, or else all values are integers | (c). With (a), a spreadsheet that saves `150.00` as `150` changes the value 100 times. A flag is lost between `init` and `load`. With (c), the files of 0.1 keep their values |
+| Unit of shocks | Always basis points; a required unit; basis points unless the row looks like percent | The last. A required unit breaks every file of 0.1. `9.00` saved by a spreadsheet is `9`, so refusing fractions is not enough: a row that stays below 50 needs a unit. Percentages of 50 and more without a unit are still read as basis points |
+| Unknown columns | Warn; refuse a list of dangerous names; accept a list of harmless ones | The last. No list of dangerous names is complete (`status`, `haircut`, `Richtung`). An empty column is accepted, and `#` before a name skips it |
+| No line break at the end | Accept, as RFC 4180 does; refuse; refuse unless the last field is evidently whole | The last. Some spreadsheets write no final line break, but `5` and the start of `50` are the same bytes. A quoted field, or text as long as in the previous row, is accepted. A file that is cut between two rows shows only in the control totals, a totals row, or an export's manifest |
+| `1,200` | Refuse, as 0.1 did; always thousands; decide per file | Per file, from its first number that has only one reading. Without one, commas as delimiters imply decimal points |
+| Totals row | Refuse; skip; verify | Verify, which makes it a control total. `Total` can be a firm's name, so a row that does not add up is an error, never skipped |
+| Many errors | The first N; the first few of each kind | Each kind, where a kind is a file, a column and a cause. One bad column would fill the first N. A name whose own row is invalid resolves silently to nothing, so one error does not cause thousands |
+
+Repeated trade identifiers show only once a portfolio's rows are together. So an import with invalid rows still runs the merge,
+without writing objects, and reports them in the same run.

@@ -100,6 +100,7 @@ fn one_run_reports_the_errors_of_all_files() {
         "portfolios.csv, row 4: currency is \"EUR\"; a book has one currency, and this one's is USD",
         "positions.csv, row 5: portfolio is \"GSI-HOUSE-02\"",
         "positions.csv, row 5: quantity is \"1.5\"",
+        "positions.csv, row 5: price is empty",
         "positions.csv: portfolio GSI-HOUSE-01: several rows have the trade_id T20270108-000001",
     ];
     assert_errors(result, &expected);
@@ -182,6 +183,17 @@ fn class_in_use_needs_scenarios() {
     let text = format_scenarios(&[("A", "900"), ("B", "500")]);
     let error = import_files(&[("scenarios.csv", text.as_bytes())]).unwrap_err();
     assert!(error.contains("row 2: risk_class is empty; it must select a class"), "{error}");
+}
+
+#[test]
+fn misspelled_offset_group_is_rejected() {
+    let import_groups = |first: &str, second: &str| {
+        let text = format_scenarios(&[(first, "900"), (second, "900")]);
+        import_files(&[("scenarios.csv", format!("offset_group,{text}").as_bytes())])
+    };
+    let classes = import_groups("EQUITY,A", "EQUITY,B").unwrap().market.risk_classes;
+    assert_eq!(classes[1].offset_group, "EQUITY".parse().ok());
+    assert_errors(import_groups("EQUITY,A", "Equity,B"), &["group EQUITY;", "group Equity;"]);
 }
 
 #[test]

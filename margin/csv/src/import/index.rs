@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use selex_margin::Name;
 
+use super::source::Source;
 use crate::table::Cell;
 
 /// A name of an invalid row or file resolves to nothing without an error, since that error has been
@@ -11,12 +12,19 @@ pub(super) struct NameIndex {
     file_name: &'static str,
     /// Keyed by each name's canonical text, so that most cells need no parsing.
     indexes: HashMap<Box<[u8]>, Option<u32>>,
-    is_file_valid: bool,
+    /// Whether every row of the file has defined a name.
+    is_complete: bool,
 }
 
 impl NameIndex {
-    pub fn new(file_name: &'static str, is_file_valid: bool) -> Self {
-        Self { file_name, indexes: HashMap::default(), is_file_valid }
+    pub fn new(file_name: &'static str) -> Self {
+        Self { file_name, indexes: HashMap::default(), is_complete: false }
+    }
+
+    /// Ends the insertions. `row_count` is `None` if the file could not be read.
+    pub fn finish_file(&mut self, source: &mut Source, row_count: Option<u64>) {
+        source.check_row_count(self.file_name, row_count);
+        self.is_complete = row_count == Some(self.indexes.len() as u64);
     }
 
     /// Defines the name in `cell` as `value`'s index in `values`. `value` is `None` if its row is
@@ -53,7 +61,7 @@ impl NameIndex {
         };
         match entry {
             Some(&index) => index,
-            None if self.is_file_valid => cell.reject_with("it has no row in ", self.file_name),
+            None if self.is_complete => cell.reject_with("it has no row in ", self.file_name),
             None => None,
         }
     }

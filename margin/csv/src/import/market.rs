@@ -57,7 +57,7 @@ impl Market {
         });
         let is_currency_valid = currency.is_some() == code.is_some();
         let mut rows = Vec::new();
-        let mut index = NameIndex::new(PRICES.file_name, table.is_some());
+        let mut index = NameIndex::new(PRICES.file_name);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |cells| {
                 let [name_cell, .., expiry] = cells;
@@ -72,7 +72,7 @@ impl Market {
                 price
             })
         });
-        source.check_row_count(PRICES.file_name, row_count);
+        index.finish_file(source, row_count);
         // An instrument whose number is its index takes less space.
         let get_key = |(instrument, _): &(Instrument, _)| match instrument.name {
             Name::Number(number) => number,

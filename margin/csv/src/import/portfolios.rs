@@ -23,7 +23,7 @@ impl Portfolios {
     pub fn read(source: &mut Source, table: Option<Table<6>>, unit: MoneyUnit) -> Self {
         let mut registry = Registry::read_clients(source);
         let (mut portfolios, mut objects) = (Vec::new(), HashSet::default());
-        let mut index = NameIndex::new(PORTFOLIOS.file_name, table.is_some());
+        let mut index = NameIndex::new(PORTFOLIOS.file_name);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |cells| {
                 let [name_cell, owner, collateral, settled_profit, pending_credit, currency] =
@@ -47,7 +47,7 @@ impl Portfolios {
                 Some(collateral?.0)
             })
         });
-        source.check_row_count(PORTFOLIOS.file_name, row_count);
+        index.finish_file(source, row_count);
         let (ids, clients) = registry.assign_identifiers();
         for Portfolio { owner, .. } in &mut portfolios {
             *owner = ids[owner.0 as usize];

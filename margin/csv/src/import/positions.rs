@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use selex_margin::{Decimal, Lot, MarketView, Name};
 
 use super::index::NameIndex;
-use super::market::{Market, check_contract, parse_multiplier};
+use super::market::{Market, MoneyUnit, check_contract, parse_multiplier};
 use super::sort::RunBuilder;
 use crate::schema::PRICES;
 use crate::table::{Cell, Number};
@@ -48,7 +48,11 @@ impl<'a> PositionParser<'a> {
         }
         let index = self.market.instruments.find_index(instrument);
         let signed_quantity = written_quantity.and_then(|quantity| self.apply_side(quantity, side));
-        let price = price.parse_optional(|cell| self.market.unit.parse_money(cell));
+        let price = match self.market.unit {
+            // Release 0.1 allowed an empty price, and had only books in minor units.
+            unit @ MoneyUnit::Currency if price.has_column() => unit.parse_money(price).map(Some),
+            unit => price.parse_optional(|cell| unit.parse_money(cell)),
+        };
         let trade_id = trade_id.parse_optional(Cell::parse_name);
         let is_supported = check_contract(currency, kind, strike);
         let index = index?;

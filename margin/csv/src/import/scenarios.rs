@@ -22,7 +22,7 @@ pub(super) struct Scenarios {
 impl Scenarios {
     pub fn read(source: &mut Source) -> Self {
         let table = source.open_table(&SCENARIOS);
-        let mut index = NameIndex::new(SCENARIOS.file_name, table.is_some());
+        let mut index = NameIndex::new(SCENARIOS.file_name);
         let (mut risk_classes, is_export) = (Vec::new(), source.manifest.is_some());
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |[name_cell, shocks @ .., offset_group, band]| {
@@ -40,8 +40,11 @@ impl Scenarios {
                 Some(Number::default())
             })
         });
-        source.check_row_count(SCENARIOS.file_name, row_count);
+        index.finish_file(source, row_count);
         let is_complete = row_count == Some(risk_classes.len() as u64);
+        if is_complete && !is_export {
+            check_offset_groups(&risk_classes, source);
+        }
         Self { risk_classes, index, is_complete }
     }
 
@@ -55,6 +58,22 @@ impl Scenarios {
             _ => return cell.reject_with("it must select a class of ", SCENARIOS.file_name),
         };
         cell.check_result(self.risk_classes[index as usize].validate()).map(|()| index as u8)
+    }
+}
+
+/// A group of one class has no effect, so its name is probably misspelled.
+fn check_offset_groups(classes: &[RiskClass], source: &mut Source) {
+    let groups = classes.iter().filter_map(|class| class.offset_group.as_ref());
+    for group in groups.clone() {
+        if groups.clone().filter(|other| *other == group).count() == 1 {
+            let message =
+                format_args!("only one class has the offset_group {group}; correct or remove it");
+            source.errors.add_file_error(
+                &source.directory.join(SCENARIOS.file_name),
+                "group",
+                message,
+            );
+        }
     }
 }
 

@@ -156,7 +156,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
     }
 
     /// A last row without a line break may be cut short within its last field. That is ruled out if
-    /// the field is quoted, or is text that is as long as in the previous row.
+    /// the field has a closing character, or is text that is as long as in the previous row.
     fn check_last_row(&self, row: &Row, bytes: &[u8], previous: &ByteRecord) -> bool {
         // The parser lets an unclosed quote take all remaining rows as one field.
         let has_odd_quote_count = memchr::memchr_iter(b'"', bytes).count() % 2 == 1;
@@ -171,7 +171,8 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             column.is_number && field.is_some_and(|field| field.index == index)
         });
         let is_shorter = row.record[index].len() < previous.get(index).unwrap_or_default().len();
-        if !is_terminated && !bytes.ends_with(b"\"") && (is_number || is_shorter) {
+        let is_closed = matches!(bytes.last(), Some(b'"' | b'%' | b')'));
+        if !is_terminated && !is_closed && (is_number || is_shorter) {
             let value = quote_value(&row.record[index]);
             let detail = format_args!(
                 " after {value}, without a line break; if the row is complete, add the line break"

@@ -8,7 +8,7 @@ use crate::identity::Attempt;
 use crate::{Accepted, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter};
 
 /// How often replicas are asked whether the last attempt has expired, once it should have.
-const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(40);
 
 pub(crate) struct Pending<S> {
     pub request: PreparedRequest,

@@ -9,6 +9,13 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct Tuning {
     // Admission
+    /// The uncertified work that keeps every executor busy, besides that which covers the delays
+    /// of ordering.
+    pub window: Duration,
+    /// The same for a heavy client's requests, and for those with a low priority. Each is about the
+    /// delay that they add to other requests.
+    pub heavy_client_window: Duration,
+    pub low_priority_window: Duration,
 
     // Execution and failure detection
     /// The shortest wait for an executor's receipt after a request's first one, until a substitute
@@ -52,6 +59,9 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             // Admission
+            window: Duration::from_millis(60),
+            heavy_client_window: Duration::from_millis(4),
+            low_priority_window: Duration::from_millis(14),
 
             // Execution and failure detection
             min_receipt_timeout: Duration::from_millis(80),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{Context, ObjectView, Service};
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Access, AccessMode, Digest, ObjectId, Plan, decode};
+use selex_types::{Access, AccessMode, Caller, Digest, ObjectId, Plan, Task, decode};
 
 use crate::genesis::TAIL_BYTES;
 
@@ -12,6 +12,10 @@ use crate::genesis::TAIL_BYTES;
 pub struct Operation {
     pub accesses: Vec<Access>,
     pub cost_us: u32,
+    /// CPU time that an execution takes beyond `cost_us`.
+    pub undeclared_cost_us: u32,
+    /// No caller may send it.
+    pub is_forbidden: bool,
     pub max_reply_bytes: u32,
     /// The new size of each written object.
     pub resize_to: Option<u32>,
@@ -31,6 +35,8 @@ impl Operation {
         Self {
             accesses: objects.into_iter().map(|object| Access { object, mode }).collect(),
             cost_us: 1000,
+            undeclared_cost_us: 0,
+            is_forbidden: false,
             max_reply_bytes: 32,
             resize_to: None,
             ending: Ending::Reply,
@@ -50,6 +56,12 @@ fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
     decode::<(u64, Operation)>(payload).map(|pair| pair.1).map_err(|error| error.to_string())
 }
 
+/// Returns the CPU time of an execution of `task`.
+pub(crate) fn get_cpu_us(task: &Task) -> u32 {
+    let operation = decode_operation(&task.payload).expect("a task's payload has a plan");
+    operation.cost_us + operation.undeclared_cost_us
+}
+
 pub(crate) struct DigestService;
 
 impl Service for DigestService {
@@ -58,12 +70,17 @@ impl Service for DigestService {
         Ok(Plan { accesses, cost_us, max_reply_bytes })
     }
 
+    fn authorize(&self, _: Caller, payload: &[u8]) -> Result<(), String> {
+        if decode_operation(payload)?.is_forbidden { Err("forbidden".into()) } else { Ok(()) }
+    }
+
     fn execute(
         &self,
         context: &Context,
         payload: &[u8],
         objects: &mut [ObjectView],
     ) -> Result<Vec<u8>, String> {
+        self.authorize(context.caller, payload)?;
         let operation = decode_operation(payload)?;
         let inputs: Vec<Digest> = objects.iter().map(ObjectView::input_digest).collect();
         let visible = (context.sequence, context.time, context.caller, payload, inputs);

@@ -1,7 +1,5 @@
 //! Limits and format versions. They are part of the protocol: all replicas must agree on them.
 
-use std::time::Duration;
-
 /// Version of every message on client, replica and worker links.
 pub const WIRE_VERSION: u16 = 3;
 /// Version of the replicated state inside a checkpoint.
@@ -34,20 +32,11 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_OBJECT_BYTES + (1 << 20);
 /// Largest part of a checkpoint partition or of the history in one response.
 pub const SYNC_CHUNK_BYTES: usize = 1 << 20;
 
-/// How far an attempt's deadline, and the time in its session's identifier, may be ahead of the
-/// block that orders it.
-pub const MAX_DEADLINE_LEAD: Duration = Duration::from_secs(60);
 /// A session's identifier is this plus the block time of its creation. Release 0.1 used the client's
 /// own clock without an offset, so no floor that a wrong clock raised then excludes a session now.
 pub const SESSION_ID_OFFSET: u64 = 1 << 52;
 /// A session's request numbers must be less than this far past its acknowledged number.
 pub const SESSION_WINDOW: u64 = 16_384;
-/// Open sessions per client. One more evicts the client's least recently used session.
-pub const MAX_SESSION_COUNT: usize = 1024;
-/// Beyond this many, a client keeps only recently used sessions, within its quota of reply bytes.
-pub const BASE_SESSION_COUNT: usize = 64;
-/// Bytes of unacknowledged replies that a client may retain, per unit of its weight.
-pub const RETAINED_REPLY_BYTES_PER_WEIGHT: u64 = 4 << 20;
 
 /// How long an idempotency key is retained after its first use, in block time.
 pub const IDEMPOTENCY_KEY_RETENTION: std::time::Duration = std::time::Duration::from_hours(24);

@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Certificate, CheckpointVote, Digest, Height, HistoryChunk, Manifest, Membership, Outcome,
-    Report, Sequence, Signed, WorkerId, WorkerInfo,
+    Certificate, CheckpointVote, ClientId, Digest, Height, HistoryChunk, Manifest, Membership,
+    Outcome, Report, Sequence, Signed, WorkerId, WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +35,9 @@ pub enum PeerMessage {
         last: Sequence,
         chunks: Vec<HistoryChunk>,
     },
+    /// The clients whose recent requests cost the sender several times what they declared, each
+    /// with that factor. It replaces the sender's previous list.
+    CostFactors(Vec<(ClientId, u32)>),
 }
 
 /// A replica's unverified claim about its progress.

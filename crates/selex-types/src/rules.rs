@@ -14,12 +14,41 @@ pub struct Rules {
     pub logic_version: LogicVersion,
     /// A checkpoint is cut early after this many bytes of blocks.
     pub checkpoint_interval_bytes: u64,
+    pub sessions: SessionRules,
+}
+
+/// The limits on what sessions order and retain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SessionRules {
+    /// Open sessions per client. One more evicts the client's least recently used session.
+    pub max_count: u32,
+    /// Beyond this many, a client keeps only recently used sessions, within its quota of reply bytes.
+    pub base_count: u32,
+    /// A session that was used more recently is evicted only beyond the limits on session counts.
+    pub min_idle_ms: u32,
+    /// Bytes of unacknowledged replies that a client may retain, per unit of its weight.
+    pub reply_bytes_per_weight: u64,
+    /// The reply to a read is not retained if it may be longer.
+    pub max_read_reply_bytes: u32,
+    /// How far an attempt's deadline, and the time in its session's identifier, may be ahead of the
+    /// block that orders it.
+    pub max_lead_ms: u32,
 }
 
 impl Rules {
     /// The rules of a state of version 2, which does not store them. They never change.
-    pub const UNVERSIONED: Self =
-        Self { logic_version: LogicVersion::UNVERSIONED, checkpoint_interval_bytes: 32 << 20 };
+    pub const UNVERSIONED: Self = Self {
+        logic_version: LogicVersion::UNVERSIONED,
+        checkpoint_interval_bytes: 32 << 20,
+        sessions: SessionRules {
+            max_count: 1024,
+            base_count: 64,
+            min_idle_ms: 30_000,
+            reply_bytes_per_weight: 4 << 20,
+            max_read_reply_bytes: 4 << 10,
+            max_lead_ms: 60_000,
+        },
+    };
 }
 
 /// The rules of a new cluster.

@@ -16,6 +16,8 @@ use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 /// The delay of the retry after the whole cluster has refused a request. An overload lasts seconds,
 /// and earlier retries would only add to it.
 const OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
+/// A replica counts as shedding load for this long after a refusal.
+const SHEDDING_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Returns when the cluster's time, which is `time` at `now`, passes the deadline of `attempt`.
 pub(super) fn get_expiry_time(attempt: &Attempt, time: Option<Timestamp>, now: Instant) -> Instant {
@@ -136,12 +138,25 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    /// If 2f + 1 replicas are too loaded for the request, postpones its retry, ends the calls that
-    /// would wait for that retry in vain, and returns true.
-    pub(super) fn shed_calls(&self, pending: &mut Pending<S>, now: Instant) -> bool {
-        if pending.overloaded.len() < self.quorums.strong() || pending.first_answer_at.is_some() {
-            return false;
+    /// Sheds a request once 2f + 1 replicas have refused it, and so has every replica that is
+    /// shedding load. If one of those has queued it, it is about to be ordered. A replica that is
+    /// silent, or never refuses, delays no refusal.
+    pub(super) fn handle_overload(&mut self, replica: ReplicaId, digest: Digest, now: Instant) {
+        self.overloaded_at[replica.index()] = Some(now);
+        let pending = &self.pending[&digest];
+        let is_shedding = |replica: ReplicaId| {
+            self.overloaded_at[replica.index()].is_some_and(|time| now < time + SHEDDING_TIMEOUT)
+        };
+        if pending.overloaded.len() >= self.quorums.strong()
+            && pending.first_answer_at.is_none()
+            && !self.connected.difference(pending.overloaded).iter().any(is_shedding)
+        {
+            self.modify_request(digest, |_, pending| Self::shed_calls(pending, now));
         }
+    }
+
+    /// Postpones the retry, and ends the calls that would wait for it in vain.
+    fn shed_calls(pending: &mut Pending<S>, now: Instant) {
         // Replicas check the key before their load.
         pending.request.set_key_accepted(true);
         let retry_at = now + add_jitter(OVERLOAD_BACKOFF, pending.attempt.digest);
@@ -149,8 +164,6 @@ impl<S: ResultSender> Tracker<S> {
         for Waiter { sender, timeout, .. } in pending.waiters.extract_if(.., is_shed) {
             sender.send_result(Err(CallError::Overloaded { timeout }));
         }
-        pending.overloaded = Default::default();
         pending.retry_due_at = Some(retry_at);
-        true
     }
 }

@@ -8,7 +8,7 @@
 //! | too few answers | poll after the delay of [`PollPolicy`] |
 //! | no answer for several typical latencies | poll, with backoff |
 //! | `UnknownRequest` | submit to that replica at once, the first time |
-//! | `Overloaded` from every replica | end the calls with little time left, and back off |
+//! | `Overloaded` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 
@@ -65,6 +65,8 @@ pub struct Tracker<S> {
     early_poll_count: u32,
     early_polls_refilled_at: Option<Instant>,
     connected: ReplicaSet,
+    /// When each replica last refused a request as overloaded.
+    overloaded_at: Vec<Option<Instant>>,
     /// Describes the latest failure of a connection.
     connection_error: String,
     statistics: Statistics,
@@ -86,6 +88,7 @@ impl<S: ResultSender> Tracker<S> {
             early_poll_count: 0,
             early_polls_refilled_at: None,
             connected: ReplicaSet::EMPTY,
+            overloaded_at: vec![None; quorums.replica_count],
             connection_error: String::new(),
             statistics: Statistics::default(),
             outbox: Vec::new(),
@@ -273,8 +276,8 @@ impl<S: ResultSender> Tracker<S> {
             if reason == Refusal::Overloaded { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };
         schedule_retry(pending, min_delay, now);
         update_timer(&mut self.timers, pending, self.quorums);
-        if self.connected.difference(pending.overloaded).is_empty() {
-            self.modify_request(digest, |this, pending| _ = this.shed_calls(pending, now));
+        if reason == Refusal::Overloaded {
+            self.handle_overload(replica, digest, now);
         }
     }
 

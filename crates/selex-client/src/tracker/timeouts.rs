@@ -73,9 +73,7 @@ impl<S: ResultSender> Tracker<S> {
         let backlog = Duration::from_secs(self.pending.len() as u64);
         let pace = add_jitter(backlog / RETRIES_PER_SECOND, digest);
         let min_timer_delay = backlog / TIMEOUTS_PER_SECOND;
-        if pending.retry_due_at.is_some_and(|due_at| due_at <= now)
-            && !self.shed_calls(pending, now)
-        {
+        if pending.retry_due_at.is_some_and(|due_at| due_at <= now) {
             // The first retry is not paced, so one client's backlog barely delays the others.
             match pending.retried_at.map(|retried_at| retried_at + pace).filter(|&time| time > now)
             {
@@ -130,6 +128,7 @@ impl<S: ResultSender> Tracker<S> {
     /// Returns whether other requests are being accepted after similar waits.
     fn is_probably_queued(&self, pending: &Pending<S>, now: Instant) -> bool {
         pending.first_answer_at.is_none()
+            && now < pending.expires_at
             && now - pending.submitted_at < 4 * self.typical_latency
             && self.last_accepted_at.is_some_and(|time| now - time < MIN_SILENCE_DELAY)
     }

@@ -72,7 +72,7 @@ pub fn create_requests(request_count: usize) -> Vec<Request> {
     let mut random = StdRng::seed_from_u64(1);
     let (mut sent_counts, mut acknowledged_counts) = (vec![0; keys.len()], vec![0; keys.len()]);
     let mut unacknowledged = VecDeque::new();
-    let deadline = crate::get_time(0).block + limits::MAX_DEADLINE_LEAD;
+    let deadline = crate::get_time(0).block + std::time::Duration::from_secs(60);
     let create_body = |_| {
         let plan = draw_plan(&mut random);
         let client = (plan.accesses[0].object.0 % u64::from(CLIENT_COUNT)) as usize;

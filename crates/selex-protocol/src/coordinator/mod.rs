@@ -218,11 +218,7 @@ impl Coordinator {
         self.replicator.start_repairs(&self.context, &mut self.outbox);
         self.state_sync.request_certificates(&self.context, &mut self.outbox);
         self.advance_transfer();
-        self.admission.update_pacing(&self.context, &mut self.outbox, self.tracker.get_log());
-        self.admission.drop_expired_requests(&self.context, &mut self.outbox);
-        if self.admission.count_pooled_requests() > 0 {
-            self.outbox.notify_work();
-        }
+        self.admission.handle_tick(&self.context, &mut self.outbox, self.tracker.get_log());
     }
 
     /// Delivers the components' events, and publishes the failure detector's conclusions.
@@ -233,7 +229,12 @@ impl Coordinator {
                     self.detector.record_observation(&self.context, peer, observation);
                 }
                 Event::Executed { client, declared_us, measured_us } => {
-                    self.admission.record_execution(client, declared_us, measured_us);
+                    self.admission.record_execution(
+                        client,
+                        declared_us,
+                        measured_us,
+                        self.context.now,
+                    );
                 }
                 Event::Subscribed { sequence, connection, has_polled } => {
                     self.tracker.add_subscriber(&mut self.outbox, sequence, connection, has_polled);

@@ -3,12 +3,13 @@
 //! A connection's reader takes permits for its messages before it queues them, from its own budget
 //! and from one that all connections share. Permits are granted in arrival order and each reader
 //! waits for one at a time, so connections take turns. A reader without permits stops reading,
-//! which slows its client through TCP.
+//! which slows its client through TCP. It also stops while its messages and their replies have
+//! cost more of the coordinator's time than has passed, at the estimates below.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -18,7 +19,9 @@ use selex_transport::{
     FrameReceiver, FrameSender, Limits, Listener, Priority, Purpose, TransportError,
 };
 use selex_types::limits::MAX_CLIENT_MESSAGE_BYTES;
-use selex_types::{Answer, ClientMessage, Digest, PublicKey, ServerMessage, decode, encode};
+use selex_types::{
+    Answer, ClientMessage, Digest, PublicKey, Query, RateLimiter, ServerMessage, decode, encode,
+};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::events::{ClientBatch, ClientEvent, ControlEvent, EventSender};
@@ -33,17 +36,25 @@ const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 const BATCH_BYTES: usize = 32 << 10;
 /// Beyond this many unsent bytes in all, the connection that has the most is closed.
 const MAX_UNSENT_BYTES: usize = 256 << 20;
-/// How long a connection is not read after each invalid request. Anyone can send
-/// those, and a wrong signature makes its whole batch be checked one by one.
-const INVALID_REQUEST_DELAY: Duration = Duration::from_millis(5);
-const MAX_INVALID_REQUEST_DELAY: Duration = Duration::from_secs(1);
+const MESSAGE_COST: Duration = Duration::from_micros(2);
+const BYTE_COST_NS: u64 = 4;
+/// Anyone may ask for the status or the membership.
+const PUBLIC_QUERY_COST: Duration = Duration::from_millis(1);
+/// Anyone can send an invalid request, and a wrong signature makes its whole batch be checked one by
+/// one.
+const INVALID_REQUEST_COST_NS: u64 = 5_000_000;
+const BURST_COST: Duration = Duration::from_millis(100);
+/// The longest pause that the replies to one batch cause.
+const MAX_REPLY_COST: Duration = Duration::from_secs(1);
+const PAUSE_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct ClientConnection {
     pub id: ConnectionId,
     /// The key that the client proved, if any.
     pub key: Option<PublicKey>,
     sender: FrameSender,
-    invalid_request_count: AtomicU32,
+    /// The cost of the replies that the reader has not yet charged.
+    reply_cost_ns: AtomicU64,
     close_signal: Notify,
 }
 
@@ -56,10 +67,14 @@ pub(super) struct ClientPermit {
 impl ClientConnection {
     /// A full queue closes the connection, and the reader reports that.
     pub fn send_message(&self, message: &ServerMessage) {
-        let _ = self.sender.send(encode(message), Priority::Immediate);
-        if let ServerMessage::Reply { answer: Answer::Invalid(_), .. } = message {
-            self.invalid_request_count.fetch_add(1, Ordering::Relaxed);
-        }
+        let frame = encode(message);
+        let cost_ns = match message {
+            ServerMessage::Reply { answer: Answer::Invalid(_), .. } => INVALID_REQUEST_COST_NS,
+            ServerMessage::Reply { .. } => frame.len() as u64 * BYTE_COST_NS,
+            _ => 0,
+        };
+        self.reply_cost_ns.fetch_add(cost_ns, Ordering::Relaxed);
+        let _ = self.sender.send(frame, Priority::Immediate);
     }
 
     /// Explains why the connection closes. The reply names the frame by the digest of its bytes.
@@ -108,13 +123,25 @@ pub(super) async fn accept_connections(
         id.0 += 1;
         let key = connection.peer_key();
         let (sender, receiver) = connection.split(LIMITS);
-        let (invalid_request_count, close_signal) = Default::default();
-        let client = ClientConnection { id, key, sender, invalid_request_count, close_signal };
+        let (reply_cost_ns, close_signal) = Default::default();
+        let client = ClientConnection { id, key, sender, reply_cost_ns, close_signal };
         let budgets = [Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES)), shared_budget.clone()];
         let (service, events) = (service.clone(), events.clone());
         let reader = Reader { client: Arc::new(client), receiver, budgets, service, events };
         tokio::spawn(reader.run());
     }
+}
+
+/// `byte_count` includes the overhead of each message.
+fn compute_batch_cost(batch: &ClientBatch, byte_count: u32) -> Duration {
+    let message_count = batch.count_messages().max(1);
+    let encoded_bytes = byte_count as usize - message_count * MESSAGE_OVERHEAD_BYTES;
+    let queries = batch.queries.iter();
+    let public_count =
+        queries.filter(|(_, query)| matches!(query, Query::Status | Query::Membership));
+    MESSAGE_COST * message_count as u32
+        + Duration::from_nanos(encoded_bytes as u64 * BYTE_COST_NS)
+        + PUBLIC_QUERY_COST * public_count.count() as u32
 }
 
 struct Reader {
@@ -138,19 +165,21 @@ impl Reader {
     }
 
     async fn read_messages(&mut self) -> anyhow::Result<()> {
+        let mut limiter = RateLimiter::new(BURST_COST);
         loop {
             let (batch, byte_count) = self.read_batch().await?;
+            let reply_cost =
+                Duration::from_nanos(self.client.reply_cost_ns.swap(0, Ordering::Relaxed));
+            let cost = compute_batch_cost(&batch, byte_count) + reply_cost.min(MAX_REPLY_COST);
+            while !limiter.try_charge(Instant::now(), cost) {
+                tokio::time::sleep(PAUSE_INTERVAL).await;
+            }
             let permits = [
                 self.budgets[0].clone().acquire_many_owned(byte_count).await?,
                 self.budgets[1].clone().acquire_many_owned(byte_count).await?,
             ];
             let permit = ClientPermit { connection: self.client.clone(), _permits: permits };
             self.events.send_client_event(ClientEvent::Messages { batch, permit });
-            let invalid_count = self.client.invalid_request_count.swap(0, Ordering::Relaxed);
-            if invalid_count > 0 {
-                let delay = INVALID_REQUEST_DELAY.saturating_mul(invalid_count);
-                tokio::time::sleep(delay.min(MAX_INVALID_REQUEST_DELAY)).await;
-            }
         }
     }
 

@@ -25,7 +25,7 @@ pub use self::false_claims::FalseClaims;
 pub use self::false_heights::FalseHeights;
 pub use self::false_reports::FalseReports;
 pub use self::mutation::Mutation;
-pub use self::proposer::{Censor, ForcedProposal, HostileProposer};
+pub use self::proposer::{Censor, FixedProposal, ForcedProposal, HostileProposer};
 pub use self::withhold::{Traffic, Withhold};
 use crate::Cluster;
 use crate::genesis::CLUSTER;

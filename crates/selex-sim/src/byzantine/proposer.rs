@@ -41,6 +41,21 @@ impl Behavior for ForcedProposal {
     }
 }
 
+/// Always proposes this payload.
+pub struct FixedProposal(pub Bytes);
+
+impl std::fmt::Debug for FixedProposal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "FixedProposal({} bytes)", self.0.len())
+    }
+}
+
+impl Behavior for FixedProposal {
+    fn rewrite_proposal(&self, _: &mut Sender, _: Bytes) -> Bytes {
+        self.0.clone()
+    }
+}
+
 /// Reorders and repeats requests, replays old blocks, and proposes garbage, impersonations and
 /// extreme load corrections.
 #[derive(Debug)]

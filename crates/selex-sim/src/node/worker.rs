@@ -15,7 +15,7 @@ use super::machine::Machine;
 use super::{NodeEvent, NodeId, ProcessId};
 use crate::Cluster;
 use crate::resources::get_message_bytes;
-use crate::service::DigestService;
+use crate::service::{DigestService, get_cpu_us};
 
 const MAX_LINK_DELAY: Duration = Duration::from_micros(300);
 /// The chance per coordinator tick that the scrubber reads a worker's whole disk.
@@ -180,7 +180,7 @@ impl Cluster {
                 let is_shared =
                     execution.task().plan.iter_writes().any(|object| object.is_shared());
                 self.usage.execution_count += u64::from(!is_shared);
-                let cpu_us = execution.task().plan.cost_us;
+                let cpu_us = get_cpu_us(execution.task());
                 Input::Executed { output: execution.run(&DigestService), cpu_us }
             }
             WorkerStep::FinishLoad(id, key) => {
@@ -241,7 +241,7 @@ impl Cluster {
             Action::Execute(execution) => {
                 let behaviors = self.nodes[node].behaviors.iter();
                 let factor: u32 = behaviors.map(|behavior| behavior.get_slowdown()).product();
-                let duration = factor * Duration::from_micros(execution.task().plan.cost_us.into());
+                let duration = factor * Duration::from_micros(get_cpu_us(execution.task()).into());
                 let end = self.get_machine(node, worker).enqueue_execution(now, duration);
                 let delay = end.duration_since(now);
                 self.schedule_on_worker(

@@ -1,7 +1,8 @@
 //! Overload, fairness and faulty leaders.
 
 use selex_sim::Operation;
-use selex_sim::byzantine::{Censor, ForcedProposal};
+use selex_sim::byzantine::{Censor, FixedProposal, ForcedProposal};
+use selex_types::BlockPayload;
 
 use crate::*;
 
@@ -83,6 +84,23 @@ fn leader_cannot_order_a_long_dependency_chain() {
         assert!(cluster.wait_for_answer(request).get_latency() < Some(100 * MILLISECOND));
         assert_eq!(cluster.get_status(ReplicaId(1)).applied_sequence.0, 1);
     }
+}
+
+#[test]
+fn leader_cannot_pad_its_blocks() {
+    let mut cluster = start_cluster(1);
+    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+    let duplicate = cluster.wait_for_answer(request).request.clone();
+    let paddings = [
+        BlockPayload { load_corrections_us: vec![0; 1 << 19], ..BlockPayload::default() },
+        BlockPayload { requests: vec![duplicate.clone(); 600], ..BlockPayload::default() },
+    ];
+    for padding in paddings {
+        cluster.make_correct(ReplicaId(0));
+        cluster.add_behavior(ReplicaId(0), FixedProposal(padding.encode()));
+        assert!(measure_max_latency(&mut cluster, SECOND) < 200 * MILLISECOND);
+    }
+    assert!(cluster.get_final_blocks().iter().all(|block| block.payload.len() < 10_000));
 }
 
 #[test]

@@ -110,7 +110,7 @@ fn false_heights_and_wrong_tables_do_not_stall_a_sync() {
 fn table_of_several_chunks_is_synced_despite_loss_and_a_faulty_peer() {
     let mut cluster = start_cluster(2);
     let operation =
-        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
+        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::write(OBJECT) };
     for _ in 0..50 {
         cluster.submit_operation(ClientId(3), operation.clone());
     }

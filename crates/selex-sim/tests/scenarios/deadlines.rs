@@ -3,7 +3,7 @@
 use selex_client::{CallError, PreparedRequest};
 use selex_sim::byzantine::ForcedProposal;
 use selex_sim::{Operation, create_profile};
-use selex_types::limits::{BASE_SESSION_COUNT, SESSION_ID_OFFSET};
+use selex_types::limits::SESSION_ID_OFFSET;
 use selex_types::{AdminCommand, Answer, RequestBody, RequestOptions, SessionId};
 
 use crate::*;

@@ -10,6 +10,7 @@ mod demotion;
 mod escalation;
 mod execution;
 mod history;
+mod overload;
 mod repair;
 mod report_limits;
 mod sessions;
@@ -19,12 +20,14 @@ mod workers;
 use std::time::Duration;
 
 use selex_sim::{ADMINISTRATOR, Cluster, DataLoss, Options, Submission, create_client_key};
-use selex_types::{ClientId, ObjectId, Query, QueryResponse, ReplicaId, ReplicaSet};
+use selex_types::{ClientId, ObjectId, Query, QueryResponse, ReplicaId, ReplicaSet, Rules};
 
 const CLIENT: ClientId = ClientId(1);
 const OTHER_CLIENT: ClientId = ClientId(2);
 /// An object of three pages.
 const OBJECT: ObjectId = ObjectId(7);
+const MAX_SESSION_COUNT: usize = Rules::UNVERSIONED.sessions.max_count as usize;
+const BASE_SESSION_COUNT: usize = Rules::UNVERSIONED.sessions.base_count as usize;
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
 

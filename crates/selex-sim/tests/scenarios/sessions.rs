@@ -2,9 +2,7 @@
 
 use selex_sim::byzantine::ForcedProposal;
 use selex_sim::{Conditions, Operation};
-use selex_types::limits::{
-    BASE_SESSION_COUNT, MAX_ACCESS_COUNT, MAX_REPLY_BYTES, MAX_SESSION_COUNT,
-};
+use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REPLY_BYTES};
 use selex_types::{AccessMode, Answer, Command, Failure, Refusal, RequestBody};
 
 use crate::*;
@@ -156,7 +154,7 @@ fn object_creation_ends_at_the_quota() {
 fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     let mut cluster = start_cluster(1);
     let operation =
-        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
+        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::write(OBJECT) };
     let requests: Vec<_> =
         (0..70).map(|_| cluster.submit_operation(CLIENT, operation.clone())).collect();
     cluster.wait_for_all_answers();
@@ -166,6 +164,24 @@ fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     };
     assert!(submissions.clone().filter(is_refused).count() >= 6);
     assert!(submissions.into_iter().all(|submission| submission.get_result().is_ok()));
+}
+
+#[test]
+fn large_replies_to_reads_are_not_part_of_checkpoints_and_fill_no_quota() {
+    let mut cluster = start_cluster(1);
+    let operation =
+        Operation { max_reply_bytes: MAX_REPLY_BYTES as u32, ..Operation::read(OBJECT) };
+    let held = cluster.prepare_operation(CLIENT, operation.clone(), Default::default());
+    let first = cluster.send_request(&held, SECOND);
+    let expected = cluster.wait_for_answer(first).get_result().clone();
+    (0..200).for_each(|_| _ = cluster.submit_operation(CLIENT, operation.clone()));
+    assert!(cluster.wait_for_all_answers() < SECOND);
+    assert!(cluster.get_submissions().iter().all(|submission| submission.refusals.is_empty()));
+    cluster.send_request(&held, SECOND);
+    assert_eq!(*cluster.wait_for_answer(first).get_result(), expected);
+    assert_eq!(count_ordered_requests(&mut cluster), 201);
+    let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
+    assert!(selex_types::get_encoded_length(&tables[CLIENT.0 as usize][&CLIENT]) < 1000);
 }
 
 #[test]

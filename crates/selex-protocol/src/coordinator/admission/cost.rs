@@ -2,26 +2,53 @@
 //!
 //! The executors spend its cost, which all of their threads share. Every coordinator handles all of
 //! its bytes. The estimates here are local, so they steer only this replica's pool and proposals.
+//!
+//! A service's low estimate must give no client free work, so a client's declared costs are raised by
+//! as much as its recent executions exceeded theirs. Only f + 1 replicas may execute its requests, but
+//! all propose them. So replicas exchange their large factors, and each uses what f + 1 have stated.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{ClientId, ExecutionMode};
+use selex_types::{ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId};
 
-use super::Charge;
-use crate::RandomHashMap;
-use crate::coordinator::Context;
+use super::PlannedRequest;
+use crate::coordinator::{Context, Outbox};
+use crate::{PeerError, RandomHashMap};
 
-/// The coordinators' time for each byte of [`Charge::byte_count`], which has a fixed part too.
+/// The coordinators' time for each of a request's charged bytes, which have a fixed part too.
 const ORDERING_NS_PER_BYTE: u64 = 8;
 /// The weight of the latest execution in a client's averages.
 const SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
+const MIN_STATED_FACTOR: f64 = 2.0;
+const MAX_STATED_CLIENT_COUNT: usize = 64;
+/// A factor is stated for this long after the execution that last updated it.
+const STATEMENT_LIFETIME: Duration = Duration::from_secs(30);
+/// Statements are repeated at this interval, and sent at once when they name a further client.
+const STATEMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) struct Estimate {
+    /// The time of one execution.
+    pub cost_us: u64,
+    /// The share of the whole cluster's time.
+    pub time_ns: u64,
+}
 
 #[derive(Default)]
 pub(super) struct CostModel {
+    /// The execution threads of one replica.
+    thread_count: f64,
     /// The cost that the cluster executes per unit of time: its threads, divided by the executions
     /// of each request.
     capacity: f64,
     clients: RandomHashMap<ClientId, MeanCosts>,
+    /// The clients whose own factors are large, each with the time of its latest execution.
+    costly_clients: BTreeMap<ClientId, LocalTime>,
+    next_statement_at: LocalTime,
+    peer_statements: BTreeMap<ReplicaId, BTreeMap<ClientId, u32>>,
+    /// Each client's highest factor that f + 1 peers have stated.
+    confirmed_factors: RandomHashMap<ClientId, u32>,
+    has_new_statements: bool,
 }
 
 /// Moving averages over this replica's executions of one client's requests.
@@ -31,15 +58,62 @@ struct MeanCosts {
     measured_us: f64,
 }
 
+impl MeanCosts {
+    fn get_factor(&self) -> f64 {
+        self.measured_us / self.declared_us
+    }
+}
+
 impl CostModel {
-    pub fn update_capacity(&mut self, context: &Context) {
+    pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.update_capacity(context);
+        if context.now >= self.next_statement_at {
+            self.next_statement_at = context.now + STATEMENT_INTERVAL;
+            self.costly_clients.retain(|_, time| context.now < *time + STATEMENT_LIFETIME);
+            let mut factors: Vec<_> = (self.costly_clients.keys())
+                .map(|&client| (client, self.clients[&client].get_factor() as u32))
+                .collect();
+            factors.sort_by_key(|&(_, factor)| std::cmp::Reverse(factor));
+            factors.truncate(MAX_STATED_CLIENT_COUNT);
+            outbox.broadcast(PeerMessage::CostFactors(factors), false);
+        }
+        if std::mem::take(&mut self.has_new_statements) {
+            self.confirm_factors(context.quorums.weak());
+        }
+    }
+
+    pub fn record_statement(
+        &mut self,
+        sender: ReplicaId,
+        factors: Vec<(ClientId, u32)>,
+    ) -> Result<(), PeerError> {
+        PeerError::check_limit("cost factors", factors.len(), MAX_STATED_CLIENT_COUNT)?;
+        self.peer_statements.insert(sender, factors.into_iter().collect());
+        self.has_new_statements = true;
+        Ok(())
+    }
+
+    fn confirm_factors(&mut self, weak_quorum: usize) {
+        let mut stated: BTreeMap<ClientId, Vec<u32>> = BTreeMap::new();
+        for (&client, &factor) in self.peer_statements.values().flatten() {
+            stated.entry(client).or_default().push(factor);
+        }
+        let confirm_factor = |(client, mut factors): (ClientId, Vec<u32>)| {
+            factors.sort_unstable();
+            Some((client, *factors.iter().nth_back(weak_quorum - 1)?))
+        };
+        self.confirmed_factors = stated.into_iter().filter_map(confirm_factor).collect();
+    }
+
+    fn update_capacity(&mut self, context: &Context) {
         let quorums = context.quorums;
         let active_count = quorums.replica_count - context.state.control.get_demoted().len();
         let parallelism = match context.config.parameters.execution {
             ExecutionMode::Full => 1.0,
             _ => active_count as f64 / quorums.weak() as f64,
         };
-        self.capacity = parallelism * context.peers.get_median_thread_count() as f64;
+        self.thread_count = context.peers.get_median_thread_count() as f64;
+        self.capacity = parallelism * self.thread_count;
     }
 
     /// Returns the cost of the requests that the cluster can execute in `duration`.
@@ -47,24 +121,52 @@ impl CostModel {
         (duration.as_micros() as f64 * self.capacity) as u64
     }
 
-    pub fn record_execution(&mut self, client: ClientId, declared_us: u32, measured_us: u64) {
+    pub fn record_execution(
+        &mut self,
+        client: ClientId,
+        declared_us: u32,
+        measured_us: u64,
+        now: LocalTime,
+    ) {
         let means = self.clients.entry(client).or_default();
         means.declared_us += (f64::from(declared_us) - means.declared_us) * SAMPLE_WEIGHT;
         means.measured_us += (measured_us as f64 - means.measured_us) * SAMPLE_WEIGHT;
+        if means.get_factor() < MIN_STATED_FACTOR {
+            self.costly_clients.remove(&client);
+        } else if self.costly_clients.insert(client, now).is_none()
+            && self.costly_clients.len() <= MAX_STATED_CLIENT_COUNT
+        {
+            self.next_statement_at = now;
+        }
     }
 
-    /// Returns the declared cost, raised by as much as the client's recent requests exceeded
-    /// theirs. So a service's low estimate gives no client free work.
-    pub fn estimate_cost_us(&self, client: ClientId, charge: Charge) -> u64 {
-        let means = self.clients.get(&client);
-        let factor = means.map_or(1.0, |means| means.measured_us / means.declared_us);
-        (f64::from(charge.cost_us) * factor.max(1.0)) as u64
+    pub fn estimate_request(&self, request: &PlannedRequest) -> Estimate {
+        let client = request.request.body.id.client;
+        let own_factor = self.clients.get(&client).map_or(1.0, MeanCosts::get_factor);
+        let confirmed_factor = self.confirmed_factors.get(&client).copied().unwrap_or(1).max(1);
+        let cost_us =
+            request.get_charged_cost_us() as f64 * own_factor.max(confirmed_factor.into());
+        // Every replica executes a write to a shared object.
+        let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
+        let capacity = if is_shared_write { self.thread_count } else { self.capacity };
+        let execution_ns = (cost_us * 1e3 / capacity.max(1.0)) as u64;
+        let ordering_ns = request.get_charged_bytes() as u64 * ORDERING_NS_PER_BYTE;
+        Estimate { cost_us: cost_us as u64, time_ns: execution_ns.max(ordering_ns) }
     }
+}
 
-    /// Returns the share of the whole cluster's time that a request takes, in nanoseconds.
-    pub fn estimate_time_ns(&self, client: ClientId, charge: Charge) -> u64 {
-        let cost_ns = self.estimate_cost_us(client, charge) as f64 * 1e3;
-        let execution_ns = (cost_ns / self.capacity.max(1.0)) as u64;
-        execution_ns.max(u64::from(charge.byte_count) * ORDERING_NS_PER_BYTE)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn factor_needs_a_weak_quorum_of_statements() {
+        let (mut model, client) = (CostModel::default(), ClientId(1));
+        let mut state_factor = |sender, factor| {
+            model.record_statement(ReplicaId(sender), vec![(client, factor); 2]).unwrap();
+            model.confirm_factors(2);
+            model.confirmed_factors.get(&client).copied()
+        };
+        assert_eq!([state_factor(0, u32::MAX), state_factor(1, 5)], [None, Some(5)]);
     }
 }

@@ -1,36 +1,52 @@
 //! Decides which requests are ordered, and when.
 //!
 //! It pools clients' requests, fills this replica's proposals, and judges other replicas' proposals.
-//! It reads the [`RequestLog`](super::RequestLog) for the unfinished work, and never changes it.
+//! It reads the [`RequestLog`] for the unfinished work, and never changes it.
+//!
+//! | Step | Modules |
+//! |---|---|
+//! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool` |
+//! | Bound the unfinished work | `cost`, `window`, `chains`, `pacing` |
+//! | Propose and vote | `planning`, `proposing`, `voting` |
 
+mod chains;
 mod cost;
+mod pacing;
 mod planning;
 mod pool;
 mod prefetching;
 mod proposing;
+mod recent_reads;
 mod requests;
 mod shedding;
 mod verification;
+mod voting;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use selex_service::Service;
-use selex_types::{ClientId, Digest, LocalTime, Stage};
+use selex_types::{ClientId, LocalTime, ReplicaId, Stage};
 
-use super::{Context, Outbox};
+use super::state::{OrderedRequest, session};
+use super::{Context, Outbox, RequestLog};
+use crate::PeerError;
+pub use pacing::LOADED_BLOCK_INTERVAL;
 pub use planning::DecodedBlock;
 pub(super) use pool::Subscribers;
-pub use proposing::LOADED_BLOCK_INTERVAL;
 pub use verification::*;
 
 pub(super) struct Admission {
     service: Arc<dyn Service>,
     pool: pool::Pool,
     expiry_scanned_at: LocalTime,
-    costs: cost::CostModel,
+    recent_reads: recent_reads::RecentReads,
     forbidden_request_limits: shedding::ForbiddenRequestLimits,
-    pacing: proposing::Pacing,
+    costs: cost::CostModel,
+    window: window::Window,
+    pacing: pacing::Pacing,
+    light_client_seen_at: Option<LocalTime>,
     planned_blocks: planning::BlockCache,
 }
 
@@ -38,12 +54,15 @@ impl Admission {
     pub fn new(service: Arc<dyn Service>) -> Self {
         Self {
             service,
-            pool: pool::Pool::default(),
-            expiry_scanned_at: LocalTime::default(),
-            costs: cost::CostModel::default(),
+            pool: Default::default(),
+            expiry_scanned_at: Default::default(),
+            recent_reads: Default::default(),
             forbidden_request_limits: Default::default(),
-            pacing: proposing::Pacing::default(),
-            planned_blocks: planning::BlockCache::default(),
+            costs: Default::default(),
+            window: Default::default(),
+            pacing: Default::default(),
+            light_client_seen_at: None,
+            planned_blocks: Default::default(),
         }
     }
 
@@ -51,14 +70,40 @@ impl Admission {
         self.pool.len()
     }
 
+    pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox, log: &RequestLog) {
+        self.costs.handle_tick(context, outbox);
+        self.update_pacing(context, outbox, log);
+        self.drop_expired_requests(context, outbox);
+        self.recent_reads.remove_old_reads(context.now);
+        if self.pool.len() > 0 {
+            outbox.notify_work();
+        }
+    }
+
     /// Removes an ordered request from the pool, and returns the connections that wait for it.
-    pub fn remove_request(
+    pub fn handle_ordered_request(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        digest: Digest,
+        request: &PlannedRequest,
+        ordered: &OrderedRequest,
     ) -> Subscribers {
-        let Some(pooled) = self.pool.remove(digest) else { return Subscribers::default() };
+        if !session::is_reply_retained(&context.state.control.rules.sessions, request) {
+            let read = (ordered.sequence, ordered.result_slot.clone());
+            let byte_count = request.get_charged_bytes();
+            self.recent_reads.insert_read(request.digest, read, byte_count, context.now);
+        }
+        let pooled = self.pool.remove(request.digest);
+        if context.is_caught_up {
+            let period = &mut self.pacing.period;
+            period.request_count += 1;
+            period.cost_us += request.get_charged_cost_us();
+            period.time_ns += match &pooled {
+                Some(pooled) => pooled.demand.time_ns,
+                None => self.costs.estimate_request(request).time_ns,
+            };
+        }
+        let Some(pooled) = pooled else { return Subscribers::default() };
         let block_age = context.block_clock.duration_since(context.state.position.time);
         let wait = context.now.duration_since(pooled.arrived_at).saturating_sub(block_age);
         outbox.stages.record_duration(Stage::Pool, wait);
@@ -66,12 +111,26 @@ impl Admission {
     }
 
     /// Records what this replica's execution of one of `client`'s requests cost.
-    pub fn record_execution(&mut self, client: ClientId, declared_us: u32, measured_us: u64) {
-        self.costs.record_execution(client, declared_us, measured_us);
+    pub fn record_execution(
+        &mut self,
+        client: ClientId,
+        declared_us: u32,
+        measured_us: u64,
+        now: LocalTime,
+    ) {
+        self.costs.record_execution(client, declared_us, measured_us, now);
     }
 
-    /// Records a block that became final `delay` after its proposal, and added `cost_us` to the log.
-    pub fn record_block(&mut self, delay: Duration, cost_us: u64) {
-        self.pacing.record_block(delay, cost_us);
+    pub fn handle_cost_factors(
+        &mut self,
+        sender: ReplicaId,
+        factors: Vec<(ClientId, u32)>,
+    ) -> Result<(), PeerError> {
+        self.costs.record_statement(sender, factors)
+    }
+
+    /// Records a block that became final `delay` after its proposal.
+    pub fn record_block(&mut self, delay: Duration) {
+        self.window.record_ordering_delay(delay);
     }
 }

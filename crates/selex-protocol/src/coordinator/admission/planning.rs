@@ -8,6 +8,7 @@ use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::{Block, BlockPayload, Digest, Report, Request, Signed};
 
+use super::proposing::get_max_report_count;
 use super::{Admission, PlannedRequest};
 use crate::coordinator::Context;
 use crate::coordinator::prefetching::GROUP_LENGTH;
@@ -119,7 +120,7 @@ impl Admission {
             return Ok(planned);
         }
         let (entries, digests) = block.contents.as_ref()?;
-        let (count, limit) = (entries.reports.len(), self.get_max_report_count(context));
+        let (count, limit) = (entries.reports.len(), get_max_report_count(context));
         if count > limit {
             return Err(format!("the block has {count} reports; the limit is {limit}"));
         }

@@ -236,8 +236,8 @@ impl Pool {
             usage.weight = demand.weight.into();
             class.weight += usage.weight;
         }
-        usage.byte_count += request.get_charged_bytes();
-        class.byte_count += request.get_charged_bytes();
+        usage.byte_count += request.get_pooled_bytes();
+        class.byte_count += request.get_pooled_bytes();
         usage.time_ns += demand.time_ns;
         class.time_ns += demand.time_ns;
         let is_burst = usage.time_ns <= CLIENT_BURST_NS && class.time_ns <= CLASS_BURST_NS;
@@ -280,8 +280,8 @@ impl Pool {
         let latest = class.virtual_time + get_virtual_duration(demand);
         class.virtual_time = pooled.tag.1.clamp(class.virtual_time, latest);
         let usage = self.clients.entry((demand.client, demand.class)).or_default();
-        usage.byte_count -= pooled.request.get_charged_bytes();
-        class.byte_count -= pooled.request.get_charged_bytes();
+        usage.byte_count -= pooled.request.get_pooled_bytes();
+        class.byte_count -= pooled.request.get_pooled_bytes();
         usage.time_ns -= demand.time_ns;
         class.time_ns -= demand.time_ns;
         if usage.byte_count == 0 {

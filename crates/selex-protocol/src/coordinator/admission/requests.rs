@@ -6,13 +6,14 @@ use std::time::Duration;
 use selex_types::{Answer, ClientRecord, Digest, Refusal, RequestId, ServerMessage, Timestamp};
 
 use super::pool::PooledRequest;
+use super::recent_reads::RecentReads;
 use super::{Admission, PlannedRequest, UnverifiedRequest, VerifiedRequest};
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::state::session::{Disposition, classify_request, find_request};
 use crate::coordinator::{ConnectionId, Context, Event, Outbox};
 
 /// The pool is scanned for expired requests at most this often.
-const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_millis(40);
+const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Admission {
     /// Returns the submitted requests whose signatures must be checked, and answers the others.
@@ -52,7 +53,7 @@ impl Admission {
             pooled.subscribers.add(connection, true);
             return request.supersedes(&pooled.request);
         }
-        let disposition = match find_new_request_client(context, request) {
+        let disposition = match find_new_request_client(context, &self.recent_reads, request) {
             Ok(record) if !self.should_shed_request(context, record, request) => return true,
             Ok(_) => Disposition::Refused(Refusal::Overloaded),
             Err(disposition) => disposition,
@@ -91,7 +92,7 @@ impl Admission {
             pooled.update_attempt(request);
             return pooled.subscribers.add(connection, false);
         }
-        let disposition = match find_new_request_client(context, &request) {
+        let disposition = match find_new_request_client(context, &self.recent_reads, &request) {
             Ok(record) => {
                 let demand = self.compute_demand(record, &request);
                 if self.pool.has_space(demand, context.state.registry.get_client_count()) {
@@ -117,7 +118,7 @@ impl Admission {
             Some(pooled) if pooled.request.get_deadline() >= deadline => {
                 return pooled.subscribers.add(connection, true);
             }
-            _ => find_ordered_request(context, id, digest, deadline),
+            _ => find_ordered_request(context, &self.recent_reads, id, digest, deadline),
         };
         self.answer_when_ready(context, outbox, connection, true, digest, &disposition);
     }
@@ -136,21 +137,29 @@ impl Admission {
     }
 
     /// Removes the pooled requests whose deadlines the order has passed.
-    pub fn drop_expired_requests(&mut self, context: &Context, outbox: &mut Outbox) {
+    pub(super) fn drop_expired_requests(&mut self, context: &Context, outbox: &mut Outbox) {
         if context.now < self.expiry_scanned_at + EXPIRY_SCAN_INTERVAL {
             return;
         }
         self.expiry_scanned_at = context.now;
         for digest in self.pool.list_expired(context.state.position.time) {
             let pooled = self.pool.get(digest).expect("a listed request is pooled");
-            self.drop_request(outbox, digest, &find_pooled_request(context, pooled));
+            self.drop_request(
+                outbox,
+                digest,
+                &find_pooled_request(context, &self.recent_reads, pooled),
+            );
         }
     }
 
     /// Removes the pooled requests that an adopted checkpoint has settled.
     pub fn purge_pool(&mut self, context: &Context, outbox: &mut Outbox) {
+        // The log no longer has the reads that the checkpoint covers.
+        self.recent_reads = RecentReads::default();
         let settled: Vec<_> = (self.pool.iter())
-            .map(|pooled| (pooled.request.digest, find_pooled_request(context, pooled)))
+            .map(|pooled| {
+                (pooled.request.digest, find_pooled_request(context, &self.recent_reads, pooled))
+            })
             .filter(|(_, disposition)| !matches!(disposition, Disposition::New))
             .collect();
         for (digest, disposition) in settled {
@@ -215,16 +224,19 @@ impl Admission {
 }
 
 /// Returns the client of a request that could be ordered now, or else the request's disposition.
-fn find_new_request_client<'a>(
+pub(super) fn find_new_request_client<'a>(
     context: &'a Context,
+    reads: &RecentReads,
     request: &PlannedRequest,
 ) -> Result<&'a ClientRecord, Disposition> {
-    let (id, time) = (request.request.body.id, context.state.position.time);
-    if request.request.body.is_legacy_format() {
-        return Err(find_ordered_request(context, id, request.digest, request.get_deadline()));
+    let (body, state) = (&request.request.body, &context.state);
+    if body.is_legacy_format() || reads.find_read(request.digest).is_some() {
+        let deadline = request.get_deadline();
+        return Err(find_ordered_request(context, reads, body.id, request.digest, deadline));
     }
-    let record = context.state.registry.get(id.client);
-    match (classify_request(record, request, time, time.max(context.block_clock)), record) {
+    let (record, time) = (state.registry.get(body.id.client), state.position.time);
+    let rules = &state.control.rules.sessions;
+    match (classify_request(rules, record, request, time, time.max(context.block_clock)), record) {
         (Disposition::New, _) if !context.is_logic_version_supported(request) => {
             Err(Disposition::Refused(Refusal::UnsupportedLogicVersion))
         }
@@ -235,15 +247,23 @@ fn find_new_request_client<'a>(
 
 fn find_ordered_request(
     context: &Context,
+    reads: &RecentReads,
     id: RequestId,
     digest: Digest,
     deadline: Timestamp,
 ) -> Disposition {
+    if let Some((sequence, result)) = reads.find_read(digest) {
+        return Disposition::Duplicate(sequence, result);
+    }
     let record = context.state.registry.get(id.client);
     find_request(record, id, digest, Some(deadline), context.state.position.time)
 }
 
-fn find_pooled_request(context: &Context, pooled: &PooledRequest) -> Disposition {
-    let request = &pooled.request;
-    find_ordered_request(context, request.request.body.id, request.digest, request.get_deadline())
+fn find_pooled_request(
+    context: &Context,
+    reads: &RecentReads,
+    pooled: &PooledRequest,
+) -> Disposition {
+    let (request, id) = (&pooled.request, pooled.request.request.body.id);
+    find_ordered_request(context, reads, id, request.digest, request.get_deadline())
 }

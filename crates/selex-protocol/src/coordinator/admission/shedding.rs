@@ -36,7 +36,7 @@ impl Admission {
             (_, RequestPriority::Normal) => Class::Normal,
             (_, RequestPriority::Low) => Class::Low,
         };
-        let time_ns = self.costs.estimate_time_ns(body.id.client, request.get_charge());
+        let time_ns = self.costs.estimate_request(request).time_ns;
         Demand { client: body.id.client, class, weight: profile.weight.max(1), time_ns }
     }
 
@@ -49,7 +49,7 @@ impl Admission {
         let demand = self.compute_demand(record, request);
         let remaining = request.get_deadline().duration_since(context.block_clock);
         let max_wait = remaining.mul_f64(draw_wait_share(&request.request.signature));
-        self.pool.estimate_wait(demand) > max_wait
+        self.pool.estimate_wait(demand) > max_wait.mul_f64(self.get_window_scale(context))
             || !self.pool.has_space(demand, context.state.registry.get_client_count())
             || self.is_forbidden_too_often(context, record, request)
     }

@@ -96,8 +96,13 @@ impl PlannedRequest {
         compute_cost_us(self.plan.cost_us.max(MIN_COST_US).into(), byte_count)
     }
 
+    /// Returns the memory that the request takes before it has a reply.
+    pub fn get_pooled_bytes(&self) -> usize {
+        self.byte_count + OVERHEAD_BYTES
+    }
+
     pub fn get_charged_bytes(&self) -> usize {
-        self.byte_count + self.plan.max_reply_bytes as usize + OVERHEAD_BYTES
+        self.get_pooled_bytes() + self.plan.max_reply_bytes as usize
     }
 }
 

@@ -48,11 +48,9 @@ impl Coordinator {
         let delay = context.block_clock.duration_since(block.time);
         let is_late = delay > MAX_BLOCK_AGE
             || block.height.0 + MAX_HEIGHT_LAG < context.peers.get_vouched_height().0;
-        let stored_cost_us = self.tracker.get_log().stored_cost_us;
         self.apply_block(block, is_late);
         if !is_late {
-            self.admission
-                .record_block(delay, self.tracker.get_log().stored_cost_us - stored_cost_us);
+            self.admission.record_block(delay);
         }
     }
 
@@ -100,7 +98,8 @@ impl Coordinator {
         let Self { context, outbox, admission, tracker, .. } = self;
         match context.state.apply_request(&request) {
             Ok(ordered) => {
-                let subscribers = admission.remove_request(context, outbox, request.digest);
+                let subscribers =
+                    admission.handle_ordered_request(context, outbox, &request, &ordered);
                 tracker.store_request(context, outbox, request, ordered, subscribers, is_late)
             }
             Err(disposition) => admission.handle_skipped_request(outbox, &request, &disposition),

@@ -53,6 +53,9 @@ impl Coordinator {
             PeerMessage::HistoryResponse { last, chunks } => {
                 self.history.handle_response(outbox, sender, (last, chunks), context.now);
             }
+            PeerMessage::CostFactors(factors) => {
+                self.admission.handle_cost_factors(sender, factors)?
+            }
             PeerMessage::SyncRequest(request) => self.handle_sync_request(sender, request)?,
             PeerMessage::SyncResponse(response) => self.handle_sync_response(sender, response)?,
         }

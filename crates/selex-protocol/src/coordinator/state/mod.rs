@@ -114,7 +114,8 @@ impl ReplicatedState {
     ) -> Result<OrderedRequest, Disposition> {
         let (sequence, time) = (self.position.sequence.next(), self.position.time);
         let client = request.request.body.id.client;
-        match session::classify_request(self.registry.get(client), request, time, time) {
+        let rules = &self.control.rules.sessions;
+        match session::classify_request(rules, self.registry.get(client), request, time, time) {
             Disposition::New => {}
             disposition => return Err(disposition),
         }
@@ -122,7 +123,7 @@ impl ReplicatedState {
         if request.request.body.command == Command::Acknowledge {
             return Err(session::record_acknowledgement(record, &request.request.body));
         }
-        let result_slot = session::record_request(record, request, sequence, time)?;
+        let result_slot = session::record_request(rules, record, request, sequence, time)?;
         let caller = Caller { client, roles: record.profile.roles };
         self.position.sequence = sequence;
         let decision = self.decide_request(caller, request);

@@ -8,21 +8,16 @@
 
 use std::time::Duration;
 
-use selex_types::limits::{
-    BASE_SESSION_COUNT, MAX_DEADLINE_LEAD, MAX_SESSION_COUNT, RETAINED_REPLY_BYTES_PER_WEIGHT,
-    SESSION_ID_OFFSET,
-};
+use selex_types::limits::SESSION_ID_OFFSET;
 use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestBody, RequestId, RequestNumber, ResultSlot,
-    RetainedReply, Sequence, Session, SessionId, Timestamp,
+    RetainedReply, Sequence, Session, SessionId, SessionRules, Timestamp,
 };
 
 use crate::coordinator::PlannedRequest;
 
 /// How far the identifier of a legacy request's session may be ahead of the block that orders it.
 const MAX_LEGACY_SESSION_LEAD: Duration = Duration::from_secs(24 * 3600);
-/// A session that was used more recently is evicted only beyond the limits on session counts.
-const MIN_IDLE_TIME: Duration = Duration::from_secs(30);
 /// What a retained reply costs beyond its declared size.
 const REPLY_OVERHEAD_BYTES: u32 = 160;
 
@@ -77,6 +72,7 @@ fn find_in_session(record: &ClientRecord, id: RequestId, digest: Digest) -> Disp
 ///
 /// `time` is that of the latest block, and `ordering_time` that of the block which would order it.
 pub(crate) fn classify_request(
+    rules: &SessionRules,
     record: Option<&ClientRecord>,
     request: &PlannedRequest,
     time: Timestamp,
@@ -90,23 +86,32 @@ pub(crate) fn classify_request(
             settled
         }
         _ if !record.is_some_and(is_authorized) => Disposition::Refused(Refusal::Unauthorized),
-        _ if is_premature(body, ordering_time) => Disposition::Refused(Refusal::NotReady),
+        _ if is_premature(rules, body, ordering_time) => Disposition::Refused(Refusal::NotReady),
         disposition => disposition,
     }
 }
 
 /// A request waits while its deadline or its session's identifier is far ahead. The eviction of such
 /// a session would raise the client's floor past the identifiers that it chooses next.
-fn is_premature(body: &RequestBody, time: Timestamp) -> bool {
+fn is_premature(rules: &SessionRules, body: &RequestBody, time: Timestamp) -> bool {
     let Some(deadline) = body.get_deadline() else {
         return Timestamp(body.id.session.0) > time + MAX_LEGACY_SESSION_LEAD;
     };
     let opened_at = Timestamp(body.id.session.0.saturating_sub(SESSION_ID_OFFSET));
-    deadline.max(opened_at) > time + MAX_DEADLINE_LEAD
+    deadline.max(opened_at) > time + Duration::from_millis(rules.max_lead_ms.into())
+}
+
+/// Returns false for a read with a large reply. Retained replies are part of every checkpoint until
+/// they are acknowledged, and a repeat of a read can simply read again.
+pub(crate) fn is_reply_retained(rules: &SessionRules, request: &PlannedRequest) -> bool {
+    request.plan.max_reply_bytes <= rules.max_read_reply_bytes
+        || request.plan.iter_writes().next().is_some()
+        || request.request.body.is_legacy_format()
 }
 
 /// Retains a new request in its session, unless the client is over its quota of reply bytes.
 pub(super) fn record_request(
+    rules: &SessionRules,
     record: &mut ClientRecord,
     request: &PlannedRequest,
     sequence: Sequence,
@@ -120,15 +125,18 @@ pub(super) fn record_request(
     let is_exempt = body.id.number == session.acknowledged;
 
     let reserved_bytes = request.plan.max_reply_bytes + REPLY_OVERHEAD_BYTES;
-    let quota = u64::from(record.profile.weight) * RETAINED_REPLY_BYTES_PER_WEIGHT;
-    let idle_before = Timestamp(time.0.saturating_sub(MIN_IDLE_TIME.as_micros() as u64));
+    let quota = u64::from(record.profile.weight) * rules.reply_bytes_per_weight;
+    let idle_before = Timestamp(time.0.saturating_sub(u64::from(rules.min_idle_ms) * 1000));
     // Short-lived processes leave many sessions, which must not displace one that is in use.
-    while record.sessions.len() > BASE_SESSION_COUNT {
+    while record.sessions.len() > rules.base_count as usize {
         let is_over_limit =
-            record.sessions.len() > MAX_SESSION_COUNT || sum_reserved_bytes(record) > quota;
+            record.sessions.len() > rules.max_count as usize || sum_reserved_bytes(record) > quota;
         if !evict_session(record, body.id.session, if is_over_limit { time } else { idle_before }) {
             break;
         }
+    }
+    if !is_reply_retained(rules, request) {
+        return Ok(ResultSlot::default());
     }
     while !is_exempt && sum_reserved_bytes(record) + u64::from(reserved_bytes) > quota {
         if !evict_session(record, body.id.session, idle_before) {

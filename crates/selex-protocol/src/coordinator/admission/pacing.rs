@@ -1,0 +1,98 @@
+//! Measures the load period by period, and adapts the block interval and the window to it.
+
+use std::time::Duration;
+
+use selex_types::LocalTime;
+
+use super::Admission;
+use super::window::Sample;
+use crate::coordinator::{AgreementCommand, Context, Outbox, RequestLog};
+
+/// Each block costs every replica CPU time, so blocks are spaced more widely as executors get
+/// busier: pairs of utilization in percent and block interval (journal/block-pacing.md).
+const BLOCK_INTERVALS: [(u64, Duration); 3] =
+    [(0, Duration::from_millis(5)), (40, Duration::from_millis(8)), (58, LOADED_BLOCK_INTERVAL)];
+/// The least interval between blocks while the executors are near their capacity.
+pub const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(11);
+/// A longer interval costs no latency while the executors' queues outlast it, so it grows to the
+/// uncertified work just after a block, less this much.
+const QUEUE_RESERVE: Duration = Duration::from_millis(32);
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
+const PACING_PERIOD: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Pacing {
+    pub block_interval: Duration,
+    pub period: Period,
+}
+
+/// The measurements of the current period.
+#[derive(Default)]
+pub(super) struct Period {
+    start: LocalTime,
+    /// Sums over the ordered requests.
+    pub request_count: u64,
+    pub cost_us: u64,
+    pub time_ns: u64,
+    /// The least uncertified work.
+    min_backlog_us: u64,
+    /// The counters at `start`.
+    certified_count: u64,
+    certification_wait_us: u64,
+}
+
+impl Admission {
+    /// Ends the period if it is due.
+    pub(super) fn update_pacing(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        log: &RequestLog,
+    ) {
+        let period = &mut self.pacing.period;
+        period.min_backlog_us = period.min_backlog_us.min(log.uncertified_cost_us);
+        let elapsed = context.now.duration_since(period.start);
+        if elapsed < PACING_PERIOD {
+            return;
+        }
+        let next = Period {
+            start: context.now,
+            min_backlog_us: u64::MAX,
+            certified_count: outbox.counters.certified_request_count,
+            certification_wait_us: outbox.counters.certification_wait_us,
+            ..Period::default()
+        };
+        let wait_us = (next.certification_wait_us - period.certification_wait_us)
+            .checked_div(next.certified_count - period.certified_count);
+        let period = std::mem::replace(period, next);
+        // A period in which all executions are stuck says nothing about the delay.
+        if let Some(wait_us) = wait_us.or((log.uncertified_count == 0).then_some(0)) {
+            let mean_cost_us = period.cost_us / period.request_count.max(1);
+            let sample = Sample {
+                throughput: period.time_ns as f64 / elapsed.as_nanos() as f64,
+                delay: Duration::from_micros(wait_us.saturating_sub(2 * mean_cost_us)),
+                has_pooled_requests: self.pool.len() > 0,
+            };
+            self.window.update_scale(sample, self.get_nominal_window(context));
+        }
+        let block_interval = self.choose_block_interval(&period, elapsed);
+        if std::mem::replace(&mut self.pacing.block_interval, block_interval) != block_interval {
+            outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));
+        }
+    }
+
+    fn choose_block_interval(&self, period: &Period, elapsed: Duration) -> Duration {
+        let capacity_us = self.costs.compute_capacity_us(elapsed).max(1);
+        let utilization_percent = 100 * period.cost_us / capacity_us;
+        let step = BLOCK_INTERVALS.iter().rfind(|(percent, _)| utilization_percent >= *percent);
+        let (_, min_interval) = *step.expect("the first step is for no utilization");
+        if self.pool.len() == 0 {
+            return min_interval;
+        }
+        // The queues are shortest just before a block, by one interval of work.
+        let min_queue_time = elapsed.mul_f64(period.min_backlog_us as f64 / capacity_us as f64);
+        (min_queue_time + self.pacing.block_interval)
+            .saturating_sub(QUEUE_RESERVE)
+            .clamp(min_interval, MAX_BLOCK_INTERVAL)
+    }
+}

@@ -1,0 +1,157 @@
+//! Overload by callers that give up, and one client's effect on the others.
+
+use selex_sim::{Load, Operation, RequestHandle};
+use selex_types::{AdminCommand, RequestPriority};
+
+use crate::*;
+
+/// Four replicas with four threads execute this many requests of 4 ms per second.
+const ROOFLINE: u32 = 2000;
+const GREEDY_CLIENT: ClientId = ClientId(5);
+
+fn start_loaded_cluster() -> Cluster {
+    Cluster::start(Options {
+        object_count: 2000,
+        thread_count: 4,
+        worker_count: 1,
+        cache_bytes: 1 << 30,
+        client_weights: vec![1; 200],
+        ..Options::new(1)
+    })
+}
+
+fn create_load(share: f64) -> Load {
+    Load {
+        timeout: 2 * SECOND,
+        zipf_exponent: 0.3,
+        ..Load::new((f64::from(ROOFLINE) * share) as u32)
+    }
+}
+
+/// The ends of the calls of one load.
+#[derive(Debug)]
+struct Figures {
+    accepted_share: f64,
+    p99: Duration,
+    failure_p99: Option<Duration>,
+}
+
+fn get_p99(durations: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut durations: Vec<_> = durations.collect();
+    durations.sort_unstable();
+    durations.get(durations.len() * 99 / 100).copied()
+}
+
+/// Offers `load` for `duration`, and calls `add_traffic` each millisecond. Returns the calls of both.
+fn offer_load(
+    cluster: &mut Cluster,
+    load: &Load,
+    duration: Duration,
+    mut add_traffic: impl FnMut(&mut Cluster) -> Vec<RequestHandle>,
+) -> [Vec<RequestHandle>; 2] {
+    let mut handles = [Vec::new(), Vec::new()];
+    for step in 1..=duration.as_millis() as usize {
+        while handles[0].len() < step * load.requests_per_second as usize / 1000 {
+            handles[0].push(cluster.submit_load_request(load));
+        }
+        handles[1].extend(add_traffic(cluster));
+        cluster.run_for(MILLISECOND);
+    }
+    handles
+}
+
+/// `accepted_share` is the share of the roofline that was accepted by `end`, over `duration`.
+fn compute_figures(cluster: &Cluster, handles: &[RequestHandle], duration: Duration) -> Figures {
+    let submissions = handles.iter().map(|&handle| cluster.get_submission(handle));
+    let end = cluster.get_submission(handles[0]).sent_at + duration;
+    let accepted = submissions.clone().filter_map(|submission| submission.accepted.as_ref());
+    let accepted_count = accepted.filter(|(_, time)| *time <= end).count() as f64;
+    Figures {
+        accepted_share: accepted_count / duration.as_secs_f64() / f64::from(ROOFLINE),
+        p99: get_p99(submissions.clone().filter_map(Submission::get_latency)).unwrap(),
+        failure_p99: get_p99(submissions.filter_map(Submission::get_failure_latency)),
+    }
+}
+
+fn measure_load(
+    cluster: &mut Cluster,
+    load: &Load,
+    duration: Duration,
+    add_traffic: impl FnMut(&mut Cluster) -> Vec<RequestHandle>,
+) -> Figures {
+    let [handles, _] = offer_load(cluster, load, duration, add_traffic);
+    cluster.run_for(2 * SECOND);
+    compute_figures(cluster, &handles, duration)
+}
+
+#[test]
+fn overload_is_refused_quickly_and_wastes_no_capacity() {
+    for (share, duration) in [(3.0, 3 * SECOND), (10.0, 2 * SECOND)] {
+        let mut cluster = start_loaded_cluster();
+        let [overload, _] = offer_load(&mut cluster, &create_load(share), duration, |_| vec![]);
+        offer_load(&mut cluster, &create_load(0.5), 2 * SECOND, |_| vec![]);
+        let after = measure_load(&mut cluster, &create_load(0.5), SECOND, |_| vec![]);
+        let during = compute_figures(&cluster, &overload, duration);
+        assert!(during.accepted_share > 0.9, "{during:?}");
+        assert!(during.failure_p99 < Some(250 * MILLISECOND), "{during:?}");
+        assert!(after.p99 < 50 * MILLISECOND && after.failure_p99.is_none(), "{after:?}");
+        assert_eq!(cluster.sum_statuses(|status| status.counters.demotion_count), 0);
+    }
+}
+
+#[test]
+fn greedy_client_at_most_doubles_the_latency_of_the_others() {
+    let wide_read = Operation::new(selex_types::AccessMode::Read, (100..116).map(ObjectId));
+    let costly_operations = [
+        Operation { cost_us: 6000, ..Operation::read(ObjectId(1999)) },
+        Operation { cost_us: 100_000, ..wide_read.clone() },
+        Operation { cost_us: 100, undeclared_cost_us: 20_000, ..wide_read },
+        Operation {
+            cost_us: 6000,
+            is_forbidden: true,
+            ..Operation::write(selex_sim::SHARED_OBJECT)
+        },
+    ];
+    for operation in costly_operations {
+        let mut cluster = start_loaded_cluster();
+        let load = Load { client: Some(CLIENT), ..create_load(0.1) };
+        let alone = measure_load(&mut cluster, &load, 2 * SECOND, |_| vec![]);
+        let send_greedily = |cluster: &mut Cluster| {
+            (0..2).map(|_| cluster.submit_operation(GREEDY_CLIENT, operation.clone())).collect()
+        };
+        offer_load(&mut cluster, &load, SECOND, send_greedily);
+        let shared = measure_load(&mut cluster, &load, 2 * SECOND, send_greedily);
+        assert!(shared.failure_p99.is_none(), "{shared:?}");
+        assert!(shared.p99 < 2 * alone.p99, "{operation:?}: {alone:?}, then {shared:?}");
+        assert_eq!(cluster.sum_statuses(|status| status.counters.demotion_count), 0);
+    }
+}
+
+#[test]
+fn low_priority_requests_use_the_spare_capacity_and_delay_no_others() {
+    let mut cluster = start_loaded_cluster();
+    let bulk = Load {
+        client: Some(GREEDY_CLIENT),
+        priority: RequestPriority::Low,
+        timeout: Duration::MAX,
+        ..create_load(1.0)
+    };
+    let send_bulk =
+        |cluster: &mut Cluster| (0..2).map(|_| cluster.submit_load_request(&bulk)).collect();
+    let handles = offer_load(&mut cluster, &create_load(0.5), 3 * SECOND, send_bulk);
+    cluster.run_for(SECOND);
+    let [live, bulk] = handles.map(|handles| compute_figures(&cluster, &handles, 3 * SECOND));
+    assert!(live.p99 < 50 * MILLISECOND && live.failure_p99.is_none(), "{live:?}");
+    assert!(bulk.accepted_share > 0.8 * 0.5, "{bulk:?}");
+}
+
+#[test]
+fn administrator_suspends_a_client_at_once_under_overload() {
+    let mut cluster = start_loaded_cluster();
+    let load = Load { timeout: Duration::MAX, ..create_load(3.0) };
+    offer_load(&mut cluster, &load, SECOND, |_| vec![]);
+    let command = AdminCommand::RevokeClient { client: GREEDY_CLIENT };
+    let handle = cluster.submit_admin(ADMINISTRATOR, command);
+    offer_load(&mut cluster, &load, 100 * MILLISECOND, |_| vec![]);
+    assert!(cluster.get_submission(handle).get_result().is_ok());
+}

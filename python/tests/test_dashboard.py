@@ -51,7 +51,16 @@ def test_page_follows_the_cluster(cluster: Cluster, client: selex.Client, page: 
         expect(page.locator("#tolerated")).to_have_text("0 of 1")
         with cluster.pause_replicas([1, 2]):
             expect(page.locator("#replicas tr:nth-child(3)")).to_contain_text("unreachable")
-            expect(page.locator("#summary")).to_contain_text("No quorum")
+            expect(page.locator("#summary")).to_contain_text("OUTAGE: no block is being ordered")
+        with cluster.pause_replicas([0, 1, 2]):
+            expect(page.locator("#summary")).to_contain_text("UNKNOWN")
+            expect(page.locator("#tolerated")).to_have_text("unknown")
+            expect(page.locator("#checkpoint")).to_be_empty()
         assert errors == []
     expect(page.locator("#summary")).to_contain_text("does not respond")
     assert all(url.startswith(f"http://127.0.0.1:{port}/") for url in urls)
+
+    with cluster.start_server("dashboard") as port:
+        page.goto(f"http://127.0.0.1:{port}/")
+        expect(page.locator("#events")).to_contain_text("replica 1 was demoted")
+        expect(page.locator("#events")).to_contain_text("OUTAGE")

@@ -30,6 +30,8 @@ pub struct Status {
     pub needs_checkpoint: bool,
     /// The replicas that are skipped as leaders.
     pub skipped_leaders: ReplicaSet,
+    /// The peers that have recently voted for a proposal.
+    pub voters: ReplicaSet,
     /// Absent until this replica has read the clocks of a quorum.
     pub block_clock: Option<BlockClockReading>,
     /// Frames that were malformed, invalid or over their sender's rate limit.

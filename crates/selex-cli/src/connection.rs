@@ -81,7 +81,7 @@ impl AdministratorArguments {
             "{report_count} replicas reported their latest request, and {required_count} are needed; \
              start them"
         );
-        Ok(status.applied_sequence)
+        Ok(status.applied_sequence.expect("2f + 1 reports establish a sequence"))
     }
 
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {

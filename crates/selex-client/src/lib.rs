@@ -35,6 +35,6 @@ mod waiter;
 pub use client::{Accepted, Client, ClientOptions};
 pub use error::{CallError, QueryError, Rejection, Uncertainty};
 pub use identity::{Identity, PreparedRequest};
-pub use status::{ClusterStatus, ReplicaReport, ReplicaState};
+pub use status::{ClusterStatus, Health, ReplicaReport, ReplicaState};
 pub use tracker::{Statistics, Tracker};
 pub use waiter::{CallResult, ResultSender, Waiter};

@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
-use selex_types::{FaultKind, Height, Quorums, ReplicaId, ReplicaStatus, Sequence, Timestamp};
+use selex_types::{
+    DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaStatus, Sequence,
+    Timestamp,
+};
 use serde::Serialize;
 
 use crate::QueryError;
@@ -14,27 +17,68 @@ use crate::QueryError;
 /// applied the cluster's, is catching up whatever it claims.
 const MAX_CHECKPOINT_LAG: Duration = Duration::from_secs(5);
 
+/// What the replicas' reports establish. A figure is `None` if too few reports support one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ClusterStatus {
+    /// Whether requests are being accepted now.
+    pub health: Health,
     /// f.
     pub max_fault_count: usize,
     /// Replicas in a state for which [`ReplicaState::is_faulty`] holds.
     pub faulty_count: usize,
     /// How many more replicas may fail.
-    pub tolerated_fault_count: usize,
-    /// 2f + 1 replicas report that they vote.
+    pub tolerated_fault_count: Option<usize>,
+    /// f + 1 replicas report that blocks are being ordered.
     pub has_quorum: bool,
-    pub epoch: u64,
-    pub applied_sequence: Sequence,
-    pub stable_height: Height,
-    pub stable_sequence: Sequence,
-    pub stable_time: Timestamp,
+    /// The membership's epoch.
+    pub epoch: Option<u64>,
+    /// The last ordered request.
+    pub applied_sequence: Option<Sequence>,
+    /// The stable checkpoint's block.
+    pub stable_height: Option<Height>,
+    /// The stable checkpoint's last request.
+    pub stable_sequence: Option<Sequence>,
+    /// The stable checkpoint's block time.
+    pub stable_time: Option<Timestamp>,
+    /// The stable checkpoint's age.
+    pub checkpoint_age_ms: Option<u64>,
+    /// Requests that wait to be ordered or certified.
+    pub waiting_request_count: Option<u64>,
+    /// The age of the oldest ordered request without a certified outcome.
+    pub oldest_request_age_ms: Option<u64>,
+    /// The latest demotions and restorations, oldest first.
+    pub events: Vec<DemotionEvent>,
+    /// One per replica, in order.
     pub replicas: Vec<ReplicaReport>,
 }
 
+/// Whether the cluster accepts requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case", tag = "state", content = "cause")]
+pub enum Health {
+    /// Requests are being accepted.
+    Serving,
+    /// Requests are being accepted, but some are refused or wait long.
+    Overloaded,
+    /// No request, or only some, can be accepted.
+    Outage(Outage),
+    /// Too few replicas answer. The cluster may be down, or only this observer may be cut off.
+    Unknown,
+}
+
+impl Health {
+    /// Returns whether requests are known to be accepted now.
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Serving | Self::Overloaded)
+    }
+}
+
+/// One replica's state, as the reports establish it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ReplicaReport {
+    /// The replica.
     pub replica: ReplicaId,
+    /// Its state.
     pub state: ReplicaState,
     /// Why the replica is demoted, also if its state is a worse one.
     pub demotion: Option<FaultKind>,
@@ -48,15 +92,25 @@ pub struct ReplicaReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
+    /// It did not answer.
     Unreachable,
     /// Its checkpoint root differs from that of f + 1 replicas at the same height.
     Diverged,
+    /// It runs, but applies no blocks: it is cut off from its peers, or the cluster is down.
+    Stalled,
+    /// It does not vote or answer yet.
     CatchingUp,
+    /// Its votes do not reach f + 1 replicas that order blocks.
+    NotVoting,
+    /// Its coordinator runs, but no worker is connected to it.
+    NoWorker,
+    /// It votes, but maintains no objects.
     Demoted,
     /// It does not hold all of its objects yet.
     Repairing,
     /// It works, but f + 1 replicas do not wait for it.
     Suspected,
+    /// None of the above.
     Healthy,
 }
 
@@ -74,19 +128,15 @@ impl ReplicaReport {
             ReplicaState::Unreachable => "unreachable",
             ReplicaState::Diverged => "diverged",
             ReplicaState::CatchingUp => "catching up",
+            ReplicaState::Stalled => "stalled",
+            ReplicaState::NotVoting => "not voting",
+            ReplicaState::NoWorker => "no worker",
             ReplicaState::Demoted => "demoted",
             ReplicaState::Repairing => "repairing",
             ReplicaState::Suspected => "suspected",
             ReplicaState::Healthy => "healthy",
         };
-        let reason = match self.demotion {
-            None => return state.to_owned(),
-            Some(FaultKind::Silent) => "silent",
-            Some(FaultKind::LateReceipts) => "late receipts",
-            Some(FaultKind::WrongOutcome) => "wrong results",
-            Some(FaultKind::WrongBytes) => "wrong object bytes",
-            Some(FaultKind::MissingCheckpointVotes) => "missing checkpoint votes",
-        };
+        let Some(reason) = self.demotion else { return state.to_owned() };
         match self.state {
             ReplicaState::Demoted => format!("demoted ({reason})"),
             _ => format!("{state}, demoted ({reason})"),
@@ -106,19 +156,67 @@ impl ClusterStatus {
             .map(|(id, result)| reports.evaluate_replica(id, result))
             .collect();
         let faulty_count = replicas.iter().filter(|report| report.state.is_faulty()).count();
+        let health = reports.evaluate_health();
+        let tolerated_fault_count = match health {
+            Health::Unknown => None,
+            Health::Outage(_) => Some(0),
+            _ => Some(quorums.max_faults().saturating_sub(faulty_count)),
+        };
         Self {
+            health,
             max_fault_count: quorums.max_faults(),
             faulty_count,
-            tolerated_fault_count: quorums.max_faults().saturating_sub(faulty_count),
-            has_quorum: reports.count_claims(|status| status.is_voting) >= quorums.strong(),
-            epoch: reports.get_vouched_value(|status| status.epoch),
-            applied_sequence: reports.get_vouched_value(|status| status.applied_sequence),
-            stable_height: reports.get_vouched_value(|status| status.stable_height),
-            stable_sequence: reports.get_vouched_value(|status| status.stable_sequence),
-            stable_time: reports.get_vouched_value(|status| status.stable_time),
+            tolerated_fault_count,
+            has_quorum: reports.is_confirmed(is_ordering),
+            epoch: reports.get_confirmed_value(|status| status.epoch),
+            applied_sequence: reports.get_confirmed_value(|status| status.applied_sequence),
+            stable_height: reports.get_confirmed_value(|status| status.stable_height),
+            stable_sequence: reports.get_confirmed_value(|status| status.stable_sequence),
+            stable_time: reports.get_confirmed_value(|status| status.stable_time),
+            checkpoint_age_ms: reports
+                .get_confirmed_value(|status| status.progress.checkpoint_age_ms)
+                .flatten(),
+            waiting_request_count: reports.get_confirmed_value(|status| {
+                status.pooled_request_count.saturating_add(status.uncertified_request_count)
+            }),
+            oldest_request_age_ms: reports
+                .get_confirmed_value(|status| status.progress.oldest_request_age_ms),
+            events: reports.list_events(),
             replicas,
         }
     }
+
+    /// Returns the health and the remaining tolerance in one sentence.
+    pub fn describe_health(&self) -> String {
+        let (replica_count, faulty_count) = (self.replicas.len(), self.faulty_count);
+        let faults = match self.tolerated_fault_count {
+            _ if faulty_count == 0 => format!("All {replica_count} replicas are working."),
+            Some(0) => format!(
+                "{faulty_count} of {replica_count} replicas are faulty, and no further fault is tolerated."
+            ),
+            _ => format!(
+                "{faulty_count} of {replica_count} replicas are faulty, which is tolerated."
+            ),
+        };
+        match self.health {
+            Health::Serving => format!("Serving. {faults}"),
+            Health::Overloaded => {
+                format!("Serving, but overloaded: some requests are refused or wait long. {faults}")
+            }
+            Health::Outage(outage) => format!("OUTAGE: {outage}."),
+            Health::Unknown => {
+                let count = self.replicas.iter().filter(|report| report.status.is_some()).count();
+                format!(
+                    "UNKNOWN: {count} of {replica_count} replicas answer, and too few of them agree. \
+                     The cluster is down, or this machine cannot reach it."
+                )
+            }
+        }
+    }
+}
+
+fn is_ordering(status: &ReplicaStatus) -> bool {
+    status.progress.outage != Some(Outage::NotOrdering)
 }
 
 struct Reports<'a> {
@@ -131,14 +229,45 @@ impl Reports<'_> {
         self.statuses.iter().filter(|status| claim(status)).count()
     }
 
-    fn is_vouched(&self, claim: impl Fn(&ReplicaStatus) -> bool) -> bool {
+    fn is_confirmed(&self, claim: impl Fn(&ReplicaStatus) -> bool) -> bool {
         self.count_claims(claim) >= self.quorums.weak()
     }
 
-    fn get_vouched_value<T: Ord + Default>(&self, get_value: impl Fn(&ReplicaStatus) -> T) -> T {
+    fn get_confirmed_value<T: Ord>(&self, get_value: impl Fn(&ReplicaStatus) -> T) -> Option<T> {
         let mut values: Vec<_> = self.statuses.iter().map(|status| get_value(status)).collect();
         values.sort_unstable();
-        values.into_iter().nth_back(self.quorums.max_faults()).unwrap_or_default()
+        values.into_iter().nth_back(self.quorums.max_faults())
+    }
+
+    /// One correct replica that sees progress proves it. One that sees none may itself be cut off,
+    /// so an outage is reported only if progress is not.
+    fn evaluate_health(&self) -> Health {
+        if self.is_confirmed(|status| status.progress.outage.is_none()) {
+            let is_overloaded = self.is_confirmed(|status| status.progress.is_overloaded);
+            return if is_overloaded { Health::Overloaded } else { Health::Serving };
+        }
+        let outages = self.statuses.iter().filter_map(|status| status.progress.outage);
+        let count_reports =
+            |outage| self.count_claims(|status| status.progress.outage == Some(outage));
+        match outages.clone().max_by_key(|&outage| count_reports(outage)) {
+            Some(outage) if outages.count() >= self.quorums.weak() => Health::Outage(outage),
+            _ => Health::Unknown,
+        }
+    }
+
+    fn list_events(&self) -> Vec<DemotionEvent> {
+        let get_events = |status: &'_ ReplicaStatus| {
+            status.progress.demotion_events.iter().copied().take(DemotionEvent::MAX_COUNT).collect()
+        };
+        let lists: Vec<Vec<DemotionEvent>> =
+            self.statuses.iter().map(|status| get_events(status)).collect();
+        let mut events = lists.concat();
+        events.retain(|event| {
+            lists.iter().filter(|list| list.contains(event)).count() >= self.quorums.weak()
+        });
+        events.sort_by_key(|event| (event.time, event.replica, event.fault.is_some()));
+        events.dedup();
+        events
     }
 
     fn evaluate_replica(
@@ -150,17 +279,24 @@ impl Reports<'_> {
         let state = match result {
             Err(_) => ReplicaState::Unreachable,
             Ok(own) if self.is_diverged(own) => ReplicaState::Diverged,
+            Ok(own) if !is_ordering(own) && (own.is_ready || !self.is_confirmed(is_ordering)) => {
+                ReplicaState::Stalled
+            }
             Ok(own) if !own.is_ready || !own.is_voting || self.is_lagging(own) => {
                 ReplicaState::CatchingUp
             }
+            Ok(_) if self.count_missed_voters(replica) >= self.quorums.weak() => {
+                ReplicaState::NotVoting
+            }
+            Ok(own) if own.worker_count == 0 => ReplicaState::NoWorker,
             Ok(_) if demotion.is_some() => ReplicaState::Demoted,
             Ok(own)
                 if own.incomplete_bucket_count > 0
-                    || self.is_vouched(|other| other.repairing.contains(replica)) =>
+                    || self.is_confirmed(|other| other.repairing.contains(replica)) =>
             {
                 ReplicaState::Repairing
             }
-            Ok(_) if self.is_vouched(|other| other.suspected.contains(replica)) => {
+            Ok(_) if self.is_confirmed(|other| other.suspected.contains(replica)) => {
                 ReplicaState::Suspected
             }
             Ok(_) => ReplicaState::Healthy,
@@ -169,12 +305,21 @@ impl Reports<'_> {
         ReplicaReport { replica, state, demotion, status, error }
     }
 
+    /// Counts the other replicas that order blocks, and get no votes from `replica`.
+    fn count_missed_voters(&self, replica: ReplicaId) -> usize {
+        self.count_claims(|other| {
+            other.replica != replica
+                && is_ordering(other)
+                && !other.progress.voters.contains(replica)
+        })
+    }
+
     fn find_demotion(&self, replica: ReplicaId) -> Option<FaultKind> {
         let find_kind = |status: &ReplicaStatus| {
             status.demoted.iter().find(|(demoted, _)| *demoted == replica).map(|&(_, kind)| kind)
         };
         let mut kinds = self.statuses.iter().filter_map(|status| find_kind(status));
-        kinds.find(|&kind| self.is_vouched(|status| find_kind(status) == Some(kind)))
+        kinds.find(|&kind| self.is_confirmed(|status| find_kind(status) == Some(kind)))
     }
 
     fn is_diverged(&self, own: &ReplicaStatus) -> bool {
@@ -182,13 +327,13 @@ impl Reports<'_> {
         self.statuses.iter().any(|other| {
             other.stable_height == own.stable_height
                 && other.stable_root != own.stable_root
-                && self.is_vouched(|status| get_checkpoint(status) == get_checkpoint(other))
+                && self.is_confirmed(|status| get_checkpoint(status) == get_checkpoint(other))
         })
     }
 
     fn is_lagging(&self, own: &ReplicaStatus) -> bool {
-        let stable_time = self.get_vouched_value(|status| status.stable_time);
-        stable_time.duration_since(own.stable_time) > MAX_CHECKPOINT_LAG
-            && own.applied_height < self.get_vouched_value(|status| status.stable_height)
+        let stable_time = self.get_confirmed_value(|status| status.stable_time);
+        stable_time.is_some_and(|time| time.duration_since(own.stable_time) > MAX_CHECKPOINT_LAG)
+            && Some(own.applied_height) < self.get_confirmed_value(|status| status.stable_height)
     }
 }

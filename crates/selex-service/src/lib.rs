@@ -42,6 +42,12 @@ pub trait Service: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Returns a name for the shared data that a request updated, such as `prices`, if it did. Metrics
+    /// show the time since each name's last update. It is called for writes of shared objects only.
+    fn name_shared_update(&self, _payload: &[u8], _reply: &[u8]) -> Option<&'static str> {
+        None
+    }
+
     /// Returns the newest version of the logic that this build implements. It must implement all
     /// older ones too, and select one by [`Context::logic_version`]. A payload's plan is the same
     /// in every build that accepts the payload.

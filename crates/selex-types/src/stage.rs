@@ -74,6 +74,12 @@ impl DurationHistogram {
         Duration::from_micros(self.sum_us)
     }
 
+    /// Returns the mean of the durations counted since the histogram was `earlier`, if any were.
+    pub fn compute_mean_since(&self, earlier: &Self) -> Option<Duration> {
+        let count = self.get_count().saturating_sub(earlier.get_count());
+        self.sum_us.saturating_sub(earlier.sum_us).checked_div(count).map(Duration::from_micros)
+    }
+
     /// Returns the number of durations.
     pub fn get_count(&self) -> u64 {
         self.counts.iter().fold(0, |sum, &count| sum.saturating_add(count))
@@ -135,6 +141,11 @@ impl StageHistograms {
         for (total, (later, earlier)) in self.0.iter_mut().zip(later.0.iter().zip(&earlier.0)) {
             total.add_growth(later, earlier);
         }
+    }
+
+    /// Returns the histogram of `stage`.
+    pub fn get_histogram(&self, stage: Stage) -> &DurationHistogram {
+        &self.0[stage as usize]
     }
 
     /// Iterates over each stage's name and histogram.

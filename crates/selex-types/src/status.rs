@@ -23,6 +23,8 @@ pub struct ReplicaStatus {
     pub is_voting: bool,
     /// The replica has caught up and answers clients.
     pub is_ready: bool,
+    /// Whether requests are being served.
+    pub progress: crate::Progress,
     pub applied_height: Height,
     pub applied_sequence: Sequence,
     pub stable_height: Height,

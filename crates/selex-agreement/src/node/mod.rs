@@ -343,6 +343,7 @@ impl Node {
             leader: self.engine.as_ref().map(|_| self.pacemaker.get_leader()),
             finalized_height: self.chain.get_finalized_height(),
             needs_checkpoint,
+            voters: self.list_recent_voters(),
             skipped_leaders: self.pacemaker.suspicion.compute_skipped(header),
             block_clock: self.block_clock.get_reading(self.now),
             rejected_frame_count: self.rejected_frame_count,

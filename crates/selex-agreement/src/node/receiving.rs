@@ -14,6 +14,8 @@ use crate::wire::{self, Channel, Header, Message, Position};
 /// How long a peer is ignored after an invalid or conflicting message. It is short, because a
 /// correct replica that lost its disk can conflict with itself, and a quorum may need it.
 const BAN_DURATION: Duration = Duration::from_secs(1);
+/// Covers many blocks of an idle cluster.
+const VOTER_MEMORY: Duration = Duration::from_secs(2);
 /// Frames from one peer, and responses to it, are each limited to 100 MB/s.
 const COST_PER_BYTE: Duration = Duration::from_nanos(10);
 /// Allows 5,000 frames per second. A correct replica sends three per view.
@@ -39,6 +41,7 @@ pub enum PeerError {
 #[derive(Clone)]
 pub struct PeerLimits {
     banned_until: Instant,
+    counts_as_voter_until: Instant,
     frames: RateLimiter<Instant>,
     responses: RateLimiter<Instant>,
 }
@@ -46,7 +49,7 @@ pub struct PeerLimits {
 impl PeerLimits {
     pub fn new(now: Instant) -> Self {
         let [frames, responses] = [FRAME_BURST, RESPONSE_BURST].map(RateLimiter::new);
-        Self { banned_until: now, frames, responses }
+        Self { banned_until: now, counts_as_voter_until: now, frames, responses }
     }
 
     /// Returns whether the peer may have another response, and charges the minimum for it.
@@ -137,6 +140,7 @@ impl Node {
             input.statement
             && (input.epoch, input.channel) == (engine.get_position().epoch, Channel::Vote)
         {
+            self.peer_limits[input.sender.index()].counts_as_voter_until = self.now + VOTER_MEMORY;
             self.pacemaker.record_notarize_vote(input.sender, view, digest, self.now);
         }
         engine.queue_input(input)
@@ -150,6 +154,12 @@ impl Node {
             self.peer_limits[sender.index()].banned_until = self.now + BAN_DURATION;
             self.pacemaker.suspicion.penalize_replica(sender, self.now);
         }
+    }
+
+    pub(super) fn list_recent_voters(&self) -> ReplicaSet {
+        let is_voter =
+            |peer: &ReplicaId| self.now < self.peer_limits[peer.index()].counts_as_voter_until;
+        self.peers.iter().filter(is_voter).collect()
     }
 
     fn is_banned(&self, peer: ReplicaId) -> bool {

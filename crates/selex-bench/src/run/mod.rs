@@ -129,7 +129,7 @@ impl<'a> Bench<'a> {
             injector,
             connection,
             cluster,
-            start_sequence: status.applied_sequence,
+            start_sequence: status.applied_sequence.expect("most replicas are ready"),
             logic_version,
             roofline_per_s,
         })

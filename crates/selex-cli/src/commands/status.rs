@@ -5,13 +5,13 @@ use std::time::Duration;
 use anyhow::ensure;
 use comfy_table::{Table, presets};
 use selex_client::{ClusterStatus, ReplicaReport};
-use selex_types::{Height, Timestamp};
 
 use crate::connection::{ClusterArgument, Connection};
 use crate::output::print_line;
 use crate::runtime::block_on;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const PRINTED_EVENT_COUNT: usize = 10;
 const COLUMN_NAMES: [&str; 10] = [
     "REPLICA",
     "STATE",
@@ -34,7 +34,7 @@ pub struct Arguments {
     json: bool,
 }
 
-/// Fails, after printing, if the cluster has no quorum.
+/// Fails, after printing, unless the cluster serves requests now.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let connection = Connection::open(arguments.cluster.get_directory(), QUERY_TIMEOUT)?;
@@ -44,11 +44,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         } else {
             print_status(&status)?;
         }
-        let required_count = connection.cluster.membership.quorums().strong();
-        ensure!(
-            status.has_quorum,
-            "fewer than {required_count} replicas vote, so no request is ordered"
-        );
+        ensure!(status.health.is_serving(), "the cluster is not known to accept requests");
         Ok(())
     })
 }
@@ -62,24 +58,38 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     for error in status.replicas.iter().filter_map(|report| report.error.as_ref()) {
         print_line(error)?;
     }
-    if status.stable_height > Height(0) {
-        let (age, sequence) =
-            (Timestamp::now().duration_since(status.stable_time), status.stable_sequence);
+    for event in &status.events[status.events.len().saturating_sub(PRINTED_EVENT_COUNT)..] {
+        let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
+        print_line(format_args!("{time:.0}  {event}"))?;
+    }
+    if let (Some(sequence), Some(age_ms)) = (status.stable_sequence, status.checkpoint_age_ms) {
+        let age = Duration::from_millis(age_ms);
         print_line(format_args!(
             "The stable checkpoint covers {sequence} requests, and is {age:.1?} old."
         ))?;
     }
-    print_line(format_args!(
-        "Epoch {}. Faulty replicas: {}. Further faults tolerated: {} of {}.",
-        status.epoch, status.faulty_count, status.tolerated_fault_count, status.max_fault_count
-    ))
+    if let (Some(count @ 1..), Some(age_ms)) =
+        (status.waiting_request_count, status.oldest_request_age_ms)
+    {
+        let age = Duration::from_millis(age_ms);
+        print_line(format_args!(
+            "{count} requests are waiting. The oldest ordered one is {age:.1?} old."
+        ))?;
+    }
+    if let (Some(epoch), Some(tolerated_count)) = (status.epoch, status.tolerated_fault_count) {
+        print_line(format_args!(
+            "Epoch {epoch}. Faulty replicas: {}. Further faults tolerated: {tolerated_count} of {}.",
+            status.faulty_count, status.max_fault_count
+        ))?;
+    }
+    print_line(status.describe_health())
 }
 
 fn format_row(report: &ReplicaReport) -> Vec<String> {
     let mut row = vec![report.replica.to_string(), report.describe_state()];
     if let Some(status) = &report.status {
         row.extend([
-            status.worker_count.to_string(),
+            format!("{}/{}", status.worker_count, status.progress.expected_worker_count),
             status.applied_height.to_string(),
             status.applied_sequence.to_string(),
             status.stable_height.to_string(),

@@ -1,7 +1,7 @@
 use std::sync::{Arc, OnceLock};
 
 use selex_client::ReplicaState::*;
-use selex_client::{Client, ClientOptions, ClusterStatus, QueryError};
+use selex_client::{Client, ClientOptions, ClusterStatus, Health, QueryError};
 use selex_config::{ClusterConfig, ClusterDirectory};
 use selex_types::*;
 
@@ -11,6 +11,8 @@ fn create_status() -> ReplicaStatus {
     ReplicaStatus {
         is_voting: true,
         is_ready: true,
+        worker_count: 1,
+        progress: Progress { voters: ReplicaSet::all(10), ..Progress::default() },
         stable_height: Height(9),
         ..Default::default()
     }
@@ -24,14 +26,23 @@ async fn one_faulty_replica_changes_only_its_own_row() {
             status.demoted = vec![(ReplicaId(0), FaultKind::Silent); 5];
             (status.repairing, status.suspected) = (ReplicaSet::all(4), ReplicaSet::all(4));
             (status.stable_root, status.applied_sequence) = (Digest([1; 32]), Sequence(u64::MAX));
+            let event = DemotionEvent { time: Timestamp(1), replica: ReplicaId(0), fault: None };
+            (status.progress.voters, status.progress.demotion_events) =
+                (ReplicaSet::EMPTY, vec![event; 5]);
+            (status.progress.is_overloaded, status.progress.outage) =
+                (true, Some(Outage::NotFinishing));
         }
         Response::Query(QueryResponse::Status(status.into()))
     })
     .await;
     let status = cluster.client.get_cluster_status(LONG_TIMEOUT).await;
     let states: Vec<_> = status.replicas.iter().map(|report| report.state).collect();
+    assert_eq!((status.health, &status.events[..]), (Health::Serving, &[][..]));
     assert_eq!(states, [Healthy, Healthy, Healthy, Diverged]);
-    assert_eq!((status.applied_sequence, status.tolerated_fault_count), (Sequence(0), 0));
+    assert_eq!(
+        (status.applied_sequence, status.tolerated_fault_count),
+        (Some(Sequence(0)), Some(0))
+    );
 }
 
 #[test]
@@ -44,7 +55,22 @@ fn claims_of_a_weak_quorum_count() {
     let status = ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect());
     assert_eq!(status.replicas[8].describe_state(), "demoted (wrong results)");
     assert_eq!(status.replicas[9].state, Repairing);
-    assert_eq!((status.tolerated_fault_count, status.has_quorum), (1, true));
+    assert_eq!((status.tolerated_fault_count, status.has_quorum), (Some(1), true));
+}
+
+#[test]
+fn replica_whose_votes_do_not_arrive_uses_a_tolerated_fault() {
+    let create_report = |index| {
+        let mut status = ReplicaStatus { replica: ReplicaId(index), ..create_status() };
+        status.progress.voters = ReplicaSet::all(3).without(status.replica);
+        Ok(status)
+    };
+    let status = ClusterStatus::compare_reports((0..4).map(create_report).collect());
+    let states: Vec<_> = status.replicas.iter().map(|report| report.state).collect();
+    assert_eq!(
+        (states, status.tolerated_fault_count),
+        (vec![Healthy, Healthy, Healthy, NotVoting], Some(0))
+    );
 }
 
 #[tokio::test]

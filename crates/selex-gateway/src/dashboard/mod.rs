@@ -1,8 +1,10 @@
 //! The status page: static files, and the JSON that they display.
 
+mod events;
 mod overview;
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,9 +15,10 @@ use axum::routing::{MethodRouter, get};
 use axum::{Json, Router, middleware};
 use parking_lot::Mutex;
 use selex_client::Client;
-use selex_types::Timestamp;
+use selex_types::LocalTime;
 use tokio::time::MissedTickBehavior;
 
+use self::events::EventLog;
 use self::overview::Overview;
 use crate::access::{Access, check_access};
 use crate::{Server, StartError};
@@ -23,7 +26,7 @@ use crate::{Server, StartError};
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(800);
 
-#[derive(Default)]
+/// The status page of one cluster.
 pub struct Dashboard {
     overview: Mutex<Overview>,
 }
@@ -31,9 +34,15 @@ pub struct Dashboard {
 impl Dashboard {
     /// Starts to sample the cluster, and to listen. The page is read-only and shows only what any
     /// replica tells anyone, so it has no authentication.
-    pub async fn bind(client: Client, address: SocketAddr) -> Result<Server, StartError> {
-        let dashboard = Arc::new(Self::default());
-        tokio::spawn(sample_cluster(client, Arc::downgrade(&dashboard)));
+    /// It keeps its list of events in the file `event_path`.
+    pub async fn bind(
+        client: Client,
+        address: SocketAddr,
+        event_path: PathBuf,
+    ) -> Result<Server, StartError> {
+        let events = EventLog::load(&event_path).map_err(StartError::from_io(&event_path))?;
+        let dashboard = Arc::new(Self { overview: Mutex::new(Overview::new(events)) });
+        tokio::spawn(sample_cluster(client, Arc::downgrade(&dashboard), event_path));
         let mut router = Router::new()
             .route("/", serve_file("text/html; charset=utf-8", include_str!("index.html")))
             .route("/page.css", serve_file("text/css", include_str!("page.css")))
@@ -54,18 +63,31 @@ fn serve_file(content_type: &'static str, body: &'static str) -> MethodRouter<Ar
 }
 
 async fn get_overview(State(dashboard): State<Arc<Dashboard>>) -> Response {
-    ([(header::CACHE_CONTROL, "no-store")], Json(&*dashboard.overview.lock())).into_response()
+    let overview = dashboard.overview.lock();
+    let age_s = LocalTime::now().duration_since(overview.sampled_at).as_secs_f64();
+    let body = Json(serde_json::json!({ "age_s": age_s, "overview": &*overview }));
+    ([(header::CACHE_CONTROL, "no-store")], body).into_response()
 }
 
-async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>) {
+async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>, event_path: PathBuf) {
+    let mut saved_events = EventLog::default();
     let mut timer = tokio::time::interval(SAMPLE_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         timer.tick().await;
         // Replicas that respond do so at once, however long the others take.
-        let sampled_at = Timestamp::now();
+        let sampled_at = LocalTime::now();
         let status = client.get_cluster_status(QUERY_TIMEOUT).await;
         let Some(dashboard) = dashboard.upgrade() else { return };
         dashboard.overview.lock().add_sample(status, sampled_at);
+        let events = dashboard.overview.lock().events.clone();
+        if events != saved_events {
+            saved_events = events.clone();
+            let path = event_path.clone();
+            // The page is needed most when something is wrong, so a full disk must not end it.
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || events.save(path)).await {
+                tracing::warn!(%error, path = %event_path.display(), "cannot save the events");
+            }
+        }
     }
 }

@@ -3,19 +3,24 @@
 use std::collections::VecDeque;
 
 use selex_client::{ClusterStatus, ReplicaReport};
-use selex_types::{CoordinatorCounters, Timestamp};
+use selex_types::{CoordinatorCounters, LocalTime, Stage, WallTime};
 use serde::Serialize;
+
+use super::events::EventLog;
 
 const HISTORY_LENGTH: usize = 120;
 
 #[derive(Default, Serialize)]
 pub(super) struct Overview {
     status: Option<ClusterStatus>,
-    sampled_at: Timestamp,
-    checkpoint_age_s: Option<f64>,
+    summary: String,
+    #[serde(skip)]
+    pub sampled_at: LocalTime,
     rows: Vec<Row>,
     /// One point per sample, oldest first.
     history: VecDeque<Point>,
+    #[serde(flatten)]
+    pub events: EventLog,
 }
 
 #[derive(Serialize)]
@@ -23,24 +28,35 @@ struct Row {
     description: String,
     /// The share of the ordered requests that the replica says it executed.
     executed_share: Option<f64>,
+    /// The most buckets that the replica has lacked in its current repair.
+    repair_bucket_count: u32,
 }
 
 #[derive(Serialize)]
 struct Point {
     requests_per_s: Option<f64>,
-    /// The median over replicas of their mean time from ordering to certification.
+    refusals_per_s: Option<f64>,
+    /// The median over replicas of their mean time from a request's arrival to its certification.
     latency_ms: Option<f64>,
+    waiting_request_count: Option<u64>,
 }
 
 /// What one replica did between two samples.
 struct Activity {
     ordered_count: u64,
+    certified_count: u64,
+    refused_count: u64,
     execution_count: u64,
     latency_ms: Option<f64>,
 }
 
 impl Overview {
-    pub fn add_sample(&mut self, status: ClusterStatus, sampled_at: Timestamp) {
+    pub fn new(events: EventLog) -> Self {
+        Self { events, ..Self::default() }
+    }
+
+    pub fn add_sample(&mut self, status: ClusterStatus, sampled_at: LocalTime) {
+        self.events.record_changes(self.status.as_ref(), &status, WallTime::now());
         let previous = self.status.as_ref().map_or(&[][..], |previous| &previous.replicas);
         let measure = |report: &ReplicaReport| {
             measure_activity(previous.get(report.replica.index())?, report)
@@ -54,12 +70,14 @@ impl Overview {
         };
         let ordered_count = get_median(|activity| Some(activity.ordered_count as f64));
         let interval_s = sampled_at.duration_since(self.sampled_at).as_secs_f64();
-        let requests_per_s = ordered_count.map(|count| count / interval_s);
+        let get_rate = |get_count| get_median(get_count).map(|count| count / interval_s);
         if self.history.len() == HISTORY_LENGTH {
             self.history.pop_front();
         }
         self.history.push_back(Point {
-            requests_per_s,
+            requests_per_s: get_rate(|activity| Some(activity.certified_count as f64)),
+            refusals_per_s: get_rate(|activity| Some(activity.refused_count as f64)),
+            waiting_request_count: status.waiting_request_count,
             latency_ms: get_median(|activity| activity.latency_ms),
         });
         let create_row = |(report, activity): (&ReplicaReport, &Option<Activity>)| Row {
@@ -68,10 +86,19 @@ impl Overview {
                 .as_ref()
                 .zip(ordered_count.filter(|&count| count > 0.0))
                 .map(|(activity, count)| (activity.execution_count as f64 / count).min(1.0)),
+            repair_bucket_count: match report
+                .status
+                .as_ref()
+                .map(|status| status.incomplete_bucket_count)
+            {
+                Some(0) | None => 0,
+                Some(count) => count.max(
+                    self.rows.get(report.replica.index()).map_or(0, |row| row.repair_bucket_count),
+                ),
+            },
         };
         self.rows = status.replicas.iter().zip(&activities).map(create_row).collect();
-        self.checkpoint_age_s = (status.stable_height.0 > 0)
-            .then(|| sampled_at.duration_since(status.stable_time).as_secs_f64());
+        self.summary = status.describe_health();
         (self.status, self.sampled_at) = (Some(status), sampled_at);
     }
 }
@@ -83,15 +110,27 @@ fn measure_activity(earlier: &ReplicaReport, later: &ReplicaReport) -> Option<Ac
     };
     let certified_count = get_increase(|counters| counters.certified_request_count);
     let wait_ms = get_increase(|counters| counters.certification_wait_us) as f64 / 1e3;
+    let get_mean_ms = |stage| {
+        let mean = later
+            .stages
+            .get_histogram(stage)
+            .compute_mean_since(earlier.stages.get_histogram(stage));
+        mean.unwrap_or_default().as_secs_f64() * 1e3
+    };
+    let ordering_ms = get_mean_ms(Stage::Pool) + get_mean_ms(Stage::Agreement);
     (earlier.started_at == later.started_at).then(|| Activity {
         ordered_count: get_increase(|counters| counters.ordered_request_count),
+        certified_count,
+        refused_count: get_increase(|counters| counters.refused_request_count),
         execution_count: get_increase(|counters| counters.execution_count),
-        latency_ms: (certified_count > 0).then(|| wait_ms / certified_count as f64),
+        latency_ms: (certified_count > 0).then(|| ordering_ms + wait_ms / certified_count as f64),
     })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use selex_types::ReplicaStatus;
 
     use super::*;
@@ -99,6 +138,8 @@ mod tests {
     fn create_sample(counts: [u64; 4]) -> ClusterStatus {
         let create_status = |count: u64| {
             let mut status = ReplicaStatus::default();
+            (0..count.min(1))
+                .for_each(|_| status.stages.record_duration(Stage::Pool, Duration::from_secs(20)));
             let counters = &mut status.counters;
             (counters.ordered_request_count, counters.execution_count) = (count, count / 2);
             (counters.certified_request_count, counters.certification_wait_us) =
@@ -111,10 +152,10 @@ mod tests {
     #[test]
     fn faulty_replica_changes_only_its_own_row() {
         let mut overview = Overview::default();
-        overview.add_sample(create_sample([0; 4]), Timestamp(1_000_000));
-        overview.add_sample(create_sample([1000, 1000, 1000, 1 << 30]), Timestamp(3_000_000));
+        overview.add_sample(create_sample([0; 4]), LocalTime(1_000_000));
+        overview.add_sample(create_sample([1000, 1000, 1000, 1 << 30]), LocalTime(3_000_000));
         let point = overview.history.back().unwrap();
-        assert_eq!((point.requests_per_s, point.latency_ms), (Some(500.0), Some(1.0)));
+        assert_eq!((point.requests_per_s, point.latency_ms), (Some(500.0), Some(20_001.0)));
         let shares: Vec<_> = overview.rows.iter().filter_map(|row| row.executed_share).collect();
         assert_eq!(shares, [0.5, 0.5, 0.5, 1.0]);
     }

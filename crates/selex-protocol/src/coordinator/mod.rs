@@ -12,6 +12,7 @@
 //! | `state_sync` | Downloads a checkpoint from peers |
 //! | `detector` | Suspects peers, and reports them for demotion |
 //! | `announcer` | Sends heartbeats and the directory of workers |
+//! | `monitor` | Tells operators whether requests are served, and whose |
 //!
 //! A component reads the shared `Context`, and writes actions and events to the `Outbox`. It never
 //! calls another component, so a test needs only those two values.
@@ -25,6 +26,7 @@ mod history;
 mod interface;
 mod job;
 mod logic_version;
+mod monitor;
 mod outbox;
 mod peers;
 mod prefetching;
@@ -61,6 +63,8 @@ use history::History;
 pub use history::{HistoryRead, HistoryReadOutput, HistoryRetention};
 pub use interface::*;
 pub use job::{Job, JobOutput};
+pub use monitor::TrafficReport;
+use monitor::{ProgressMonitor, TrafficMonitor};
 use outbox::{Event, Outbox};
 use replicator::Replicator;
 use state::ReplicatedState;
@@ -88,6 +92,8 @@ pub struct Coordinator {
     state_sync: StateSync,
     detector: FailureDetector,
     announcer: Announcer,
+    progress: ProgressMonitor,
+    traffic: TrafficMonitor,
 }
 
 impl Coordinator {
@@ -114,7 +120,7 @@ impl Coordinator {
             outbox: Outbox::new(context.get_peer_ids()),
             last_input_at: now.local,
             blocks: VecDeque::new(),
-            admission: Admission::new(service),
+            admission: Admission::new(service.clone()),
             tracker: RequestTracker::new(&context, history.fingerprints),
             checkpointer: Checkpointer::new(stable),
             history: History::new(
@@ -126,6 +132,8 @@ impl Coordinator {
             state_sync: StateSync::default(),
             detector: FailureDetector::new(&context),
             announcer: Announcer::default(),
+            progress: ProgressMonitor::new(&context),
+            traffic: TrafficMonitor::new(&context, service),
             context,
         };
         coordinator.update_membership();
@@ -208,6 +216,7 @@ impl Coordinator {
         self.context.peers.refill_budgets();
         self.context.suspicion = self.detector.compute_suspicion(&self.context);
         self.assign_buckets_if_due();
+        self.update_monitors();
         self.announcer.send_announcements(&self.context, &mut self.outbox);
         let window_cost_us = self.admission.get_window_cost_us(&self.context);
         self.tracker.handle_tick(&self.context, &mut self.outbox, window_cost_us);

@@ -38,6 +38,19 @@ impl Coordinator {
         })
     }
 
+    /// Returns what only the operator's metrics may show.
+    pub fn get_traffic_report(&self) -> super::TrafficReport {
+        self.traffic.create_report(&self.context)
+    }
+
+    pub(super) fn update_monitors(&mut self) {
+        let pooled_count = self.admission.count_pooled_requests() as u64;
+        let waiting_count = pooled_count + self.tracker.get_log().uncertified_count;
+        self.progress.handle_tick(&self.context, &self.outbox, waiting_count);
+        self.traffic.handle_tick(&self.context);
+    }
+
+    /// Returns this replica's report on itself.
     pub fn get_status(&self) -> ReplicaStatus {
         let (applied, stable) = (self.context.state.position, self.context.state.base.position());
         let demoted = self.context.quorums.all().iter().filter_map(|replica| {
@@ -51,6 +64,7 @@ impl Coordinator {
             max_logic_version: self.context.max_logic_version,
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
+            progress: self.progress.get_progress(&self.context, self.tracker.get_log()),
             applied_height: applied.height,
             applied_sequence: applied.sequence,
             stable_height: stable.height,

@@ -181,9 +181,16 @@ impl Driver {
     fn create_report(&self) -> Report {
         let Outputs { agreement, peers, clients, .. } = &self.outputs;
         let mut status = self.coordinator.get_status();
-        self.outputs.add_io_counters(&mut status.counters);
+        self.outputs.complete_status(&mut status);
         let connected_peers = peers.mesh.get_connected_peers();
-        Report::for_coordinator(&status, agreement.get_status(), connected_peers, clients.0.len())
+        let traffic = self.coordinator.get_traffic_report();
+        Report::for_coordinator(
+            &status,
+            traffic,
+            agreement.get_status(),
+            connected_peers,
+            clients.0.len(),
+        )
     }
 
     fn poll_peers(&mut self, context: &mut Context) -> usize {
@@ -278,7 +285,7 @@ impl Driver {
                 continue;
             };
             if let QueryResponse::Status(status) = &mut response {
-                self.outputs.add_io_counters(&mut status.counters);
+                self.outputs.complete_status(status);
             }
             let message = ServerMessage::QueryResponse { query_id, response };
             self.outputs.send_to_client(connection, message);

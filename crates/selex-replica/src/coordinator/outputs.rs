@@ -6,7 +6,7 @@ use selex_faults::Delivery;
 use selex_protocol::coordinator::{Action, ConnectionId, Input};
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::Endpoint;
-use selex_types::{CoordinatorCounters, ServerMessage, StableCheckpoint};
+use selex_types::{ReplicaStatus, ServerMessage, StableCheckpoint};
 
 use super::agreement::AgreementLink;
 use super::clients::ClientTable;
@@ -114,8 +114,10 @@ impl Outputs {
         }
     }
 
-    /// Fills in the counters that the state machine cannot know.
-    pub fn add_io_counters(&self, counters: &mut CoordinatorCounters) {
+    /// Fills in what the state machine cannot know.
+    pub fn complete_status(&self, status: &mut ReplicaStatus) {
+        status.progress.voters = self.agreement.get_status().voters;
+        let counters = &mut status.counters;
         counters.network_sent_bytes = self.endpoint.get_sent_bytes();
         counters.disk_written_bytes = self.store.get_written_bytes()
             + self.history_store.get_written_bytes()

@@ -1,9 +1,12 @@
 //! A process's readiness and metrics at one moment.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use selex_protocol::coordinator::TrafficReport;
 use selex_types::{
     HistoryStatus, PeerErrorCount, ReplicaSet, ReplicaStatus, StageHistograms, Timestamp,
     WorkerCounters,
@@ -22,6 +25,7 @@ pub(crate) struct Report {
     worker_counters: WorkerCounters,
     peer_errors: Vec<PeerErrorCount>,
     stages: Option<StageHistograms>,
+    traffic: TrafficReport,
 }
 
 impl Report {
@@ -35,11 +39,13 @@ impl Report {
             worker_counters,
             peer_errors: Vec::new(),
             stages: None,
+            traffic: TrafficReport::default(),
         }
     }
 
     pub fn for_coordinator(
         status: &ReplicaStatus,
+        traffic: TrafficReport,
         agreement: selex_agreement::Status,
         connected_peers: ReplicaSet,
         client_count: usize,
@@ -50,6 +56,7 @@ impl Report {
             ("client_connections", "Open client connections.", client_count as u64),
             ("agreement_view", "Agreement's current view.", agreement.view),
         ]);
+        gauges.extend(list_progress_gauges(status));
         gauges.extend(list_history_gauges(&status.history));
         let mut counters = status.counters.list_counters();
         counters.extend([
@@ -69,6 +76,7 @@ impl Report {
             worker_counters: status.worker_counters,
             peer_errors: status.peer_errors.clone(),
             stages: Some(status.stages.clone()),
+            traffic,
         }
     }
 
@@ -92,6 +100,7 @@ impl Report {
             let help = "Time that requests spent in each stage";
             registry.register("request_stage_seconds", help, StageMetric(stages));
         }
+        register_traffic(registry, &self.traffic);
         let worker_registry = registry.sub_registry_with_prefix("worker");
         register_counters(worker_registry, &self.worker_counters.list_counters());
         let mut text = String::new();
@@ -144,6 +153,65 @@ fn list_status_gauges(status: &ReplicaStatus) -> Vec<Sample> {
     ]
 }
 
+fn register_traffic(registry: &mut Registry, traffic: &TrafficReport) {
+    let [rates, ages] = [(); 2].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
+    for (client, rate) in &traffic.client_rates {
+        rates.get_or_create(&[("client", client.to_string())]).set(*rate);
+    }
+    for (name, age) in &traffic.shared_data_ages {
+        ages.get_or_create(&[("name", name.to_string())]).set(age.as_secs_f64());
+    }
+    registry.register(
+        "client_requests_per_second",
+        "Ordered requests of the busiest clients",
+        rates,
+    );
+    registry.register("shared_data_age_seconds", "The time since its last update", ages);
+}
+
+fn list_progress_gauges(status: &ReplicaStatus) -> [Sample; 8] {
+    let progress = &status.progress;
+    let checkpoint_age_s = progress.checkpoint_age_ms.unwrap_or(0) / 1000;
+    [
+        (
+            "serving",
+            "1 if this replica sees requests being accepted.",
+            progress.outage.is_none().into(),
+        ),
+        (
+            "overloaded",
+            "1 if requests are refused, or wait long to be ordered.",
+            progress.is_overloaded.into(),
+        ),
+        (
+            "max_faults",
+            "How many faulty replicas the cluster tolerates.",
+            progress.max_fault_count.into(),
+        ),
+        (
+            "faulty_replicas",
+            "Replicas that are demoted, lack objects or send no votes.",
+            status.list_faulty_replicas().len() as u64,
+        ),
+        (
+            "oldest_request_age_seconds",
+            "The age of the oldest uncertified request.",
+            progress.oldest_request_age_ms / 1000,
+        ),
+        ("checkpoint_age_seconds", "The stable checkpoint's age by block time.", checkpoint_age_s),
+        (
+            "expected_workers",
+            "Workers in the replica's settings.",
+            progress.expected_worker_count.into(),
+        ),
+        (
+            "logic_version",
+            "The version of the service's logic in force.",
+            status.logic_version.0.into(),
+        ),
+    ]
+}
+
 fn list_history_gauges(history: &HistoryStatus) -> [Sample; 7] {
     let HistoryStatus { archived_sequence, archive_lag_percent, over_share_client_count, .. } =
         *history;
@@ -173,5 +241,6 @@ fn list_unready_reasons(status: &ReplicaStatus, connected_peer_count: usize) -> 
     if status.worker_count == 0 {
         reasons.push("no worker is connected".into());
     }
+    reasons.extend(status.progress.outage.map(|outage| outage.to_string()));
     reasons
 }

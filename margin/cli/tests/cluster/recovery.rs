@@ -14,7 +14,8 @@ fn all_replicas_restart_from_disk() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let cluster = workspace.start_cluster();
     let deposits = Deposits::start(&workspace);
-    workspace.wait_for_status("a checkpoint", |status| status["stable_sequence"] != 0);
+    workspace
+        .wait_for_status("a checkpoint", |status| status["stable_sequence"].as_u64() > Some(0));
     deposits.wait_for_progress();
     drop(cluster);
     let _cluster = workspace.start_cluster();

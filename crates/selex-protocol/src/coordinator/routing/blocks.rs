@@ -100,6 +100,7 @@ impl Coordinator {
             Ok(ordered) => {
                 let subscribers =
                     admission.handle_ordered_request(context, outbox, &request, &ordered);
+                self.traffic.record_request(context, &request, &ordered.result_slot);
                 tracker.store_request(context, outbox, request, ordered, subscribers, is_late)
             }
             Err(disposition) => admission.handle_skipped_request(outbox, &request, &disposition),
@@ -121,6 +122,7 @@ impl Coordinator {
         for replica in previous.difference(demoted).iter() {
             tracing::info!(%replica, "a replica is restored");
         }
+        self.progress.record_demotion_changes(&self.context, previous);
         self.outbox.send_to_agreement(AgreementCommand::AvoidLeaders(demoted));
     }
 

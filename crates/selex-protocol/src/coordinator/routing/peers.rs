@@ -69,6 +69,7 @@ impl Coordinator {
         }
         self.context.peers.set_heartbeat(sender, heartbeat);
         if heartbeat.is_ready {
+            self.progress.record_ready_peer(&self.context, sender);
             self.outbox.observe(sender, Observation::Ready);
         }
     }

@@ -1,0 +1,112 @@
+//! The list of events, which is kept in a file so that it survives the dashboard's restart.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use selex_client::{ClusterStatus, Health, ReplicaState};
+use selex_types::{Timestamp, WallTime};
+use serde::{Deserialize, Serialize};
+
+const MAX_EVENT_COUNT: usize = 500;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Event {
+    /// Microseconds since the Unix epoch.
+    time: u64,
+    text: String,
+}
+
+/// Events from the replicas' records, and changes between the dashboard's own samples.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct EventLog {
+    /// Oldest first.
+    events: VecDeque<Event>,
+    /// The time of the newest event from the replicas' records.
+    last_demotion_time: Timestamp,
+}
+
+impl EventLog {
+    /// Returns an empty log if `path` does not exist.
+    pub fn load(path: &Path) -> io::Result<Self> {
+        match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            result => Ok(serde_json::from_slice(&result?)?),
+        }
+    }
+
+    pub fn save(&self, path: PathBuf) -> io::Result<()> {
+        let directory = path.parent().filter(|parent| parent.is_dir()).unwrap_or(Path::new("."));
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(&serde_json::to_vec(self)?)?;
+        file.as_file().sync_all()?;
+        Ok(file.persist(path).map(drop)?)
+    }
+
+    pub fn record_changes(
+        &mut self,
+        previous: Option<&ClusterStatus>,
+        status: &ClusterStatus,
+        now: WallTime,
+    ) {
+        let known_through = self.last_demotion_time;
+        for event in status.events.iter().filter(|event| event.time > known_through) {
+            self.last_demotion_time = event.time;
+            self.add_event(event.time.0, event.to_string());
+        }
+        if previous.map_or(Health::Serving, |previous| previous.health) != status.health {
+            self.add_event(now.0, status.describe_health());
+        }
+        // An outage or a lost connection changes every row, which would only repeat the above.
+        let Some(previous) = previous.filter(|_| status.health.is_serving()) else { return };
+        for (earlier, later) in previous.replicas.iter().zip(&status.replicas) {
+            let replica = later.replica;
+            if earlier
+                .status
+                .as_ref()
+                .zip(later.status.as_ref())
+                .is_some_and(|(earlier, later)| earlier.started_at != later.started_at)
+            {
+                self.add_event(now.0, format!("replica {replica} has restarted"));
+            }
+            let is_change = earlier.state != later.state
+                && (earlier.state.is_faulty() || later.state.is_faulty())
+                && later.state != ReplicaState::Demoted;
+            if is_change {
+                self.add_event(now.0, format!("replica {replica}: {}", later.describe_state()));
+            }
+        }
+    }
+
+    fn add_event(&mut self, time: u64, text: String) {
+        if self.events.len() == MAX_EVENT_COUNT {
+            self.events.pop_front();
+        }
+        let index = self.events.partition_point(|event| event.time <= time);
+        self.events.insert(index, Event { time, text });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{DemotionEvent, FaultKind, ReplicaId, ReplicaStatus};
+
+    use super::*;
+
+    #[test]
+    fn events_survive_a_restart_and_are_not_repeated() {
+        let mut report = ReplicaStatus::default();
+        let (time, fault) = (Timestamp(5), Some(FaultKind::WrongOutcome));
+        report.progress.demotion_events.push(DemotionEvent { time, replica: ReplicaId(2), fault });
+        let status = ClusterStatus::compare_reports(vec![Ok(report); 4]);
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("events.json");
+        for _ in 0..2 {
+            let mut log = EventLog::load(&path).unwrap();
+            log.record_changes(None, &status, WallTime(9));
+            let expected = Event { time: 5, text: "replica 2 was demoted (wrong results)".into() };
+            assert_eq!(log.events, [expected]);
+            log.save(path.clone()).unwrap();
+        }
+    }
+}

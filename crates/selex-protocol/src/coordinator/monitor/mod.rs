@@ -1,0 +1,121 @@
+//! Observes the other components, to tell whether requests are being served. It decides nothing.
+
+mod traffic;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use selex_types::{
+    DemotionEvent, DurationHistogram, LocalTime, Outage, Progress, ReplicaId, ReplicaSet, Stage,
+};
+pub(super) use traffic::TrafficMonitor;
+pub use traffic::TrafficReport;
+
+use super::{Context, Outbox, RequestLog};
+
+/// Longer than a change of leader or the replacement of a silent executor.
+const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A mean wait in the pool beyond this is overload, even if nothing is refused.
+const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
+
+pub(super) struct ProgressMonitor {
+    /// For each peer, until when its last ready heartbeat counts.
+    working_until: Vec<LocalTime>,
+    /// When a request last finished, or none was waiting.
+    progressed_at: LocalTime,
+    overloaded_until: LocalTime,
+    next_sample_at: LocalTime,
+    certified_count: u64,
+    refused_count: u64,
+    pool_waits: DurationHistogram,
+    demotion_events: VecDeque<DemotionEvent>,
+}
+
+impl ProgressMonitor {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            working_until: vec![context.now; context.quorums.replica_count],
+            progressed_at: context.now,
+            overloaded_until: context.now,
+            next_sample_at: context.now,
+            certified_count: 0,
+            refused_count: 0,
+            pool_waits: DurationHistogram::default(),
+            demotion_events: VecDeque::new(),
+        }
+    }
+
+    /// Records that `peer` has caught up and has a worker.
+    pub fn record_ready_peer(&mut self, context: &Context, peer: ReplicaId) {
+        self.working_until[peer.index()] = context.now + OUTAGE_THRESHOLD;
+    }
+
+    /// Records the difference between the demoted set and `previous`.
+    pub fn record_demotion_changes(&mut self, context: &Context, previous: ReplicaSet) {
+        let control = &context.state.control;
+        let demoted = control.get_demoted();
+        for replica in
+            previous.difference(demoted).iter().chain(demoted.difference(previous).iter())
+        {
+            let state = &control.standings[replica.index()];
+            if self.demotion_events.len() == DemotionEvent::MAX_COUNT {
+                self.demotion_events.pop_front();
+            }
+            let (time, fault) = (state.changed_at, state.demotion);
+            self.demotion_events.push_back(DemotionEvent { time, replica, fault });
+        }
+    }
+
+    /// `waiting_count` is the number of pooled and uncertified requests.
+    pub fn handle_tick(&mut self, context: &Context, outbox: &Outbox, waiting_count: u64) {
+        if context.now < self.next_sample_at {
+            return;
+        }
+        self.next_sample_at = context.now + SAMPLE_INTERVAL;
+        let (counters, pool_waits) = (&outbox.counters, outbox.stages.get_histogram(Stage::Pool));
+        if waiting_count == 0 || counters.certified_request_count > self.certified_count {
+            self.progressed_at = context.now;
+        }
+        let is_waiting_long = pool_waits.compute_mean_since(&self.pool_waits) > Some(OVERLOAD_WAIT);
+        let is_refusing = counters.refused_request_count > self.refused_count;
+        if context.is_ready() && (is_waiting_long || is_refusing) {
+            self.overloaded_until = context.now + OVERLOAD_MEMORY;
+        }
+        self.certified_count = counters.certified_request_count;
+        self.refused_count = counters.refused_request_count;
+        self.pool_waits = *pool_waits;
+    }
+
+    /// Leaves [`Progress::voters`] to the driver, which has them from agreement.
+    pub fn get_progress(&self, context: &Context, log: &RequestLog) -> Progress {
+        let get_age_ms = |time| context.block_clock.duration_since(time).as_millis() as u64;
+        let oldest = log.iter_open().find(|stored| !stored.tally.is_certified());
+        let checkpoint = context.state.base.position();
+        Progress {
+            outage: self.find_outage(context),
+            is_overloaded: context.now < self.overloaded_until,
+            max_fault_count: context.quorums.max_faults() as u8,
+            voters: ReplicaSet::EMPTY,
+            oldest_request_age_ms: oldest.map_or(0, |stored| get_age_ms(stored.block_time)),
+            checkpoint_age_ms: (checkpoint.height.0 > 0).then(|| get_age_ms(checkpoint.time)),
+            expected_worker_count: context.config.expected_worker_count as u16,
+            demotion_events: self.demotion_events.iter().copied().collect(),
+        }
+    }
+
+    fn find_outage(&self, context: &Context) -> Option<Outage> {
+        let working_count = self.working_until.iter().filter(|&&until| context.now < until).count()
+            + usize::from(context.is_ready() && context.workers.has_owners());
+        if context.block_clock > context.state.position.time + OUTAGE_THRESHOLD {
+            Some(Outage::NotOrdering)
+        } else if working_count < context.quorums.strong() {
+            Some(Outage::TooFewWorkers)
+        } else if context.now > self.progressed_at + OUTAGE_THRESHOLD {
+            Some(Outage::NotFinishing)
+        } else {
+            None
+        }
+    }
+}

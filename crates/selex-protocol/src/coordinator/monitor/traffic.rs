@@ -1,0 +1,93 @@
+//! Which clients send the most, and when shared data was last updated.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use selex_service::Service;
+use selex_types::{ClientId, Command, LocalTime, ResultSlot, Timestamp};
+
+use crate::RandomHashMap;
+use crate::coordinator::{Context, PlannedRequest};
+
+const RATE_PERIOD: Duration = Duration::from_secs(5);
+/// Bounds the labels of a metric.
+const LISTED_CLIENT_COUNT: usize = 20;
+/// A replica that skips to a checkpoint never learns the results of the requests that it skipped.
+const MAX_PENDING_WRITE_COUNT: usize = 256;
+
+/// For the operator's metrics only: a status report is public, and must not show a firm's activity.
+#[derive(Clone, Debug, Default)]
+pub struct TrafficReport {
+    /// The busiest clients' ordered requests per second in the last period, highest first.
+    pub client_rates: Vec<(ClientId, f64)>,
+    /// The time since each [`Service::name_shared_update`] that this process has seen.
+    pub shared_data_ages: Vec<(&'static str, Duration)>,
+}
+
+pub(crate) struct TrafficMonitor {
+    service: Arc<dyn Service>,
+    period_start: LocalTime,
+    request_counts: RandomHashMap<ClientId, u64>,
+    client_rates: Vec<(ClientId, f64)>,
+    pending_writes: VecDeque<(Timestamp, Arc<PlannedRequest>, ResultSlot)>,
+    update_times: BTreeMap<&'static str, Timestamp>,
+}
+
+impl TrafficMonitor {
+    pub fn new(context: &Context, service: Arc<dyn Service>) -> Self {
+        Self {
+            service,
+            period_start: context.now,
+            request_counts: RandomHashMap::default(),
+            client_rates: Vec::new(),
+            pending_writes: VecDeque::new(),
+            update_times: BTreeMap::new(),
+        }
+    }
+
+    /// Records a request that has just been ordered, and whose result will be in `result`.
+    pub fn record_request(
+        &mut self,
+        context: &Context,
+        request: &Arc<PlannedRequest>,
+        result: &ResultSlot,
+    ) {
+        *self.request_counts.entry(request.request.body.id.client).or_default() += 1;
+        if request.plan.iter_writes().any(|object| object.is_shared()) {
+            if self.pending_writes.len() == MAX_PENDING_WRITE_COUNT {
+                self.pending_writes.pop_front();
+            }
+            let time = context.state.position.time;
+            self.pending_writes.push_back((time, request.clone(), result.clone()));
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &Context) {
+        self.pending_writes.retain(|(time, request, result)| {
+            if let (Command::Service(payload), Some(Ok(reply))) =
+                (&request.request.body.command, result.0.get())
+                && let Some(name) = self.service.name_shared_update(payload, reply)
+            {
+                self.update_times.insert(name, *time);
+            }
+            result.0.get().is_none()
+        });
+        let elapsed = context.now.duration_since(self.period_start);
+        if elapsed >= RATE_PERIOD {
+            self.period_start = context.now;
+            let mut counts: Vec<_> = self.request_counts.drain().collect();
+            counts.sort_unstable_by_key(|&(client, count)| (std::cmp::Reverse(count), client));
+            let busiest = counts.into_iter().take(LISTED_CLIENT_COUNT);
+            self.client_rates = busiest
+                .map(|(client, count)| (client, count as f64 / elapsed.as_secs_f64()))
+                .collect();
+        }
+    }
+
+    pub fn create_report(&self, context: &Context) -> TrafficReport {
+        let ages = self.update_times.iter();
+        let ages = ages.map(|(&name, &time)| (name, context.block_clock.duration_since(time)));
+        TrafficReport { client_rates: self.client_rates.clone(), shared_data_ages: ages.collect() }
+    }
+}

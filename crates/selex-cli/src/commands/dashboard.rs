@@ -25,7 +25,7 @@ pub fn run_command(Arguments { cluster, listen, event_file }: Arguments) -> anyh
     block_on(async {
         let client = Client::open(cluster.get_directory().path(), ClientOptions::default())?;
         let default_path = cluster.get_directory().path().join("dashboard-events.json");
-        let server = Dashboard::bind(client, listen, event_file.unwrap_or(default_path)).await?;
+        let server = Dashboard::bind(client, listen, event_file.or(Some(default_path))).await?;
         println!("Serving the status page at http://{}/", server.local_address());
         Ok(server.serve_until_signal().await?)
     })

@@ -82,7 +82,7 @@ fn create_options<A: Application>(report_directory: &Path) -> anyhow::Result<Ben
 
 /// Serves the status page for as long as `connection` exists.
 fn serve_dashboard(connection: &Connection) -> anyhow::Result<()> {
-    let binding = Dashboard::bind(connection.client.clone(), (Ipv4Addr::LOCALHOST, 0).into());
+    let binding = Dashboard::bind(connection.client.clone(), (Ipv4Addr::LOCALHOST, 0).into(), None);
     let server = connection.runtime.block_on(binding)?;
     println!("status page: http://{}/", server.local_address());
     connection.runtime.spawn(server.serve_until(std::future::pending()));

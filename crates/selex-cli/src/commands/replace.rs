@@ -63,6 +63,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             );
         }
         let member: Member = read_toml(&member_path)?;
+        // A repeated command cannot tell this refusal from that for its own earlier attempt.
+        let mut next = cluster.membership.clone();
+        next.members[replica.index()] = member.clone();
+        next.validate()
+            .map_err(anyhow::Error::msg)
+            .context("delete --output before you try again")?;
         let command = if arguments.force {
             AdminCommand::ForceReplaceReplica { replica, member: member.clone() }
         } else {

@@ -34,13 +34,14 @@ pub struct Dashboard {
 impl Dashboard {
     /// Starts to sample the cluster, and to listen. The page is read-only and shows only what any
     /// replica tells anyone, so it has no authentication.
-    /// It keeps its list of events in the file `event_path`.
+    /// It keeps its list of events in the file `event_path`, if any.
     pub async fn bind(
         client: Client,
         address: SocketAddr,
-        event_path: PathBuf,
+        event_path: Option<PathBuf>,
     ) -> Result<Server, StartError> {
-        let events = EventLog::load(&event_path).map_err(StartError::from_io(&event_path))?;
+        let load_events = |path: &PathBuf| EventLog::load(path).map_err(StartError::from_io(path));
+        let events = event_path.as_ref().map(load_events).transpose()?.unwrap_or_default();
         let dashboard = Arc::new(Self { overview: Mutex::new(Overview::new(events)) });
         tokio::spawn(sample_cluster(client, Arc::downgrade(&dashboard), event_path));
         let mut router = Router::new()
@@ -69,7 +70,7 @@ async fn get_overview(State(dashboard): State<Arc<Dashboard>>) -> Response {
     ([(header::CACHE_CONTROL, "no-store")], body).into_response()
 }
 
-async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>, event_path: PathBuf) {
+async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>, event_path: Option<PathBuf>) {
     let mut saved_events = EventLog::default();
     let mut timer = tokio::time::interval(SAMPLE_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -81,7 +82,9 @@ async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>, event_path: 
         let Some(dashboard) = dashboard.upgrade() else { return };
         dashboard.overview.lock().add_sample(status, sampled_at);
         let events = dashboard.overview.lock().events.clone();
-        if events != saved_events {
+        if let Some(event_path) = &event_path
+            && events != saved_events
+        {
             saved_events = events.clone();
             let path = event_path.clone();
             // The page is needed most when something is wrong, so a full disk must not end it.

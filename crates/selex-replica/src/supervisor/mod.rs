@@ -237,7 +237,9 @@ impl LocalCluster {
 
     /// Sends SIGKILL, and waits until the processes have ended.
     pub fn kill(&mut self, selection: impl ProcessSelection) -> anyhow::Result<()> {
-        self.send_signal(selection, Signal::KILL)?;
+        // `Child::kill` skips a process that is known to have ended, whose identifier may be reused.
+        let selected = self.children.iter_mut().filter(|entry| selection.contains(*entry.0));
+        selected.filter_map(|(_, child)| child.as_mut()).try_for_each(Child::kill)?;
         for (_, child) in self.children.iter_mut().filter(|entry| selection.contains(*entry.0)) {
             child.take().map(|mut child| child.wait()).transpose()?;
         }

@@ -39,6 +39,7 @@ fn main() {
         crashes::crash_on_one_replica_aborts_nothing,
         versions::rolling_upgrade_changes_the_logic_at_one_position,
         versions::build_without_the_version_in_force_refuses_to_run,
+        versions::unversioned_change_stops_the_replicas_instead_of_changing_a_result,
     ];
     libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use selex_types::ReplicaId;
 
 use crate::cluster::{REPLICAS, TIMEOUT, TestCluster};
-use crate::service::{BUILD_WITH_VERSION_2, INCREMENT, READ};
+use crate::service::{BUILD_WITH_UNVERSIONED_CHANGE, BUILD_WITH_VERSION_2, INCREMENT, READ};
 
 /// For requests that must not be ordered.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,4 +45,19 @@ pub fn build_without_the_version_in_force_refuses_to_run() {
     }
     cluster.install_build(ReplicaId(0), BUILD_WITH_VERSION_2);
     cluster.processes.wait_until_ready(TIMEOUT).unwrap();
+}
+
+pub fn unversioned_change_stops_the_replicas_instead_of_changing_a_result() {
+    let mut cluster = TestCluster::start(LONG_CHECKPOINT_INTERVAL_MS);
+    (1..=20).for_each(|count| assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), count));
+    for build in [BUILD_WITH_UNVERSIONED_CHANGE, ""] {
+        REPLICAS.iter().for_each(|&replica| cluster.processes.kill(replica).unwrap());
+        REPLICAS.iter().for_each(|&replica| cluster.install_build(replica, build));
+        if build == BUILD_WITH_UNVERSIONED_CHANGE {
+            let message = cluster.wait_for_exit();
+            assert!(message.contains("another outcome than before the restart"), "{message}");
+            assert!(cluster.call([INCREMENT, 1], SHORT_TIMEOUT).is_err());
+        }
+    }
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 21);
 }

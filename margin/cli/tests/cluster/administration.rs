@@ -1,6 +1,6 @@
 //! Changes to the client registry and the membership.
 
-use selex_types::ReplicaId;
+use selex_types::{ReplicaId, SecretKey};
 
 use crate::common::deposits::Deposits;
 use crate::common::{Workspace, wait_until};
@@ -76,4 +76,31 @@ fn replica_is_replaced_under_load() {
     let cluster = workspace.start_cluster();
     assert!(cluster.list_processes(ReplicaId(1)).is_empty());
     deposits.finish();
+}
+
+#[test]
+fn mistaken_replacements_are_refused_and_stop_nothing() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    let members = workspace.get_directory().load_cluster().unwrap().membership.members;
+    let [mut repeated_address, mut mistyped_key] = [(); 2].map(|()| members[1].clone());
+    repeated_address.key = SecretKey::generate().public_key();
+    repeated_address.peer_address = members[3].peer_address.clone();
+    mistyped_key.key = format!("02{:062}", 0).parse().unwrap();
+    std::fs::create_dir(workspace.get_path("mistaken")).unwrap();
+    for (member, expected) in [(repeated_address, "used twice"), (mistyped_key, "not a public key")]
+    {
+        std::fs::write(
+            workspace.get_path("mistaken/member.toml"),
+            toml::to_string(&member).unwrap(),
+        )
+        .unwrap();
+        workspace.assert_error("replace --replica 1 --output mistaken", expected);
+    }
+
+    cluster.kill(ReplicaId(2)).unwrap();
+    workspace.assert_error("replace --replica 1 --output new", "replicas [2] are faulty");
+    workspace.call_operation("get_margin 0");
+    cluster.check_processes().unwrap();
+    assert_eq!(workspace.get_status()["epoch"], 0);
 }

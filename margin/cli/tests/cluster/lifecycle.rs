@@ -46,7 +46,7 @@ fn up_serves_every_operation_and_interrupt_leaves_no_process() {
     kill_process(Pid::from_child(&up.0), Signal::INT).unwrap();
     assert!(up.0.wait().unwrap().success());
     assert_eq!(count_listening_replicas(&workspace), 0);
-    workspace.assert_error("status", "fewer than 3 replicas vote");
+    workspace.assert_error("status", "not known to accept requests");
     workspace.assert_error("call --timeout 1 get_margin 0", "it was not sent");
 }
 

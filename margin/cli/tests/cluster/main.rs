@@ -11,4 +11,5 @@ mod idempotency;
 mod import_export;
 mod lifecycle;
 mod recovery;
+mod status;
 mod workers;

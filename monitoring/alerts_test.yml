@@ -1,0 +1,196 @@
+# promtool test rules monitoring/alerts_test.yml
+# Four replicas. Most cases begin to fail after two minutes, and r3 always claims the opposite of the truth.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: outage
+    interval: 15s
+    input_series:
+      - {series: 'selex_max_faults{instance="r0"}', values: 1x60}
+      - {series: 'selex_max_faults{instance="r1"}', values: 1x60}
+      - {series: 'selex_max_faults{instance="r2"}', values: 1x60}
+      - {series: 'selex_max_faults{instance="r3"}', values: 1x60}
+      - {series: 'selex_serving{instance="r0"}', values: 1x8 0x52}
+      - {series: 'selex_serving{instance="r1"}', values: 1x8 0x52}
+      - {series: 'selex_serving{instance="r2"}', values: 1x8 0x52}
+      - {series: 'selex_serving{instance="r3"}', values: 0x8 1x52}
+    alert_rule_test:
+      - alertname: SelexOutage
+        eval_time: 2m
+      - alertname: SelexOutage
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Requests are not being accepted, or the replicas cannot be reached. Run selex status."}
+  - name: no replica can be scraped
+    interval: 15s
+    input_series:
+      - {series: 'up{job="selex",instance="r0"}', values: 0x60}
+    alert_rule_test:
+      - alertname: SelexOutage
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Requests are not being accepted, or the replicas cannot be reached. Run selex status."}
+      - alertname: SelexProcessDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: selex, instance: r0}
+            exp_annotations: {summary: "A process is down or not ready. Its /readyz has the reason."}
+  - name: one faulty replica
+    interval: 15s
+    input_series:
+      - {series: 'selex_max_faults{instance="r0"}', values: 1x60}
+      - {series: 'selex_max_faults{instance="r1"}', values: 1x60}
+      - {series: 'selex_max_faults{instance="r2"}', values: 1x60}
+      - {series: 'selex_max_faults{instance="r3"}', values: 1x60}
+      - {series: 'selex_faulty_replicas{instance="r0"}', values: 0x8 1x52}
+      - {series: 'selex_faulty_replicas{instance="r1"}', values: 0x8 1x52}
+      - {series: 'selex_faulty_replicas{instance="r2"}', values: 0x8 1x52}
+      - {series: 'selex_faulty_replicas{instance="r3"}', values: 1x8 0x52}
+    alert_rule_test:
+      - alertname: SelexNoFaultTolerated
+        eval_time: 2m
+      - alertname: SelexNoFaultTolerated
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "One more faulty replica stops the cluster."}
+      - alertname: SelexRedundancyReduced
+        eval_time: 4m
+      - alertname: SelexRedundancyReduced
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A replica is demoted, lacks objects or does not vote."}
+  - name: overload
+    interval: 15s
+    input_series:
+      - {series: 'selex_overloaded{instance="r0"}', values: 0x8 1x52}
+      - {series: 'selex_overloaded{instance="r1"}', values: 0x8 1x52}
+      - {series: 'selex_overloaded{instance="r2"}', values: 0x8 1x52}
+      - {series: 'selex_overloaded{instance="r3"}', values: 1x8 0x52}
+    alert_rule_test:
+      - alertname: SelexOverloaded
+        eval_time: 2m
+      - alertname: SelexOverloaded
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Requests are refused or wait long. See selex_client_requests_per_second."}
+  - name: stuck request
+    interval: 15s
+    input_series:
+      - {series: 'selex_oldest_request_age_seconds{instance="r0"}', values: 0x8 20x52}
+      - {series: 'selex_oldest_request_age_seconds{instance="r1"}', values: 0x8 20x52}
+      - {series: 'selex_oldest_request_age_seconds{instance="r2"}', values: 0x8 20x52}
+      - {series: 'selex_oldest_request_age_seconds{instance="r3"}', values: 20x8 0x52}
+    alert_rule_test:
+      - alertname: SelexRequestStuck
+        eval_time: 2m
+      - alertname: SelexRequestStuck
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "An ordered request does not finish. An object may be lost."}
+  - name: old checkpoint
+    interval: 15s
+    input_series:
+      - {series: 'selex_checkpoint_age_seconds{instance="r0"}', values: 15x8 50x52}
+      - {series: 'selex_checkpoint_age_seconds{instance="r1"}', values: 15x8 50x52}
+      - {series: 'selex_checkpoint_age_seconds{instance="r2"}', values: 15x8 50x52}
+      - {series: 'selex_checkpoint_age_seconds{instance="r3"}', values: 50x8 15x52}
+    alert_rule_test:
+      - alertname: SelexCheckpointStalled
+        eval_time: 2m
+      - alertname: SelexCheckpointStalled
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Objects are not reaching the disks. Admission will slow down."}
+  - name: wrong results
+    interval: 15s
+    input_series:
+      - {series: 'selex_wrong_receipt_total{instance="r0"}', values: 0x8 5x52}
+      - {series: 'selex_wrong_receipt_total{instance="r1"}', values: 0x8 5x52}
+      - {series: 'selex_wrong_receipt_total{instance="r2"}', values: 0x8 5x52}
+      - {series: 'selex_wrong_receipt_total{instance="r3"}', values: 5x8 0x52}
+    alert_rule_test:
+      - alertname: SelexWrongResults
+        eval_time: 2m
+      - alertname: SelexWrongResults
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A replica has stated a wrong result. Replace it."}
+  - name: lagging archiver
+    interval: 15s
+    input_series:
+      - {series: 'selex_archive_lag_percent{instance="r0"}', values: 0x8 25x52}
+      - {series: 'selex_archive_lag_percent{instance="r1"}', values: 0x8 25x52}
+      - {series: 'selex_archive_lag_percent{instance="r2"}', values: 0x8 25x52}
+      - {series: 'selex_archive_lag_percent{instance="r3"}', values: 25x8 0x52}
+    alert_rule_test:
+      - alertname: SelexArchiverBehind
+        eval_time: 2m
+      - alertname: SelexArchiverBehind
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The archiver's lag is a quarter of the history's retention."}
+  - name: archive near a gap
+    interval: 15s
+    input_series:
+      - {series: 'selex_archive_lag_percent{instance="r0"}', values: 25x8 50x52}
+      - {series: 'selex_archive_lag_percent{instance="r1"}', values: 25x8 50x52}
+      - {series: 'selex_archive_lag_percent{instance="r2"}', values: 25x8 50x52}
+      - {series: 'selex_archive_lag_percent{instance="r3"}', values: 50x8 25x52}
+    alert_rule_test:
+      - alertname: SelexArchiveAtRisk
+        eval_time: 2m
+      - alertname: SelexArchiveAtRisk
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Start the archiver, or the archive will have a gap."}
+  - name: stale prices
+    interval: 15s
+    input_series:
+      - {series: 'selex_shared_data_age_seconds{name="prices",instance="r0"}', values: 1x8 400x52}
+      - {series: 'selex_shared_data_age_seconds{name="prices",instance="r1"}', values: 1x8 400x52}
+      - {series: 'selex_shared_data_age_seconds{name="prices",instance="r2"}', values: 1x8 400x52}
+      - {series: 'selex_shared_data_age_seconds{name="prices",instance="r3"}', values: 400x8 1x52}
+    alert_rule_test:
+      - alertname: SelexPricesStale
+        eval_time: 2m
+      - alertname: SelexPricesStale
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No price update has been applied for five minutes."}
+  - name: damage
+    interval: 15s
+    input_series:
+      - {series: 'selex_worker_damaged_object_total{instance="r0"}', values: 0x8 1x52}
+    alert_rule_test:
+      - alertname: SelexDiskDamage
+        eval_time: 2m
+      - alertname: SelexDiskDamage
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r0}
+            exp_annotations: {summary: "A stored object was damaged. Check the disk."}
+  - name: crash, which also restarts the counter
+    interval: 15s
+    input_series:
+      - {series: 'selex_crashed_request_total{instance="r0"}', values: 0x8 1x60}
+    alert_rule_test:
+      - alertname: SelexServiceCrashed
+        eval_time: 2m
+      - alertname: SelexServiceCrashed
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: r0}
+            exp_annotations: {summary: "A request crashed or hung the service. The replica's log names it."}
+      - alertname: SelexServiceCrashed
+        eval_time: 15m

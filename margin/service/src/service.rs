@@ -65,6 +65,13 @@ impl Service for MarginService {
         decode_authorized(caller, payload).map(|_| ()).map_err(|error| error.to_string())
     }
 
+    fn name_shared_update(&self, _payload: &[u8], reply: &[u8]) -> Option<&'static str> {
+        let body = crate::Reply::decode(reply).ok()?.body;
+        let is_applied =
+            matches!(body, crate::ReplyBody::UpdatePrices { status: crate::Status::Applied, .. });
+        is_applied.then_some("prices")
+    }
+
     fn get_max_logic_version(&self) -> LogicVersion {
         LogicVersion(MAX_LOGIC_VERSION)
     }

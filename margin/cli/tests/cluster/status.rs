@@ -19,8 +19,9 @@ fn list_metrics_addresses(workspace: &Workspace) -> [String; 4] {
 
 /// Returns the sum that the alert `SelexOutage` compares with f.
 fn count_serving_replicas(workspace: &Workspace) -> usize {
-    let is_serving =
-        |address: &&String| get_metrics(address).is_ok_and(|text| text.contains("\nselex_serving 1"));
+    let is_serving = |address: &&String| {
+        get_metrics(address).is_ok_and(|text| text.contains("\nselex_serving 1"))
+    };
     list_metrics_addresses(workspace).iter().filter(is_serving).count()
 }
 
@@ -128,7 +129,10 @@ fn alert_rules_and_grafana_dashboard_use_metrics_that_exist() {
     let _cluster = workspace.start_cluster();
     workspace.call_operation("update_prices 0=10000");
     let address = &list_metrics_addresses(&workspace)[0];
-    let expected = ["selex_client_requests_per_second{client=\"1\"}"];
+    let expected = [
+        "selex_client_requests_per_second{client=\"1\"}",
+        "selex_shared_data_age_seconds{name=\"prices\"}",
+    ];
     let mut metrics = String::new();
     wait_until("the traffic's metrics", || {
         metrics = get_metrics(address).unwrap();

@@ -56,6 +56,7 @@ fn replica_is_replaced_under_load() {
     let mut cluster = workspace.start_cluster();
     let deposits = Deposits::start(&workspace);
     deposits.wait_for_progress();
+    workspace.wait_until_healthy();
     workspace.run_command("replace --replica 1 --output new");
     let _replacement = workspace.start_process("replica --cluster new --replica 1");
     deposits.wait_for_progress();

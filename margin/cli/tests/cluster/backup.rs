@@ -120,6 +120,7 @@ fn archive_spans_a_replacement_and_a_restart_of_all_replicas() {
     workspace.run_command("backup --output backup");
     make_deposit(&workspace);
     workspace.assert_error("call get_margin 9999", "does not exist");
+    workspace.wait_until_healthy();
     workspace.run_command("replace --replica 1 --output new");
     cluster.kill(ReplicaId(1)).unwrap();
     workspace.wait_for_status("the new epoch", |status| status["epoch"] == 1);
@@ -184,6 +185,7 @@ fn client_with_a_stored_membership_trusts_only_the_restored_cluster() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let cluster = workspace.start_cluster();
     let deposit = make_deposit(&workspace);
+    workspace.wait_until_healthy();
     workspace.run_command("replace --replica 1 --output new");
     let path = workspace.get_path("cluster/membership.toml");
     wait_until("a stored membership", || workspace.get_status()["epoch"] == 1 && path.exists());

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_types::{ClusterId, Digest, Height, Membership, ReplicaId, SecretKey, Timestamp};
+use selex_types::{
+    ClusterId, Digest, Height, Membership, Position, ReplicaId, SecretKey, Timestamp,
+};
 
 use crate::Error;
 
@@ -51,6 +53,12 @@ pub struct BlockId {
     pub height: Height,
     pub digest: Digest,
     pub time: Timestamp,
+}
+
+impl From<Position> for BlockId {
+    fn from(position: Position) -> Self {
+        Self { height: position.height, digest: position.block_digest, time: position.time }
+    }
 }
 
 /// Local timing policy. Only liveness depends on it.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use rand::rngs::StdRng;
 use selex_types::WallTime;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -41,16 +40,16 @@ impl Agreement {
     /// Opens and replays the log. It blocks on the disk.
     pub fn open(config: Config) -> Result<Self, Error> {
         let disk = FileDisk::open(&config.directory)?;
-        Self::recover(config, Box::new(disk), rand::make_rng(), Box::new(WallTime::now))
+        Self::recover(config, Box::new(disk), rand::random(), Box::new(WallTime::now))
     }
 
     pub(crate) fn recover(
         config: Config,
         mut disk: Box<dyn Disk>,
-        random: StdRng,
+        seed: [u8; 32],
         read_wall_clock: Box<dyn Fn() -> WallTime + Send>,
     ) -> Result<Self, Error> {
-        let node = Node::recover(config, disk.as_mut(), random, Instant::now().into_std())?;
+        let node = Node::recover(config, disk.as_mut(), seed, Instant::now().into_std())?;
         let status = watch::Sender::new(node.get_status());
         Ok(Self { node, disk, read_wall_clock, mailbox: Arc::default(), status })
     }

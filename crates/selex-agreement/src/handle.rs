@@ -46,7 +46,8 @@ pub struct Status {
     pub written_bytes: u64,
 }
 
-pub(crate) enum Command {
+/// The calls of a [`Handle`], which describes each.
+pub enum Command {
     Acknowledge(Height),
     Prune(Height),
     SkipTo(BlockId, Vec<Membership>),

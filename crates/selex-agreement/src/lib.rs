@@ -39,5 +39,13 @@ pub use error::Error;
 pub use handle::{Handle, Status};
 pub use interface::{Application, Network, Urgency, Verdict};
 
+/// The state machine under [`Agreement`], for a simulation that supplies its own time, network and
+/// disk.
+pub mod state_machine {
+    pub use crate::handle::Command;
+    pub use crate::log::{MemoryFiles, Segments, Write};
+    pub use crate::node::{Action, Node};
+}
+
 /// The largest number of delivered blocks that are not acknowledged.
 pub const DELIVERY_WINDOW: u64 = 256;

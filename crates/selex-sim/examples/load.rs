@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
 use selex_faults::Faults;
-use selex_sim::{Cluster, DataLoss, DiskSpeed, Load, Options};
+use selex_sim::{AgreementKind, Cluster, DataLoss, DiskSpeed, Load, Options};
 use selex_types::{ReplicaId, WorkerId};
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -50,6 +50,12 @@ struct Arguments {
     /// Overrides the share of hedges. 0 turns them off.
     #[arg(long)]
     hedge_percent: Option<u64>,
+    /// What orders the blocks.
+    #[arg(long, value_enum, default_value_t = AgreementKind::Model)]
+    agreement: AgreementKind,
+    /// Overrides the round trip of every link.
+    #[arg(long)]
+    round_trip_ms: Option<u64>,
     #[arg(long, default_value_t = 7)]
     period_count: u32,
     #[arg(long, default_value_t = 10)]
@@ -70,6 +76,10 @@ fn main() {
         options.hardware.is_page_cache_warm = false;
     }
     options.tuning.hedge_percent = arguments.hedge_percent.unwrap_or(options.tuning.hedge_percent);
+    options.agreement = arguments.agreement;
+    if let Some(round_trip_ms) = arguments.round_trip_ms {
+        options.hardware.one_way_delay = Duration::from_millis(round_trip_ms) / 2;
+    }
     let load = Load {
         zipf_exponent: arguments.zipf_exponent,
         ..Load::new(arguments.rate / u32::from(divisor))

@@ -1,4 +1,4 @@
-//! An abstract model of agreement, which has its own tests.
+//! An abstract model of agreement, and the record of the order that both kinds of agreement keep.
 //!
 //! Leaders rotate. A proposal becomes final if 2f + 1 members that are linked with the leader, and
 //! have every earlier block, accept it. Byzantine members accept anything and serve no blocks. Any
@@ -145,29 +145,47 @@ impl Cluster {
             return false;
         }
         let ancestors = self.get_ancestors(voter).to_vec();
+        let verdict = self.judge_block(voter, block, &ancestors);
+        verdict.unwrap_or_else(|reason| {
+            assert!(
+                self.nodes[proposer].is_byzantine,
+                "node {voter} rejects a block of correct node {proposer}: {reason}"
+            );
+            false
+        })
+    }
+
+    /// Returns whether a correct voter votes for `block` or abstains, or why the block is invalid.
+    pub(crate) fn judge_block(
+        &mut self,
+        voter: NodeId,
+        block: &Block,
+        ancestors: &[Block],
+    ) -> Result<bool, String> {
         let verdict = self.call_coordinator(voter, |coordinator, now| {
-            coordinator.check_block(now, &DecodedBlock::new(block), &ancestors)
+            coordinator.check_block(now, &DecodedBlock::new(block), ancestors)
         });
         match verdict.expect("a voter is running") {
             BlockVerdict::Valid { unverified } => {
-                unverified.iter().all(|unverified| self.clients.is_signed(unverified.request()))
+                let is_signed = unverified
+                    .iter()
+                    .all(|unverified| self.clients.is_signed(unverified.request()));
+                is_signed.then_some(true).ok_or_else(|| "a request is forged".into())
             }
-            BlockVerdict::Abstain => false,
-            BlockVerdict::Invalid(reason) => {
-                assert!(
-                    self.nodes[proposer].is_byzantine,
-                    "node {voter} rejects a block of correct node {proposer}: {reason}"
-                );
-                false
-            }
+            BlockVerdict::Abstain => Ok(false),
+            BlockVerdict::Invalid(reason) => Err(reason),
         }
     }
 
-    fn finalize_block(&mut self, block: Block, voters: &[NodeId]) {
+    pub(crate) fn append_final_block(&mut self, block: Block) {
         let payload = BlockPayload::decode(&block.payload).expect("a final block is decodable");
         let is_signed = payload.requests.iter().all(|request| self.clients.is_signed(request));
         assert!(is_signed, "final block {} has a forged request", block.height);
         self.oracle.record_block(&block, payload.requests);
+        self.agreement.chain.push(block);
+    }
+
+    fn finalize_block(&mut self, block: Block, voters: &[NodeId]) {
         for &voter in voters {
             self.nodes[voter].disks.block_heights.insert(block.height);
             let delay = 3 * self.options.hardware.one_way_delay
@@ -175,7 +193,7 @@ impl Cluster {
             self.schedule_on_node(voter, delay, NodeEvent::DeliverBlocks);
         }
         self.agreement.last_block_at = self.now();
-        self.agreement.chain.push(block);
+        self.append_final_block(block);
     }
 
     /// Fetches blocks from peers, and starts voting once 2f peers confirm that none is missing.
@@ -223,12 +241,17 @@ impl Cluster {
         {
             let block = self.agreement.chain[delivered.0 as usize].clone();
             self.get_process(node).participant.delivered_height = Some(block.height);
-            self.give_input(node, Input::Block(block));
-            if self.oracle.needs_position(delivered.next())
-                && let Some(status) = self.nodes[node].get_status()
-            {
-                self.oracle.record_position(status.applied_height, status.applied_sequence);
-            }
+            self.apply_block(node, block);
+        }
+    }
+
+    pub(crate) fn apply_block(&mut self, node: NodeId, block: Block) {
+        let height = block.height;
+        self.give_input(node, Input::Block(block));
+        if self.oracle.needs_position(height)
+            && let Some(status) = self.nodes[node].get_status()
+        {
+            self.oracle.record_position(status.applied_height, status.applied_sequence);
         }
     }
 

@@ -92,7 +92,9 @@ impl Cluster {
             cluster.nodes[node].load_genesis(&genesis, &cluster.placement, is_cached);
             cluster.start_node(node);
         }
-        cluster.schedule_event(Duration::ZERO, Event::AgreementRound);
+        if !cluster.has_simplex() {
+            cluster.schedule_event(Duration::ZERO, Event::AgreementRound);
+        }
         cluster.flush_client(None);
         cluster.wait_until_ready(cluster.get_replicas());
         cluster.run_until(Duration::from_secs(1), |cluster| cluster.check_client_time());

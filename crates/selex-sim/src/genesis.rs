@@ -25,6 +25,15 @@ pub(crate) const CLUSTER: ClusterId = ClusterId([1; 16]);
 pub const ADMINISTRATOR: ClientId = ClientId(0);
 pub const SHARED_OBJECT: ObjectId = ObjectId::shared(0);
 
+/// What orders the blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum AgreementKind {
+    /// An abstract model, which is fast
+    Model,
+    /// The production agreement
+    Simplex,
+}
+
 #[derive(Clone, Debug)]
 pub struct Options {
     pub seed: u64,
@@ -47,6 +56,7 @@ pub struct Options {
     pub client_weights: Vec<u16>,
     /// The most that a replica's clock is ahead.
     pub max_clock_skew_ms: u64,
+    pub agreement: AgreementKind,
     pub history_retention: HistoryRetention,
     pub hardware: Hardware,
     pub tuning: Tuning,
@@ -68,6 +78,7 @@ impl Options {
             queue_length: 2000,
             client_weights: vec![1; 4],
             max_clock_skew_ms: 0,
+            agreement: AgreementKind::Model,
             history_retention: HistoryRetention::default(),
             hardware: Hardware::UNLIMITED,
             tuning: Tuning::default(),

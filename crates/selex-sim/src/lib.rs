@@ -24,14 +24,17 @@ mod random_run;
 mod replacement;
 mod resources;
 mod service;
+mod simplex;
 mod workload;
 
 pub use client::{RequestHandle, Submission};
 pub use cluster::Cluster;
 pub use faults::{Damage, DataLoss};
-pub use genesis::{ADMINISTRATOR, Options, SHARED_OBJECT, create_client_key, create_profile};
+pub use genesis::{
+    ADMINISTRATOR, AgreementKind, Options, SHARED_OBJECT, create_client_key, create_profile,
+};
 pub use load::{Load, LoadReport};
 pub use network::Conditions;
-pub use random_run::{RunSummary, run_seed};
+pub use random_run::{RunSummary, run_seed, run_seed_with_agreement};
 pub use resources::{DiskSpeed, Hardware};
 pub use service::{Ending, Operation};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use selex_sim::{RunSummary, run_seed};
+use selex_sim::{AgreementKind, RunSummary, run_seed_with_agreement};
 use tracing_subscriber::EnvFilter;
 
 /// Simulates clusters under random faults, and checks safety and liveness. A seed determines its
@@ -24,6 +24,9 @@ struct Arguments {
     /// How many seeds run at once [default: the number of cores].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// What orders the blocks.
+    #[arg(long, value_enum, default_value_t = AgreementKind::Model)]
+    agreement: AgreementKind,
     /// Start no further seed after this many seconds.
     #[arg(long)]
     time_limit_s: Option<u64>,
@@ -62,10 +65,12 @@ fn run_seeds(arguments: &Arguments) -> Vec<(u64, Option<RunSummary>)> {
             && offset < arguments.count
         {
             let seed = arguments.seed.wrapping_add(offset);
-            let summary = catch_unwind(|| run_seed(seed)).inspect_err(|panic| {
-                let message = panic.downcast_ref::<String>().and_then(|text| text.lines().next());
-                println!("seed {seed} failed: {}", message.unwrap_or("see the panic above"));
-            });
+            let summary = catch_unwind(|| run_seed_with_agreement(seed, arguments.agreement))
+                .inspect_err(|panic| {
+                    let message =
+                        panic.downcast_ref::<String>().and_then(|text| text.lines().next());
+                    println!("seed {seed} failed: {}", message.unwrap_or("see the panic above"));
+                });
             let summary = summary.ok();
             results.lock().expect("no thread panics with the lock").push((seed, summary));
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 use selex_faults::Delivery;
 use selex_protocol::coordinator::{ConnectionId, Input, TICK_INTERVAL};
@@ -16,6 +17,7 @@ use crate::client::ClientEvent;
 use crate::cluster::Event;
 use crate::node::{NodeEvent, NodeId, WorkerStep};
 use crate::resources::{compute_transfer_time, get_message_bytes};
+use crate::simplex::SimplexEvent;
 
 /// The quality of all links and disks.
 #[derive(Clone, Copy, Debug)]
@@ -81,10 +83,23 @@ impl Cluster {
         }
         let sender = self.nodes[node].replica;
         for target in self.find_linked_nodes(node, recipient) {
-            let delay = delay + self.transmit_peer_message(node, target, &message);
+            let delay =
+                delay + self.transmit_peer_bytes(node, target, get_encoded_length(&message));
             for arrival in self.draw_arrivals() {
                 let input = Input::Peer { sender, message: message.clone() };
                 self.schedule_on_node(target, delay + arrival, NodeEvent::Input(input));
+            }
+        }
+    }
+
+    /// Sends a frame of the production agreement.
+    pub(crate) fn send_frame(&mut self, node: NodeId, recipient: ReplicaId, frame: &Bytes) {
+        let sender = self.nodes[node].replica;
+        for target in self.find_linked_nodes(node, recipient) {
+            let delay = self.transmit_peer_bytes(node, target, frame.len());
+            for arrival in self.draw_arrivals() {
+                let event = NodeEvent::Simplex(SimplexEvent::Frame(sender, frame.clone()));
+                self.schedule_on_node(target, delay + arrival, event);
             }
         }
     }
@@ -133,12 +148,12 @@ impl Cluster {
         }
     }
 
-    /// Returns the time that `message` waits for the slower of the two coordinators' interfaces.
-    fn transmit_peer_message(
+    /// Returns the time that a message waits for the slower of the two coordinators' interfaces.
+    fn transmit_peer_bytes(
         &mut self,
         sender: NodeId,
         recipient: NodeId,
-        message: &PeerMessage,
+        byte_count: usize,
     ) -> Duration {
         let (now, speeds) = (self.now(), [sender, recipient].map(|node| self.get_link_speed(node)));
         let (queue, speed) = if speeds[0] <= speeds[1] {
@@ -146,7 +161,7 @@ impl Cluster {
         } else {
             (&mut self.nodes[recipient].inbound, speeds[1])
         };
-        let duration = compute_transfer_time(get_encoded_length(message) as u64, speed);
+        let duration = compute_transfer_time(byte_count as u64, speed);
         queue.enqueue_work(now, duration).duration_since(now)
     }
 

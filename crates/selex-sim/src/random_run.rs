@@ -9,7 +9,7 @@ use selex_protocol::Tuning;
 use selex_types::{Digest, ExecutionMode};
 
 use crate::random_faults::FaultClass;
-use crate::{Cluster, Conditions, DiskSpeed, Hardware, Load, Options};
+use crate::{AgreementKind, Cluster, Conditions, DiskSpeed, Hardware, Load, Options};
 
 const FAULT_STEP_COUNT: usize = 16;
 /// More requests per second than most simulated clusters can execute.
@@ -31,8 +31,13 @@ pub struct RunSummary {
 
 /// Runs `seed` on a cluster with f = 1 + `seed` % 3, and panics on any violation.
 pub fn run_seed(seed: u64) -> RunSummary {
+    run_seed_with_agreement(seed, AgreementKind::Model)
+}
+
+/// Does what [`run_seed`] does, over a choice of agreement.
+pub fn run_seed_with_agreement(seed: u64, agreement: AgreementKind) -> RunSummary {
     let mut random = SmallRng::seed_from_u64(!seed);
-    let mut cluster = Cluster::start(draw_options(seed, &mut random));
+    let mut cluster = Cluster::start(Options { agreement, ..draw_options(seed, &mut random) });
     let start = cluster.now();
     let rate = random.random_range(10..60);
     let overload =

@@ -1,6 +1,6 @@
 //! The quick set of random runs. The `selex-sim` binary runs more seeds.
 
-use selex_sim::run_seed;
+use selex_sim::{AgreementKind, run_seed, run_seed_with_agreement};
 
 const SEED_COUNT: u64 = 60;
 
@@ -23,4 +23,11 @@ fn seed_reproduces_its_run() {
     for seed in 0..3 {
         assert_eq!(run_seed(seed), run_seed(seed));
     }
+}
+
+#[test]
+fn seeds_are_safe_live_and_reproducible_over_the_production_agreement() {
+    let run = |seed| run_seed_with_agreement(seed, AgreementKind::Simplex);
+    let summaries = [0, 1, 2, 3, 6, 9].map(run);
+    assert_eq!(run(0), summaries[0]);
 }

@@ -13,7 +13,7 @@ use selex_filesystem::{lock_directory, read_durable_file, sync_directory};
 use tokio::sync::oneshot;
 
 use super::format::ALIGNMENT;
-use super::{Disk, SEGMENT_BYTES, Write};
+use super::{Disk, SEGMENT_BYTES, Segments, Write};
 use crate::Error;
 
 /// Preallocation writes this much at a time, and keeps pace with the log instead of running at the
@@ -52,7 +52,7 @@ impl FileDisk {
     }
 }
 
-impl Disk for FileDisk {
+impl Segments for FileDisk {
     fn read_file(&mut self, file_index: usize) -> Result<Option<Vec<u8>>, Error> {
         let path = get_file_path(&self.directory, file_index);
         match read_durable_file(&path) {
@@ -60,7 +60,9 @@ impl Disk for FileDisk {
             result => result.map(Some).map_err(describe_failure("read", &path)),
         }
     }
+}
 
+impl Disk for FileDisk {
     fn write(&mut self, write: Write) -> BoxFuture<'static, Result<(), Error>> {
         let (completion, result) = oneshot::channel();
         let (jobs, _) = self.writer.as_ref().expect("the writer is present until the drop");

@@ -9,6 +9,7 @@
 mod file_disk;
 pub mod format;
 mod journal;
+mod memory_files;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ pub use self::file_disk::FileDisk;
 pub use self::format::EpochRecord;
 use self::format::{Record, SegmentId};
 pub use self::journal::Journal;
+pub use self::memory_files::MemoryFiles;
 use crate::Error;
 use crate::block::BlockBody;
 
@@ -30,14 +32,18 @@ const SEGMENT_BYTES: usize = 8 << 20;
 const WRITE_THRESHOLD_BYTES: usize = 1 << 20;
 
 /// Segment files, numbered from 0.
-pub trait Disk: Send {
+pub trait Segments {
     /// Returns the contents of a file, all of it durable, or `None` past the last file.
     fn read_file(&mut self, file_index: usize) -> Result<Option<Vec<u8>>, Error>;
+}
 
+/// Segment files that can be written.
+pub trait Disk: Segments + Send {
     /// Completes when the write is durable. One write is in progress at a time.
     fn write(&mut self, write: Write) -> BoxFuture<'static, Result<(), Error>>;
 }
 
+/// Bytes to make durable in one segment file.
 pub struct Write {
     pub file_index: usize,
     pub offset: usize,
@@ -71,7 +77,7 @@ pub struct Log {
 impl Log {
     /// Replays `disk`, and also returns its blocks above `pruned_height`.
     pub fn recover(
-        disk: &mut dyn Disk,
+        disk: &mut dyn Segments,
         owner: Digest,
         pruned_height: Height,
         random: StdRng,

@@ -100,7 +100,7 @@ async fn crashes_during_file_reuse_lose_no_durable_write() {
         assert_eq!(heights, (pruned_height + 1..=height).collect::<Vec<_>>());
         assert_journal(&log, height);
     }
-    assert!(disk.0.lock().files.len() <= 8);
+    assert!(disk.0.lock().files.0.len() <= 8);
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,7 +110,7 @@ async fn damaged_batch_ends_its_segment() {
     for height in 1..=4 {
         write_view(&mut log, &mut disk, height, 1000).await;
     }
-    disk.0.lock().files[0][2 * 4096 + 500] ^= 1;
+    disk.0.lock().files.0[0][2 * 4096 + 500] ^= 1;
     let (log, heights) = recover_log(&mut disk, 0);
     assert_eq!(heights, [1, 2]);
     assert_journal(&log, 2);

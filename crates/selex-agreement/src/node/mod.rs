@@ -19,7 +19,7 @@ use selex_types::{Block, Height, ReplicaSet, Timestamp, WallTime};
 use self::proposing::Proposal;
 use self::receiving::{PeerError, PeerLimits};
 use self::voting::Verification;
-use crate::block_clock::BlockClock;
+use crate::block_clock::{BlockClock, BlockClockReading};
 use crate::chain::Chain;
 use crate::engine::{CertifyRequest, Engine, Event, Input};
 use crate::epochs::Epochs;
@@ -27,12 +27,13 @@ use crate::equivocation::Equivocator;
 use crate::fetcher::{Fetch, Fetcher};
 use crate::handle::Command;
 use crate::leader::Pacemaker;
-use crate::log::{Disk, EpochRecord, Log, Write};
+use crate::log::{EpochRecord, Log, Segments, Write};
 use crate::outbox::{Finalization, Outbox};
 use crate::rejoin::Rejoin;
 use crate::wire::{Channel, Header, Message};
 use crate::{Config, Error, Status, Urgency};
 
+/// What the driver of a [`Node`] must do.
 pub enum Action {
     Send(ReplicaSet, Bytes, Urgency),
     Write(Write),
@@ -49,6 +50,7 @@ pub enum Action {
     },
 }
 
+/// One replica's agreement, without I/O or a clock.
 pub struct Node {
     config: Config,
     random: StdRng,
@@ -83,13 +85,15 @@ pub struct Node {
 }
 
 impl Node {
+    /// Replays the log. `seed` must differ between starts.
     pub fn recover(
         config: Config,
-        disk: &mut dyn Disk,
-        mut random: StdRng,
+        disk: &mut dyn Segments,
+        seed: [u8; 32],
         now: Instant,
     ) -> Result<Self, Error> {
         config.validate()?;
+        let mut random = StdRng::from_seed(seed);
         let epochs = Epochs::new(&config.memberships)?;
         let quorums = epochs.get_quorums();
         let owner = config.compute_log_owner();
@@ -128,6 +132,12 @@ impl Node {
         Ok(node)
     }
 
+    /// Returns a reading of the block clock, once it is synchronized.
+    pub fn read_block_clock(&self) -> Option<BlockClockReading> {
+        self.block_clock.get_reading(self.now)
+    }
+
+    /// Sets the time of the following calls.
     pub fn set_time(&mut self, now: Instant, wall_time: WallTime) {
         (self.now, self.wall_time) = (now, wall_time);
     }
@@ -345,7 +355,7 @@ impl Node {
             needs_checkpoint,
             voters: self.list_recent_voters(),
             skipped_leaders: self.pacemaker.suspicion.compute_skipped(header),
-            block_clock: self.block_clock.get_reading(self.now),
+            block_clock: self.read_block_clock(),
             rejected_frame_count: self.rejected_frame_count,
             view_timeout: self.pacemaker.get_timeout(),
             timeout_count: self.pacemaker.get_timeout_count(),

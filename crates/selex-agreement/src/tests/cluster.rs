@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use commonware_utils::sync::Mutex;
 use futures::FutureExt;
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
 use selex_types::limits::MEMBERSHIP_ACTIVATION_DELAY;
 use selex_types::{
     ClusterId, Digest, Height, Member, Membership, ReplicaId, SecretKey, Timestamp, WallTime,
@@ -113,9 +112,9 @@ impl Cluster {
             WallTime(START_TIME.0.strict_add_signed(*offset_ms.lock() * 1000))
                 + started_at.elapsed()
         });
-        let random = StdRng::from_rng(&mut links.random);
+        let seed = links.random.random();
         let disk = Box::new(instance.disk.clone());
-        let agreement = Agreement::recover(config, disk, random, clock).unwrap();
+        let agreement = Agreement::recover(config, disk, seed, clock).unwrap();
         let handle = agreement.get_handle();
         handle.set_block_interval(self.block_interval);
         links.endpoints[index].handle = Some(handle.clone());

@@ -8,14 +8,14 @@ use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
 
 use crate::Error;
-use crate::log::{Disk, Write};
+use crate::log::{Disk, MemoryFiles, Segments, Write};
 
 #[derive(Clone, Default)]
 pub struct MemoryDisk(pub Arc<Mutex<DiskState>>);
 
 #[derive(Default)]
 pub struct DiskState {
-    pub files: Vec<Vec<u8>>,
+    pub files: MemoryFiles,
     pub latency: Duration,
     pub is_full: bool,
     in_progress: Option<Write>,
@@ -36,24 +36,19 @@ impl MemoryDisk {
     /// Ends the write in progress, of which only the first `byte_count` bytes reach the disk.
     pub fn finish_write(&self, byte_count: usize) {
         let mut state = self.0.lock();
-        let Some(write) = state.in_progress.take() else { return };
-        let bytes = &write.bytes[..byte_count.min(write.bytes.len())];
-        let file_count = state.files.len().max(write.file_count);
-        state.files.resize(file_count, Vec::new());
-        let file = &mut state.files[write.file_index];
-        let end = write.offset + bytes.len();
-        if file.len() < end {
-            file.extend(vec![0; end - file.len()]);
+        if let Some(write) = state.in_progress.take() {
+            state.files.apply_write(&write, byte_count);
         }
-        file[write.offset..end].copy_from_slice(bytes);
+    }
+}
+
+impl Segments for MemoryDisk {
+    fn read_file(&mut self, file_index: usize) -> Result<Option<Vec<u8>>, Error> {
+        self.0.lock().files.read_file(file_index)
     }
 }
 
 impl Disk for MemoryDisk {
-    fn read_file(&mut self, file_index: usize) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self.0.lock().files.get(file_index).cloned())
-    }
-
     fn write(&mut self, write: Write) -> BoxFuture<'static, Result<(), Error>> {
         let disk = self.clone();
         let mut state = self.0.lock();

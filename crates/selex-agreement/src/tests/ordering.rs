@@ -55,7 +55,7 @@ async fn largest_blocks_are_ordered_and_log_files_are_reused() {
     cluster.checkpoint_interval = 2;
     cluster.world.lock().padding_bytes = MAX_BLOCK_BYTES - 20;
     cluster.measure_max_latency(millis(400)).await;
-    assert!(cluster.instances[0].disk.0.lock().files.len() <= 6);
+    assert!(cluster.instances[0].disk.0.lock().files.0.len() <= 6);
 }
 
 #[tokio::test(start_paused = true)]

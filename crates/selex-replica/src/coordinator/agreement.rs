@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use selex_agreement::{
-    Agreement, Application, BlockClockReading, BlockId, Config, Handle, Status, Timeouts, Verdict,
+    Agreement, Application, BlockClockReading, Config, Handle, Status, Timeouts, Verdict,
 };
 use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, Input};
 use selex_types::{Block, Height, LocalTime, Membership, Now, Position, Timestamp, WallTime};
@@ -78,7 +78,7 @@ impl AgreementLink {
             replica: self.process.id.replica,
             key: self.process.key.clone(),
             directory: self.directory.clone(),
-            start: get_block_id(position),
+            start: position.into(),
             memberships,
             timeouts: Timeouts::default(),
         })?;
@@ -114,7 +114,7 @@ impl AgreementLink {
             AgreementCommand::AvoidLeaders(replicas) => handle.set_avoided_leaders(replicas),
             AgreementCommand::Prune(height) => handle.prune_blocks(height),
             AgreementCommand::SkipTo { position, memberships } => {
-                handle.skip_to(get_block_id(position), memberships);
+                handle.skip_to(position.into(), memberships);
             }
             AgreementCommand::ScheduleMembership(next) => handle.schedule_membership(next),
         }
@@ -154,10 +154,6 @@ pub(super) fn read_clocks(block_clock: Option<BlockClockReading>) -> Now {
     let local = LocalTime::now();
     let block = block_clock.map(|reading| reading.get_time(local.to_instant()));
     Now { local, block: block.unwrap_or_else(|| Timestamp(WallTime::now().0)) }
-}
-
-fn get_block_id(position: Position) -> BlockId {
-    BlockId { height: position.height, digest: position.block_digest, time: position.time }
 }
 
 /// Queues agreement's calls for the driver, in order.

@@ -34,13 +34,16 @@ impl Cluster {
         let checkpoint = state.disks.checkpoint.clone();
         let history = state.disks.history.open();
         let participant = Participant::new(checkpoint.as_ref());
+        let position = checkpoint.as_ref().map(|checkpoint| checkpoint.snapshot.position());
         let coordinator =
             Coordinator::new(config, Arc::new(DigestService), checkpoint, history, now)
                 .expect("a saved checkpoint is decodable");
+        let memberships = coordinator.list_memberships();
         state.process = Some(Process {
             id,
             coordinator,
             participant,
+            simplex: None,
             workers: BTreeMap::new(),
             paused_events: None,
             is_saving: false,
@@ -48,6 +51,9 @@ impl Cluster {
         });
         let workers: Vec<_> = state.disks.stores.keys().copied().collect();
         workers.into_iter().for_each(|worker| self.start_worker(node, worker));
+        if let Some(position) = position.filter(|_| self.has_simplex()) {
+            self.start_simplex(node, position, memberships);
+        }
         let delay = self.draw_delay(TICK_INTERVAL);
         self.schedule_on_node(node, delay, NodeEvent::Tick);
     }
@@ -56,7 +62,9 @@ impl Cluster {
         self.schedule_on_node(node, TICK_INTERVAL, NodeEvent::Tick);
         self.send_unprompted_messages(node);
         self.scrub_stores(node);
-        self.catch_up_on_blocks(node);
+        if !self.has_simplex() {
+            self.catch_up_on_blocks(node);
+        }
         self.give_input(node, Input::Tick);
     }
 
@@ -110,7 +118,12 @@ impl Cluster {
                 }
                 self.send_command(node, worker, command);
             }
-            Action::Agreement(command) => self.handle_agreement_command(node, command),
+            Action::Agreement(command) => {
+                if self.has_simplex() {
+                    self.command_simplex(node, command.clone());
+                }
+                self.handle_agreement_command(node, command);
+            }
             Action::SetMembership(membership) => self.nodes[node].disks.membership = membership,
             Action::RunJob(job) => {
                 let delay = self.draw_delay(MAX_JOB_DURATION);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use selex_agreement::state_machine::MemoryFiles;
 use selex_protocol::worker::{LoadResult, StoreOperation, StoreResult};
 use selex_types::{
     BucketId, Digest, Height, Membership, Object, ObjectId, ObjectVersion, Page, ReplicaId,
@@ -19,6 +20,8 @@ pub(crate) struct Disks {
     pub history: HistoryDisk,
     /// The final blocks in the agreement log.
     pub block_heights: BTreeSet<Height>,
+    /// Used only with [`crate::AgreementKind::Simplex`].
+    pub agreement_log: MemoryFiles,
     pub stores: BTreeMap<WorkerId, ObjectStore>,
     next_worker: WorkerId,
 }
@@ -30,6 +33,7 @@ impl Disks {
             checkpoint: None,
             history: HistoryDisk::default(),
             block_heights: BTreeSet::new(),
+            agreement_log: MemoryFiles::default(),
             stores: BTreeMap::new(),
             next_worker: WorkerId(0),
         }
@@ -71,6 +75,7 @@ impl Disks {
         self.checkpoint = None;
         self.history = HistoryDisk::default();
         self.block_heights.clear();
+        self.agreement_log = MemoryFiles::default();
         self.stores.values_mut().for_each(|store| store.versions.clear());
     }
 }

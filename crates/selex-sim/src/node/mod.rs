@@ -24,6 +24,7 @@ use crate::byzantine::Behavior;
 use crate::cluster::Event;
 use crate::genesis::{Genesis, create_node_key};
 use crate::resources::WorkQueue;
+use crate::simplex::{Simplex, SimplexEvent};
 
 /// An index into [`Cluster::nodes`].
 pub(crate) type NodeId = usize;
@@ -38,6 +39,7 @@ pub(crate) enum NodeEvent {
     Input(Input),
     Submitted(crate::client::Submitted),
     DeliverBlocks,
+    Simplex(SimplexEvent),
     FinishJob(Job),
     FinishSave(StableCheckpoint),
     WriteHistory(HistoryWrite),
@@ -79,6 +81,8 @@ pub(crate) struct Process {
     pub id: ProcessId,
     coordinator: Coordinator,
     pub participant: Participant,
+    /// Present with the production agreement, once the node has a checkpoint.
+    pub simplex: Option<Box<Simplex>>,
     pub workers: BTreeMap<WorkerId, WorkerProcess>,
     /// The events that wait for the end of a pause.
     pub paused_events: Option<Vec<NodeEvent>>,
@@ -192,7 +196,12 @@ impl Cluster {
     }
 
     pub(crate) fn read_clocks(&self, node: NodeId) -> Now {
-        Now { local: LocalTime(self.now().0), block: self.get_clock(node) }
+        let block = self.read_block_clock(node).unwrap_or(self.get_clock(node));
+        Now { local: self.get_local_time(), block }
+    }
+
+    pub(crate) fn get_local_time(&self) -> LocalTime {
+        LocalTime(self.now().0)
     }
 
     /// Does nothing if the node is stopped.
@@ -220,6 +229,7 @@ impl Cluster {
             NodeEvent::Input(input) => self.give_input(node, input),
             NodeEvent::Submitted(submitted) => self.handle_submitted(node, submitted),
             NodeEvent::DeliverBlocks => self.deliver_blocks(node),
+            NodeEvent::Simplex(event) => self.handle_simplex_event(node, event),
             NodeEvent::FinishJob(job) => self.give_input(node, Input::JobFinished(job.run())),
             NodeEvent::WriteHistory(write) => self.finish_history_write(node, write),
             NodeEvent::FinishSave(checkpoint) => self.finish_save(node, checkpoint),
@@ -245,6 +255,7 @@ impl NodeEvent {
             self,
             Self::Input(Input::Peer { .. } | Input::Poll { .. })
                 | Self::Submitted(_)
+                | Self::Simplex(SimplexEvent::Frame(..))
                 | Self::Worker { step: WorkerStep::Arrival(..), .. }
         )
     }

@@ -23,6 +23,7 @@ mod clock;
 mod directory;
 mod driver;
 mod error;
+mod feed;
 mod identity;
 mod pending;
 mod polling;
@@ -34,6 +35,7 @@ mod waiter;
 
 pub use client::{Accepted, Client, ClientOptions};
 pub use error::{CallError, QueryError, Rejection, Uncertainty};
+pub use feed::{ChangeFeed, WatchError};
 pub use identity::{Identity, PreparedRequest};
 pub use status::{ClusterStatus, Health, ReplicaReport, ReplicaState};
 pub use tracker::{Statistics, Tracker};

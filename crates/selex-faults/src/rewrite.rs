@@ -103,6 +103,16 @@ impl FaultContext {
                     corrupt_result(result, variant);
                 }
             }
+            (
+                ServerMessage::QueryResponse { response: QueryResponse::Changes(batch), .. },
+                Some(variant),
+            ) => {
+                batch.changes.pop();
+                batch
+                    .changes
+                    .iter_mut()
+                    .for_each(|change| change.json = variant.to_string().into());
+            }
             (ServerMessage::QueryResponse { response: QueryResponse::Sync(response), .. }, _) => {
                 delay += self.serve_data(connection, || corrupt_sync_response(response))?;
             }

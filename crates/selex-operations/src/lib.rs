@@ -12,7 +12,7 @@ mod replay;
 mod restore;
 mod trust;
 
-pub use archive::{Archive, Archiver, AuditSummary};
+pub use archive::{Archive, Archiver, ArchiverMonitor, AuditSummary};
 pub use backup::{Backup, CreatedBackup, create_backup};
 pub use error::{OperationError, format_objects};
 pub use remote::{CheckpointReader, RemoteCluster};

@@ -19,6 +19,7 @@ pub use arguments::{ReplicaArguments, WorkerArguments};
 pub use coordinator::run_replica;
 pub use creation::*;
 pub use migration::migrate_process;
+pub use monitoring::{HealthReport, MonitoringServer};
 pub use selex_faults::{FaultSwitch, Faults};
 pub use supervisor::*;
 pub use worker_process::run_worker;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 pub use idempotency::add_key_table;
 pub use retention_table::{RetentionTable, TableFull};
-pub use run::{abort_request, plan_request, run_request};
+pub use run::{abort_request, describe_changes, plan_request, run_request};
 use selex_types::Task;
 pub use selex_types::limits;
 pub use selex_types::{
@@ -46,6 +46,13 @@ pub trait Service: Send + Sync + 'static {
     /// show the time since each name's last update. It is called for writes of shared objects only.
     fn name_shared_update(&self, _payload: &[u8], _reply: &[u8]) -> Option<&'static str> {
         None
+    }
+
+    /// Returns who may follow what the write `payload` changed, given its `reply`: each owner of a
+    /// changed object once, with a JSON value on one line that reveals nothing of the others. Return
+    /// nothing for a write that was declined. Replicas' descriptions must match, as replies do.
+    fn describe_changes(&self, _payload: &[u8], _reply: &[u8]) -> Vec<(ClientId, String)> {
+        Vec::new()
     }
 
     /// Returns the newest version of the logic that this build implements. It must implement all

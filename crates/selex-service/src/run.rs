@@ -5,7 +5,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use selex_types::limits::{
     MAX_ACCESS_COUNT, MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_COST_US, MAX_TEXT_BYTES,
 };
-use selex_types::{Access, Failure, Object, Outcome, Plan, RequestResult};
+use selex_types::{
+    Access, ClientId, Command, Failure, HistoryRecord, Object, Outcome, Plan, RequestResult,
+};
 
 use crate::idempotency::execute_once;
 use crate::{Context, ObjectView, Service};
@@ -75,6 +77,24 @@ pub fn run_request(
 /// Returns what [`run_request`] does for a request that crashes the service, without calling it.
 pub fn abort_request(plan: &Plan, inputs: &[Object]) -> (Outcome, Vec<Object>) {
     create_outcome(Err(Failure::Aborted), plan, create_views(plan, inputs))
+}
+
+/// Returns [`Service::describe_changes`] for a record of a successful write, one per client.
+pub fn describe_changes(service: &dyn Service, record: &HistoryRecord) -> Vec<(ClientId, String)> {
+    let (Command::Service(payload), Outcome { result: Ok(reply), write_digests }) =
+        (&record.request.body.command, &record.outcome)
+    else {
+        return Vec::new();
+    };
+    if write_digests.is_empty() {
+        return Vec::new();
+    }
+    let mut changes =
+        call_service(|| Ok(service.describe_changes(payload, reply))).unwrap_or_default();
+    // A client resumes after a sequence number, so it must get all of a request's changes at once.
+    changes.sort_by_key(|&(client, _)| client);
+    changes.dedup_by_key(|&mut (client, _)| client);
+    changes
 }
 
 pub(crate) fn convert_result(result: Result<Vec<u8>, String>) -> RequestResult {

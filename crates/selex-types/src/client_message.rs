@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    CheckpointHeader, Digest, Height, HistoryChunk, Membership, ReplicaStatus, Request, RequestId,
-    RequestResult, Sequence, SyncRequest, SyncResponse, Timestamp, WorkerInfo,
+    ChangeBatch, CheckpointHeader, ClientId, Digest, Height, HistoryChunk, Membership,
+    ReplicaStatus, Request, RequestId, RequestResult, Sequence, SyncRequest, SyncResponse,
+    Timestamp, WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,6 +85,12 @@ pub enum Refusal {
 pub enum Query {
     Status,
     Membership,
+    /// Asks for the changes of `client`'s objects by the certified requests after `after`. It needs
+    /// a connection authenticated with that client's key.
+    Changes {
+        client: ClientId,
+        after: Sequence,
+    },
     /// This and the following queries need a connection authenticated with an administrator's key.
     Sync(SyncRequest),
     /// Keeps the object versions of the stable checkpoint at this height on disk for a minute.
@@ -124,6 +131,10 @@ pub enum QueryResponse {
     /// An earlier checkpoint if the asker is far behind, else the latest, if that is late enough.
     HistoryCheckpoint(Option<Box<CheckpointHeader>>),
     ArchiveAcknowledged,
+    /// It ends at the latest certified request at most, also if that precedes the requested one.
+    Changes(ChangeBatch),
+    /// The replica has released the next request, or never had it.
+    ChangesDiscarded,
     Unauthorized,
     Clock(Timestamp),
 }

@@ -11,8 +11,8 @@ use std::process::ExitCode;
 
 use selex_cli::connection::CheckpointArguments;
 use selex_cli::{Application, GeneratorFactory};
-use selex_margin::Operation;
-use selex_service::ServiceFactory;
+use selex_margin::{MarginError, Operation, get_portfolio_object};
+use selex_service::{ObjectId, ServiceFactory};
 
 struct Margin;
 
@@ -40,6 +40,11 @@ impl Application for Margin {
             Operation::UpdatePrices { .. } => "prices",
             _ => "clearing-house-0",
         }
+    }
+
+    fn parse_object_name(name: &str) -> Result<ObjectId, String> {
+        let name = name.parse().map_err(|error: MarginError| error.to_string())?;
+        Ok(get_portfolio_object(&name))
     }
 
     fn run_command(command: Command) -> anyhow::Result<()> {

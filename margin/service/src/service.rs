@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use selex_service::{Caller, Context, LogicVersion, ObjectView, Plan, Service};
+use selex_service::{Caller, ClientId, Context, LogicVersion, ObjectView, Plan, Service};
 
 use crate::authorization::check_roles;
+use crate::changes::describe_changes;
 use crate::execution::execute_operation;
 use crate::legacy::{self, is_legacy_payload};
 use crate::plan::create_plan;
-use crate::{MAX_LOGIC_VERSION, MarginError, Operation, Settings};
+use crate::{MAX_LOGIC_VERSION, MarginError, Operation, Reply, Settings};
 
 /// The [`selex_service::ServiceFactory`] of the margin service. `settings` are encoded [`Settings`].
 pub fn create_service(settings: &[u8]) -> Result<Arc<dyn Service>, String> {
@@ -70,6 +71,13 @@ impl Service for MarginService {
         let is_applied =
             matches!(body, crate::ReplyBody::UpdatePrices { status: crate::Status::Applied, .. });
         is_applied.then_some("prices")
+    }
+
+    fn describe_changes(&self, payload: &[u8], reply: &[u8]) -> Vec<(ClientId, String)> {
+        match (Operation::decode(payload), Reply::decode_for_payload(payload, reply)) {
+            (Ok(operation), Ok(reply)) => describe_changes(&operation, &reply),
+            _ => Vec::new(),
+        }
     }
 
     fn get_max_logic_version(&self) -> LogicVersion {

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use selex_operations::{Archiver, OperationError};
+use selex_operations::{Archiver, ArchiverMonitor, OperationError};
 use selex_types::Sequence;
 
 use crate::connection::AdministratorArguments;
-use crate::runtime::block_on_until_signal;
+use crate::runtime::{block_on, block_on_until_signal};
 
 /// Replicas certify about one checkpoint a second.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -17,25 +17,34 @@ pub struct Arguments {
     #[command(flatten)]
     administrator: AdministratorArguments,
     /// The archive's directory; an existing archive is continued
-    #[arg(long, value_name = "DIR")]
-    output: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "detach")]
+    output: Option<PathBuf>,
     /// Exit once the request with this sequence number is archived [default: run until Ctrl-C]
     #[arg(long, value_name = "SEQUENCE")]
     until_sequence: Option<Sequence>,
+    /// Serve /metrics, /livez and /readyz at this address, without authentication
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
+    /// Tell the replicas that no archiver will fetch their records anymore, and exit
+    #[arg(long, conflicts_with_all = ["output", "until_sequence"])]
+    detach: bool,
 }
 
 pub fn run_command(
-    Arguments { administrator, output, until_sequence }: Arguments,
+    Arguments { administrator, output, until_sequence, metrics_address, detach: _ }: Arguments,
 ) -> anyhow::Result<()> {
+    let Some(output) = output else { return block_on(detach_archiver(&administrator)) };
     let mut archiver = None;
     block_on_until_signal(async {
         let archiver = archiver.insert(Archiver::open(&administrator.connect()?, &output).await?);
+        let monitor = ArchiverMonitor::new(archiver.sequence());
+        monitor.serve_endpoints(&metrics_address).await?;
         println!(
             "Archiving from request {} into {}.",
             archiver.sequence().next(),
             output.display()
         );
-        follow_history(archiver, until_sequence.unwrap_or(Sequence(u64::MAX))).await
+        follow_history(archiver, &monitor, until_sequence.unwrap_or(Sequence(u64::MAX))).await
     })?;
     if let Some(archiver) = archiver {
         println!("The archive ends at request {}.", archiver.sequence());
@@ -43,9 +52,25 @@ pub fn run_command(
     Ok(())
 }
 
-async fn follow_history(archiver: &mut Archiver, until_sequence: Sequence) -> anyhow::Result<()> {
+async fn detach_archiver(administrator: &AdministratorArguments) -> anyhow::Result<()> {
+    let is_confirmed = administrator.connect()?.acknowledge_archive(None).await;
+    anyhow::ensure!(
+        is_confirmed,
+        "fewer than 2f + 1 replicas confirmed; check the cluster and the key"
+    );
+    println!("The replicas no longer protect records for an archiver.");
+    Ok(())
+}
+
+async fn follow_history(
+    archiver: &mut Archiver,
+    monitor: &ArchiverMonitor,
+    until_sequence: Sequence,
+) -> anyhow::Result<()> {
     while archiver.sequence() < until_sequence {
-        match archiver.archive_records().await {
+        let result = archiver.archive_records().await;
+        monitor.record_step(&result, archiver.sequence());
+        match result {
             Ok(true) => continue,
             Ok(false) => {}
             Err(error @ OperationError::HistoryUnavailable { .. }) => {

@@ -23,6 +23,7 @@ mod replace;
 mod restore;
 mod status;
 mod up;
+mod watch;
 
 use crate::Application;
 use crate::allocator::maintain_headroom;
@@ -38,6 +39,8 @@ pub enum Command<A: Application> {
     Up(up::Arguments),
     /// Send one request, and print the accepted result
     Call(call::Arguments<A>),
+    /// Follow the changes of the caller's own objects, as JSON lines
+    Watch(watch::Arguments),
     /// Print each replica's state, and how many more faults the cluster tolerates
     Status(status::Arguments),
     /// Serve HTTP and JSON for one client, with that client's key
@@ -90,6 +93,7 @@ impl<A: Application> Command<A> {
             Self::Init(arguments) => init::run_command(arguments),
             Self::Up(arguments) => up::run_command::<A>(arguments),
             Self::Call(arguments) => call::run_command(arguments),
+            Self::Watch(arguments) => watch::run_command(arguments),
             Self::Status(arguments) => status::run_command(arguments),
             Self::Gateway(arguments) => gateway::run_command::<A>(arguments),
             Self::Dashboard(arguments) => dashboard::run_command(arguments),

@@ -23,6 +23,8 @@ use self::session::{Session, Signer};
 #[derive(Clone)]
 pub struct Identity {
     signer: Arc<Signer>,
+    /// For connections that need this client's authentication.
+    secret_key: Arc<SecretKey>,
     sessions: Arc<Mutex<Sessions>>,
 }
 
@@ -54,7 +56,8 @@ impl Identity {
         random: StdRng,
     ) -> Self {
         let public_key = key.public_key();
-        let key = Ed25519KeyPair::from_seed_unchecked(&key.to_seed())
+        let secret_key = Arc::new(key);
+        let key = Ed25519KeyPair::from_seed_unchecked(&secret_key.to_seed())
             .expect("any 32 bytes are an Ed25519 seed");
         let (next_tick, is_key_accepted) = Default::default();
         let signer = Signer {
@@ -68,13 +71,17 @@ impl Identity {
             max_attempt_lifetime: Mutex::new(MAX_ATTEMPT_LIFETIME),
         };
         let sessions = Sessions { current: None, random };
-        Self { signer: Arc::new(signer), sessions: Arc::new(Mutex::new(sessions)) }
+        Self { signer: Arc::new(signer), secret_key, sessions: Arc::new(Mutex::new(sessions)) }
     }
 
     /// Makes the requests of all clones expire within 1 s, instead of 10 s, once their call is
     /// dropped. A call that takes longer signs its request again twice a second.
     pub fn shorten_attempts(&self) {
         *self.signer.max_attempt_lifetime.lock() = Duration::from_secs(1);
+    }
+
+    pub(crate) fn get_key(&self) -> SecretKey {
+        SecretKey::clone(&self.secret_key)
     }
 
     pub fn client_id(&self) -> ClientId {

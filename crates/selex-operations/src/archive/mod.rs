@@ -2,7 +2,9 @@
 
 mod archiver;
 mod history_file;
+mod monitoring;
 mod reader;
 
 pub use archiver::Archiver;
+pub use monitoring::ArchiverMonitor;
 pub use reader::{Archive, AuditSummary};

@@ -97,7 +97,10 @@ impl RemoteCluster {
         let confirmations = responses.filter(|response| {
             std::future::ready(matches!(response, Ok(Some(QueryResponse::ArchiveAcknowledged))))
         });
-        confirmations.take(quorums.strong()).count().await == quorums.strong()
+        // A detachment is not repeated, so it waits for every replica that responds.
+        let awaited_count =
+            if archived.is_some() { quorums.strong() } else { quorums.replica_count };
+        confirmations.take(awaited_count).count().await >= quorums.strong()
     }
 }
 

@@ -201,7 +201,9 @@ impl MockState {
             }
             Query::History { first } => self.serve_history(behavior, first),
             Query::AcknowledgeArchive(_) => QueryResponse::ArchiveAcknowledged,
-            Query::Status | Query::Membership | Query::Clock => return None,
+            Query::Changes { .. } | Query::Status | Query::Membership | Query::Clock => {
+                return None;
+            }
         })
     }
 

@@ -124,6 +124,7 @@ impl Coordinator {
             tracker: RequestTracker::new(&context, history.fingerprints),
             checkpointer: Checkpointer::new(stable),
             history: History::new(
+                service.clone(),
                 context.config.history_retention,
                 history.entries,
                 history.free_bytes,
@@ -173,7 +174,7 @@ impl Coordinator {
             Input::WorkerEvents(events) => self.handle_worker_events(events),
             Input::JobFinished(output) => self.handle_job_output(output),
             Input::HistoryWritten(written) => self.handle_history_written(written),
-            Input::HistoryRead(output) => self.history.handle_read(outbox, *output),
+            Input::HistoryRead(output) => self.history.handle_read(outbox, *output, context.now),
             Input::CheckpointSaved(_) => self.handle_checkpoint_saved(),
         }
         self.route_events();

@@ -2,6 +2,7 @@
 
 use selex_types::{Now, Query, QueryResponse, ReplicaStatus};
 
+use super::history::ChangeQuery;
 use super::{Asker, Coordinator};
 
 impl Coordinator {
@@ -13,6 +14,17 @@ impl Coordinator {
         Some(match query {
             Query::Status => QueryResponse::Status(Box::new(self.get_status())),
             Query::Membership => QueryResponse::Membership(self.context.config.membership.clone()),
+            Query::Changes { client, after } => {
+                let record = self.context.state.registry.get(client);
+                if record
+                    .is_none_or(|record| record.is_revoked || Some(record.profile.key) != asker.key)
+                {
+                    return Some(QueryResponse::Unauthorized);
+                }
+                let query = ChangeQuery { asker, client, after };
+                self.history.serve_changes(&mut self.outbox, query, self.context.now);
+                return None;
+            }
             _ if !is_administrator => QueryResponse::Unauthorized,
             Query::Sync(request) => QueryResponse::Sync(self.replicator.serve_sync(
                 &self.context,

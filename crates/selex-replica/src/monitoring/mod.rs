@@ -38,11 +38,30 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(crate) struct MonitoringServer(TcpListener);
+/// A process's readiness and metrics at one moment.
+pub trait HealthReport: Send + 'static {
+    /// Returns nothing if the process is ready.
+    fn list_unready_reasons(&self) -> Vec<String>;
+    /// Returns OpenMetrics text.
+    fn encode_metrics(&self) -> String;
+}
 
-struct Handler {
+impl HealthReport for Report {
+    fn list_unready_reasons(&self) -> Vec<String> {
+        self.unready_reasons.clone()
+    }
+
+    fn encode_metrics(&self) -> String {
+        Report::encode_metrics(self)
+    }
+}
+
+/// Serves the health and metrics endpoints of a process.
+pub struct MonitoringServer(TcpListener);
+
+struct Handler<R> {
     faults: FaultSwitch,
-    get_report: Box<dyn Fn() -> BoxFuture<'static, Option<Report>> + Send + Sync>,
+    get_report: Box<dyn Fn() -> BoxFuture<'static, Option<R>> + Send + Sync>,
 }
 
 impl MonitoringServer {
@@ -59,15 +78,19 @@ impl MonitoringServer {
         Ok(Some(Self(listener)))
     }
 
-    pub fn start<F>(self, faults: FaultSwitch, get_report: impl Fn() -> F + Send + Sync + 'static)
-    where
-        F: Future<Output = Option<Report>> + Send + 'static,
+    /// Answers from `get_report` in the background. `None` means that the process is not alive.
+    pub fn start<R: HealthReport, F>(
+        self,
+        faults: FaultSwitch,
+        get_report: impl Fn() -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Option<R>> + Send + 'static,
     {
         let handler = Handler { faults, get_report: Box::new(move || get_report().boxed()) };
         tokio::spawn(self.accept_connections(Arc::new(handler)));
     }
 
-    async fn accept_connections(self, handler: Arc<Handler>) {
+    async fn accept_connections(self, handler: Arc<Handler<impl HealthReport>>) {
         let permits = Arc::new(Semaphore::new(selex_filesystem::limit_by_open_files(
             MAX_CONNECTION_COUNT,
             32,
@@ -89,7 +112,7 @@ impl MonitoringServer {
     }
 }
 
-impl Handler {
+impl<R: HealthReport> Handler<R> {
     async fn respond(&self, request: Request<Incoming>) -> Response<String> {
         let path = match (request.method(), request.uri().path()) {
             (&Method::PUT, "/faults") => return self.set_faults(request.into_body()).await,
@@ -100,6 +123,7 @@ impl Handler {
             let reason = format!("the state machine did not respond within {REPORT_TIMEOUT:?}");
             return create_response(StatusCode::SERVICE_UNAVAILABLE, &reason);
         };
+        let unready_reasons = report.list_unready_reasons();
         match path {
             "/metrics" => {
                 let mut response = Response::new(report.encode_metrics());
@@ -107,8 +131,8 @@ impl Handler {
                 response.headers_mut().insert(CONTENT_TYPE, content_type);
                 response
             }
-            "/readyz" if !report.unready_reasons.is_empty() => {
-                create_response(StatusCode::SERVICE_UNAVAILABLE, &report.unready_reasons.join("\n"))
+            "/readyz" if !unready_reasons.is_empty() => {
+                create_response(StatusCode::SERVICE_UNAVAILABLE, &unready_reasons.join("\n"))
             }
             _ => create_response(StatusCode::OK, "ok"),
         }

@@ -204,3 +204,82 @@ fn client_with_a_stored_membership_trusts_only_the_restored_cluster() {
         assert_eq!(workspace.call_operation("get_margin 50")["margin"], deposit["margin"]);
     }
 }
+fn read_history(workspace: &Workspace, filters: &str) -> Vec<Value> {
+    let output = workspace.run_command(&format!("history --archive archive {filters}"));
+    output.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+#[test]
+fn restore_applies_the_archive_up_to_any_request_and_history_prints_it() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    drop(start_archiver(&workspace));
+    workspace.run_command("backup --output backup");
+    let keyed_deposit = "adjust_collateral 50 --amount 7 --idempotency-key first";
+    let deposit = workspace.call_operation(keyed_deposit);
+    workspace.call_operation(keyed_deposit);
+    workspace.run_command("client add 5000 --new-key-file new.key");
+    workspace.call_operation("--key-file new.key open_portfolio 700");
+    workspace.run_command("client revoke 100");
+    workspace.run_command("logic set 2");
+    let last = workspace.call_operation("get_margin 50");
+    complete_archive(&workspace);
+    drop(cluster);
+    destroy_replicas(&workspace);
+
+    let lines = read_history(&workspace, "");
+    assert_eq!(lines.len(), 8);
+    assert_eq!(lines[0]["reply"]["margin"], deposit["margin"]);
+    assert_eq!(lines[1]["repeats_sequence"], deposit["sequence"]);
+    assert_eq!(lines[4]["command"], serde_json::json!({"command": "revoke_client", "client": 100}));
+    let select =
+        |indexes: &[usize]| indexes.iter().map(|&index| lines[index].clone()).collect::<Vec<_>>();
+    assert_eq!(read_history(&workspace, "--portfolio 50"), select(&[0, 1, 6, 7]));
+    assert_eq!(read_history(&workspace, "--client 5000"), select(&[3]));
+    let filters =
+        "--client administrator --source-cluster source --from-sequence 4 --until-sequence 5";
+    assert_eq!(read_history(&workspace, filters), select(&[4]));
+    workspace.assert_error("history --archive archive --sequence 9", "from 1 to 8");
+
+    let restore = "restore --backup backup --archive archive --source-cluster source --replicas 4";
+    workspace.assert_error(&format!("{restore} --until-sequence 9"), "not request 9");
+    workspace.run_command(&format!("{restore} --until-sequence {}", last["sequence"]));
+    let _cluster = workspace.start_cluster();
+    let reply = workspace.call_operation("get_margin 50");
+    assert_eq!((&reply["margin"], &reply["sequence"]), (&last["margin"], &8.into()));
+    assert_eq!(reply["logic_version"], 2);
+    assert_eq!(workspace.call_operation(keyed_deposit), deposit);
+    assert_eq!(workspace.call_operation("get_margin 50")["margin"], last["margin"]);
+    workspace.call_operation("--key-file new.key get_margin 700");
+    workspace.assert_error("call --as firm-100 get_margin 0", "unauthorized");
+}
+
+#[test]
+fn archiver_serves_its_health_and_is_attached_until_it_is_detached() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let address = format!("127.0.0.1:{}", allocate_ports(1).unwrap());
+    let mut command =
+        workspace.create_command(&format!("archive --output archive --metrics-address {address}"));
+    let archiver = ChildGuard(command.spawn().unwrap());
+    let fetch_page = |path: &str| -> std::io::Result<String> {
+        let mut stream = std::net::TcpStream::connect(&address)?;
+        std::io::Write::write_all(&mut stream, format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+        std::io::read_to_string(stream)
+    };
+    wait_until("readiness", || fetch_page("/readyz").is_ok_and(|page| page.contains("200 OK")));
+    let sequence = make_deposit(&workspace)["sequence"].clone();
+    let sample = format!("selex_archiver_sequence {sequence}\n");
+    wait_until("the metric", || fetch_page("/metrics").unwrap().contains(&sample));
+    let wait_for_archived_sequence = |expected: &Value| {
+        workspace.wait_for_status("the archiver's position", |status| {
+            (0..4).all(|index| {
+                status["replicas"][index]["status"]["history"]["archived_sequence"] == *expected
+            })
+        });
+    };
+    wait_for_archived_sequence(&sequence);
+    drop(archiver);
+    workspace.run_command("archive --detach");
+    wait_for_archived_sequence(&Value::Null);
+}

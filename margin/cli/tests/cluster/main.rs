@@ -12,4 +12,5 @@ mod import_export;
 mod lifecycle;
 mod recovery;
 mod status;
+mod watch;
 mod workers;

@@ -8,6 +8,7 @@
 //! stale or wrong chunk from before a restart is replaced, never passed on.
 
 mod backfill;
+mod feed;
 mod index;
 mod reading;
 mod serving;
@@ -16,8 +17,10 @@ mod shares;
 mod tests;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use selex_service::Service;
 use selex_types::{
     CheckpointHeader, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition, HistoryStatus,
     HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint, PeerMessage,
@@ -28,9 +31,11 @@ use super::job::Output;
 use super::{Action, ConnectionId, Job, Outbox, VerifiedRequest};
 use crate::PeerError;
 use backfill::{Backfill, verify_chunks};
+use feed::ChangeFeed;
+pub(super) use feed::ChangeQuery;
 use index::HistoryIndex;
 pub use reading::{HistoryRead, HistoryReadOutput};
-use serving::{PEER_READ_INTERVAL, ReadLimits};
+use serving::ReadLimits;
 use shares::ClientShares;
 
 /// By default the history takes one part in this many of the space that it could use. Any number of
@@ -44,6 +49,8 @@ const MAX_SEGMENT_BYTES: u64 = 256 << 20;
 /// A checkpoint is stored after this many bytes of records. A manifest has up to 1.3 MB, so storing
 /// each would take more space than the records of a quiet cluster.
 const CHECKPOINT_INTERVAL_BYTES: usize = 32 << 20;
+/// How long a fingerprint waits for a write.
+const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 /// If the disk lags by more, records that peers have synced are fetched later instead of queued.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
@@ -89,7 +96,8 @@ pub(super) struct History {
     backfill: Backfill,
     backfill_step: BackfillStep,
     read_limits: ReadLimits,
-    next_interval_at: LocalTime,
+    feed: ChangeFeed,
+    next_tick_at: LocalTime,
     shares: ClientShares,
 }
 
@@ -104,7 +112,12 @@ enum BackfillStep {
 
 impl History {
     /// `entries` are those of the store, oldest segment first.
-    pub fn new(retention: HistoryRetention, entries: Vec<HistoryEntry>, free_bytes: u64) -> Self {
+    pub fn new(
+        service: Arc<dyn Service>,
+        retention: HistoryRetention,
+        entries: Vec<HistoryEntry>,
+        free_bytes: u64,
+    ) -> Self {
         let (mut index, mut archived) = (HistoryIndex::default(), None);
         for entry in entries {
             index.insert_entry(entry);
@@ -127,7 +140,8 @@ impl History {
             backfill: Backfill::default(),
             backfill_step: BackfillStep::Fetching,
             read_limits: ReadLimits::default(),
-            next_interval_at: LocalTime::default(),
+            feed: ChangeFeed::new(service),
+            next_tick_at: LocalTime::default(),
             shares: ClientShares::default(),
         }
     }
@@ -188,11 +202,13 @@ impl History {
     }
 
     pub fn handle_tick(&mut self, outbox: &mut Outbox, peers: ReplicaSet, now: LocalTime) {
-        if now < self.next_interval_at {
+        if now < self.next_tick_at {
             return;
         }
-        self.next_interval_at = now + PEER_READ_INTERVAL;
-        self.read_limits.begin_interval();
+        self.next_tick_at = now + WRITE_INTERVAL;
+        if let Some(header) = &self.certified {
+            self.feed.handle_tick(outbox, &self.index, header.manifest.position, now);
+        }
         self.start_write(outbox);
         if let Some((_, end)) = self.find_gap()
             && let Some(peer) = self.backfill.select_peer(peers, now)

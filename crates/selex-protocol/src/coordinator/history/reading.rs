@@ -1,16 +1,18 @@
 //! Reads from the history store, and what is done with the items, off the protocol thread.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use selex_service::Service;
 use selex_types::{
     HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation, HistoryRecord, PeerMessage,
     QueryResponse, Receipt, ReplicaId, Sequence, decode,
 };
 
+use super::feed::{ChangeQuery, ChunkChanges};
 use crate::coordinator::Asker;
 
 /// Who needs the items, and in which form.
-#[derive(Debug)]
 pub(super) enum Reader {
     /// An administrator who asked for records.
     Records { asker: Asker, first: Sequence },
@@ -20,6 +22,8 @@ pub(super) enum Reader {
     Backfill { peer: ReplicaId, last: Sequence },
     /// A peer that lacks the outcomes of requests that the stable checkpoint covers.
     Receipts { peer: ReplicaId, sequences: BTreeSet<Sequence> },
+    /// The change feed, for one query or else for its cache.
+    Changes { service: Arc<dyn Service>, query: Option<ChangeQuery> },
 }
 
 #[derive(Debug)]
@@ -27,13 +31,19 @@ pub(super) enum Response {
     Client(Asker, QueryResponse),
     Peer(ReplicaId, PeerMessage),
     Receipts(ReplicaId, Vec<Receipt>),
+    Changes(Option<ChangeQuery>, Vec<ChunkChanges>),
 }
 
 /// Work for a thread that may block on the history store.
-#[derive(Debug)]
 pub struct HistoryRead {
     pub(super) entries: Vec<HistoryEntry>,
     pub(super) reader: Reader,
+}
+
+impl std::fmt::Debug for HistoryRead {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("HistoryRead").field(&self.entries).finish()
+    }
 }
 
 /// The result of a [`HistoryRead`].
@@ -74,6 +84,10 @@ impl HistoryRead {
             }
             Reader::Backfill { peer, last } => {
                 Response::Peer(peer, PeerMessage::HistoryResponse { last, chunks })
+            }
+            Reader::Changes { service, query } => {
+                let describe_chunk = |chunk| ChunkChanges::describe_chunk(&*service, chunk);
+                Response::Changes(query, chunks.iter().map(describe_chunk).collect())
             }
             Reader::Receipts { peer, sequences } => {
                 Response::Receipts(peer, create_receipts(&chunks, &sequences))

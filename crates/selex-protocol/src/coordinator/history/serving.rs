@@ -1,34 +1,30 @@
-//! Answers administrators and peers from the verified part of the history.
+//! Answers administrators, clients and peers from the verified part of the history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use selex_types::{HistoryEntry, PeerMessage, QueryResponse, ReplicaId, ReplicaSet, Sequence};
+use selex_types::{
+    HistoryEntry, LocalTime, PeerMessage, QueryResponse, RateLimiter, ReplicaId, ReplicaSet,
+    Sequence,
+};
 
-use super::History;
 use super::index::take_batch;
 use super::reading::{HistoryRead, HistoryReadOutput, Reader, Response};
+use super::{ChangeQuery, History};
 use crate::PeerError;
 use crate::coordinator::{Action, Asker, Outbox};
 
 /// Administrators' reads that may run at once. A further one gets an empty response.
 const MAX_CLIENT_READ_COUNT: usize = 8;
 /// A peer may start one read in this time, of at most one chunk's size.
-pub(super) const PEER_READ_INTERVAL: Duration = Duration::from_millis(20);
+const PEER_READ_COST: Duration = Duration::from_millis(20);
 
-/// The reads that are running, and the peers that have used up their interval.
+/// Bounds the reads that administrators and peers cause.
 #[derive(Default)]
 pub(super) struct ReadLimits {
     client_read_count: usize,
     reading_peers: ReplicaSet,
-    recent_peers: ReplicaSet,
-}
-
-impl ReadLimits {
-    /// Call it once per [`PEER_READ_INTERVAL`].
-    pub fn begin_interval(&mut self) {
-        self.recent_peers = ReplicaSet::EMPTY;
-    }
+    peer_limiters: BTreeMap<ReplicaId, RateLimiter>,
 }
 
 impl History {
@@ -43,9 +39,7 @@ impl History {
         if self.start_client_read(outbox, entries, Reader::Records { asker, first }) {
             return None;
         }
-        let is_pending = self.get_unsynced_base().is_some_and(|base| base < first);
-        let oldest_retained =
-            if is_pending { first } else { self.index.find_next_available(first) };
+        let oldest_retained = self.find_next_available(first);
         Some(QueryResponse::History { oldest_retained, chunks: Vec::new() })
     }
 
@@ -65,15 +59,28 @@ impl History {
         Some(QueryResponse::HistoryCheckpoint(latest.cloned()))
     }
 
+    /// Answers an authenticated client's query for its changes, now or after a read.
+    pub fn serve_changes(&mut self, outbox: &mut Outbox, query: ChangeQuery, now: LocalTime) {
+        let first = Sequence(query.after.0.saturating_add(1));
+        match &self.certified {
+            Some(header) if self.find_next_available(first) == first => {
+                self.feed.handle_query(outbox, &self.index, (query, header.manifest.position), now);
+            }
+            _ => outbox.respond_to_query(query.asker, QueryResponse::ChangesDiscarded),
+        }
+    }
+
     /// Sends `peer` the chunks that end with the record `last`, newest first.
     pub fn serve_backfill(
         &mut self,
         outbox: &mut Outbox,
         peer: ReplicaId,
         last: Sequence,
+        now: LocalTime,
     ) -> Result<(), PeerError> {
         let entries = take_batch(self.index.iter_chunks_back_from(last));
-        let result = self.start_peer_read(outbox, peer, entries, Reader::Backfill { peer, last });
+        let result =
+            self.start_peer_read(outbox, peer, entries, Reader::Backfill { peer, last }, now);
         if result != Ok(true) {
             outbox.send_to_peer(peer, PeerMessage::HistoryResponse { last, chunks: Vec::new() });
         }
@@ -86,16 +93,18 @@ impl History {
         outbox: &mut Outbox,
         peer: ReplicaId,
         sequences: BTreeSet<Sequence>,
+        now: LocalTime,
     ) -> Result<(), PeerError> {
         let (Some(&first), Some(&last)) = (sequences.first(), sequences.last()) else {
             return Ok(());
         };
         let chunks = self.index.iter_chunks_from(first);
         let entries = take_batch(chunks.take_while(|chunk| chunk.range.base.sequence < last));
-        self.start_peer_read(outbox, peer, entries, Reader::Receipts { peer, sequences }).map(drop)
+        self.start_peer_read(outbox, peer, entries, Reader::Receipts { peer, sequences }, now)
+            .map(drop)
     }
 
-    pub fn handle_read(&mut self, outbox: &mut Outbox, output: HistoryReadOutput) {
+    pub fn handle_read(&mut self, outbox: &mut Outbox, output: HistoryReadOutput, now: LocalTime) {
         if let Some(entry) = output.damaged_entry
             && self.index.remove_entry(entry)
         {
@@ -107,6 +116,9 @@ impl History {
                 self.read_limits.client_read_count -= 1;
                 outbox.respond_to_query(asker, response);
             }
+            Response::Changes(query, chunks) => {
+                self.feed.handle_read(outbox, &self.index, (query, chunks), now)
+            }
             Response::Peer(peer, message) => {
                 self.read_limits.reading_peers.remove(peer);
                 outbox.send_to_peer(peer, message);
@@ -116,6 +128,12 @@ impl History {
                 outbox.send_receipts(ReplicaSet::single(peer), receipts, true);
             }
         }
+    }
+
+    /// Returns the first record from `first` on that this replica has, or is about to have.
+    fn find_next_available(&self, first: Sequence) -> Sequence {
+        let is_unsynced = self.get_synced_sequence() < first;
+        if is_unsynced { first } else { self.index.find_next_available(first) }
     }
 
     /// Returns whether a read has started.
@@ -140,12 +158,14 @@ impl History {
         peer: ReplicaId,
         entries: Vec<HistoryEntry>,
         reader: Reader,
+        now: LocalTime,
     ) -> Result<bool, PeerError> {
         let limits = &mut self.read_limits;
         if entries.is_empty() {
             return Ok(false);
         }
-        if !limits.recent_peers.insert(peer) || !limits.reading_peers.insert(peer) {
+        let limiter = limits.peer_limiters.entry(peer).or_insert(RateLimiter::new(PEER_READ_COST));
+        if !limiter.try_charge(now, PEER_READ_COST) || !limits.reading_peers.insert(peer) {
             return Err(PeerError::OverBudget);
         }
         outbox.push(Action::ReadHistory(HistoryRead { entries, reader }));

@@ -48,7 +48,7 @@ impl Coordinator {
                 }
             }
             PeerMessage::HistoryRequest { last } => {
-                self.history.serve_backfill(outbox, sender, last)?
+                self.history.serve_backfill(outbox, sender, last, context.now)?
             }
             PeerMessage::HistoryResponse { last, chunks } => {
                 self.history.handle_response(outbox, sender, (last, chunks), context.now);
@@ -93,7 +93,7 @@ impl Coordinator {
         });
         self.outbox.send_receipts(ReplicaSet::single(sender), receipts, true);
         result?;
-        self.history.serve_receipts(&mut self.outbox, sender, checkpointed)
+        self.history.serve_receipts(&mut self.outbox, sender, checkpointed, self.context.now)
     }
 
     fn handle_checkpoint_vote(

@@ -1,0 +1,166 @@
+//! What a firm is told about a write to its portfolios.
+//!
+//! A write may name portfolios of two firms. Each firm sees the terms and its own side, and never
+//! the other's portfolio, order or margin.
+
+use std::collections::BTreeMap;
+
+use selex_types::ClientId;
+use serde::Serialize;
+
+use crate::{Decimal, Margin, Name, Operation, Reply, ReplyBody, Status};
+
+/// The fields that an operation does not have are left out.
+#[derive(Clone, Copy, Default, Serialize)]
+struct Terms<'a> {
+    operation: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trade_id: Option<&'a Name>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    instrument: Option<&'a Name>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    price: Option<Decimal>,
+}
+
+/// One portfolio's part.
+#[derive(Clone, Copy, Default, Serialize)]
+struct Side<'a> {
+    portfolio: Option<&'a Name>,
+    /// Positive if this portfolio buys or receives.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    quantity: Option<i64>,
+    /// What its collateral gained.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    amount: Option<Decimal>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order_id: Option<&'a Name>,
+    /// After the write.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    margin: Option<&'a Margin>,
+}
+
+#[derive(Serialize)]
+struct Description<'a> {
+    #[serde(flatten)]
+    terms: Terms<'a>,
+    portfolios: Vec<Side<'a>>,
+}
+
+/// Returns each owner's description of a write, or nothing if it changed no portfolio.
+pub(crate) fn describe_changes(operation: &Operation, reply: &Reply) -> Vec<(ClientId, String)> {
+    let is_applied = reply.body.get_status() == Some(Status::Applied);
+    let Some((terms, sides)) = split_operation(operation).filter(|_| is_applied) else {
+        return Vec::new();
+    };
+    let mut owner_sides: BTreeMap<u32, Vec<Side>> = BTreeMap::new();
+    let portfolios = operation.list_portfolios().into_iter().zip(&reply.owners);
+    for ((portfolio, &owner), (side, margin)) in
+        portfolios.zip(sides.into_iter().zip(list_margins(&reply.body)))
+    {
+        let amount = match reply.body {
+            ReplyBody::SettlePortfolio { amount, .. } => Some(amount),
+            _ => side.amount,
+        };
+        owner_sides.entry(owner).or_default().push(Side {
+            portfolio: Some(portfolio),
+            amount,
+            margin,
+            ..side
+        });
+    }
+    let describe = |(owner, portfolios)| {
+        let json = serde_json::to_string(&Description { terms, portfolios });
+        (ClientId(owner), json.expect("a description has only text keys"))
+    };
+    owner_sides.into_iter().map(describe).collect()
+}
+
+/// Returns the terms, and the sides in the order of [`Operation::list_portfolios`].
+fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> {
+    let create_terms = |name, instrument, price| Terms {
+        operation: name,
+        trade_id: operation.get_trade_id(),
+        instrument,
+        price,
+    };
+    let create_side = |quantity, order_id| Side { quantity, order_id, ..Side::default() };
+    let create_sides = |quantity: i64, [first, second]: [_; 2]| {
+        [create_side(Some(quantity), first), create_side(quantity.checked_neg(), second)]
+    };
+    let without_terms = |name| (create_terms(name, None, None), [Side::default(); 2]);
+    Some(match operation {
+        Operation::BookTrade { instrument, quantity, price, order_id, .. } => (
+            create_terms("book_trade", Some(instrument), Some(*price)),
+            create_sides(*quantity, [order_id.as_ref(), None]),
+        ),
+        Operation::ClearTrade {
+            instrument,
+            quantity,
+            price,
+            buyer_order_id,
+            seller_order_id,
+            ..
+        } => (
+            create_terms("clear_trade", Some(instrument), Some(*price)),
+            create_sides(*quantity, [buyer_order_id.as_ref(), seller_order_id.as_ref()]),
+        ),
+        Operation::CorrectTrade { quantity, price, .. } => {
+            (create_terms("correct_trade", None, Some(*price)), create_sides(*quantity, [None; 2]))
+        }
+        Operation::TransferPosition { instrument, quantity, .. } => (
+            create_terms("transfer_position", Some(instrument), None),
+            create_sides(quantity.checked_neg()?, [None; 2]),
+        ),
+        Operation::ReserveMargin { order_id, instrument, quantity, price, .. } => (
+            create_terms("reserve_margin", Some(instrument), *price),
+            create_sides(*quantity, [Some(order_id), None]),
+        ),
+        Operation::ReleaseMargin { order_id, .. } => {
+            (create_terms("release_margin", None, None), [create_side(None, Some(order_id)); 2])
+        }
+        Operation::AdjustCollateral { amount, .. } => (
+            create_terms("adjust_collateral", None, None),
+            [Side { amount: Some(*amount), ..Side::default() }; 2],
+        ),
+        Operation::OpenPortfolio { .. } => without_terms("open_portfolio"),
+        Operation::CancelTrade { .. } => without_terms("cancel_trade"),
+        Operation::PortPortfolio { .. } => without_terms("port_portfolio"),
+        Operation::CloseOut { .. } => without_terms("close_out"),
+        Operation::SettlePortfolio { .. } => without_terms("settle_portfolio"),
+        Operation::GetMargin { .. }
+        | Operation::CheckOrder { .. }
+        | Operation::GetGroupMargin { .. }
+        | Operation::GetPositions { .. }
+        | Operation::GetTrade { .. }
+        | Operation::GetInstrument { .. }
+        | Operation::GetMarket {}
+        | Operation::UpdatePrices { .. }
+        | Operation::ListInstrument { .. }
+        | Operation::SetPriceFloor { .. }
+        | Operation::SetScenarios { .. } => return None,
+    })
+}
+
+/// Returns the margins in a write's reply, in the order of [`Operation::list_portfolios`].
+fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
+    match body {
+        ReplyBody::BookTrade { margin, .. }
+        | ReplyBody::AdjustCollateral { margin, .. }
+        | ReplyBody::ReserveMargin { margin, .. }
+        | ReplyBody::ReleaseMargin { margin, .. }
+        | ReplyBody::CloseOut { margin, .. }
+        | ReplyBody::SettlePortfolio { margin, .. } => [Some(margin), None],
+        ReplyBody::TransferPosition {
+            source_margin: first, destination_margin: second, ..
+        }
+        | ReplyBody::PortPortfolio { source_margin: first, destination_margin: second, .. }
+        | ReplyBody::ClearTrade { buyer_margin: first, seller_margin: second, .. } => {
+            [Some(first), Some(second)]
+        }
+        ReplyBody::CancelTrade { margin, counterparty_margin, .. }
+        | ReplyBody::CorrectTrade { margin, counterparty_margin, .. } => {
+            [Some(margin), counterparty_margin.as_ref()]
+        }
+        _ => [None; 2],
+    }
+}

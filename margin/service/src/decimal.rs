@@ -61,8 +61,14 @@ impl Decimal {
     /// Returns the same value without trailing zeros after the decimal point.
     #[inline]
     pub fn normalize(mut self) -> Self {
-        while self.scale > 0 && self.mantissa % 10 == 0 {
-            self = Self { mantissa: self.mantissa / 10, scale: self.scale - 1 };
+        while self.scale > 0 {
+            // A division of 128 bits is a call, and one of 64 bits by a constant is a multiplication.
+            let quotient = i64::try_from(self.mantissa)
+                .map_or_else(|_| self.mantissa / 10, |mantissa| (mantissa / 10).into());
+            if quotient.wrapping_mul(10) != self.mantissa {
+                break;
+            }
+            self = Self { mantissa: quotient, scale: self.scale - 1 };
         }
         self
     }

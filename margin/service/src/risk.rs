@@ -171,15 +171,21 @@ impl Balance {
         let (mut total, mut largest) = (0, 0);
         while remaining_mask != 0 {
             let first = remaining_mask.trailing_zeros() as usize;
-            let mut member_mask = market.get_class(first).group_mask & remaining_mask | 1 << first;
+            let member_mask = market.get_class(first).group_mask & remaining_mask | 1 << first;
             remaining_mask &= !member_mask;
-            let mut losses = [0; SCENARIO_COUNT];
-            while member_mask != 0 {
-                let class = member_mask.trailing_zeros() as usize;
-                member_mask &= member_mask - 1;
-                self.add_class_losses(&mut losses, market, class, &orders)?;
-            }
-            let worst_loss = losses.into_iter().fold(0, i128::max).unsigned_abs();
+            let worst_loss = if member_mask == 1 << first {
+                self.get_class_risk(market, first, &orders)?.compute_worst_loss()
+            } else {
+                let mut losses = [0; SCENARIO_COUNT];
+                for class in (first..RISK_CLASS_COUNT).filter(|class| member_mask >> class & 1 != 0)
+                {
+                    let risk = self.get_class_risk(market, class, &orders)?;
+                    let pairs = losses.iter_mut().zip(risk.shocks);
+                    pairs.for_each(|(loss, shock)| *loss += risk.compute_loss(shock));
+                }
+                losses.into_iter().fold(0, i128::max)
+            };
+            let worst_loss = worst_loss.unsigned_abs();
             total += worst_loss;
             largest = largest.max(worst_loss);
         }
@@ -189,31 +195,48 @@ impl Balance {
         Ok(total.div_ceil(BASIS_POINTS_PER_UNIT.unsigned_abs()).cast_signed())
     }
 
-    fn add_class_losses(
+    #[inline]
+    fn get_class_risk(
         &self,
-        losses: &mut [i128; SCENARIO_COUNT],
         market: &MarketView,
         class: usize,
         orders: &[(usize, i128)],
-    ) -> Result<(), MarginError> {
+    ) -> Result<ClassRisk, MarginError> {
         let (shocks, base) = (market.get_class(class).shocks, self.exposure.bases[class]);
         // Only the market data of release 0.1 can have instruments in such a class.
         if shocks == [0; SCENARIO_COUNT] {
             return Err(MarginError::MissingScenarios(market.get_class_name(class)?));
         }
-        let order_bases = || orders.iter().filter(|order| order.0 == class).map(|order| order.1);
-        if base.unsigned_abs() + order_bases().map(i128::unsigned_abs).sum::<u128>() > MAX_EXPOSURE
-        {
+        let (mut longest, mut shortest) = (base, base);
+        for &(_, order_base) in orders.iter().filter(|order| order.0 == class) {
+            *if order_base > 0 { &mut longest } else { &mut shortest } += order_base;
+        }
+        if longest.unsigned_abs().max(shortest.unsigned_abs()) > MAX_EXPOSURE {
             return Err(MarginError::ExposureOverflow(market.get_class_name(class)?));
         }
-        let bought: i128 = order_bases().filter(|&base| base > 0).sum();
-        let sold: i128 = order_bases().filter(|&base| base < 0).sum();
-        let (longest, shortest) = (base + bought, base + sold);
-        for (loss, shock) in losses.iter_mut().zip(shocks) {
-            let base = if shock < 0 { longest } else { shortest };
-            *loss = loss.wrapping_sub(base.wrapping_mul(shock.into()));
-        }
-        Ok(())
+        Ok(ClassRisk { shocks, longest, shortest })
+    }
+}
+
+/// A risk class's shocks, and its exposure if all purchases fill and if all sales fill.
+struct ClassRisk {
+    shocks: [i16; SCENARIO_COUNT],
+    longest: i128,
+    shortest: i128,
+}
+
+impl ClassRisk {
+    #[inline]
+    fn compute_loss(&self, shock: i16) -> i128 {
+        if shock < 0 { self.longest } else { self.shortest }.wrapping_mul(-i128::from(shock))
+    }
+
+    /// The loss is convex in the shock, so one of the two extreme shocks has the worst.
+    #[inline]
+    fn compute_worst_loss(&self) -> i128 {
+        let fall = self.shocks.into_iter().fold(0, i16::min);
+        let rise = self.shocks.into_iter().fold(0, i16::max);
+        self.compute_loss(fall).max(self.compute_loss(rise)).max(0)
     }
 }
 

@@ -9,7 +9,6 @@ use crate::{Decimal, MarginError};
 
 const VALUE_DIGIT_COUNT: u8 = 6;
 pub(crate) const VALUE_PER_AMOUNT: i64 = 10i64.pow(VALUE_DIGIT_COUNT as u32);
-const MAX_PRICE_MANTISSA: u128 = 10u128.pow(18);
 /// Far above any real profit, and far enough below 2^127 that sums of them cannot overflow.
 const MAX_PROFIT_VALUE: u128 = 1 << 120;
 
@@ -107,18 +106,23 @@ impl Unit {
         multiplier: Decimal,
     ) -> Result<i64, MarginError> {
         self.check_notation(parameter, price)?;
-        let normalized = price.normalize();
-        let max_value = (MAX_CONTRACT_AMOUNT * VALUE_PER_AMOUNT) as u128;
         let compute_value = || {
-            if normalized.get_scale() > MAX_PRICE_SCALE
-                || normalized.get_mantissa().unsigned_abs() > MAX_PRICE_MANTISSA
-            {
-                return None;
-            }
-            let mantissa = normalized.get_mantissa() * multiplier.get_mantissa();
-            let product = Decimal::new(mantissa, normalized.get_scale() + multiplier.get_scale());
-            let value = product.rescale(self.get_value_scale())?.get_mantissa();
-            (value.unsigned_abs() <= max_value).then_some(value as i64)
+            let price = price.normalize();
+            let mantissa = i64::try_from(price.get_mantissa()).ok()?;
+            let product = i128::from(mantissa).wrapping_mul(multiplier.get_mantissa());
+            let scale = price.get_scale() + multiplier.get_scale();
+            let value = match self.get_value_scale().checked_sub(scale) {
+                _ if price.get_scale() > MAX_PRICE_SCALE => return None,
+                Some(exponent) => {
+                    i64::try_from(product).ok()?.checked_mul(get_power_of_ten(exponent) as i64)?
+                }
+                None => {
+                    let value = Decimal::new(product, scale).rescale(self.get_value_scale())?;
+                    value.get_mantissa().try_into().ok()?
+                }
+            };
+            let max_value = MAX_CONTRACT_AMOUNT * VALUE_PER_AMOUNT;
+            (-max_value..=max_value).contains(&value).then_some(value)
         };
         compute_value().ok_or_else(|| MarginError::InvalidPrice {
             parameter,

@@ -1,17 +1,18 @@
 //! Generated market data and portfolios.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use selex_service::{ClientId, LogicVersion, Object, ObjectId, Timestamp};
+use bytes::Bytes;
+use selex_service::{ClientId, Object, ObjectId, Timestamp};
 use selex_types::limits::MAX_CLIENT_COUNT;
 use serde::{Deserialize, Serialize};
 
 use super::random::{Random, Stream};
 use crate::error::check_range;
 use crate::limits::{MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
-use crate::portfolio::RECORD_BYTES;
+use crate::portfolio::{RECORD_BYTES, encode_settled_portfolio};
 use crate::{
     Decimal, FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError, MarketData,
-    MarketView, Name, Portfolio, RiskClass, get_firm_client,
+    MarketView, Name, RiskClass, get_firm_client,
 };
 
 const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
@@ -19,7 +20,7 @@ const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
 const SUMMARY_RECORD_COUNT: u64 = 3;
 const MAX_PORTFOLIO_COUNT: u64 = u32::MAX as u64;
 /// Collateral beyond the proportional cushion, so that small portfolios can trade too.
-const BASE_COLLATERAL: i64 = 100_000_000;
+const BASE_COLLATERAL: i128 = 100_000_000;
 /// This share of portfolios starts with no excess, so that small trades are rejected too.
 const UNCUSHIONED_PERCENT: u64 = 2;
 
@@ -95,13 +96,8 @@ impl StateGenerator {
         if object == MARKET_OBJECT {
             return Some(self.market_object.clone());
         }
-        let portfolio = self.contains_object(object).then(|| self.generate_portfolio(object.0))?;
-        let bytes = portfolio.encode(&self.view_market()).expect("generated portfolios are valid");
+        let bytes = self.contains_object(object).then(|| self.generate_portfolio(object.0))?;
         Some(Object::from_bytes(bytes).expect("generated objects are within the size limit"))
-    }
-
-    fn view_market(&self) -> MarketView<'_> {
-        MarketView::new(&self.market_object).expect("generated market data is valid")
     }
 
     /// Returns the size of `portfolio`'s object without generating it.
@@ -109,22 +105,21 @@ impl StateGenerator {
         (self.get_lot_count(portfolio) + SUMMARY_RECORD_COUNT) * RECORD_BYTES as u64
     }
 
-    /// Returns a portfolio that has just been settled.
-    pub fn generate_portfolio(&self, portfolio: u64) -> Portfolio {
+    fn generate_portfolio(&self, portfolio: u64) -> Bytes {
         let lots_random = self.create_random(Stream::Lots, portfolio);
-        let indexes = 0..self.get_lot_count(portfolio);
-        let owner = self.description.get_owner(portfolio);
-        let mut generated = Portfolio::new(portfolio.into(), owner, Decimal::ZERO);
-        generated.lots = indexes.map(|index| self.generate_lot(lots_random, index)).collect();
-        let margin = generated.compute_margin(&self.view_market(), LogicVersion::INITIAL.0);
-        let margin = margin.expect("generated quantities and prices are small");
-        let mut collateral = margin.requirement.get_mantissa() as i64;
+        let indexes = 0..self.get_lot_count(portfolio) as usize;
+        let lots = indexes.map(|index| self.generate_lot(lots_random, index as u64));
         let mut random = self.create_random(Stream::Collateral, portfolio);
-        if !random.draw_chance(UNCUSHIONED_PERCENT) {
-            collateral += collateral * random.draw_in(25..=100) / 100 + BASE_COLLATERAL;
-        }
-        let (collateral, settled_profit) = (collateral.into(), margin.unrealized_profit);
-        Portfolio { collateral, settled_profit, ..generated }
+        let choose_collateral = |requirement| {
+            if random.draw_chance(UNCUSHIONED_PERCENT) {
+                return requirement;
+            }
+            requirement + requirement * i128::from(random.draw_in(25..=100)) / 100 + BASE_COLLATERAL
+        };
+        let market = MarketView::new(&self.market_object).expect("generated market data is valid");
+        let owner = self.description.get_owner(portfolio);
+        encode_settled_portfolio(portfolio.into(), owner, lots, &market, choose_collateral)
+            .expect("generated quantities and prices are small")
     }
 
     pub(super) fn get_lot_count(&self, portfolio: u64) -> u64 {

@@ -143,7 +143,7 @@ impl<'a> MarketView<'a> {
         self.get_unit().compute_price(self.get_quote(index).value, self.get_multiplier(index))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_quote(&self, index: u32) -> Quote {
         if self.has_format_1() {
             let word = self.read_aligned(FORMAT_1_PRICES_OFFSET + index as usize * MARK_BYTES);
@@ -178,6 +178,7 @@ impl<'a> MarketView<'a> {
     }
 
     /// In format 1 each class is an offset group of its own, since nothing says otherwise.
+    #[inline]
     pub(crate) fn get_class(&self, class: usize) -> ClassRecord {
         let read_shocks = |offset| {
             let bytes: [u8; SHOCKS_BYTES] = self.read_aligned(offset);

@@ -11,10 +11,11 @@ mod view;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub(crate) use record::{MAX_LOT_RECORD_COUNT, RECORD_BYTES};
-use selex_service::{Access, AccessMode, ClientId, Object, ObjectId, ObjectView};
+use selex_service::{Access, AccessMode, ClientId, LogicVersion, Object, ObjectId, ObjectView};
 pub(crate) use summary::Summary;
 pub(crate) use view::PortfolioView;
 
+use self::record::Record;
 use crate::error::check_range;
 use crate::limits::{MAX_IMPORTED_RECORD_COUNT, MAX_NAME_BYTES, MAX_PORTFOLIO_ID, MAX_QUANTITY};
 use crate::risk::{Balance, Exposure, Funds};
@@ -92,15 +93,9 @@ impl Portfolio {
     pub fn encode(&self, market: &MarketView) -> Result<Bytes, MarginError> {
         check_portfolio_name(&self.name)?;
         let funds = self.compute_funds(market)?;
-        let mut records = Vec::with_capacity(self.lots.len() + 8);
+        let mut records = create_records(self.lots.len());
         self.lots.iter().for_each(|lot| record::append_lot(&mut records, lot));
-        let record_count = records.len();
-        if record_count > MAX_IMPORTED_RECORD_COUNT {
-            return Err(MarginError::TooManyLots { portfolio: self.name.clone(), record_count });
-        }
-        let mut bytes = records.into_flattened();
-        bytes.extend(Summary::new(self.name.clone(), self.owner, funds, record_count).encode());
-        Ok(bytes.into())
+        encode_records(self.name.clone(), self.owner, funds, records)
     }
 
     /// Decodes object `id`, which must not be empty. The lots of release 0.1 keep their prices, and
@@ -164,6 +159,47 @@ impl Portfolio {
             reservations: Vec::new(),
         })
     }
+}
+
+/// Encodes a portfolio that has just been settled, in one pass over its valid `lots`.
+/// `choose_collateral` maps its requirement to its collateral.
+pub(crate) fn encode_settled_portfolio(
+    name: Name,
+    owner: ClientId,
+    lots: impl ExactSizeIterator<Item = Lot>,
+    market: &MarketView,
+    choose_collateral: impl FnOnce(i128) -> i128,
+) -> Result<Bytes, MarginError> {
+    let (mut records, mut balance) = (create_records(lots.len()), Balance::default());
+    balance.exposure.add_positions(lots.map(|lot| {
+        record::append_lot(&mut records, &lot);
+        (market.get_quote(lot.instrument), lot.quantity)
+    }));
+    balance.funds.cost_basis = balance.get_unrealized_profit();
+    let valuation = balance.compute_valuation(market, LogicVersion::INITIAL.0)?;
+    let requirement = valuation.format_margin(market.get_unit()).requirement;
+    balance.funds.collateral = choose_collateral(requirement.get_mantissa());
+    encode_records(name, owner, balance.funds, records)
+}
+
+/// Leaves space for the summary too.
+fn create_records(lot_count: usize) -> Vec<Record> {
+    Vec::with_capacity(lot_count + 5)
+}
+
+fn encode_records(
+    name: Name,
+    owner: ClientId,
+    funds: Funds,
+    records: Vec<Record>,
+) -> Result<Bytes, MarginError> {
+    let record_count = records.len();
+    if record_count > MAX_IMPORTED_RECORD_COUNT {
+        return Err(MarginError::TooManyLots { portfolio: name, record_count });
+    }
+    let mut bytes = records.into_flattened();
+    bytes.extend(Summary::new(name, owner, funds, record_count).encode());
+    Ok(bytes.into())
 }
 
 fn sum_costs(lots: &[Lot], market: &MarketView) -> Result<i128, MarginError> {

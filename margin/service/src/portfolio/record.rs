@@ -51,7 +51,7 @@ pub(super) fn has_same_id_prefix(left: &Record, right: &Record) -> bool {
 }
 
 /// Appends the records of a valid `lot`.
-#[inline]
+#[inline(always)]
 pub(super) fn append_lot(records: &mut Vec<Record>, lot: &Lot) {
     let price = lot.price.normalize();
     let mut record = Record::default();

@@ -50,7 +50,9 @@ fn most_generated_writes_succeed_and_some_fail() {
     let generator = create_generator(1_000, 0.8);
     let clients = list_standard_clients(30);
     let mut fixture = Fixture::new(generator.market());
-    (0..200).for_each(|id| fixture.set_portfolio(&generator.generate_portfolio(id)));
+    let objects =
+        generator.iter_object_ids().map(|id| (id, generator.generate_object(id).unwrap()));
+    fixture.objects.extend(objects);
     let mut applied_counts = [0; 3];
     for round in 0..2_000 {
         let (source, destination) = (round % 200, (round + 7) % 200);

@@ -130,6 +130,7 @@ class AmendmentReply(WriteReply):
 class SettlementReply(WriteReply):
     """`amount` is what the collateral gained, and negative for a loss."""
 
+    portfolio: Name
     amount: Amount
 
 

@@ -6,6 +6,7 @@ mod export;
 mod import;
 mod model;
 mod original_payload;
+mod sweep;
 
 use std::process::ExitCode;
 
@@ -14,12 +15,18 @@ use selex_cli::{Application, GeneratorFactory};
 use selex_margin::{MarginError, Operation, get_portfolio_object};
 use selex_service::{ObjectId, ServiceFactory};
 
+const DEFAULT_CALLER: &str = "clearing-house-0";
+
 struct Margin;
 
 #[derive(clap::Subcommand)]
 enum Command {
     /// Write the state at one verified checkpoint as CSV files, which `init --import` reads
     Export(CheckpointArguments),
+    /// List all portfolios in deficit, with the capacity that live traffic leaves
+    Deficits(sweep::Arguments),
+    /// Settle all portfolios, with the capacity that live traffic leaves
+    Settle(sweep::Arguments),
 }
 
 impl Application for Margin {
@@ -38,7 +45,7 @@ impl Application for Margin {
     fn get_default_caller(operation: &Operation) -> &'static str {
         match operation {
             Operation::UpdatePrices { .. } => "prices",
-            _ => "clearing-house-0",
+            _ => DEFAULT_CALLER,
         }
     }
 
@@ -50,6 +57,8 @@ impl Application for Margin {
     fn run_command(command: Command) -> anyhow::Result<()> {
         match command {
             Command::Export(arguments) => export::run_command(arguments),
+            Command::Deficits(arguments) => sweep::find_deficits(&arguments),
+            Command::Settle(arguments) => sweep::settle_portfolios(&arguments),
         }
     }
 }

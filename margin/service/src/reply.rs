@@ -153,6 +153,8 @@ pub enum ReplyBody {
     },
     SettlePortfolio {
         status: Status,
+        /// Its name, also if the request gave its object's number.
+        portfolio: Name,
         /// What the collateral gained. Negative for a loss.
         amount: Decimal,
         margin: Margin,
@@ -312,7 +314,7 @@ impl Reply {
             Operation::GetMarket {} => {
                 RISK_CLASS_COUNT * (2 * SYMBOL_BYTES + 2 * SCENARIO_COUNT + 6)
             }
-            Operation::SettlePortfolio { .. } => DECIMAL_BYTES + MARGIN_BYTES,
+            Operation::SettlePortfolio { .. } => NAME_BYTES + DECIMAL_BYTES + MARGIN_BYTES,
             _ => portfolio_count * MARGIN_BYTES,
         };
         (COMMON_BYTES + portfolio_count * 4 + body_bytes) as u32

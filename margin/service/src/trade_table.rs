@@ -164,3 +164,35 @@ pub fn encode_retained_trades(
     });
     tables.collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Pages never merge, so the first days are the easiest.
+    #[test]
+    fn table_holds_its_share_of_two_million_trades_a_day_for_days() {
+        const DAILY_COUNT: u64 = 2_080_000 / TABLE_COUNT as u64;
+        const DAY_COUNT: u64 = 4;
+        let access = Access { object: ObjectId(0), mode: AccessMode::Write };
+        let mut table = ObjectView::new(access, Object::default());
+        let get_time =
+            |number: u64| Timestamp(0) + Duration::from_millis(number * 86_400_000 / DAILY_COUNT);
+        let get_key = |number: u64| TradeKey::new(ObjectId(1), &number.into());
+        let end = DAY_COUNT * DAILY_COUNT;
+        for number in 0..end {
+            let price = Decimal::new((110_515_625 + number % 500 * 15_625).into(), 6);
+            let (instrument, quantity) = (number as u32 % 20_000, number as i64 % 1_000 + 1);
+            let mut record = TradeRecord::new(instrument, quantity, price, TradeState::Cleared);
+            if number % 2 == 0 {
+                (record.contract_credit, record.settlement_count) = (31_250_000_000, 2_000);
+            }
+            record.insert(&mut table, get_key(number), get_time(number)).unwrap();
+        }
+        let find_record =
+            |number| TradeRecord::find(&table, get_key(number), get_time(end)).unwrap();
+        assert!((end - DAILY_COUNT..end).all(|number| find_record(number).is_some()));
+    }
+}

@@ -12,5 +12,6 @@ mod import_export;
 mod lifecycle;
 mod recovery;
 mod status;
+mod sweep;
 mod watch;
 mod workers;

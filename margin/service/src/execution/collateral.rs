@@ -46,7 +46,8 @@ impl Execution<'_> {
             Status::Unchanged
         };
         let amount = self.market.get_unit().format_amount(amount);
-        Ok(ReplyBody::SettlePortfolio { status, amount, margin })
+        let portfolio = account.portfolio.summary.name.clone();
+        Ok(ReplyBody::SettlePortfolio { status, portfolio, amount, margin })
     }
 
     pub(super) fn close_out(&self, account: &mut Account) -> Result<ReplyBody, MarginError> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use selex_margin::limits::*;
 use selex_margin::*;
-use selex_service::ObjectId;
+use selex_service::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, RetentionTable};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -99,6 +99,27 @@ fn identifier_outlives_its_netted_lot_until_its_retention_ends() {
     assert_eq!(fixture.book_with_id("NETTED", 1, 100), "conflict");
     fixture.advance_time(Duration::from_secs(60));
     assert_eq!(fixture.book_with_id("NETTED", -1, 100), "applied");
+}
+
+#[test]
+fn full_trade_table_refuses_both_sides_until_its_entries_expire() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let access = Access { object: ObjectId(0), mode: AccessMode::Write };
+    let mut table = ObjectView::new(access, Object::default());
+    for number in 0..60_000_usize {
+        let value = vec![0; [2_000, 400, 60, 0][number / 15_000]];
+        let key = Digest::of_bytes(&number.to_le_bytes());
+        let _ =
+            RetentionTable::insert_value(&mut table, key, &value, fixture.time, TRADE_RETENTION);
+    }
+    let table = table.into_object();
+    fixture
+        .objects
+        .extend((0..16).map(|index| (ObjectId::companion(ObjectId(3), index), table.clone())));
+    let trade = json!({"buyer": 1, "seller": 3, "trade_id": 1, "instrument": 0, "quantity": 1, "price": 100});
+    fixture.assert_error(HOUSE, "clear_trade", trade.clone(), "portfolio 3 has no space to retain");
+    fixture.advance_time(TRADE_RETENTION + Duration::from_secs(60));
+    assert_eq!(fixture.call(HOUSE, "clear_trade", trade)["status"], "applied");
 }
 
 #[test]

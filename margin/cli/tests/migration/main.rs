@@ -60,6 +60,22 @@ fn stopped_cluster_continues_with_everything_that_it_accepted() {
     assert_same_positions(&workspace);
     workspace.assert_error("call --key-file firm-500.key open_portfolio 9", "unauthorized");
 
+    // The old lots are marked at the prices in force now, and the new rules apply to what follows.
+    let margin = &workspace.call_operation("get_margin 1")["margin"];
+    let old_margin = &read_old_reply(&workspace, "margin_1")["margin"];
+    assert_eq!(
+        [&margin["excess"], &margin["unrealized_profit"]],
+        [&old_margin["excess"], &0.into()]
+    );
+    workspace.assert_error("call --as firm-100 adjust_collateral 1 --amount 1", "clearing_house");
+    let old_trade = "book_trade 1 --trade-id 9100 --instrument 0 --quantity 10 --price 9000";
+    assert_eq!(workspace.call_operation(old_trade)["status"], "duplicate_trade");
+    workspace.call_operation("update_prices 0=9802");
+    assert_eq!(
+        workspace.call_operation("get_margin 1")["margin"]["unrealized_profit"],
+        -100 * 1210
+    );
+
     // The replica with the oldest checkpoint is needed for a checkpoint in the new format.
     workspace.wait_until_healthy();
     cluster.kill(ReplicaId(0)).unwrap();

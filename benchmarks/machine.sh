@@ -1,0 +1,38 @@
+#!/usr/bin/env bash
+# One machine's part of a measurement on separate machines. docs/performance.md has the procedure.
+#
+#   machine.sh init        0     HOSTS WORKLOAD        writes the cluster directory, to copy to every machine
+#   machine.sh coordinator INDEX HOSTS                 loads replica INDEX's state, and runs it
+#   machine.sh worker      INDEX HOSTS                 the same for a worker; they are numbered across replicas, from 0
+#   machine.sh generator   INDEX HOSTS WORKLOAD FLAGS  runs `selex bench` with further FLAGS
+#
+# HOSTS has one line per replica: its coordinator's host, then those of its workers.
+# SELEX is the binary, SELEX_CLUSTER the cluster directory, and DATA_DIRECTORY where the machines keep their data.
+set -euo pipefail
+role=$1 index=$2 hosts=$3
+selex=${SELEX:-selex}
+export SELEX_CLUSTER=${SELEX_CLUSTER:-cluster}
+workers_per_replica=$(($(head -1 "$hosts" | wc -w) - 1))
+
+write_host_list() {
+  printf '[defaults]\nlisten_host = "0.0.0.0"\ncache_bytes = %s\n' "${CACHE_BYTES:-8000000000}"
+  printf 'data_directory = "%s"\n' "${DATA_DIRECTORY:-/var/lib/selex}"
+  while read -r coordinator workers; do
+    printf '[[replicas]]\ncoordinator = "%s"\nworkers = [%s]\n' "$coordinator" "$(sed -E 's/[^ ]+/"&",/g' <<<"$workers")"
+  done <"$hosts"
+}
+
+# The first argument is the command that runs the process, and the others name it.
+run_process() {
+  local marker="$SELEX_CLUSTER/loaded-$role-$index"
+  [[ -e $marker ]] || { "$selex" load "${@:2}" && touch "$marker"; }
+  exec "$selex" "$@" --enable-fault-injection
+}
+
+case $role in
+  init) "$selex" init --hosts <(write_host_list) --workload "$4" ;;
+  coordinator) run_process replica --replica "$index" ;;
+  worker) run_process worker --replica $((index / workers_per_replica)) --worker $((index % workers_per_replica + 1)) ;;
+  generator) exec "$selex" bench --cluster "$SELEX_CLUSTER" --workload "$4" --report "${REPORT:-report-$index.json}" "${@:5}" ;;
+  *) echo "the role is $role; expected init, coordinator, worker or generator" >&2; exit 2 ;;
+esac

@@ -85,12 +85,27 @@ impl AdministratorArguments {
     }
 
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {
-        let directory = self.cluster.get_directory();
-        let config = directory.load_cluster_for_client()?;
-        let default_path = directory.get_client_key_path(ADMINISTRATOR_NAME);
-        let key = ClientKey::load(self.key_file.as_ref().unwrap_or(&default_path))?.key;
-        Ok(RemoteCluster::connect(&config, &key)
-            .with_timeout(Duration::from_secs(self.timeout.into())))
+        let config = self.cluster.get_directory().load_cluster_for_client()?;
+        Ok(RemoteCluster::connect(&config, &self.load_key()?.key).with_timeout(self.get_timeout()))
+    }
+
+    /// Returns a client whose connections may send an administrator's queries.
+    pub fn create_client(&self) -> anyhow::Result<Client> {
+        let config = self.cluster.get_directory().load_cluster_for_client()?;
+        let options = ClientOptions {
+            administrator_key: Some(self.load_key()?.key),
+            ..ClientOptions::default()
+        };
+        Ok(Client::with_options(config.id, config.membership, options))
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+
+    fn load_key(&self) -> anyhow::Result<ClientKey> {
+        let default_path = self.cluster.get_directory().get_client_key_path(ADMINISTRATOR_NAME);
+        Ok(ClientKey::load(self.key_file.as_ref().unwrap_or(&default_path))?)
     }
 }
 

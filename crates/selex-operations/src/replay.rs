@@ -209,8 +209,10 @@ impl Executor {
             None => Ok(Object::default()),
         });
         let inputs: Vec<Object> = inputs.collect::<Result<_>>()?;
-        let (outcome, outputs) = match record.outcome.result {
-            Err(Failure::Aborted) => abort_request(plan, &inputs),
+        let (outcome, outputs) = match &record.outcome.result {
+            Err(failure @ (Failure::Aborted | Failure::ObjectLost(_))) => {
+                abort_request(plan, &inputs, failure.clone())
+            }
             _ => run_request(&*self.service, context, payload, plan, &inputs),
         };
         check_outcome(Some(&outcome), record)

@@ -74,9 +74,10 @@ pub fn run_request(
     create_outcome(result, plan, views)
 }
 
-/// Returns what [`run_request`] does for a request that crashes the service, without calling it.
-pub fn abort_request(plan: &Plan, inputs: &[Object]) -> (Outcome, Vec<Object>) {
-    create_outcome(Err(Failure::Aborted), plan, create_views(plan, inputs))
+/// Returns what [`run_request`] does for a request that fails with `failure`, without a call of the
+/// service.
+pub fn abort_request(plan: &Plan, inputs: &[Object], failure: Failure) -> (Outcome, Vec<Object>) {
+    create_outcome(Err(failure), plan, create_views(plan, inputs))
 }
 
 /// Returns [`Service::describe_changes`] for a record of a successful write, one per client.

@@ -39,7 +39,7 @@ impl Cluster {
             return;
         }
         let (snapshot, faulty) = (self.get_stable_snapshot(), self.get_faulty());
-        for entry in snapshot.iter_objects() {
+        for entry in snapshot.iter_objects().filter(|entry| !self.oracle.is_lost(entry.object)) {
             let holders = self.get_holders(entry.object).difference(faulty);
             assert!(
                 !holders.is_empty() && holders.len() + faulty.len() > self.options.max_faults,
@@ -57,7 +57,7 @@ impl Cluster {
         let entries = self.oracle.get_entries(vote.height);
         let (stable, voter) = (self.get_stable_snapshot(), &self.nodes[node]);
         let block_time = self.agreement.chain[vote.height.0 as usize - 1].time;
-        for entry in entries {
+        for entry in entries.into_iter().filter(|entry| !self.oracle.is_lost(entry.object)) {
             let bucket = self.placement.get_bucket(entry.object);
             let stable_version = stable.find_object(entry.object).map(|stable| stable.version);
             let is_claimed = match stable_version.cmp(&Some(entry.version)) {

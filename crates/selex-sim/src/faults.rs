@@ -131,6 +131,23 @@ impl Cluster {
         }
     }
 
+    /// Exceeds f: damages every copy of `object`, which no request may have named yet.
+    pub fn lose_object(&mut self, object: ObjectId) {
+        self.oracle.record_lost_object(object);
+        for replica in self.get_replicas().iter() {
+            self.damage_object(replica, object, Damage::Unreadable);
+            self.get_node_mut(replica).lost_data_at = None;
+        }
+    }
+
+    /// Returns a worker of `replica` that has a version of `object` on disk.
+    pub fn find_storing_worker(&self, replica: ReplicaId, object: ObjectId) -> Option<WorkerId> {
+        let mut stores = self.get_node(replica).disks.stores.iter();
+        stores
+            .find(|(_, store)| store.versions.keys().any(|key| key.object == object))
+            .map(|(&worker, _)| worker)
+    }
+
     pub fn get_workers(&self, replica: ReplicaId) -> Vec<WorkerId> {
         self.get_node(replica).disks.stores.keys().copied().collect()
     }

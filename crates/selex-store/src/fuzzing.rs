@@ -23,7 +23,7 @@ pub fn check_object_journal(directory: &Path, bytes: &[u8]) {
     write_journals(directory, bytes);
     std::fs::write(directory.join("0000000000.pages"), [1; 16 << 10]).unwrap();
     let store = ObjectStore::open(directory, BUCKET_COUNT).unwrap();
-    store.scrub_versions(u64::MAX).unwrap();
+    store.scrub_versions(&mut None, u64::MAX).unwrap();
     let key = ObjectVersion { object: ObjectId(7), version: Sequence(9) };
     let object = Object::from_bytes("contents".into()).unwrap();
     store.write_version(key, &object).unwrap();

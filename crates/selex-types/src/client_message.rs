@@ -111,6 +111,8 @@ pub enum Query {
     AcknowledgeArchive(Option<Sequence>),
     /// Asks for the replica's time of day.
     Clock,
+    /// Makes the replica verify all its stored objects at once.
+    Scrub,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -137,4 +139,8 @@ pub enum QueryResponse {
     ChangesDiscarded,
     Unauthorized,
     Clock(Timestamp),
+    /// The scrub has ended when [`crate::ScrubStatus::finished_request_number`] reaches this number.
+    ScrubStarted {
+        request_number: u64,
+    },
 }

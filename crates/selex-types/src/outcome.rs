@@ -30,6 +30,9 @@ pub enum Failure {
     /// The request ended the processes of 2f + 1 replicas, so none executes it again.
     #[error("the request crashed the service or never returned, and was aborted")]
     Aborted,
+    /// No replica has the object any more, which takes more than f faults.
+    #[error("every copy of object {0} is lost; restore the cluster from a backup and its archive")]
+    ObjectLost(ObjectId),
 }
 
 impl Failure {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     Certificate, CheckpointVote, ClientId, Digest, Height, HistoryChunk, Manifest, Membership,
-    Outcome, Report, Sequence, Signed, WorkerId, WorkerInfo,
+    ObjectId, Outcome, Report, Sequence, Signed, WorkerId, WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,11 @@ pub enum PeerMessage {
     /// The clients whose recent requests cost the sender several times what they declared, each
     /// with that factor. It replaces the sender's previous list.
     CostFactors(Vec<(ClientId, u32)>),
+    /// None of the sender's workers has this object's version in the sender's stable checkpoint.
+    Missing {
+        stable_height: Height,
+        object: ObjectId,
+    },
 }
 
 /// A replica's unverified claim about its progress.

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, FaultKind, Height, HistoryStatus, LogicVersion, ReplicaId, ReplicaSet, Sequence,
-    StageHistograms, Timestamp,
+    Digest, FaultKind, Height, HistoryStatus, LogicVersion, ObjectId, ReplicaId, ReplicaSet,
+    Sequence, StageHistograms, Timestamp,
 };
 
 #[derive(
@@ -35,6 +35,10 @@ pub struct ReplicaStatus {
     pub certified_sequence: Sequence,
     /// The work that no stable checkpoint covers. Admission stops at 100.
     pub checkpoint_backlog_percent: u32,
+    pub scrub: ScrubStatus,
+    /// Objects of which no replica has a copy, and the first few of them.
+    pub lost_object_count: u64,
+    pub lost_objects: Vec<ObjectId>,
     pub demoted: Vec<(ReplicaId, FaultKind)>,
     pub suspected: ReplicaSet,
     /// Buckets that the replica must repair before it holds all its objects.
@@ -65,6 +69,27 @@ pub struct PeerErrorCount {
     pub kind: String,
     /// The total since the coordinator started.
     pub count: u64,
+}
+
+/// The verification of a replica's stored objects.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct ScrubStatus {
+    /// Every object was read and verified after this block time. It is unknown until each worker has
+    /// finished a pass since it started.
+    pub verified_at: Option<Timestamp>,
+    /// The last [`crate::Query::Scrub`] that all workers have finished.
+    pub finished_request_number: u64,
 }
 
 macro_rules! define_counters {

@@ -112,6 +112,14 @@ pub enum WorkerCommand {
         bucket: BucketId,
         sequence: Sequence,
     },
+    /// Answer [`WorkerEvent::Absent`] unless the version is in memory or on disk.
+    FindVersion(ObjectEntry),
+    /// No replica has the object with this digest. Tasks that need it fail, and persist jobs skip it.
+    DeclareLost(ObjectEntry),
+    /// Verify every stored version now. The driver does that, and reports [`WorkerEvent::Scrubbed`].
+    Scrub {
+        request_number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -209,6 +217,14 @@ pub enum WorkerEvent {
     /// A worker of this replica served bytes that do not match their digest.
     WrongBytes(ReplicaId),
     Counters(WorkerCounters),
+    /// The answer to [`WorkerCommand::FindVersion`].
+    Absent(ObjectVersion),
+    /// Every stored version has been verified in the last `duration_us`, after the request of this
+    /// number, or 0.
+    Scrubbed {
+        duration_us: u64,
+        request_number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -21,6 +21,7 @@ mod migrate;
 mod recovery;
 mod replace;
 mod restore;
+mod scrub;
 mod status;
 mod up;
 mod watch;
@@ -67,6 +68,8 @@ pub enum Command<A: Application> {
     Migrate(crate::connection::ClusterArgument),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
+    /// Verify every stored object on the replicas now, and wait until the damage is repaired
+    Scrub(scrub::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory
     Backup(CheckpointArguments),
     /// Create a new cluster from a backup, and from the archived requests after it
@@ -113,6 +116,7 @@ impl<A: Application> Command<A> {
             Self::Migrate(arguments) => migrate::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),
+            Self::Scrub(arguments) => scrub::run_command(arguments),
             Self::Backup(arguments) => backup::run_command(arguments),
             Self::Restore(arguments) => restore::run_command::<A>(arguments),
             Self::Archive(arguments) => archive::run_command(arguments),

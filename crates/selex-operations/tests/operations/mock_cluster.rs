@@ -201,7 +201,11 @@ impl MockState {
             }
             Query::History { first } => self.serve_history(behavior, first),
             Query::AcknowledgeArchive(_) => QueryResponse::ArchiveAcknowledged,
-            Query::Changes { .. } | Query::Status | Query::Membership | Query::Clock => {
+            Query::Changes { .. }
+            | Query::Status
+            | Query::Membership
+            | Query::Clock
+            | Query::Scrub => {
                 return None;
             }
         })

@@ -11,6 +11,7 @@
 //! | `replicator` | Keeps checkpointed versions on this replica's disks |
 //! | `state_sync` | Downloads a checkpoint from peers |
 //! | `detector` | Suspects peers, and reports them for demotion |
+//! | `loss_detector` | Finds objects of which no replica has a copy |
 //! | `announcer` | Sends heartbeats and the directory of workers |
 //! | `monitor` | Tells operators whether requests are served, and whose |
 //!
@@ -26,6 +27,7 @@ mod history;
 mod interface;
 mod job;
 mod logic_version;
+mod loss_detector;
 mod monitor;
 mod outbox;
 mod peers;
@@ -63,10 +65,11 @@ use history::History;
 pub use history::{HistoryRead, HistoryReadOutput, HistoryRetention};
 pub use interface::*;
 pub use job::{Job, JobOutput};
+use loss_detector::LossDetector;
 pub use monitor::TrafficReport;
 use monitor::{ProgressMonitor, TrafficMonitor};
 use outbox::{Event, Outbox};
-use replicator::Replicator;
+use replicator::{Replicator, ScrubTracker};
 use state::ReplicatedState;
 pub use state::{RecordReplayer, ReplayTask, check_outcome};
 use state_sync::StateSync;
@@ -89,6 +92,8 @@ pub struct Coordinator {
     checkpointer: Checkpointer,
     history: History,
     replicator: Replicator,
+    scrubs: ScrubTracker,
+    loss_detector: LossDetector,
     state_sync: StateSync,
     detector: FailureDetector,
     announcer: Announcer,
@@ -130,6 +135,8 @@ impl Coordinator {
                 history.free_bytes,
             ),
             replicator: Replicator::new(&context),
+            scrubs: ScrubTracker::default(),
+            loss_detector: LossDetector::default(),
             state_sync: StateSync::default(),
             detector: FailureDetector::new(&context),
             announcer: Announcer::default(),
@@ -226,6 +233,7 @@ impl Coordinator {
         self.advance_checkpoints();
         self.advance_history();
         self.replicator.start_repairs(&self.context, &mut self.outbox);
+        self.loss_detector.handle_tick(&self.context, &mut self.outbox);
         self.state_sync.request_certificates(&self.context, &mut self.outbox);
         self.advance_transfer();
         self.admission.handle_tick(&self.context, &mut self.outbox, self.tracker.get_log());

@@ -36,6 +36,9 @@ impl Coordinator {
                 is_granted: self.replicator.lease_objects(height, self.context.now),
             },
             Query::Clock => QueryResponse::Clock(now.block),
+            Query::Scrub => QueryResponse::ScrubStarted {
+                request_number: self.scrubs.request_scrub(&self.context, &mut self.outbox),
+            },
             Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
             Query::History { first } => {
                 self.history.serve_records(&mut self.outbox, asker, first)?
@@ -84,6 +87,9 @@ impl Coordinator {
             stable_root: self.context.state.base.root(),
             stable_time: stable.time,
             certified_sequence: self.checkpointer.get_certified_sequence(),
+            scrub: self.scrubs.get_status(&self.context),
+            lost_object_count: self.loss_detector.count_lost_objects() as u64,
+            lost_objects: self.loss_detector.list_lost_objects(),
             checkpoint_backlog_percent: (100.0 * self.context.checkpoint_backlog) as u32,
             demoted: demoted.collect(),
             suspected: self.context.suspicion.suspected,

@@ -2,8 +2,8 @@
 
 use selex_service::{Context, Service, abort_request, run_request};
 use selex_types::{
-    BucketId, FetchMessage, Object, ObjectEntry, ObjectId, ObjectVersion, Outcome, Sequence, Task,
-    WorkerAddress, WorkerCommand, WorkerEvent,
+    BucketId, Digest, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectVersion, Outcome,
+    Sequence, Task, WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
 #[derive(Clone, Debug)]
@@ -126,6 +126,8 @@ pub enum StoreResult {
 pub struct Execution {
     pub(super) task: Task,
     pub(super) inputs: Vec<Object>,
+    /// The inputs that no replica has, with their digests. They are empty in `inputs`.
+    pub(super) lost_inputs: Vec<(ObjectId, Digest)>,
 }
 
 /// What [`Execution::run`] produced.
@@ -143,13 +145,33 @@ impl Execution {
 
     pub fn run(&self, service: &dyn Service) -> ExecutionOutput {
         let Task { sequence, ref payload, ref plan, .. } = self.task;
+        if !self.lost_inputs.is_empty() {
+            return self.fail_for_lost_inputs();
+        }
         let context = Context::from_task(&self.task);
         let (outcome, outputs) = if self.task.is_aborted {
-            abort_request(plan, &self.inputs)
+            abort_request(plan, &self.inputs, Failure::Aborted)
         } else {
             run_request(service, &context, payload, plan, &self.inputs)
         };
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
         ExecutionOutput { sequence, outcome, versions: keys.zip(outputs).collect() }
+    }
+
+    /// Leaves every object unchanged. A lost one keeps its digest, and has no output.
+    fn fail_for_lost_inputs(&self) -> ExecutionOutput {
+        let Task { sequence, ref plan, .. } = self.task;
+        let failure = Failure::ObjectLost(self.lost_inputs[0].0);
+        let (mut outcome, outputs) = abort_request(plan, &self.inputs, failure);
+        let mut versions = Vec::new();
+        for ((object, output), digest) in
+            plan.iter_writes().zip(outputs).zip(&mut outcome.write_digests)
+        {
+            match self.lost_inputs.iter().find(|(lost, _)| *lost == object) {
+                Some((_, lost_digest)) => *digest = *lost_digest,
+                None => versions.push((ObjectVersion { object, version: sequence }, output)),
+            }
+        }
+        ExecutionOutput { sequence, outcome, versions }
     }
 }

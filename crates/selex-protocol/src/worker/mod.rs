@@ -24,8 +24,11 @@ mod store_queue;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 use selex_types::{
-    FetchMessage, LocalTime, Object, ObjectVersion, WorkerCommand, WorkerCounters, WorkerEvent,
+    Digest, FetchMessage, LocalTime, Object, ObjectId, ObjectVersion, WorkerCommand,
+    WorkerCounters, WorkerEvent,
 };
 
 use acquisition::{Acquirer, Progress};
@@ -51,6 +54,8 @@ struct Context {
     now: LocalTime,
     memory: Memory,
     outbox: Outbox,
+    /// The objects that no replica has, with their digests.
+    lost: BTreeSet<(ObjectId, Digest)>,
 }
 
 impl Worker {
@@ -61,7 +66,12 @@ impl Worker {
             persister: Persister::new(config.repair_bytes_per_second),
             server: Server::default(),
             acquirer: Acquirer::new(config.address),
-            context: Context { now: LocalTime(0), memory, outbox: Outbox::default() },
+            context: Context {
+                now: LocalTime(0),
+                memory,
+                outbox: Outbox::default(),
+                lost: BTreeSet::new(),
+            },
         }
     }
 
@@ -129,6 +139,13 @@ impl Worker {
             WorkerCommand::ReleaseOutputs(sequence) => {
                 context.memory.release_outputs_through(sequence)
             }
+            WorkerCommand::FindVersion(entry) => self.persister.find_version(context, entry),
+            WorkerCommand::DeclareLost(entry) => {
+                context.lost.insert((entry.object, entry.digest));
+                self.scheduler.request_inputs_again(entry.object);
+                self.persister.skip_lost_versions(context);
+            }
+            WorkerCommand::Scrub { .. } => {}
             WorkerCommand::Prune(keys) => self.persister.prune_versions(context, keys),
             WorkerCommand::Release { bucket, sequence } => {
                 self.persister.release_bucket(context, bucket, sequence);

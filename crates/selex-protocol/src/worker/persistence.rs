@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use selex_types::{
     BucketId, LocalTime, Object, ObjectEntry, ObjectId, ObjectVersion, PersistJob, PersistJobId,
-    PersistPriority, Sequence, WorkerAddress, get_bucket,
+    PersistPriority, Sequence, WorkerAddress, WorkerEvent, get_bucket,
 };
 
 use super::acquisition::Acquirer;
@@ -79,15 +79,22 @@ struct SupersededVersions {
 }
 
 impl SupersededVersions {
-    fn contains(&self, entry: &Entry) -> bool {
-        let ObjectEntry { object, version, .. } = entry.row;
+    fn contains(&self, context: &Context, entry: &Entry) -> bool {
+        let ObjectEntry { object, version, digest } = entry.row;
         let is_released = || {
             let release = self.releases.get(&get_bucket(object, self.bucket_count));
             release.is_some_and(|&(sequence, end)| version <= sequence && entry.job < end)
         };
         self.stable_versions.get(&object).is_some_and(|&stable| version < stable)
             || (!self.releases.is_empty() && is_released())
+            || context.lost.contains(&(object, digest))
     }
+}
+
+/// What a presence check is for.
+enum PresenceCheck {
+    Lane(PersistPriority, Vec<Entry>),
+    Search(ObjectVersion),
 }
 
 pub struct Persister {
@@ -104,7 +111,7 @@ pub struct Persister {
     next_repair_at: LocalTime,
     is_repair_rate_limited: bool,
     superseded: SupersededVersions,
-    store: StoreQueue<(PersistPriority, Vec<Entry>)>,
+    store: StoreQueue<PresenceCheck>,
 }
 
 impl Persister {
@@ -166,7 +173,7 @@ impl Persister {
             let stable = self.superseded.stable_versions.entry(key.object).or_default();
             *stable = key.version.max(*stable);
         }
-        self.finish_superseded_acquisitions(context.now);
+        self.finish_superseded_acquisitions(context);
     }
 
     pub fn prune_versions(&mut self, context: &mut Context, keys: Vec<ObjectVersion>) {
@@ -178,9 +185,21 @@ impl Persister {
     pub fn release_bucket(&mut self, context: &mut Context, bucket: BucketId, sequence: Sequence) {
         if !self.jobs.is_empty() {
             self.superseded.releases.insert(bucket, (sequence, self.next_job));
-            self.finish_superseded_acquisitions(context.now);
+            self.finish_superseded_acquisitions(context);
         }
         self.store.delete_versions(context, StoreOperation::Release { bucket, sequence });
+    }
+
+    /// Finishes the entries that wait for an object that has just been declared lost.
+    pub fn skip_lost_versions(&mut self, context: &Context) {
+        self.finish_superseded_acquisitions(context);
+    }
+
+    /// Reports [`WorkerEvent::Absent`] unless the version is in memory or on disk.
+    pub fn find_version(&mut self, context: &mut Context, entry: ObjectEntry) {
+        if context.memory.peek_version(entry.key(), Some(entry.digest)).is_none() {
+            self.store.check_presence(context, vec![entry], PresenceCheck::Search(entry.key()));
+        }
     }
 
     /// Writes a trusted version if an entry waits for it.
@@ -208,9 +227,14 @@ impl Persister {
     }
 
     pub fn handle_store_result(&mut self, context: &mut Context, result: StoreResult) {
-        let Some(((priority, entries), presence)) = self.store.handle_result(context, result)
-        else {
-            return;
+        let (priority, entries, presence) = match self.store.handle_result(context, result) {
+            Some((PresenceCheck::Lane(priority, entries), presence)) => {
+                (priority, entries, presence)
+            }
+            Some((PresenceCheck::Search(key), presence)) if presence == [false] => {
+                return context.outbox.report_event(WorkerEvent::Absent(key));
+            }
+            _ => return,
         };
         assert_eq!(presence.len(), entries.len(), "length of the presence check's result");
         self.lanes[priority as usize].is_checking = false;
@@ -259,7 +283,7 @@ impl Persister {
         let entry_count = lane.unchecked.len().min(MAX_CHECK_ENTRY_COUNT);
         let entries: Vec<Entry> = lane.unchecked.drain(..entry_count).collect();
         let rows = entries.iter().map(|entry| entry.row).collect();
-        self.store.check_presence(context, rows, (priority, entries));
+        self.store.check_presence(context, rows, PresenceCheck::Lane(priority, entries));
     }
 
     fn start_acquisition(&mut self, context: &mut Context, acquirer: &mut Acquirer, entry: Entry) {
@@ -318,7 +342,7 @@ impl Persister {
 
     /// Finishes an entry that is superseded or in memory, and returns any other.
     fn finish_without_fetch(&mut self, context: &Context, entry: Entry) -> Option<Entry> {
-        if !self.superseded.contains(&entry) {
+        if !self.superseded.contains(context, &entry) {
             let key = entry.row.key();
             let Some(object) = context.memory.peek_version(key, Some(entry.row.digest)) else {
                 return Some(entry);
@@ -329,15 +353,16 @@ impl Persister {
         None
     }
 
-    fn finish_superseded_acquisitions(&mut self, now: LocalTime) {
+    fn finish_superseded_acquisitions(&mut self, context: &Context) {
         let mut superseded = Vec::new();
         self.acquiring.retain(|_, entries| {
-            superseded.extend(entries.extract_if(.., |entry| self.superseded.contains(entry)));
+            superseded
+                .extend(entries.extract_if(.., |entry| self.superseded.contains(context, entry)));
             !entries.is_empty()
         });
         for entry in superseded {
             self.lanes[entry.priority as usize].acquiring_count -= 1;
-            self.finish_entry(now, entry.job);
+            self.finish_entry(context.now, entry.job);
         }
     }
 

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_types::{
-    ExecutionUsage, LocalTime, Location, Object, ObjectVersion, Sequence, Task, TaskInput,
+    ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskInput,
 };
 
 use super::acquisition::Acquirer;
@@ -142,6 +142,12 @@ impl Scheduler {
         }
     }
 
+    /// Makes the tasks that wait for a version of `object` look for it again.
+    pub fn request_inputs_again(&mut self, object: ObjectId) {
+        self.inputs_to_request
+            .extend(self.missing_inputs.iter().filter(|(key, _)| key.object == object));
+    }
+
     pub fn cancel_task(&mut self, sequence: Sequence) {
         let Some(pending) = self.remove_task(sequence) else { return };
         for key in iter_input_keys(&pending.task) {
@@ -258,7 +264,9 @@ impl Scheduler {
     ) {
         let location = self.tasks[&sequence].get_location(key);
         let digest = location.map(|location| location.digest);
-        if let Some(object) = context.memory.get_version(key, digest) {
+        if digest.is_some_and(|digest| context.lost.contains(&(key.object, digest))) {
+            self.set_input(context.now, sequence, key, Object::default());
+        } else if let Some(object) = context.memory.get_version(key, digest) {
             context.outbox.counters.cache_hit_count += 1;
             self.set_input(context.now, sequence, key, object.clone());
         } else if let Some(location) = location
@@ -300,7 +308,15 @@ impl Scheduler {
         self.running.insert(sequence, RunningTask { cost_us, progress });
         self.running_cost_us += u64::from(cost_us);
         let inputs = inputs.into_iter().flatten().collect();
-        context.outbox.push(Action::Execute(Execution { task, inputs }));
+        let locations =
+            task.plan.accesses.iter().zip(&task.inputs).filter_map(|(access, input)| match input {
+                TaskInput::Version { location, .. } => {
+                    Some((access.object, location.as_ref()?.digest))
+                }
+                TaskInput::Absent => None,
+            });
+        let lost_inputs = locations.filter(|input| context.lost.contains(input)).collect();
+        context.outbox.push(Action::Execute(Execution { task, inputs, lost_inputs }));
     }
 
     fn remove_task(&mut self, sequence: Sequence) -> Option<PendingTask> {

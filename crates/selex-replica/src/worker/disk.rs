@@ -11,7 +11,7 @@ use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 use selex_faults::{FaultSwitch, SLOW_DISK_BYTES_PER_SECOND, SLOW_DISK_SYNC_DELAY};
 use selex_protocol::worker::{Input, LoadId, LoadPurpose, LoadResult, StoreOperation, StoreResult};
 use selex_store::{Loaded, ObjectStore, StoreError};
-use selex_types::{ObjectEntry, ObjectId, ObjectVersion};
+use selex_types::{LocalTime, ObjectEntry, ObjectId, ObjectVersion, WorkerEvent};
 use tokio::sync::mpsc;
 
 /// At four steps a second, the scrubber verifies 10 GB in 80 minutes.
@@ -21,7 +21,18 @@ type Job = Box<dyn FnOnce(&ObjectStore) + Send>;
 
 enum Completion {
     Input(Input),
-    Scrubbed(Vec<ObjectId>),
+    Scrubbed(ScrubPass, Vec<ObjectId>),
+}
+
+/// One pass of the scrubber through all stored versions.
+#[derive(Clone, Copy)]
+struct ScrubPass {
+    started_at: LocalTime,
+    /// The last request before the pass started.
+    request_number: u64,
+    /// Each step follows the previous one at once.
+    is_requested: bool,
+    cursor: Option<ObjectId>,
 }
 
 #[derive(Clone)]
@@ -71,6 +82,9 @@ impl DiskThreads {
             completion_sender,
             completions,
             is_scrubbing: false,
+            scrub_pass: None,
+            scrub_request_number: 0,
+            scrub_event: None,
         }
     }
 }
@@ -82,6 +96,10 @@ pub struct DiskClient {
     completion_sender: mpsc::UnboundedSender<Result<Completion, StoreError>>,
     completions: mpsc::UnboundedReceiver<Result<Completion, StoreError>>,
     is_scrubbing: bool,
+    /// The pass that the next step continues.
+    scrub_pass: Option<ScrubPass>,
+    scrub_request_number: u64,
+    scrub_event: Option<WorkerEvent>,
 }
 
 impl DiskClient {
@@ -107,10 +125,48 @@ impl DiskClient {
 
     /// Does nothing while the previous step is pending.
     pub fn start_scrub_step(&mut self) {
-        if !std::mem::replace(&mut self.is_scrubbing, true) {
-            self.submit_job(&self.threads.background_loads, |store| {
-                store.scrub_versions(SCRUB_STEP_BYTES).map(Completion::Scrubbed)
-            });
+        if std::mem::replace(&mut self.is_scrubbing, true) {
+            return;
+        }
+        let mut pass = self.scrub_pass.take().unwrap_or_else(|| self.create_scrub_pass(false));
+        self.submit_job(&self.threads.background_loads, move |store| {
+            let damaged_objects = store.scrub_versions(&mut pass.cursor, SCRUB_STEP_BYTES)?;
+            Ok(Completion::Scrubbed(pass, damaged_objects))
+        });
+    }
+
+    /// Starts a new pass, which runs as fast as the other loads allow.
+    pub fn request_scrub(&mut self, request_number: u64) {
+        self.scrub_request_number = request_number;
+        self.scrub_pass = Some(self.create_scrub_pass(true));
+        self.start_scrub_step();
+    }
+
+    /// Returns the report of the last complete pass, once.
+    pub fn take_scrub_event(&mut self) -> Option<WorkerEvent> {
+        self.scrub_event.take()
+    }
+
+    fn create_scrub_pass(&self, is_requested: bool) -> ScrubPass {
+        ScrubPass {
+            started_at: LocalTime::now(),
+            request_number: self.scrub_request_number,
+            is_requested,
+            cursor: None,
+        }
+    }
+
+    fn finish_scrub_step(&mut self, pass: ScrubPass) {
+        self.is_scrubbing = false;
+        if pass.cursor.is_some() {
+            self.scrub_pass.get_or_insert(pass);
+        } else {
+            let duration_us = LocalTime::now().duration_since(pass.started_at).as_micros() as u64;
+            self.scrub_event =
+                Some(WorkerEvent::Scrubbed { duration_us, request_number: pass.request_number });
+        }
+        if self.scrub_pass.is_some_and(|next| next.is_requested) {
+            self.start_scrub_step();
         }
     }
 
@@ -127,8 +183,8 @@ impl DiskClient {
         while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
             match completion? {
                 Completion::Input(input) => inputs.push(input),
-                Completion::Scrubbed(damaged_objects) => {
-                    self.is_scrubbing = false;
+                Completion::Scrubbed(pass, damaged_objects) => {
+                    self.finish_scrub_step(pass);
                     inputs.extend(damaged_objects.into_iter().map(Input::Damaged));
                 }
             }

@@ -86,6 +86,8 @@ impl<'a> Session<'a> {
             self.disk.start_scrub_step();
             self.executor.check_timeouts(MAINTENANCE_INTERVAL);
             events.push(self.create_counters_event());
+            // After the counters, so that they include the damage that the pass found.
+            events.extend(self.disk.take_scrub_event());
         }
         if !events.is_empty() && self.events.send(events).is_err() {
             return Poll::Ready(Ok(()));
@@ -100,6 +102,9 @@ impl<'a> Session<'a> {
             let Some(batch) = batch else { return Ok(false) };
             for command in batch {
                 match &command {
+                    WorkerCommand::Scrub { request_number } => {
+                        self.disk.request_scrub(*request_number)
+                    }
                     WorkerCommand::Directory(directory) => {
                         self.inbound.set_directory(directory);
                         self.outbound.set_directory(directory);

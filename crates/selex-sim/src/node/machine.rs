@@ -52,8 +52,15 @@ impl Cluster {
         self.link_speeds.insert(replica, bytes_per_second);
     }
 
+    /// Later messages do not wait for those that were queued at the lower speed.
     pub fn restore_link_speeds(&mut self) {
-        self.link_speeds.clear();
+        let replicas = std::mem::take(&mut self.link_speeds);
+        for node in self.nodes.iter_mut().filter(|node| replicas.contains_key(&node.replica)) {
+            (node.outbound, node.inbound) = Default::default();
+            for worker in node.process.iter_mut().flat_map(|process| process.workers.values_mut()) {
+                (worker.machine.outbound, worker.machine.inbound) = Default::default();
+            }
+        }
     }
 
     pub(super) fn start_load(

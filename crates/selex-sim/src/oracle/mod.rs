@@ -14,9 +14,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_service::plan_request;
 use selex_types::{
-    AccessMode, Answer, Block, Command, Digest, Failure, Height, ObjectEntry, Outcome, Receipt,
-    Request, RequestId, RequestResult, Sequence, Snapshot, StableCheckpoint, Task, TaskInput,
-    Timestamp,
+    AccessMode, Answer, Block, Command, Digest, Failure, Height, ObjectEntry, ObjectId, Outcome,
+    Receipt, Request, RequestId, RequestResult, Sequence, Snapshot, StableCheckpoint, Task,
+    TaskInput, Timestamp,
 };
 
 use self::model::Model;
@@ -92,6 +92,14 @@ impl Oracle {
 
     pub fn get_stable_snapshot(&self) -> &Snapshot {
         &self.stable
+    }
+
+    pub fn record_lost_object(&mut self, object: ObjectId) {
+        self.model.lost_objects.insert(object);
+    }
+
+    pub fn is_lost(&self, object: ObjectId) -> bool {
+        self.model.lost_objects.contains(&object)
     }
 
     pub fn record_block(&mut self, block: &Block, requests: Vec<Request>) {

@@ -1,10 +1,10 @@
 //! The serial execution that every result must equal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use selex_service::{Context, add_key_table, plan_request, run_request};
+use selex_service::{Context, abort_request, add_key_table, plan_request, run_request};
 use selex_types::{
-    AccessMode, Digest, Object, ObjectEntry, ObjectId, Outcome, Sequence, Task, TaskInput,
+    AccessMode, Digest, Failure, Object, ObjectEntry, ObjectId, Outcome, Sequence, Task, TaskInput,
 };
 
 use crate::service::DigestService;
@@ -12,12 +12,14 @@ use crate::service::DigestService;
 pub(crate) struct Model {
     /// Every version of every object, oldest first.
     objects: BTreeMap<ObjectId, Vec<(Sequence, Object)>>,
+    /// A test has destroyed every copy of these.
+    pub lost_objects: BTreeSet<ObjectId>,
 }
 
 impl Model {
     pub fn new(objects: &[(ObjectId, Object)]) -> Self {
         let objects = objects.iter().map(|(id, object)| (*id, vec![(Sequence(0), object.clone())]));
-        Self { objects: objects.collect() }
+        Self { objects: objects.collect(), lost_objects: BTreeSet::new() }
     }
 
     /// Executes the next task on the latest versions, which must be the ones that it names.
@@ -45,8 +47,11 @@ impl Model {
                 }
             });
         }
-        let (outcome, outputs) =
-            run_request(&DigestService, &context, &task.payload, &plan, &inputs);
+        let lost = plan.accesses.iter().find(|access| self.lost_objects.contains(&access.object));
+        let (outcome, outputs) = match lost {
+            Some(access) => abort_request(&plan, &inputs, Failure::ObjectLost(access.object)),
+            None => run_request(&DigestService, &context, &task.payload, &plan, &inputs),
+        };
         for (object, output) in plan.iter_writes().zip(outputs) {
             self.objects.entry(object).or_default().push((sequence, output));
         }

@@ -2,7 +2,7 @@
 
 use selex_sim::byzantine::{Behavior, Rewritten, Sender};
 use selex_sim::{Damage, Operation};
-use selex_types::FetchMessage;
+use selex_types::{AccessMode, Failure, FetchMessage};
 
 use crate::*;
 
@@ -113,4 +113,38 @@ fn damaged_object_is_found_and_repaired() {
         assert!(cluster.get_status(maintainer).worker_counters.damaged_object_count > 0);
         assert!(cluster.get_holders(OBJECT).contains(maintainer));
     }
+}
+
+#[test]
+fn lost_object_stops_only_the_requests_that_name_it() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let other = find_distant_object(&cluster);
+    cluster.lose_object(OBJECT);
+    // The second pass starts from a checkpoint in which a failed write is the object's version.
+    for _ in 0..2 {
+        let transfer = Operation::new(AccessMode::Write, [other, OBJECT]);
+        for operation in [Operation::read(OBJECT), transfer, Operation::write(OBJECT)] {
+            assert_eq!(cluster.call_operation(CLIENT, operation), Err(Failure::ObjectLost(OBJECT)));
+            cluster.call_operation(OTHER_CLIENT, Operation::write(other)).unwrap();
+        }
+        assert!(cluster.wait_for_checkpoint() < 2 * SECOND);
+        assert_eq!(cluster.get_status(ReplicaId(0)).lost_objects, [OBJECT]);
+        cluster.run_for(SECOND);
+        cut_power(&mut cluster);
+    }
+    cluster.wait_until_throughput_recovers();
+}
+
+#[test]
+fn object_is_not_declared_lost_while_a_worker_that_may_have_it_is_down() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let ranking = cluster.rank_replicas(OBJECT);
+    restart_replicas(&mut cluster, ReplicaSet::single(ranking[0]), DataLoss::Wipe);
+    let worker = cluster.find_storing_worker(ranking[1], OBJECT).unwrap();
+    cluster.crash_worker(ranking[1], worker);
+    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_submission(request).get_answer(), None);
+    cluster.resume_replica(ranking[1]);
+    assert!(cluster.wait_for_answer(request).get_result().is_ok());
 }

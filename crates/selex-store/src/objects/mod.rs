@@ -59,8 +59,6 @@ pub struct StoreStatistics {
 pub struct ObjectStore {
     shared: Arc<Shared>,
     writer: Mutex<FailStop<Writer>>,
-    /// The last object that scrubbing has verified.
-    scrub_cursor: Mutex<Option<ObjectId>>,
 }
 
 /// What readers and the writer both use.
@@ -80,7 +78,7 @@ impl ObjectStore {
         let reader = SegmentReader::new(directory.clone());
         let shared = Arc::new(Shared { directory, index: RwLock::new(index), reader });
         let writer = Mutex::new(FailStop::new(Writer::new(shared.clone(), journal, next_segment)));
-        Ok(Self { shared, writer, scrub_cursor: Mutex::default() })
+        Ok(Self { shared, writer })
     }
 
     /// Returns the newest stored version of the object that is not newer than `at_most`.
@@ -146,10 +144,14 @@ impl ObjectStore {
         })
     }
 
-    /// Verifies about `byte_budget` more bytes of an endless cycle through all versions, and
-    /// returns the objects of which it removed a damaged version. A call stops at the cycle's end.
-    pub fn scrub_versions(&self, mut byte_budget: u64) -> Result<Vec<ObjectId>> {
-        let mut cursor = self.scrub_cursor.lock();
+    /// Verifies about `byte_budget` more bytes of a pass through all versions, and returns the
+    /// objects of which it removed a damaged version. `cursor` is the last verified object: `None`
+    /// before the pass, and again after it.
+    pub fn scrub_versions(
+        &self,
+        cursor: &mut Option<ObjectId>,
+        mut byte_budget: u64,
+    ) -> Result<Vec<ObjectId>> {
         let mut damaged_objects = Vec::new();
         while byte_budget > 0 {
             let index = self.shared.index.read();

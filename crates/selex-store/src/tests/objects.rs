@@ -81,7 +81,9 @@ fn scrub_finds_damage_incrementally() {
         store.write_version(create_key(object, 0), &create_object(&[1])).unwrap()
     });
     disk::flip_bit(&disk::list_files(directory.path(), "pages")[0], 4 * PAGE);
-    let damaged: Vec<_> = (0..14).flat_map(|_| store.scrub_versions(PAGE).unwrap()).collect();
+    let mut cursor = None;
+    let damaged: Vec<_> =
+        (0..14).flat_map(|_| store.scrub_versions(&mut cursor, PAGE).unwrap()).collect();
     assert_eq!(damaged, [ObjectId(4)]);
     assert_eq!(store.get_statistics().object_count, 5);
 }
@@ -102,7 +104,7 @@ fn journal_with_a_torn_tail_or_a_flipped_bit_at_any_offset_yields_whole_versions
     let journal = fs::read(path).unwrap();
     let list_whole_versions = || {
         let store = open_store(&directory);
-        assert_eq!(store.scrub_versions(u64::MAX).unwrap(), []);
+        assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
         list_versions(&store)
     };
     let mut torn_results = Vec::new();
@@ -177,7 +179,7 @@ fn bulk_loader_fills_only_an_empty_store() {
     let result = BulkLoader::create(directory.path(), BUCKET_COUNT);
     assert!(matches!(result, Err(StoreError::NotEmpty { .. })));
     let store = open_store(&directory);
-    assert_eq!(store.scrub_versions(u64::MAX).unwrap(), []);
+    assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
     assert_eq!(store.get_statistics().object_count, 100);
 }
 
@@ -192,7 +194,7 @@ fn bulk_load_that_bypasses_the_page_cache_is_durable() {
     loader.finish().unwrap();
     disk::simulate_power_loss(directory.path(), 0);
     let store = open_store(&directory);
-    assert_eq!(store.scrub_versions(u64::MAX).unwrap(), []);
+    assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
     assert_eq!(store.get_statistics().object_count, 100);
 }
 

@@ -11,6 +11,7 @@ mod idempotency;
 mod import_export;
 mod lifecycle;
 mod recovery;
+mod scrub;
 mod status;
 mod sweep;
 mod watch;

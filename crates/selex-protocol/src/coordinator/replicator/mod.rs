@@ -5,12 +5,14 @@
 //! | `flush` | writes pending checkpoints, and tells the checkpointer what a vote may claim |
 //! | `repair` | fetches what is missing of the stable checkpoint, and releases buckets |
 //! | `retention` | deletes what no checkpoint or lease needs |
+//! | `scrubbing` | when the stored objects were last verified |
 //! | `inventory` | what is known to be on disk |
 
 mod flush;
 mod inventory;
 mod repair;
 mod retention;
+mod scrubbing;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,6 +23,7 @@ use selex_types::{
 
 use super::{Context, Outbox, RequestLog};
 use inventory::{Inventory, Job};
+pub(super) use scrubbing::ScrubTracker;
 
 pub(super) struct Replicator {
     inventory: Inventory,

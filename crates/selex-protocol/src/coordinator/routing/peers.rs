@@ -37,6 +37,9 @@ impl Coordinator {
             }
             PeerMessage::ReceiptQuery(sequences) => self.handle_receipt_query(sender, sequences)?,
             PeerMessage::Crashed(sequence) => tracker.handle_peer_crash(sender, sequence),
+            PeerMessage::Missing { stable_height, object } => {
+                self.loss_detector.handle_missing(context, sender, stable_height, object)?
+            }
             PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote)?,
             PeerMessage::Report(report) => self.handle_report(sender, report)?,
             PeerMessage::Announcement { membership, workers } => {

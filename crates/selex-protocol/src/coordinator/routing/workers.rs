@@ -1,5 +1,7 @@
 //! This replica's workers: their joining, leaving and events.
 
+use std::time::Duration;
+
 use selex_types::{FaultKind, WorkerEvent, WorkerId, WorkerInfo};
 
 use crate::PeerError;
@@ -13,6 +15,8 @@ impl Coordinator {
         self.context.workers.insert(info);
         self.replicator.add_worker(worker);
         self.handle_worker_change();
+        self.scrubs.handle_worker_joined(&mut self.outbox, worker);
+        self.loss_detector.handle_worker_joined(&mut self.outbox, worker);
     }
 
     pub(crate) fn handle_worker_left(&mut self, worker: WorkerId) {
@@ -56,6 +60,7 @@ impl Coordinator {
                 tracker.handle_executed(context, outbox, worker, sequence, outcome, usage);
             }
             WorkerEvent::Unavailable(key) => {
+                self.loss_detector.handle_unavailable(context, key);
                 tracker.rebuild_version(context, outbox, worker, key.version)
             }
             WorkerEvent::Crashed(sequence) => tracker.handle_own_crash(context, outbox, sequence),
@@ -63,6 +68,15 @@ impl Coordinator {
             WorkerEvent::OutputMemory { percent } => {
                 replicator.record_output_percent(worker, percent)
             }
+            WorkerEvent::Absent(key) => {
+                self.loss_detector.handle_absent(context, outbox, worker, key)
+            }
+            WorkerEvent::Scrubbed { duration_us, request_number } => self.scrubs.record_pass(
+                context,
+                worker,
+                Duration::from_micros(duration_us),
+                request_number,
+            ),
             WorkerEvent::Damaged(object) => {
                 tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
                 replicator.invalidate_bucket(context.state.placement.get_bucket(object));

@@ -23,3 +23,16 @@ The price is one sync before sending, shared by concurrent calls. Added p50 over
 
 The target of 1 ms was not shown. A first method timed invalid requests, which skip agreement. It failed, because
 replicas delay a connection by 5 ms after each of them.
+
+## The evidence moved into replicated state
+
+The log above protected one gateway's disk. A restore, a step of that machine's clock or a second gateway each gave a
+second deposit, and the command line and Python had no keys at all. The cluster now retains keys, and the log's writer,
+its table and the background retries are deleted.
+
+| Question | Options | Choice |
+|---|---|---|
+| Keys that release 0.1 stored | Import them into the cluster; read them at the gateway | Read them. A settled record has the JSON response and a digest of the payload, not the reply that the cluster's evidence needs. Their age is measured in the cluster's time |
+| `--retention` above 24 hours | A warning; an error | An error. With a warning, a repeat on the second day would be a second deposit |
+| A keyed request expires | "Never takes effect"; "unknown" | Unknown. The expiry is true of that request, but the caller asks about the key, and an earlier call may have used it |
+| A caller disconnects | A cancel message; short attempts | Attempts of 1 s that are signed again while the caller waits. A cancellation would not bind a faulty leader, and would add traffic under overload |

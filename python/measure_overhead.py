@@ -1,14 +1,15 @@
 """Measures the package on the sample state of `selex init`.
 
-Usage: python -P measure_overhead.py CLUSTER_DIRECTORY
+Usage: python -P measure_overhead.py CLUSTER_DIRECTORY SELEX_PROGRAM
 
-Start it together with the gateway's example of the same name, whose direct calls are the baseline
+Start it together with the `selex` package's example of the same name, whose direct calls are the baseline
 for latency. Throughput is measured once that example has finished.
 """
 
 import asyncio
 import random
 import statistics
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +18,7 @@ from pathlib import Path
 import selex
 
 LATENCY_DURATION_S = 15
-PAUSE_S = 10
+PAUSE_S = 11
 THROUGHPUT_DURATION_S = 3
 PACED_CALLER_COUNT = 20
 CONCURRENT_CALL_COUNT = 500
@@ -59,7 +60,14 @@ def print_latency(name: str, runs: list[list[float]]) -> None:
     print(f"{name}: {len(latencies)} calls, p50 {statistics.median(latencies) * 1e3:.2f}ms")
 
 
-def main(directory: Path) -> None:
+def time_command(directory: Path, program: str) -> float:
+    start = time.perf_counter()
+    command = [program, "call", "--cluster", str(directory), "get_margin", "0"]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    return time.perf_counter() - start
+
+
+def main(directory: Path, program: str) -> None:
     key_file = directory / "clients/clearing-house-2.key"
     blocking, client = selex.Client(directory, key_file), selex.AsyncClient(directory, key_file)
     with ThreadPoolExecutor(PACED_CALLER_COUNT) as pool:
@@ -67,10 +75,13 @@ def main(directory: Path) -> None:
         print_latency("asyncio", asyncio.run(run_callers(client, is_paced=True)))
         print_latency("blocking", list(blocking_runs))
     time.sleep(PAUSE_S)
-    start = time.perf_counter()
-    call_count = sum(map(len, asyncio.run(run_callers(client, is_paced=False))))
-    print(f"asyncio: {call_count / (time.perf_counter() - start):.0f} requests/s")
+    generic = selex.AsyncClient(directory, key_file, program=program)
+    for name, caller in {"asyncio": client, "asyncio with program": generic}.items():
+        start = time.perf_counter()
+        call_count = sum(map(len, asyncio.run(run_callers(caller, is_paced=False))))
+        print(f"{name}: {call_count / (time.perf_counter() - start):.0f} requests/s")
+    print_latency("command", [[time_command(directory, program) for _ in range(100)]])
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(Path(sys.argv[1]), sys.argv[2])

@@ -4,10 +4,12 @@ with selex.Client("cluster", "cluster/clients/firm-100.key") as client:
     print(client.call(selex.GetMargin(portfolio=0)).margin.excess)
 """
 
+from selex.changes import Change, ChangeBatch
 from selex.client import AsyncClient, Client, PreparedRequest
 from selex.errors import (
     ConfigurationError,
     ExpiredError,
+    HistoryDiscardedError,
     OutcomeUnknownError,
     OverloadedError,
     RejectedError,
@@ -76,6 +78,8 @@ __all__ = [
     "AsyncClient",
     "BookTrade",
     "CancelTrade",
+    "Change",
+    "ChangeBatch",
     "CheckOrder",
     "ClearTrade",
     "ClearingReply",
@@ -90,6 +94,7 @@ __all__ = [
     "GetMarket",
     "GetPositions",
     "GetTrade",
+    "HistoryDiscardedError",
     "InstrumentReply",
     "ListInstrument",
     "Lot",

@@ -3,11 +3,15 @@
 import asyncio
 import itertools
 import json
-from collections.abc import Callable, Mapping
+import select
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from contextlib import suppress
+from functools import partial
 from os import PathLike
 from typing import Any, Generic, TypeVar, overload
 
 from selex import _codec, _native, errors
+from selex.changes import Change, ChangeBatch, decode_batch
 from selex.operations import Operation, ReplyT
 
 _ClientT = TypeVar("_ClientT", bound="_BaseClient")
@@ -166,6 +170,36 @@ class Client(_BaseClient):
         outcome = self._connection.call(prepared._native, self._get_timeout(timeout))
         return prepared._decode_outcome(outcome)
 
+    def fetch_changes(
+        self, from_sequence: int | None = None, timeout: float | None = None
+    ) -> ChangeBatch:
+        """Returns this client's next changes as soon as there are any, or none after `timeout`.
+
+        Without `from_sequence`, it returns no changes, and the present position. It raises
+        `TimeoutError` if too few replicas answer.
+        """
+        completions, poller = _native.Completions(), select.poll()
+        poller.register(completions, select.POLLIN)
+        call = self._connection.start_fetch(
+            from_sequence, self._get_timeout(timeout), completions, 0
+        )
+        try:
+            poller.poll()
+        finally:
+            call.cancel()
+        return decode_batch(completions.take_outcomes()[0][1])
+
+    def watch(self, from_sequence: int | None = None) -> Iterator[Change]:
+        """Yields this client's changes forever, and waits through outages.
+
+        Without `from_sequence`, it starts at the position of the first iteration.
+        """
+        while True:
+            with suppress(TimeoutError):
+                batch = self.fetch_changes(from_sequence)
+                from_sequence = batch.next_sequence
+                yield from batch.changes
+
 
 class _Dispatcher:
     """Completes the futures of one event loop."""
@@ -194,6 +228,19 @@ def _get_dispatcher(loop: asyncio.AbstractEventLoop) -> _Dispatcher:
                 _dispatchers.pop(other, None)
         _dispatchers[loop] = _Dispatcher(loop)
     return _dispatchers[loop]
+
+
+async def _wait_for_outcome(start: Callable[[_native.Completions, int], _native.Call]) -> str:
+    loop = asyncio.get_running_loop()
+    dispatcher = _get_dispatcher(loop)
+    call_id = next(dispatcher.call_ids)
+    call = start(dispatcher.completions, call_id)
+    dispatcher.futures[call_id] = loop.create_future()
+    try:
+        return await dispatcher.futures[call_id]
+    finally:
+        del dispatcher.futures[call_id]
+        call.cancel()
 
 
 class AsyncClient(_BaseClient):
@@ -225,19 +272,27 @@ class AsyncClient(_BaseClient):
         idempotency_key: str | None = None,
     ) -> Any:
         """Like `Client.call`. Cancellation ends the retries, and leaves the outcome unknown."""
-        loop = asyncio.get_running_loop()
-        dispatcher = _get_dispatcher(loop)
-        call_id = next(dispatcher.call_ids)
         prepared = self._ensure_prepared(request, idempotency_key)
-        call = self._connection.start_call(
-            prepared._native, self._get_timeout(timeout), dispatcher.completions, call_id
+        outcome = await _wait_for_outcome(
+            partial(self._connection.start_call, prepared._native, self._get_timeout(timeout))
         )
-        dispatcher.futures[call_id] = loop.create_future()
-        try:
-            return prepared._decode_outcome(await dispatcher.futures[call_id])
-        finally:
-            del dispatcher.futures[call_id]
-            call.cancel()
+        return prepared._decode_outcome(outcome)
+
+    async def fetch_changes(
+        self, from_sequence: int | None = None, timeout: float | None = None
+    ) -> ChangeBatch:
+        """Like `Client.fetch_changes`."""
+        start = partial(self._connection.start_fetch, from_sequence, self._get_timeout(timeout))
+        return decode_batch(await _wait_for_outcome(start))
+
+    async def watch(self, from_sequence: int | None = None) -> AsyncIterator[Change]:
+        """Like `Client.watch`."""
+        while True:
+            with suppress(TimeoutError):
+                batch = await self.fetch_changes(from_sequence)
+                from_sequence = batch.next_sequence
+                for change in batch.changes:
+                    yield change
 
     async def __aenter__(self) -> "AsyncClient":
         return self

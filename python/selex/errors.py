@@ -26,6 +26,10 @@ class UnauthorizedError(SelexError):
     """The cluster does not accept the key."""
 
 
+class HistoryDiscardedError(SelexError):
+    """The replicas no longer retain the changes from the requested sequence number on."""
+
+
 class OutcomeUnknownError(SelexError):
     """The request may have taken effect. Pass `request` to `call` to find out safely."""
 

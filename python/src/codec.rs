@@ -29,8 +29,12 @@ impl Codec {
 
     pub fn encode_operation(&self, json: &str) -> Result<Vec<u8>, String> {
         match self {
-            Self::Margin(_directory) => {
-                let operation: Operation = serde_json::from_str(json).map_err(describe_error)?;
+            Self::Margin(directory) => {
+                let mut operation: Operation =
+                    serde_json::from_str(json).map_err(describe_error)?;
+                operation
+                    .resolve_owner(|name| directory.find_client_id(name))
+                    .map_err(describe_error)?;
                 Ok(operation.encode().into())
             }
             Self::Program(process) => {
@@ -55,8 +59,11 @@ impl Codec {
         }
     }
 
-    pub fn describe_failure(&self, _payload: &[u8], failure: &Failure) -> String {
-        failure.to_string()
+    pub fn describe_failure(&self, payload: &[u8], failure: &Failure) -> String {
+        match (self, Operation::decode(payload)) {
+            (Self::Margin(_), Ok(operation)) => operation.describe_failure(failure),
+            _ => failure.to_string(),
+        }
     }
 }
 

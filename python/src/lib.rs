@@ -4,22 +4,24 @@
 //! caller's thread directly, and an event loop through a socket.
 
 mod blocking;
+mod changes;
 mod codec;
 mod completions;
 mod request;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-use selex_client::{Client, ClientOptions, Identity};
+use selex_client::{ChangeFeed, Client, ClientOptions, Identity};
 use selex_types::{IdempotencyKey, RequestOptions};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 
 use crate::blocking::wait_for_future;
+use crate::changes::fetch_changes;
 use crate::codec::Codec;
 use crate::completions::{Completion, Completions};
 use crate::request::Request;
@@ -35,6 +37,7 @@ struct Session {
     client: Client,
     identity: Identity,
     codec: Arc<Codec>,
+    feed: OnceLock<ChangeFeed>,
     runtime: Runtime,
 }
 
@@ -59,7 +62,8 @@ impl Connection {
         identity.shorten_attempts();
         let codec =
             Arc::new(Codec::open(&cluster_directory, program.as_deref()).map_err(convert_error)?);
-        let session = Mutex::new(Some(Session { client, identity, codec, runtime }));
+        let session =
+            Mutex::new(Some(Session { client, identity, codec, feed: OnceLock::new(), runtime }));
         Ok(Self { session, process_id: std::process::id() })
     }
 
@@ -106,6 +110,26 @@ impl Connection {
                 completion.set_outcome(outcome);
             });
             Call(task.abort_handle())
+        })
+    }
+
+    /// Fetches changes in the background, and adds them to `completions` under `call_id`.
+    fn start_fetch(
+        &self,
+        from_sequence: Option<u64>,
+        timeout: f64,
+        completions: &Completions,
+        call_id: u64,
+    ) -> PyResult<Call> {
+        let timeout = convert_timeout(timeout)?;
+        self.use_session(|session| {
+            let _context = session.runtime.enter();
+            let feed = session
+                .feed
+                .get_or_init(|| ChangeFeed::connect(&session.client, &session.identity));
+            let fetch = fetch_changes(feed.clone(), from_sequence, timeout);
+            let mut completion = Completion::new(completions, call_id);
+            Call(tokio::spawn(async move { completion.set_outcome(fetch.await) }).abort_handle())
         })
     }
 

@@ -87,6 +87,15 @@ impl ChangeFeed {
         if is_reachable { Ok(batch) } else { Err(WatchError::Timeout(timeout)) }
     }
 
+    /// Does what [`Self::fetch_changes`] does, from the request `first` on. Without `first`, it
+    /// returns an empty batch that ends at the present.
+    pub async fn fetch_changes_from(&self, first: Option<Sequence>, timeout: Duration) -> Result<ChangeBatch, WatchError> {
+        match first {
+            Some(first) => self.fetch_changes(Sequence(first.0.saturating_sub(1)), timeout).await,
+            None => Ok(ChangeBatch { changes: Vec::new(), through: self.fetch_position(timeout).await? }),
+        }
+    }
+
     fn get_quorums(&self) -> selex_types::Quorums {
         self.connections.watch_membership().borrow().quorums()
     }

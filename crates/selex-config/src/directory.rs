@@ -220,6 +220,12 @@ impl ClusterDirectory {
         save_secret_key(&self.get_key_path(process), key)
     }
 
+    /// Returns the identifier in the key file of the client `name`, if this directory has one.
+    pub fn find_client_id(&self, name: &str) -> Option<selex_types::ClientId> {
+        crate::check_client_name(name).ok()?;
+        Some(self.load_client_key(name).ok()?.client)
+    }
+
     /// Loads the key of the client whose profile has this `name`.
     pub fn load_client_key(&self, name: &str) -> Result<ClientKey, ConfigError> {
         ClientKey::load(&self.get_client_key_path(name))

@@ -1,7 +1,7 @@
 //! What the command line and the gateway need to know about a service's operations.
 
 use bytes::Bytes;
-use selex_config::{ClusterDirectory, check_client_name};
+use selex_config::ClusterDirectory;
 use selex_types::{ClientId, Failure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -61,9 +61,6 @@ pub fn encode_for_cluster<A: Api>(
     operation: &mut A::Operation,
     directory: &ClusterDirectory,
 ) -> Result<Bytes, String> {
-    A::resolve_client_names(operation, &|name| {
-        check_client_name(name).ok()?;
-        Some(directory.load_client_key(name).ok()?.client)
-    })?;
+    A::resolve_client_names(operation, &|name| directory.find_client_id(name))?;
     Ok(A::encode_operation(operation))
 }

@@ -18,6 +18,7 @@ use utoipa::{OpenApi, PartialSchema, ToSchema};
 
 use crate::access::{Access, check_access};
 use crate::body::OperationBody;
+use crate::changes::{self, Changes, get_changes};
 use crate::monitoring::{Monitoring, get_metrics, measure_call};
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::stored_keys::{Progress, StoredKeys};
@@ -68,11 +69,13 @@ impl Gateway {
         // A caller may disconnect long before `timeout`, and must not leave its request queued.
         identity.shorten_attempts();
         let monitoring = Monitoring::new(client.clone());
+let changes = Changes::new(client.clone(), identity.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
         let gateway = Self { client, identity, timeout, directory, stored_keys, call_permits };
         let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
         let router = Router::new()
             .route("/v1/call", post(call_operation::<A>).layer(measurement))
+.route("/v1/changes", get(get_changes).with_state(changes))
             .route("/openapi.json", get(async || Json(build_document::<A>())))
             .route("/metrics", get(get_metrics).with_state(monitoring.clone()))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -112,7 +115,7 @@ impl Gateway {
 
 #[derive(OpenApi)]
 #[openapi(
-    paths(call_operation),
+    paths(call_operation, changes::get_changes),
     security((), ("token" = []))
 )]
 struct Document;

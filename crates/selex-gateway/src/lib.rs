@@ -7,6 +7,7 @@
 mod access;
 mod api;
 mod body;
+mod changes;
 mod dashboard;
 mod error;
 mod gateway;

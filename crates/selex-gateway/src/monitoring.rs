@@ -79,7 +79,7 @@ impl Monitoring {
         let mut readiness = self.readiness.lock().await;
         if readiness.is_none_or(|(checked_at, _)| checked_at.elapsed() > STATUS_TIMEOUT) {
             let status = self.client.get_cluster_status(STATUS_TIMEOUT).await;
-            *readiness = Some((Instant::now(), status.has_quorum));
+            *readiness = Some((Instant::now(), status.health.is_serving()));
         }
         readiness.is_some_and(|(_, is_ready)| is_ready)
     }

@@ -20,6 +20,7 @@ pub(crate) enum ErrorCode {
     Unauthorized,
     BodyTimeout,
     IdempotencyConflict,
+    Discarded,
     TooLarge,
     UnsupportedMediaType,
     Rejected,
@@ -42,6 +43,7 @@ impl ErrorCode {
             Self::Forbidden | Self::Unauthorized => StatusCode::FORBIDDEN,
             Self::BodyTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::IdempotencyConflict => StatusCode::CONFLICT,
+Self::Discarded => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             Self::Rejected => StatusCode::UNPROCESSABLE_ENTITY,
@@ -100,7 +102,7 @@ pub(crate) struct JsonResponse {
 }
 
 impl JsonResponse {
-    pub fn new(status: StatusCode, body: &impl Serialize) -> Self {
+    fn new(status: StatusCode, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("a response has only string keys");
         Self { status: status.as_u16(), body: body.into_boxed_slice().into() }
     }

@@ -30,3 +30,11 @@ pub struct ChangeBatch {
     pub changes: Vec<Change>,
     pub through: Sequence,
 }
+
+impl ChangeBatch {
+    /// Returns a JSON object with the changes, and the sequence number at which the next batch starts.
+    pub fn format_json(&self) -> String {
+        let changes = Vec::from_iter(self.changes.iter().map(Change::format_json)).join(",");
+        format!(r#"{{"changes":[{changes}],"next_sequence":{}}}"#, self.through.0.saturating_add(1))
+    }
+}

@@ -1,0 +1,96 @@
+//! `GET /v1/changes`: the changes of the client's own objects, by long polling.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use selex_client::{ChangeFeed, Client, Identity, WatchError};
+use selex_types::Sequence;
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::response::{ErrorBody, ErrorCode, JsonResponse};
+
+/// Each polls all replicas several times a second.
+const MAX_CONCURRENT_POLL_COUNT: usize = 16;
+
+pub(crate) struct Changes {
+    client: Client,
+    identity: Identity,
+    timeout: Duration,
+    /// It has connections of its own, which most gateways never need.
+    feed: OnceLock<ChangeFeed>,
+    permits: Semaphore,
+}
+
+impl Changes {
+    pub fn new(client: Client, identity: Identity, timeout: Duration) -> Arc<Self> {
+        let permits = Semaphore::new(MAX_CONCURRENT_POLL_COUNT);
+        Arc::new(Self { client, identity, timeout, feed: OnceLock::new(), permits })
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Parameters {
+    /// The first request to cover. Without it, the response has no changes, and the present position.
+    from_sequence: Option<u64>,
+}
+
+/// Consecutive changes.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it documents what ChangeBatch::format_json writes")]
+struct ChangeBatch {
+    #[schema(inline)]
+    changes: Vec<Change>,
+    /// The `from_sequence` of the next call.
+    next_sequence: u64,
+}
+
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it documents what Change::format_json writes")]
+struct Change {
+    sequence: u64,
+    /// The time of the request's block, in microseconds since the Unix epoch.
+    time_us: u64,
+    /// The service's description of the change.
+    change: serde_json::Value,
+}
+
+/// Returns the next changes of the client's own objects.
+///
+/// It answers as soon as f + 1 replicas confirm any, and with none at the gateway's timeout.
+#[utoipa::path(
+    get,
+    path = "/v1/changes",
+    params(Parameters),
+    responses(
+        (status = 200, body = ChangeBatch, description = "No change before `next_sequence` is omitted."),
+        (status = 400, body = ErrorBody, description = "The query is malformed."),
+        (status = 401, body = ErrorBody, description = "The token is missing or wrong."),
+        (status = 403, body = ErrorBody, description = "The caller or the gateway's key is not accepted."),
+        (status = 410, body = ErrorBody, description = "The replicas no longer retain `from_sequence`."),
+        (status = 429, body = ErrorBody, description = "16 other calls are waiting for changes."),
+        (status = 504, body = ErrorBody, description = "Too few replicas answered."),
+    )
+)]
+pub(crate) async fn get_changes(
+    State(changes): State<Arc<Changes>>,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+) -> Result<JsonResponse, ErrorBody> {
+    let parameters = parameters.map_err(|error| ErrorCode::Invalid.with_message(error.body_text()))?;
+    let _permit = changes.permits.try_acquire().map_err(|_| {
+        ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_POLL_COUNT} calls are waiting for changes"))
+    })?;
+    let feed = changes.feed.get_or_init(|| ChangeFeed::connect(&changes.client, &changes.identity));
+    match feed.fetch_changes_from(parameters.from_sequence.map(Sequence), changes.timeout).await {
+        Ok(batch) => Ok(JsonResponse { status: StatusCode::OK.as_u16(), body: batch.format_json().into() }),
+        Err(error @ WatchError::Unauthorized(_)) => Err(ErrorCode::Unauthorized.with_message(error)),
+        Err(error @ WatchError::Discarded { .. }) => Err(ErrorCode::Discarded.with_message(error)),
+        Err(error @ WatchError::Timeout(_)) => Err(ErrorCode::OutcomeUnknown.with_message(error)),
+    }
+}

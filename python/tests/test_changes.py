@@ -1,0 +1,39 @@
+"""A firm follows its own changes through Python and HTTP."""
+
+import asyncio
+import dataclasses
+import itertools
+
+import jsonschema
+from harness import Cluster
+from test_gateway import send_request
+
+import selex
+
+
+def test_every_interface_gives_the_same_changes_of_only_this_firm(cluster: Cluster) -> None:
+    key_path = cluster.get_key_path("firm-100")
+    firm = selex.Client(cluster.directory, key_path)
+    house = selex.Client(cluster.directory, cluster.get_key_path("clearing-house-0"))
+    start = firm.fetch_changes().next_sequence
+    replies = [
+        house.call(selex.AdjustCollateral(portfolio=portfolio, amount=5))
+        for portfolio in (0, 1, 10)
+    ]
+    changes = list(itertools.islice(firm.watch(start), 2))
+    assert [change.sequence for change in changes] == [replies[0].sequence, replies[2].sequence]
+    assert firm.fetch_changes(changes[1].sequence + 1, timeout=1).changes == []
+
+    async def resume_watch() -> selex.Change:
+        async with selex.AsyncClient(cluster.directory, key_path) as client:
+            return await anext(client.watch(changes[0].sequence + 1))
+
+    assert asyncio.run(resume_watch()) == changes[1]
+
+    with cluster.start_server("gateway", "--key-file", key_path) as port:
+        path = f"/v1/changes?from_sequence={changes[1].sequence}"
+        status, batch = send_request(port, path, None, {})
+        assert (status, batch["changes"]) == (200, [dataclasses.asdict(changes[1])])
+        components = send_request(port, "/openapi.json", None, {})[1]["components"]
+        jsonschema.validate(batch, components["schemas"]["ChangeBatch"])
+        assert send_request(port, "/v1/changes?from=1", None, {})[0] == 400

@@ -2,8 +2,8 @@
 
 Usage: python -P measure_overhead.py CLUSTER_DIRECTORY SELEX_PROGRAM
 
-Start it together with the `selex` package's example of the same name, whose direct calls are the baseline
-for latency. Throughput is measured once that example has finished.
+Start it together with the `selex` package's example of the same name, whose direct calls are
+the baseline for latency. Throughput is measured once that example has finished.
 """
 
 import asyncio

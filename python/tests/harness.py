@@ -38,7 +38,7 @@ class Cluster:
         command = self.build_command(name, *arguments)
         return subprocess.run(command, capture_output=True, text=True, timeout=STARTUP_TIMEOUT_S)
 
-    def get_key_path(self, name: str = "firm-100") -> Path:
+    def get_key_path(self, name: str = "clearing-house-0") -> Path:
         return self.directory / "clients" / f"{name}.key"
 
     def is_ready(self) -> bool:

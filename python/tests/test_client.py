@@ -17,32 +17,69 @@ DEPOSIT = selex.AdjustCollateral(portfolio=0, amount=1)
 
 
 def get_collateral(client: selex.Client) -> int:
-    return client.call(selex.GetMargin(portfolio=0)).margin.collateral
+    return int(client.call(selex.GetMargin(portfolio=0)).margin.collateral)
 
 
 def test_every_operation_has_a_typed_reply(cluster: Cluster, client: selex.Client) -> None:
-    for portfolio in (1000, 1001):
-        assert client.call(selex.OpenPortfolio(portfolio=portfolio)).owner == 100
-        deposit = client.call(selex.AdjustCollateral(portfolio=portfolio, amount=10**12))
-        assert deposit.margin == selex.Margin(requirement=0, collateral=10**12, excess=10**12)
-    assert client.call(selex.CheckOrder(portfolio=1000, instrument=3, quantity=5)).would_pass
-    trade = selex.BookTrade(portfolio=1000, trade_id=1, instrument=3, quantity=5, price=100)
+    scenarios = selex.SetScenarios(risk_class=0, shocks_bp=[-1000, 1000])
+    listing = selex.ListInstrument(
+        instrument="ZN", type="future", price=100, multiplier=1, risk_class=0
+    )
+    floor = selex.SetPriceFloor(instrument="ZN", price_floor=10)
+    assert {client.call(operation).status for operation in (scenarios, listing, floor)} == {
+        "applied"
+    }
+    assert client.call(selex.GetInstrument(instrument="ZN")).price_floor == 10
+    assert client.call(selex.GetMarket()).risk_classes[0].shocks_bp[:2] == [-1000, 1000]
+    for portfolio in "AB":
+        assert client.call(selex.OpenPortfolio(portfolio=portfolio, owner="firm-100")).owner == 100
+        assert (
+            client.call(selex.AdjustCollateral(portfolio=portfolio, amount=1000)).margin.excess
+            == 1000
+        )
+
+    assert client.call(selex.CheckOrder(portfolio="A", instrument="ZN", quantity=5)).would_pass
+    reservation = selex.ReserveMargin(portfolio="A", order_id=1, instrument="ZN", quantity=5)
+    assert client.call(reservation).margin.reserved == 50
+    assert client.call(selex.ReleaseMargin(portfolio="A", order_id=1)).margin.reserved == 0
+    trade = selex.BookTrade(portfolio="A", trade_id=1, instrument="ZN", quantity=5, price=100)
     assert [client.call(trade).status for _ in range(2)] == ["applied", "duplicate_trade"]
-    lots = client.call(selex.GetPositions(portfolio=1000)).lots
-    assert lots == [selex.Lot(instrument=3, quantity=5, price=100, trade_id=1)]
-    transfer = selex.TransferPosition(source=1000, destination=1001, instrument=3, quantity=5)
+    lots = client.call(selex.GetPositions(portfolio="A")).lots
+    assert lots == [selex.Lot(instrument="ZN", quantity=5, price=100, trade_id=1)]
+    transfer = selex.TransferPosition(source="A", destination="B", instrument="ZN", quantity=5)
     assert client.call(transfer).source_margin.requirement == 0
-    group = client.call(selex.GetGroupMargin(portfolios=range(1000, 1002)))
-    assert group.margin.collateral == 2 * 10**12
+    assert client.call(selex.GetGroupMargin(portfolios=("A", "B"))).margin.collateral == 2000
+
+    clearing = selex.ClearTrade(
+        buyer="A", seller="B", trade_id=2, instrument="ZN", quantity=1, price=100
+    )
+    assert client.call(clearing).buyer_margin.requirement == 10
+    correction = selex.CorrectTrade(
+        portfolio="A", counterparty="B", trade_id=2, quantity=2, price=100
+    )
+    assert client.call(correction).margin.requirement == 20
+    assert (
+        client.call(selex.CancelTrade(portfolio="A", counterparty="B", trade_id=2)).status
+        == "applied"
+    )
+    cancelled = client.call(selex.GetTrade(portfolio="A", trade_id=2)).trade
+    assert cancelled is not None and cancelled.is_cancelled
+
     with selex.Client(cluster.directory, cluster.get_key_path("prices")) as publisher:
-        update = selex.UpdatePrices(prices=[selex.PriceUpdate(instrument=3, price=101)])
-        assert publisher.call(update).price_version == group.price_version + 1
+        update = selex.UpdatePrices(prices=[selex.PriceUpdate(instrument="ZN", price=101)])
+        assert publisher.call(update).status == "applied"
+    assert client.call(selex.SettlePortfolio(portfolio="B")).amount == 5
+    assert (
+        client.call(selex.PortPortfolio(source="B", destination="A")).destination_margin.collateral
+        == 2005
+    )
+    assert client.call(selex.CloseOut(portfolio="A")).margin.requirement == 0
 
 
 def test_rejections_have_a_sequence_only_if_ordered(client: selex.Client) -> None:
-    with pytest.raises(selex.RejectedError) as foreign:
-        client.call(selex.GetMargin(portfolio=1))
-    assert foreign.value.sequence is not None
+    with pytest.raises(selex.RejectedError, match="portfolio ABSENT") as unknown:
+        client.call(selex.GetMargin(portfolio="ABSENT"))
+    assert unknown.value.sequence is not None
     for invalid in (selex.GetMargin(portfolio=-1), selex.GetGroupMargin(portfolios=[0])):
         with pytest.raises(selex.RejectedError) as rejection:
             client.call(invalid)
@@ -93,7 +130,7 @@ def test_concurrent_asyncio_calls_execute_once(cluster: Cluster, client: selex.C
     async def deposit_concurrently() -> set[int]:
         async with selex.AsyncClient(cluster.directory, cluster.get_key_path()) as client:
             replies = await asyncio.gather(*(client.call(DEPOSIT) for _ in range(200)))
-            return {reply.margin.collateral for reply in replies}
+            return {int(reply.margin.collateral) for reply in replies}
 
     for _ in range(2):
         collateral = get_collateral(client)

@@ -63,7 +63,7 @@ def test_responses_match_the_openapi_document(port: int) -> None:
         (READ, {"host": "rebound.example.invalid"}, 403),
         ("x" * (512 << 10), {}, 413),
         (READ, {"content_type": "text/plain"}, 415),
-        ({**READ, "portfolio": 1}, {}, 422),
+        ({**READ, "portfolio": 100}, {}, 422),
     ]
     for operation, headers, expected_status in cases:
         status, body = post_operation(port, operation, **headers)

@@ -89,10 +89,17 @@ impl ChangeFeed {
 
     /// Does what [`Self::fetch_changes`] does, from the request `first` on. Without `first`, it
     /// returns an empty batch that ends at the present.
-    pub async fn fetch_changes_from(&self, first: Option<Sequence>, timeout: Duration) -> Result<ChangeBatch, WatchError> {
+    pub async fn fetch_changes_from(
+        &self,
+        first: Option<Sequence>,
+        timeout: Duration,
+    ) -> Result<ChangeBatch, WatchError> {
         match first {
             Some(first) => self.fetch_changes(Sequence(first.0.saturating_sub(1)), timeout).await,
-            None => Ok(ChangeBatch { changes: Vec::new(), through: self.fetch_position(timeout).await? }),
+            None => Ok(ChangeBatch {
+                changes: Vec::new(),
+                through: self.fetch_position(timeout).await?,
+            }),
         }
     }
 

@@ -82,14 +82,20 @@ pub(crate) async fn get_changes(
     State(changes): State<Arc<Changes>>,
     parameters: Result<Query<Parameters>, QueryRejection>,
 ) -> Result<JsonResponse, ErrorBody> {
-    let parameters = parameters.map_err(|error| ErrorCode::Invalid.with_message(error.body_text()))?;
+    let parameters =
+        parameters.map_err(|error| ErrorCode::Invalid.with_message(error.body_text()))?;
     let _permit = changes.permits.try_acquire().map_err(|_| {
-        ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_POLL_COUNT} calls are waiting for changes"))
+        ErrorCode::Busy
+            .with_message(format!("{MAX_CONCURRENT_POLL_COUNT} calls are waiting for changes"))
     })?;
     let feed = changes.feed.get_or_init(|| ChangeFeed::connect(&changes.client, &changes.identity));
     match feed.fetch_changes_from(parameters.from_sequence.map(Sequence), changes.timeout).await {
-        Ok(batch) => Ok(JsonResponse { status: StatusCode::OK.as_u16(), body: batch.format_json().into() }),
-        Err(error @ WatchError::Unauthorized(_)) => Err(ErrorCode::Unauthorized.with_message(error)),
+        Ok(batch) => {
+            Ok(JsonResponse { status: StatusCode::OK.as_u16(), body: batch.format_json().into() })
+        }
+        Err(error @ WatchError::Unauthorized(_)) => {
+            Err(ErrorCode::Unauthorized.with_message(error))
+        }
         Err(error @ WatchError::Discarded { .. }) => Err(ErrorCode::Discarded.with_message(error)),
         Err(error @ WatchError::Timeout(_)) => Err(ErrorCode::OutcomeUnknown.with_message(error)),
     }

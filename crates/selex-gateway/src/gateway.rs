@@ -69,13 +69,13 @@ impl Gateway {
         // A caller may disconnect long before `timeout`, and must not leave its request queued.
         identity.shorten_attempts();
         let monitoring = Monitoring::new(client.clone());
-let changes = Changes::new(client.clone(), identity.clone(), timeout);
+        let changes = Changes::new(client.clone(), identity.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
         let gateway = Self { client, identity, timeout, directory, stored_keys, call_permits };
         let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
         let router = Router::new()
             .route("/v1/call", post(call_operation::<A>).layer(measurement))
-.route("/v1/changes", get(get_changes).with_state(changes))
+            .route("/v1/changes", get(get_changes).with_state(changes))
             .route("/openapi.json", get(async || Json(build_document::<A>())))
             .route("/metrics", get(get_metrics).with_state(monitoring.clone()))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -57,5 +57,8 @@ fn main() -> ExitCode {
 fn results_are_the_same_in_every_build() {
     let digest =
         selex_cli::check_determinism::<Accounts>(selex_service::LogicVersion::INITIAL, 20_000);
-    assert_eq!(digest.unwrap().to_string(), "d0748da4a82f4cc656f74edd4558867e8fb21c6e43891736d223325a14838414");
+    assert_eq!(
+        digest.unwrap().to_string(),
+        "d0748da4a82f4cc656f74edd4558867e8fb21c6e43891736d223325a14838414"
+    );
 }

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use selex_types::ReplicaId;
 use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
+use selex_types::{Height, ReplicaId, ReplicaSet, Timestamp};
 
 use super::application::Behavior;
 use super::cluster::Cluster;
 use super::millis;
+use crate::block::BlockBody;
+use crate::block_clock::ClockResponse;
 use crate::wire::{self, Channel, Header, Message, Position};
 
 #[tokio::test(start_paused = true)]
@@ -154,4 +156,40 @@ async fn flood_of_well_formed_frames_is_dropped_beyond_the_rate_limit() {
     assert!(cluster.get_status(0).rejected_frame_count > 35_000);
     assert!(cluster.world.lock().latencies.iter().rev().take(500).all(|&wait| wait < millis(200)));
     assert_eq!(cluster.get_status(1).rejected_frame_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn extreme_values_in_well_formed_messages_harm_nothing() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.crash_instance(3);
+    cluster.run_for(millis(1500)).await;
+    for (value, epoch) in [(0, 0), (u64::MAX, 0), (u64::MAX - 1, 0), (u64::MAX, u64::MAX)] {
+        let parent = cluster.world.lock().order.values().next_back().unwrap().0.digest;
+        let (height, time) = (Height(value), Timestamp(value));
+        let block = BlockBody { height, time, parent, payload: Bytes::new() };
+        let digest = block.compute_digest();
+        let origin = wire::Origin { epoch, genesis: block.to_id(digest) };
+        let position = Position { epoch, view: value };
+        let header = Header {
+            position,
+            suspects: ReplicaSet::all(64),
+            is_abandoning: true,
+            is_rejoining: true,
+        };
+        let frame = wire::encode_frame(
+            header,
+            &[
+                Message::Proposal(block.clone()),
+                Message::BlockRequest { digest: parent, block_count: value },
+                Message::BlockResponse { digest, blocks: vec![block] },
+                Message::ClockResponse(ClockResponse { token: value, time, is_synchronized: true }),
+                Message::Summary { nonce: Some(value), origin },
+            ],
+        );
+        (0..3).for_each(|index| {
+            cluster.get_handle(index).receive_message(ReplicaId(3), frame.clone())
+        });
+        assert!(cluster.measure_max_latency(millis(500)).await < millis(200));
+    }
+    assert_eq!(cluster.get_status(0).rejected_frame_count, 0);
 }

@@ -178,7 +178,7 @@ fn evict_session(record: &mut ClientRecord, current: SessionId, used_by: Timesta
     let oldest = sessions.filter(|&(last_used, id)| id != current && last_used <= used_by).min();
     let Some((_, id)) = oldest else { return false };
     record.sessions.remove(id);
-    record.session_floor = record.session_floor.max(SessionId(id.0 + 1));
+    record.session_floor = record.session_floor.max(SessionId(id.0.saturating_add(1)));
     true
 }
 

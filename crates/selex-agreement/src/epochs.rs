@@ -46,6 +46,12 @@ impl Epochs {
         self.claims.insert(sender, (origin, is_running));
     }
 
+    /// Returns whether f + 1 peers run `origin`, which proves that its genesis is final.
+    pub fn is_run_by_peers(&self, origin: Origin) -> bool {
+        self.claims.values().filter(|&&claim| claim == (origin, true)).count()
+            >= self.quorums.weak()
+    }
+
     pub fn set_running(&mut self, origin: Origin) {
         self.running = Some(origin);
         self.claims.clear();
@@ -83,7 +89,7 @@ impl Epochs {
         let origins = self.claims.values().map(|&(origin, _)| origin).chain([own]);
         origins.filter(|origin| origin.epoch == epoch).find(|&origin| {
             let matching = self.claims.values().filter(|claim| claim.0 == origin);
-            matching.clone().filter(|claim| claim.1).count() >= self.quorums.weak()
+            self.is_run_by_peers(origin)
                 || (origin == own && matching.count() + 1 >= self.quorums.strong())
         })
     }

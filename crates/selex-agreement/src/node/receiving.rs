@@ -115,6 +115,13 @@ impl Node {
             Message::Probe { nonce } => self.send_summary(sender, Some(nonce)),
             Message::Summary { nonce, origin } => {
                 self.epochs.record_claim(sender, origin, header.position != Position::default());
+                // A replica that is several epochs behind cannot verify the peers' certificates. It
+                // learns their memberships from the blocks before this one.
+                if origin.genesis.height > self.chain.get_finalized_height()
+                    && self.epochs.is_run_by_peers(origin)
+                {
+                    self.chain.finalize_block(origin.genesis.digest);
+                }
                 if let Some(nonce) = nonce {
                     self.rejoin.handle_answer(sender, nonce, header.position);
                 }

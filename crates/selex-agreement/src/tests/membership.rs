@@ -49,12 +49,25 @@ async fn replica_that_missed_two_epochs_catches_up() {
     cluster.crash_instance(6);
     cluster.run_for(millis(1000)).await;
     cluster.restart_instance(0);
-    // The application learns of a later epoch only from a checkpoint.
+    // The application learns of a later epoch from a checkpoint here.
     let stable = cluster.instances[1].checkpoint;
     let memberships = cluster.world.lock().list_memberships(stable.height);
     cluster.world.lock().replicas[0].applied_height = stable.height;
     cluster.get_handle(0).skip_to(stable, memberships);
     cluster.wait_for_recovery(millis(1500)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_missed_two_epochs_catches_up_without_a_checkpoint() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.checkpoint_interval = u64::MAX;
+    cluster.crash_instance(0);
+    for epoch in 1..=2 {
+        cluster.replace_key(3, 3);
+        wait_for_epoch(&mut cluster, 1, epoch).await;
+    }
+    cluster.restart_instance(0);
+    cluster.wait_for_recovery(millis(3000)).await;
 }
 
 #[tokio::test(start_paused = true)]

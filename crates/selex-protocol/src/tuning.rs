@@ -34,6 +34,11 @@ pub struct Tuning {
     pub max_hedge_queue: Duration,
     /// The work that each thread may have pending as a substitute after timeouts.
     pub max_substitute_queue: Duration,
+    /// Cheaper requests are not executed before their block is final, since that would save little
+    /// and doubles the messages to the worker. `Duration::MAX` turns speculation off.
+    pub min_speculation_cost: Duration,
+    /// Nor are those whose worker has more pending work per thread, and would not start them anyway.
+    pub max_speculation_queue: Duration,
     /// A replica that has not been ready for this long gets no requests.
     pub suspicion_silence: Duration,
     /// A replica that has not been ready for this long is reported for demotion.
@@ -71,6 +76,8 @@ impl Default for Tuning {
             hedge_burst: Duration::from_millis(80),
             max_hedge_queue: Duration::from_millis(10),
             max_substitute_queue: Duration::from_millis(50),
+            min_speculation_cost: Duration::from_micros(500),
+            max_speculation_queue: Duration::from_millis(25),
             suspicion_silence: Duration::from_millis(300),
             demotion_silence: Duration::from_secs(2),
             // Checkpoints, replication and state sync

@@ -56,6 +56,9 @@ struct Arguments {
     /// Overrides the round trip of every link.
     #[arg(long)]
     round_trip_ms: Option<u64>,
+    /// Executes nothing before its block is final.
+    #[arg(long)]
+    no_speculation: bool,
     #[arg(long, default_value_t = 7)]
     period_count: u32,
     #[arg(long, default_value_t = 10)]
@@ -79,6 +82,9 @@ fn main() {
     options.agreement = arguments.agreement;
     if let Some(round_trip_ms) = arguments.round_trip_ms {
         options.hardware.one_way_delay = Duration::from_millis(round_trip_ms) / 2;
+    }
+    if arguments.no_speculation {
+        options.tuning.min_speculation_cost = Duration::MAX;
     }
     let load = Load {
         zipf_exponent: arguments.zipf_exponent,

@@ -15,6 +15,44 @@ pub struct Rules {
     /// A checkpoint is cut early after this many bytes of blocks.
     pub checkpoint_interval_bytes: u64,
     pub sessions: SessionRules,
+    /// How executors are chosen.
+    pub selection: SelectionRules,
+    /// When reports demote and restore a replica.
+    pub demotion: DemotionRules,
+}
+
+/// A penalty is the difference in load that is worth executing on a replica that must fetch an input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SelectionRules {
+    /// For a read of an object that was written within `popular_distance` requests. Any replica
+    /// probably has most of its pages from an earlier fetch.
+    pub popular_penalty_us: u64,
+    /// See `popular_penalty_us`.
+    pub popular_distance: u64,
+    /// A write to an object that was written within this many requests stays on its maintainers at
+    /// any load, because they continue a chain of writes without waiting for certification.
+    pub chain_distance: u64,
+    /// For any other access.
+    pub fetch_penalty_us: u64,
+    /// Imbalance that selection could not correct is forgotten beyond this.
+    pub max_excess_load_us: u64,
+    /// How much of a replica's share of a block its proposer can shift, which bounds a faulty one.
+    pub max_correction_percent: u64,
+    /// The share of a block above which the penalties and `max_excess_load_us` grow.
+    pub reference_share_us: u64,
+}
+
+/// The times that govern demotion, in block time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DemotionRules {
+    /// An older report does not count.
+    pub report_lifetime_ms: u32,
+    /// How long a first demotion lasts at least.
+    pub first_backoff_ms: u32,
+    /// The backoff doubles with each demotion up to this count.
+    pub max_demotion_count: u8,
+    /// A replica that stays restored for this long starts again at the first backoff.
+    pub backoff_reset_ms: u32,
 }
 
 /// The limits on what sessions order and retain.
@@ -47,6 +85,21 @@ impl Rules {
             reply_bytes_per_weight: 4 << 20,
             max_read_reply_bytes: 4 << 10,
             max_lead_ms: 60_000,
+        },
+        selection: SelectionRules {
+            popular_penalty_us: 4_000,
+            popular_distance: 4096,
+            chain_distance: 128,
+            fetch_penalty_us: 12_000,
+            max_excess_load_us: 100_000,
+            max_correction_percent: 40,
+            reference_share_us: 20_000,
+        },
+        demotion: DemotionRules {
+            report_lifetime_ms: 5_000,
+            first_backoff_ms: 2_000,
+            max_demotion_count: 6,
+            backoff_reset_ms: 60_000,
         },
     };
 }

@@ -135,6 +135,10 @@ define_counters! {
         escalated_request_count,
         /// Executions started because another executor was late, though not overdue.
         hedged_request_count,
+        /// Executions started before their block was final.
+        speculated_request_count,
+        /// Those of them that did not match the final block.
+        discarded_speculation_count,
         /// Executions started only to rebuild an input.
         replayed_request_count,
         /// Requests whose outcome was certified.

@@ -85,13 +85,22 @@ pub enum WorkerCommand {
     Directory(Box<Directory>),
     /// Execute once every input is available, oldest task first, shared writes before others.
     /// A task for a sequence that is still pending is ignored.
+    /// If an equal task was given by [`Self::Speculate`], this confirms it: its outputs become
+    /// versions, and its outcome is reported only once.
     Execute(Task),
+    /// Execute a task of a block that is not final, and report [`WorkerEvent::Speculated`] unless it
+    /// is confirmed first. The worker may ignore this. An earlier speculation at the sequence must
+    /// have been cancelled.
+    Speculate {
+        id: SpeculationId,
+        task: Task,
+    },
     /// The digest of a version that a task was given without a location is now believed.
     Resolve {
         key: ObjectVersion,
         location: Location,
     },
-    /// Drop the task unless it is already running.
+    /// Drop the task unless it is already running. A speculation is dropped with its outputs.
     Cancel(Sequence),
     Persist(PersistJob),
     /// A checkpoint through `sequence` is stable and on disk. Tasks up to it are dropped, and
@@ -137,6 +146,26 @@ pub struct Task {
     pub inputs: Vec<TaskInput>,
 }
 
+impl Task {
+    /// Returns whether the tasks are equal apart from the locations of their inputs.
+    pub fn has_same_outcome(&self, other: &Self) -> bool {
+        let remove_locations = |task: &Self| {
+            let mut task = task.clone();
+            for input in &mut task.inputs {
+                if let TaskInput::Version { location, .. } = input {
+                    *location = None;
+                }
+            }
+            task
+        };
+        remove_locations(self) == remove_locations(other)
+    }
+}
+
+/// Distinguishes the speculations at one sequence. A coordinator counts from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpeculationId(pub u64);
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TaskInput {
     /// The request creates the object, which starts empty.
@@ -146,7 +175,7 @@ pub enum TaskInput {
     Version { version: Sequence, location: Option<Location> },
 }
 
-/// The believed digest of a version, and workers that claim to have produced it.
+/// The believed digest of a version, and workers that probably have it in memory.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Location {
     pub digest: Digest,
@@ -198,6 +227,13 @@ pub struct ExecutionUsage {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum WorkerEvent {
     Executed {
+        sequence: Sequence,
+        outcome: Outcome,
+        usage: ExecutionUsage,
+    },
+    /// A speculative task has finished. `id` is the default if it was cancelled while it ran.
+    Speculated {
+        id: SpeculationId,
         sequence: Sequence,
         outcome: Outcome,
         usage: ExecutionUsage,

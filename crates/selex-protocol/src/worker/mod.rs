@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `scheduler` | collects each task's inputs, and executes the oldest ready task first |
+//! | `speculation` | keeps the outputs of tasks whose block is not final |
 //! | `persistence` | puts the versions of persist jobs on disk, within the budgets for background work |
 //! | `serving` | answers fetches |
 //! | `memory` | own outputs and the cache |
@@ -20,6 +21,7 @@ mod persistence;
 mod scheduler;
 mod serving;
 mod sources;
+mod speculation;
 mod store_queue;
 #[cfg(test)]
 mod tests;
@@ -27,8 +29,8 @@ mod tests;
 use std::collections::BTreeSet;
 
 use selex_types::{
-    Digest, FetchMessage, LocalTime, Object, ObjectId, ObjectVersion, WorkerCommand,
-    WorkerCounters, WorkerEvent,
+    Digest, FetchMessage, LocalTime, Object, ObjectId, ObjectVersion, SpeculationId, Task,
+    WorkerCommand, WorkerCounters, WorkerEvent,
 };
 
 use acquisition::{Acquirer, Progress};
@@ -38,11 +40,13 @@ use outbox::Outbox;
 use persistence::Persister;
 use scheduler::Scheduler;
 use serving::Server;
+use speculation::{Confirmation, Outputs, Speculations};
 
 /// Give it any number of inputs with [`Worker::handle`], then call [`Worker::poll_actions`]. Also
 /// call that at [`Worker::get_deadline`]. The time must not decrease.
 pub struct Worker {
     scheduler: Scheduler,
+    speculations: Speculations,
     persister: Persister,
     server: Server,
     acquirer: Acquirer,
@@ -63,6 +67,7 @@ impl Worker {
         let memory = Memory::new(config.cache_bytes);
         Self {
             scheduler: Scheduler::new(config.thread_count),
+            speculations: Speculations::default(),
             persister: Persister::new(config.repair_bytes_per_second),
             server: Server::default(),
             acquirer: Acquirer::new(config.address),
@@ -125,9 +130,16 @@ impl Worker {
                 self.persister.set_bucket_count(directory.parameters.bucket_count);
                 self.acquirer.set_directory(*directory);
             }
-            WorkerCommand::Execute(task) => self.scheduler.add_task(context.now, task),
+            WorkerCommand::Execute(task) => self.handle_final_task(task),
+            WorkerCommand::Speculate { id, task } => {
+                self.speculations.insert(id, task.clone());
+                self.scheduler.add_task(context.now, task);
+            }
             WorkerCommand::Resolve { key, location } => {
                 self.scheduler.resolve_input(key, &location)
+            }
+            WorkerCommand::Cancel(sequence) if self.speculations.remove(sequence) => {
+                self.scheduler.abandon_task(sequence);
             }
             WorkerCommand::Cancel(sequence) => self.scheduler.cancel_task(sequence),
             WorkerCommand::Persist(job) => self.persister.add_job(context.now, job),
@@ -167,11 +179,48 @@ impl Worker {
         }
     }
 
+    fn handle_final_task(&mut self, task: Task) {
+        match self.speculations.confirm_task(&task) {
+            Confirmation::NoSpeculation => self.scheduler.add_task(self.context.now, task),
+            Confirmation::Mismatch => {
+                self.scheduler.abandon_task(task.sequence);
+                self.scheduler.add_task(self.context.now, task);
+            }
+            Confirmation::Pending => self.scheduler.resolve_inputs(&task),
+            Confirmation::Finished(outputs) => self.publish_outputs(outputs),
+        }
+    }
+
     fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {
         let ExecutionOutput { sequence, outcome, versions } = output;
+        let is_abandoned = self.scheduler.is_abandoned(sequence);
         let usage = self.scheduler.finish_task(self.context.now, sequence, cpu_us);
-        self.context.outbox.report_event(WorkerEvent::Executed { sequence, outcome, usage });
-        for (key, object) in versions {
+        let kept = if is_abandoned {
+            Ok(SpeculationId::default())
+        } else {
+            self.speculations.keep_outputs(sequence, versions)
+        };
+        match kept {
+            Ok(id) => self.context.outbox.report_event(WorkerEvent::Speculated {
+                id,
+                sequence,
+                outcome,
+                usage,
+            }),
+            Err(outputs) => {
+                self.context.outbox.report_event(WorkerEvent::Executed {
+                    sequence,
+                    outcome,
+                    usage,
+                });
+                self.publish_outputs(outputs);
+            }
+        }
+    }
+
+    /// Makes the outputs of a final task versions.
+    fn publish_outputs(&mut self, outputs: Outputs) {
+        for (key, object) in outputs {
             self.acquirer.accept_output(key, &object);
             self.supply_version(key, &object, 0);
             self.context.memory.insert_output(key, object);
@@ -180,7 +229,7 @@ impl Worker {
 
     fn handle_load(&mut self, id: LoadId, result: LoadResult) {
         let context = &mut self.context;
-        let Some((key, purpose)) = context.outbox.finish_load(id) else { return };
+        let Some(key) = context.outbox.finish_load(id) else { return };
         let found = match result {
             LoadResult::Found { version, object } => {
                 context.outbox.counters.disk_read_count += 1;
@@ -192,10 +241,8 @@ impl Worker {
                 None
             }
         };
-        match purpose {
-            LoadPurpose::Serving => self.server.handle_load(context, id, found),
-            _ => self.acquirer.handle_load(context, id, key, found),
-        }
+        self.server.handle_load(context, id, found.as_ref());
+        self.acquirer.handle_load(context, id, key, found);
     }
 
     fn handle_progress(&mut self) {

@@ -8,7 +8,9 @@ use crate::HashMap;
 #[derive(Default)]
 pub struct Outbox {
     actions: Vec<Action>,
-    pending_loads: HashMap<LoadId, (ObjectVersion, LoadPurpose)>,
+    pending_loads: HashMap<LoadId, ObjectVersion>,
+    /// The pending loads that are not for repair, which later requests for the version join.
+    shared_loads: HashMap<ObjectVersion, LoadId>,
     load_count: u64,
     pub counters: WorkerCounters,
 }
@@ -31,17 +33,29 @@ impl Outbox {
         self.push(Action::Send { recipient, message });
     }
 
+    /// Starts a load, or returns the one of `key` that is pending. A request's executors all need its
+    /// inputs at the same moment, so one read serves this worker and those that fetch from it.
     pub fn start_load(&mut self, key: ObjectVersion, purpose: LoadPurpose) -> LoadId {
+        if let Some(&id) = self.shared_loads.get(&key) {
+            return id;
+        }
         let id = LoadId(self.load_count);
         self.load_count += 1;
-        self.pending_loads.insert(id, (key, purpose));
+        self.pending_loads.insert(id, key);
+        if purpose != LoadPurpose::Repair {
+            self.shared_loads.insert(key, id);
+        }
         self.push(Action::Load { id, key, purpose });
         id
     }
 
-    /// Returns the arguments with which the load was started.
-    pub fn finish_load(&mut self, id: LoadId) -> Option<(ObjectVersion, LoadPurpose)> {
-        self.pending_loads.remove(&id)
+    /// Returns the version for which the load was started.
+    pub fn finish_load(&mut self, id: LoadId) -> Option<ObjectVersion> {
+        let key = self.pending_loads.remove(&id)?;
+        if self.shared_loads.get(&key) == Some(&id) {
+            self.shared_loads.remove(&key);
+        }
+        Some(key)
     }
 
     pub fn drain_into(&mut self, actions: &mut Vec<Action>) {

@@ -52,6 +52,8 @@ struct TaskProgress {
 }
 
 struct RunningTask {
+    /// It is a speculation that was cancelled. A later task at its sequence starts after it.
+    is_abandoned: bool,
     cost_us: u32,
     progress: TaskProgress,
 }
@@ -132,6 +134,18 @@ impl Scheduler {
         self.tasks.insert(sequence, pending);
     }
 
+    /// Takes the locations of a task that was added earlier with fewer of them.
+    pub fn resolve_inputs(&mut self, task: &Task) {
+        for (access, input) in task.plan.accesses.iter().zip(&task.inputs) {
+            if let TaskInput::Version { version, location: Some(location) } = input {
+                self.resolve_input(
+                    ObjectVersion { object: access.object, version: *version },
+                    location,
+                );
+            }
+        }
+    }
+
     pub fn resolve_input(&mut self, key: ObjectVersion, location: &Location) {
         for sequence in self.list_waiting_tasks(key) {
             let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");
@@ -161,6 +175,16 @@ impl Scheduler {
         }
     }
 
+    /// Cancels a speculative task even if it is running. No final task waits for its outputs.
+    pub fn abandon_task(&mut self, sequence: Sequence) {
+        self.cancel_task(sequence);
+        self.running.entry(sequence).and_modify(|running| running.is_abandoned = true);
+    }
+
+    pub fn is_abandoned(&self, sequence: Sequence) -> bool {
+        self.running.get(&sequence).is_some_and(|running| running.is_abandoned)
+    }
+
     pub fn cancel_tasks_through(&mut self, sequence: Sequence) {
         while let Some((&oldest, _)) = self.tasks.range(..=sequence).next() {
             self.cancel_task(oldest);
@@ -173,7 +197,7 @@ impl Scheduler {
         sequence: Sequence,
         cpu_us: u32,
     ) -> ExecutionUsage {
-        let RunningTask { cost_us, progress } =
+        let RunningTask { cost_us, progress, .. } =
             self.running.remove(&sequence).expect("a finished task was running");
         self.running_cost_us -= u64::from(cost_us);
         let count_us = |start, end: LocalTime| {
@@ -227,7 +251,10 @@ impl Scheduler {
             if !self.can_start_execution() {
                 return;
             }
-            let Some(&rank) = self.ready.first() else { return };
+            let mut ready = self.ready.iter();
+            let Some(&rank) = ready.find(|rank| !self.running.contains_key(&rank.sequence)) else {
+                return;
+            };
             self.start_execution(context, rank.sequence);
         }
     }
@@ -305,7 +332,7 @@ impl Scheduler {
         let PendingTask { task, inputs, progress, .. } =
             self.remove_task(sequence).expect("a ready task is pending");
         let cost_us = task.plan.cost_us.max(MIN_COST_US);
-        self.running.insert(sequence, RunningTask { cost_us, progress });
+        self.running.insert(sequence, RunningTask { is_abandoned: false, cost_us, progress });
         self.running_cost_us += u64::from(cost_us);
         let inputs = inputs.into_iter().flatten().collect();
         let locations =
@@ -329,7 +356,8 @@ impl Scheduler {
     }
 
     fn is_pending(&self, sequence: Sequence) -> bool {
-        self.tasks.contains_key(&sequence) || self.running.contains_key(&sequence)
+        self.tasks.contains_key(&sequence)
+            || self.running.get(&sequence).is_some_and(|running| !running.is_abandoned)
     }
 
     fn iter_waiting_tasks(&self, key: ObjectVersion) -> impl Iterator<Item = Sequence> {

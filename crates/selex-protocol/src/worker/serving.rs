@@ -28,7 +28,7 @@ impl Request {
 
 #[derive(Default)]
 pub struct Server {
-    loading: HashMap<LoadId, Request>,
+    loading: HashMap<LoadId, Vec<Request>>,
     load_counts: HashMap<Peer, usize>,
 }
 
@@ -45,20 +45,22 @@ impl Server {
             return request.respond(outbox, None);
         }
         self.load_counts.insert(request.requester, load_count + 1);
-        self.loading.insert(outbox.start_load(request.key, LoadPurpose::Serving), request);
+        let id = outbox.start_load(request.key, LoadPurpose::Serving);
+        self.loading.entry(id).or_default().push(request);
     }
 
     pub fn handle_load(
         &mut self,
         context: &mut Context,
         id: LoadId,
-        found: Option<(Sequence, Object)>,
+        found: Option<&(Sequence, Object)>,
     ) {
-        let Some(request) = self.loading.remove(&id) else { return };
-        if let Some(load_count @ 2..) = self.load_counts.remove(&request.requester) {
-            self.load_counts.insert(request.requester, load_count - 1);
+        for request in self.loading.remove(&id).unwrap_or_default() {
+            if let Some(load_count @ 2..) = self.load_counts.remove(&request.requester) {
+                self.load_counts.insert(request.requester, load_count - 1);
+            }
+            let exact = found.filter(|(version, _)| *version == request.key.version);
+            request.respond(&mut context.outbox, exact.map(|(_, object)| object));
         }
-        let exact = found.filter(|(version, _)| *version == request.key.version);
-        request.respond(&mut context.outbox, exact.as_ref().map(|(_, object)| object));
     }
 }

@@ -67,7 +67,8 @@ impl Sources {
 
         let bucket = placement.get_bucket(key.object);
         let maintainers = placement.get_maintainers(bucket, directory.demoted);
-        let spread = key.object.0.wrapping_add(key.version.0).wrapping_add(own.replica.0.into());
+        // All askers of one version choose the same source, which then reads it once.
+        let spread = key.object.0.wrapping_add(key.version.0);
         let is_usable = |source: &WorkerAddress| {
             *source != own && !asked.contains(source) && is_announced(directory, *source)
         };

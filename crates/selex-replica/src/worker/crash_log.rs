@@ -49,6 +49,11 @@ impl CrashLog {
         Ok(Self { file: Arc::new(file), fingerprints })
     }
 
+    /// Returns whether no task has ended an earlier process.
+    pub fn is_empty(&self) -> bool {
+        self.fingerprints.is_empty()
+    }
+
     /// Returns whether `task` ended an earlier process.
     pub fn contains(&self, task: &Task) -> bool {
         !self.fingerprints.is_empty() && self.fingerprints.contains(&compute_fingerprint(task))

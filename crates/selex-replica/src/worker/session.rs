@@ -119,6 +119,13 @@ impl<'a> Session<'a> {
                             continue;
                         }
                     }
+                    // After a crash, only a final request may risk another.
+                    WorkerCommand::Speculate { task, .. }
+                        if !self.driver.crash_log.is_empty()
+                            || task.logic_version > self.driver.service.get_max_logic_version() =>
+                    {
+                        continue;
+                    }
                     _ => {}
                 }
                 self.inputs.push(Input::Command(command));

@@ -70,3 +70,42 @@ fn service_error_and_panic_are_outcomes_that_change_no_bytes() {
     let entry = cluster.get_stable_snapshot().find_object(OBJECT).unwrap();
     assert_eq!((entry.version.0, entry.digest), (2, initial.digest));
 }
+
+/// Returns ten replicas whose agreement takes longer than an execution.
+fn start_with_slow_agreement(min_speculation_cost: Duration) -> Cluster {
+    let mut options = Options::new(3);
+    options.hardware.one_way_delay = 4 * MILLISECOND;
+    options.tuning.min_speculation_cost = min_speculation_cost;
+    Cluster::start(options)
+}
+
+#[test]
+fn speculation_saves_the_time_of_an_execution_and_adds_none() {
+    let [with, without] = [Duration::ZERO, Duration::MAX].map(|min_cost| {
+        let mut cluster = start_with_slow_agreement(min_cost);
+        let operation = Operation { cost_us: 4000, ..Operation::write(OBJECT) };
+        cluster.call_operation(CLIENT, operation.clone()).unwrap();
+        cluster.run_for(100 * MILLISECOND);
+        let request = cluster.submit_operation(CLIENT, operation);
+        let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+        assert_eq!(cluster.sum_statuses(|status| status.counters.execution_count), 2 * 4);
+        latency
+    });
+    assert!(with + 4 * MILLISECOND < without, "{with:?} with speculation, {without:?} without");
+}
+
+#[test]
+fn speculation_on_a_block_that_never_becomes_final_has_no_effect() {
+    let mut cluster = start_with_slow_agreement(Duration::ZERO);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    // The executors' side has no quorum, so each of its leaders proposes the request in vain.
+    cluster.partition_network(get_ranked(&cluster, 0..5));
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(SECOND);
+    assert!(cluster.sum_statuses(|status| status.counters.discarded_speculation_count) >= 4);
+    assert!(cluster.get_submission(request).replies.is_empty());
+    cluster.submit_operation(OTHER_CLIENT, Operation::write(OBJECT));
+    cluster.restore_links();
+    cluster.wait_for_all_answers();
+    cluster.wait_for_checkpoint();
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
-use selex_types::{Block, BlockPayload, Digest, Report, Request, Signed};
+use selex_types::{Block, BlockPayload, Digest, Report, Request, Signed, Timestamp};
 
 use super::proposing::get_max_report_count;
 use super::{Admission, PlannedRequest};
@@ -17,7 +17,8 @@ const MAX_CACHED_BLOCK_COUNT: usize = 16;
 
 /// A block's payload, decoded and hashed. That needs no state, so any thread can do it.
 pub struct DecodedBlock {
-    payload: Bytes,
+    pub(crate) time: Timestamp,
+    pub(crate) payload: Bytes,
     /// The entries and each request's digest, or why the payload is malformed.
     contents: Result<(BlockPayload, Vec<Digest>), String>,
 }
@@ -34,7 +35,7 @@ impl DecodedBlock {
             let digests = entries.requests.iter().map(Request::compute_digest).collect();
             (entries, digests)
         };
-        Self { payload, contents: entries.map(add_digests) }
+        Self { time: block.time, payload, contents: entries.map(add_digests) }
     }
 }
 
@@ -44,6 +45,12 @@ pub(crate) struct PlannedBlock {
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<Arc<PlannedRequest>>,
     pub load_corrections_us: Vec<i32>,
+}
+
+impl PlannedBlock {
+    pub fn sum_cost_us(&self) -> u64 {
+        self.requests.iter().map(|request| request.get_charged_cost_us()).sum()
+    }
 }
 
 /// The most recently planned payloads that are not yet applied.
@@ -102,7 +109,17 @@ impl Admission {
         unapplied.filter_map(|ancestor| self.plan_block(context, ancestor).ok()).collect()
     }
 
-    fn plan_block(
+    /// Returns the plan of a payload that was recently proposed or checked.
+    pub fn find_planned_block(&self, payload: &Bytes) -> Option<Arc<PlannedBlock>> {
+        self.planned_blocks.find_block(payload)
+    }
+
+    /// Returns whether this very attempt is in the pool, so that its signature is verified.
+    pub fn is_pooled(&self, request: &PlannedRequest) -> bool {
+        self.pool.find_attempt(request.digest, &request.request).is_some()
+    }
+
+    pub fn plan_block(
         &mut self,
         context: &Context,
         block: &Block,

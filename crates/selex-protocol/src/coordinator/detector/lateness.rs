@@ -16,6 +16,8 @@ const LATE_SHARE: f32 = 0.02;
 const ESTIMATE_STEP: f32 = 0.05;
 /// How much an overdue receipt raises it, which lags at least four times as long.
 const OVERDUE_ESTIMATE_STEP: f32 = 0.25;
+/// An estimate that no lag comes near is left over from an outage, and halves this often.
+const ESTIMATE_HALF_LIFE: Duration = Duration::from_millis(500);
 /// The weight of one request in a worker's share of overdue receipts.
 const OVERDUE_WEIGHT: f32 = 1.0 / 32.0;
 /// Above this share a breaker opens. Five overdue receipts in a row reach it.
@@ -72,6 +74,8 @@ impl WorkerRecord {
 pub(super) struct Lateness {
     /// An upper quantile of the lag, by stochastic approximation.
     lag_estimate: Duration,
+    /// When a lag last came near the estimate, or the estimate was last halved.
+    confirmed_at: LocalTime,
     workers: BTreeMap<WorkerId, WorkerRecord>,
 }
 
@@ -92,6 +96,9 @@ impl Lateness {
         limits: [Duration; 2],
         is_announced: impl Fn(WorkerId) -> bool,
     ) {
+        if now > self.confirmed_at + ESTIMATE_HALF_LIFE {
+            (self.lag_estimate, self.confirmed_at) = (self.lag_estimate / 2, now);
+        }
         self.lag_estimate = self.lag_estimate.clamp(limits[0], limits[1]);
         self.workers.retain(|&worker, record| {
             record.late_period.take_if(|period| now > period.extended_at + LATENESS_MEMORY);
@@ -111,9 +118,12 @@ impl Lateness {
         let record = self.workers.entry(worker).or_default();
         // Stalls are as frequent as `LATE_SHARE`, and would raise the estimate to their own length.
         if record.get_health(now) != WorkerHealth::Stalled {
+            if lag > self.lag_estimate / 2 {
+                self.confirmed_at = now;
+            }
             let is_above = lag > self.lag_estimate;
             let step = if is_above { 1.0 - LATE_SHARE } else { -LATE_SHARE };
-            self.lag_estimate = self.lag_estimate.mul_f32(1.0 + ESTIMATE_STEP * step);
+            self.lag_estimate = scale_estimate(self.lag_estimate, ESTIMATE_STEP * step);
         }
         record.last_receipt_at = now;
         record.overdue_share *= 1.0 - OVERDUE_WEIGHT;
@@ -150,11 +160,17 @@ impl Lateness {
 
     /// Records that a receipt has been missing for a whole timeout.
     pub fn record_overdue(&mut self, worker: WorkerId, now: LocalTime) {
-        self.lag_estimate = self.lag_estimate.mul_f32(1.0 + OVERDUE_ESTIMATE_STEP);
+        self.lag_estimate = scale_estimate(self.lag_estimate, OVERDUE_ESTIMATE_STEP);
+        self.confirmed_at = now;
         let record = self.workers.entry(worker).or_default();
         record.overdue_share += OVERDUE_WEIGHT * (1.0 - record.overdue_share);
         if record.overdue_share > MAX_OVERDUE_SHARE {
             record.breaker.open(now);
         }
     }
+}
+
+/// Saturates, since any number of observations can come before the estimate is next limited.
+fn scale_estimate(estimate: Duration, step: f32) -> Duration {
+    Duration::try_from_secs_f32(estimate.as_secs_f32() * (1.0 + step)).unwrap_or(Duration::MAX)
 }

@@ -16,7 +16,9 @@ impl FailureDetector {
     /// Reports each faulty peer that is not demoted, and endorses each recovered one that is.
     pub fn report_peers(&mut self, context: &Context, outbox: &mut Outbox) {
         let time = context.state.position.time;
-        self.reports.retain(|_, report| !is_expired(report.body.time, time));
+        self.reports.retain(|_, report| {
+            !is_expired(&context.state.control.rules.demotion, report.body.time, time)
+        });
         if !context.is_ready() {
             self.not_ready_at = context.now;
         }

@@ -112,3 +112,19 @@ fn proof_and_long_silence_are_faults_and_outrank_lateness() {
         assert_eq!(harness.find_fault(ReplicaId(4)), expected);
     }
 }
+
+#[test]
+fn any_number_of_overdue_receipts_leaves_the_delays_within_their_limits() {
+    let Harness { context, mut detector, .. } = Harness::new(1);
+    for peer in context.get_peer_ids().iter() {
+        for _ in 0..10_000 {
+            detector.record_observation(
+                &context,
+                peer,
+                Observation::Overdue { worker: WorkerId(0) },
+            );
+        }
+    }
+    let hedge_delay = detector.compute_suspicion(&context).hedge_delay;
+    assert_eq!(hedge_delay, context.config.tuning.max_hedge_delay);
+}

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use selex_types::{Block, Membership, Now, ReplicaSet, Timestamp};
 
 use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::state::Forecast;
 use crate::coordinator::{
     Action, AgreementCommand, BlockVerdict, Coordinator, DecodedBlock, PlannedRequest,
 };
@@ -20,7 +21,9 @@ impl Coordinator {
     pub fn propose(&mut self, now: Now, time: Timestamp, ancestors: &[Block]) -> Bytes {
         self.advance_clock(now);
         let (log, reports) = (self.tracker.get_log(), self.detector.iter_reports());
-        self.admission.propose(&self.context, log, reports, time, ancestors)
+        let payload = self.admission.propose(&self.context, log, reports, time, ancestors);
+        self.speculate_on_block(time, &payload, ancestors);
+        payload
     }
 
     /// Decides whether to vote for `block`, which follows `ancestors`.
@@ -31,7 +34,47 @@ impl Coordinator {
         ancestors: &[Block],
     ) -> BlockVerdict {
         self.advance_clock(now);
-        self.admission.check_block(&self.context, self.tracker.get_log(), block, ancestors)
+        let verdict =
+            self.admission.check_block(&self.context, self.tracker.get_log(), block, ancestors);
+        if let BlockVerdict::Valid { .. } = verdict {
+            self.speculate_on_block(block.time, &block.payload, ancestors);
+        }
+        verdict
+    }
+
+    /// Starts this replica's tasks of a valid proposal with `payload` at `time`.
+    fn speculate_on_block(&mut self, time: Timestamp, payload: &Bytes, ancestors: &[Block]) {
+        let Self { context, outbox, admission, tracker, .. } = self;
+        let min_cost = context.config.tuning.min_speculation_cost;
+        let is_costly = |request: &PlannedRequest| {
+            Duration::from_micros(request.plan.cost_us.into()) >= min_cost
+        };
+        let Some(block) = admission.find_planned_block(payload) else { return };
+        if !context.is_ready() || !block.requests.iter().any(|request| is_costly(request)) {
+            return;
+        }
+        let mut forecast = Forecast::new(&context.state);
+        for ancestor in
+            ancestors.iter().filter(|block| block.height > context.state.position.height)
+        {
+            let Ok(planned) = admission.plan_block(context, ancestor) else { return };
+            forecast.begin_block(
+                ancestor.time,
+                &planned.load_corrections_us,
+                planned.sum_cost_us(),
+            );
+            planned.requests.iter().for_each(|request| drop(forecast.predict_request(request)));
+        }
+        forecast.begin_block(time, &block.load_corrections_us, block.sum_cost_us());
+        for request in &block.requests {
+            // The signature of a request that is not pooled has not been checked yet.
+            if let Some(prediction) = forecast.predict_request(request)
+                && is_costly(request)
+                && admission.is_pooled(request)
+            {
+                tracker.start_speculation(context, outbox, request, prediction);
+            }
+        }
     }
 
     /// Returns the membership of the next block to apply, and any later one that is ordered.
@@ -69,8 +112,7 @@ impl Coordinator {
         for report in &planned.reports {
             state.apply_report(self.context.config.cluster, report);
         }
-        let cost_us = planned.requests.iter().map(|request| u64::from(request.plan.cost_us)).sum();
-        state.correct_loads(&planned.load_corrections_us, cost_us);
+        state.correct_loads(&planned.load_corrections_us, planned.sum_cost_us());
         self.handle_demotion_changes(demoted);
         handle_in_groups(
             self,

@@ -59,6 +59,9 @@ impl Coordinator {
             WorkerEvent::Executed { sequence, outcome, usage } => {
                 tracker.handle_executed(context, outbox, worker, sequence, outcome, usage);
             }
+            WorkerEvent::Speculated { id, sequence, outcome, usage } => {
+                tracker.handle_speculated(context, outbox, id, sequence, outcome, usage);
+            }
             WorkerEvent::Unavailable(key) => {
                 self.loss_detector.handle_unavailable(context, key);
                 tracker.rebuild_version(context, outbox, worker, key.version)

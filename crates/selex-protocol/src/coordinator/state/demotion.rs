@@ -5,14 +5,7 @@
 
 use std::time::Duration;
 
-use selex_types::{ControlState, FaultKind, Report, Standing, Timestamp};
-
-const REPORT_LIFETIME: Duration = Duration::from_secs(5);
-const FIRST_BACKOFF: Duration = Duration::from_secs(2);
-/// The backoff doubles with each demotion up to this count.
-const MAX_DEMOTION_COUNT: u8 = 6;
-/// A replica that stays restored for this long starts again at the first backoff.
-const BACKOFF_RESET_TIME: Duration = Duration::from_secs(60);
+use selex_types::{ControlState, DemotionRules, FaultKind, Report, Standing, Timestamp};
 
 /// Returns whether ordering `report` at `time` would change the state.
 pub(crate) fn is_report_effective(
@@ -21,27 +14,29 @@ pub(crate) fn is_report_effective(
     time: Timestamp,
 ) -> bool {
     let Some(standing) = control.standings.get(report.subject.index()) else { return false };
+    let rules = &control.rules.demotion;
     let earliest = match (standing.demotion, report.fault) {
         (None, Some(_)) => standing.changed_at,
         (Some(_), None) => {
-            standing.changed_at + FIRST_BACKOFF * (1 << standing.demotion_count.saturating_sub(1))
+            let first_backoff = Duration::from_millis(rules.first_backoff_ms.into());
+            standing.changed_at + first_backoff * (1 << standing.demotion_count.saturating_sub(1))
         }
         _ => return false,
     };
     earliest < report.time
         && report.time <= time
-        && !is_expired(report.time, time)
+        && !is_expired(rules, report.time, time)
         && standing.reports.get(&report.reporter).is_none_or(|&previous| previous < report.time)
 }
 
-pub(crate) fn is_expired(report_time: Timestamp, time: Timestamp) -> bool {
-    time.duration_since(report_time) > REPORT_LIFETIME
+pub(crate) fn is_expired(rules: &DemotionRules, report_time: Timestamp, time: Timestamp) -> bool {
+    time.duration_since(report_time) > Duration::from_millis(rules.report_lifetime_ms.into())
 }
 
 pub(super) fn apply_report(control: &mut ControlState, report: &Report, time: Timestamp) {
-    let quorums = control.membership.quorums();
+    let (quorums, rules) = (control.membership.quorums(), control.rules.demotion);
     let reports = &mut control.standings[report.subject.index()].reports;
-    reports.retain(|_, &mut report_time| !is_expired(report_time, time));
+    reports.retain(|_, &mut report_time| !is_expired(&rules, report_time, time));
     reports.insert(report.reporter, report.time);
     if reports.len() < quorums.weak() {
         return;
@@ -49,18 +44,24 @@ pub(super) fn apply_report(control: &mut ControlState, report: &Report, time: Ti
     if report.fault.is_some() && control.get_demoted().len() >= quorums.max_faults() {
         let demoted = control.standings.iter_mut().filter(|standing| standing.demotion.is_some());
         match demoted.min_by_key(|standing| standing.changed_at) {
-            Some(oldest) => change_standing(oldest, None, time),
+            Some(oldest) => change_standing(&rules, oldest, None, time),
             None => return,
         }
     }
-    change_standing(&mut control.standings[report.subject.index()], report.fault, time);
+    change_standing(&rules, &mut control.standings[report.subject.index()], report.fault, time);
 }
 
-fn change_standing(standing: &mut Standing, demotion: Option<FaultKind>, time: Timestamp) {
+fn change_standing(
+    rules: &DemotionRules,
+    standing: &mut Standing,
+    demotion: Option<FaultKind>,
+    time: Timestamp,
+) {
+    let reset_time = Duration::from_millis(rules.backoff_reset_ms.into());
     let demotion_count = match demotion {
         None => standing.demotion_count,
-        Some(_) if time.duration_since(standing.changed_at) > BACKOFF_RESET_TIME => 1,
-        Some(_) => (standing.demotion_count + 1).min(MAX_DEMOTION_COUNT),
+        Some(_) if time.duration_since(standing.changed_at) > reset_time => 1,
+        Some(_) => (standing.demotion_count + 1).min(rules.max_demotion_count),
     };
     *standing = Standing { demotion, changed_at: time, demotion_count, ..Standing::default() };
 }

@@ -5,6 +5,7 @@
 
 mod administration;
 pub(super) mod demotion;
+mod forecast;
 mod registry;
 mod replay;
 mod selector;
@@ -16,13 +17,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_types::{
     AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
-    LogicVersion, ObjectId, Placement, Plan, Position, Report, RequestResult, ResultSlot, Sequence,
+    LogicVersion, ObjectId, Placement, Position, Report, RequestResult, ResultSlot, Sequence,
     Signed, Snapshot, Timestamp,
 };
 
 use super::PlannedRequest;
 use crate::HashMap;
 pub use administration::apply_admin_command;
+pub(super) use forecast::{Forecast, Prediction};
 pub use registry::Registry;
 pub use replay::{RecordReplayer, ReplayTask, check_outcome};
 use selector::Balancer;
@@ -141,7 +143,7 @@ impl ReplicatedState {
             self.upgrade_rules();
         }
         match &request.request.body.command {
-            Command::Service(_) => self.assign_request(caller, &request.plan).map_err(Err),
+            Command::Service(_) => self.assign_request(caller, request).map_err(Err),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {
                 let height = self.position.height;
@@ -198,7 +200,12 @@ impl ReplicatedState {
         self.find_recent_version(object).or_else(|| Some(self.base.find_object(object)?.version))
     }
 
-    fn assign_request(&mut self, caller: Caller, plan: &Plan) -> Result<Assignment, Failure> {
+    fn assign_request(
+        &mut self,
+        caller: Caller,
+        request: &PlannedRequest,
+    ) -> Result<Assignment, Failure> {
+        let plan = &request.plan;
         let inputs: Inputs =
             plan.accesses.iter().map(|access| self.find_version(access.object)).collect();
         let mut created_count = 0;
@@ -219,7 +226,7 @@ impl ReplicatedState {
             &self.placement,
             self.balancer,
             sequence,
-            plan,
+            request,
             inputs,
         ))
     }

@@ -6,26 +6,12 @@
 //! slower replicas get less (journal/load-balancing.md).
 
 use selex_types::{
-    Access, BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Sequence,
+    Access, BucketId, ControlState, ExecutionMode, Placement, ReplicaId, ReplicaSet,
+    SelectionRules, Sequence,
 };
 use smallvec::SmallVec;
 
-/// For a read of an object that was written within `POPULAR_DISTANCE` requests. Any replica probably
-/// has most of its pages from an earlier fetch.
-const POPULAR_PENALTY_US: u64 = 4_000;
-const POPULAR_DISTANCE: u64 = 4096;
-/// For a write to an object that was written within `CHAIN_DISTANCE` requests. It outweighs any load,
-/// because the maintainers continue a chain of writes without waiting for certification.
-const CHAIN_PENALTY_US: u64 = 4 * MAX_EXCESS_LOAD_US;
-const CHAIN_DISTANCE: u64 = 128;
-/// For any other access.
-const FETCH_PENALTY_US: u64 = 12_000;
-/// Imbalance that selection could not correct is forgotten beyond this.
-const MAX_EXCESS_LOAD_US: u64 = 100_000;
-/// How much of a replica's share of a block its proposer can shift, which bounds a faulty one.
-const MAX_CORRECTION_PERCENT: u64 = 40;
-/// The share of a block above which the tolerances grow.
-const REFERENCE_SHARE_US: u64 = 20_000;
+use crate::coordinator::PlannedRequest;
 
 /// In place of a load correction: the replica executes nothing of this block. Its data stays.
 pub(crate) const AVOID_REPLICA: i32 = i32::MAX;
@@ -49,12 +35,15 @@ pub(super) fn select_executors(
     placement: &Placement,
     balancer: Balancer,
     sequence: Sequence,
-    plan: &Plan,
+    request: &PlannedRequest,
     inputs: Inputs,
 ) -> Assignment {
+    let (plan, rules) = (&request.plan, control.rules.selection);
     let (quorums, excluded) = (placement.quorums(), balancer.excluded);
     let accesses = plan.accesses.iter().zip(inputs.iter().copied());
-    let accesses = accesses.filter(|(access, _)| !access.object.is_shared());
+    // Every replica has the shared objects, and key tables and companions are small or follow their
+    // parent.
+    let accesses = accesses.filter(|(access, _)| access.object.is_ordinary());
     // The most recently written object stands in for the busiest.
     let primary = accesses.clone().max_by_key(|(access, version)| (access.is_write(), *version));
     let primary_bucket =
@@ -72,16 +61,16 @@ pub(super) fn select_executors(
         ExecutionMode::Replay => all_maintainers,
         ExecutionMode::Selective => {
             let penalties = accesses.map(|(access, version)| {
-                let penalty_us = get_fetch_penalty_us(access, version, sequence);
+                let penalty_us = get_fetch_penalty_us(&rules, access, version, sequence);
                 (
                     get_maintainers(placement.get_bucket(access.object)),
-                    balancer.scale_tolerance(penalty_us),
+                    balancer.scale_tolerance(&rules, penalty_us),
                 )
             });
             let executors =
                 choose_cheapest_replicas(control, quorums.all().difference(excluded), penalties);
             balancer.add_loads(control, |replica| {
-                u64::from(executors.contains(replica)) * u64::from(plan.cost_us)
+                u64::from(executors.contains(replica)) * request.get_charged_cost_us()
             });
             executors
         }
@@ -91,12 +80,21 @@ pub(super) fn select_executors(
 }
 
 /// Returns the difference in load that is worth executing on a replica that has to fetch the object.
-fn get_fetch_penalty_us(access: &Access, version: Option<Sequence>, sequence: Sequence) -> u64 {
+fn get_fetch_penalty_us(
+    rules: &SelectionRules,
+    access: &Access,
+    version: Option<Sequence>,
+    sequence: Sequence,
+) -> u64 {
     let version = version.filter(|version| version.0 > 0);
     match version.map_or(u64::MAX, |version| sequence.0 - version.0) {
-        ..CHAIN_DISTANCE if access.is_write() => CHAIN_PENALTY_US,
-        ..POPULAR_DISTANCE if !access.is_write() => POPULAR_PENALTY_US,
-        _ => FETCH_PENALTY_US,
+        distance if access.is_write() && distance < rules.chain_distance => {
+            4 * rules.max_excess_load_us
+        }
+        distance if !access.is_write() && distance < rules.popular_distance => {
+            rules.popular_penalty_us
+        }
+        _ => rules.fetch_penalty_us,
     }
 }
 
@@ -142,7 +140,8 @@ impl Balancer {
             .take(quorums.max_faults().saturating_sub(demoted.len()));
         let balancer = Self { share_us, excluded: demoted.union(avoided.collect()) };
         if block_cost_us > 0 {
-            let limit_us = (balancer.share_us * MAX_CORRECTION_PERCENT / 100) as i64;
+            let limit_us =
+                (balancer.share_us * control.rules.selection.max_correction_percent / 100) as i64;
             // Only differences matter, so the offset keeps every addend positive.
             balancer.add_loads(control, |replica| {
                 let correction_us = corrections_us.get(replica.index()).copied().unwrap_or(0);
@@ -152,8 +151,8 @@ impl Balancer {
         balancer
     }
 
-    fn scale_tolerance(self, tolerance_us: u64) -> u64 {
-        tolerance_us.max(tolerance_us.saturating_mul(self.share_us) / REFERENCE_SHARE_US)
+    fn scale_tolerance(self, rules: &SelectionRules, tolerance_us: u64) -> u64 {
+        tolerance_us.max(tolerance_us.saturating_mul(self.share_us) / rules.reference_share_us)
     }
 
     /// Adds to each active replica's load, and subtracts the new lowest load from all.
@@ -165,7 +164,8 @@ impl Balancer {
             *load_us += get_cost_us(replica);
             lowest_us = lowest_us.min(*load_us);
         }
-        let limit_us = self.scale_tolerance(MAX_EXCESS_LOAD_US);
+        let rules = control.rules.selection;
+        let limit_us = self.scale_tolerance(&rules, rules.max_excess_load_us);
         for replica in active.iter() {
             let load_us = &mut control.standings[replica.index()].excess_load_us;
             *load_us = (*load_us - lowest_us).min(limit_us);

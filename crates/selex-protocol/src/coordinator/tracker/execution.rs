@@ -3,18 +3,37 @@
 use std::time::Duration;
 
 use selex_types::{
-    Command, ExecutionMode, ExecutionUsage, Location, ObjectVersion, Outcome, Sequence, Stage,
-    Task, TaskInput, WorkerCommand, WorkerId,
+    Caller, Command, ExecutionMode, ExecutionUsage, Location, LogicVersion, ObjectId,
+    ObjectVersion, Outcome, ReplicaId, ReplicaSet, Sequence, Stage, Task, TaskInput, Timestamp,
+    WorkerAddress, WorkerCommand, WorkerId,
 };
 use smallvec::{SmallVec, smallvec};
 
-use super::RequestTracker;
 use super::log::{Execution, Purpose};
+use super::{RequestTracker, StoredRequest};
+use crate::coordinator::admission::PlannedRequest;
 use crate::coordinator::{Context, Event, Outbox};
+
+impl StoredRequest {
+    /// Returns the request's task without locations, unless it is not for the service.
+    pub(super) fn create_task(&self, context: &Context) -> Option<Task> {
+        let Self { sequence, block_time, caller, logic_version, .. } = *self;
+        let task = create_task(
+            &self.request,
+            sequence,
+            block_time,
+            caller,
+            logic_version,
+            &self.assignment.inputs,
+        )?;
+        Some(Task { is_aborted: self.is_aborted(context), ..task })
+    }
+}
 
 impl RequestTracker {
     /// Moves the tasks of a worker that has left to the remaining ones.
     pub fn reassign_tasks(&mut self, context: &Context, outbox: &mut Outbox, departed: WorkerId) {
+        self.discard_speculations(context, outbox, |worker, _| worker == departed);
         let tasks: Vec<_> = (self.log.iter())
             .filter_map(|stored| match stored.execution {
                 Execution::Running(worker, purpose) if worker == departed => {
@@ -87,6 +106,7 @@ impl RequestTracker {
         if let Execution::Running(worker, _) = std::mem::replace(&mut stored.execution, next) {
             self.loads.remove_load(worker, stored.get_charged_cost_us());
         }
+        self.end_speculation(sequence);
         self.resolve_waiting_workers(context, outbox, sequence);
     }
 
@@ -124,8 +144,7 @@ impl RequestTracker {
         let stored =
             self.log.get(sequence).filter(|stored| !stored.assignment.executors.is_empty());
         if !stored.is_some_and(|stored| stored.assignment.is_shared_write) {
-            outbox.counters.execution_count += 1;
-            outbox.counters.execution_cpu_us += u64::from(usage.cpu_us);
+            count_execution(outbox, usage);
         }
         let Some(stored) = stored else { return };
         let is_first = !matches!(stored.execution, Execution::Finished(_));
@@ -152,7 +171,7 @@ impl RequestTracker {
         }
     }
 
-    fn dispatch_task(
+    pub(super) fn dispatch_task(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
@@ -161,47 +180,74 @@ impl RequestTracker {
         worker: WorkerId,
     ) {
         let stored = &mut self.log[sequence];
-        let (request, time, caller) = (stored.request.clone(), stored.block_time, stored.caller);
-        let Command::Service(payload) = &request.request.body.command else { return };
-        let (logic_version, is_aborted) = (stored.logic_version, stored.is_aborted(context));
-        if !is_aborted && stored.crashed_replicas.contains(context.config.replica) {
+        let Some(task) = stored.create_task(context) else { return };
+        if !task.is_aborted && stored.crashed_replicas.contains(context.config.replica) {
             return;
         }
-        let idempotency_key = request.request.body.get_idempotency_key().map(|key| key.0);
         stored.execution = Execution::Running(worker, purpose);
         stored.timing.dispatched_at = context.now;
-        self.loads.add_load(worker, request.get_charged_cost_us());
+        self.loads.add_load(worker, stored.get_charged_cost_us());
         outbox.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
         outbox.counters.hedged_request_count += u64::from(purpose == Purpose::Hedge);
         outbox.counters.replayed_request_count += u64::from(purpose == Purpose::Replay);
-        for recipient in self.list_task_recipients(context, sequence, worker) {
-            let inputs = request.plan.accesses.iter().enumerate().map(|(index, access)| {
-                let Some(version) = self.log[sequence].assignment.inputs[index] else {
-                    return TaskInput::Absent;
-                };
-                let key = ObjectVersion { object: access.object, version };
-                let mut location = self.locate_or_wait(context, key, recipient);
-                // Whoever has executed the request is not stalled, and has its inputs in memory.
-                let sources: Vec<_> = self.log[sequence].tally.iter_workers().collect();
-                if let Some(location) = location.as_mut().filter(|_| !sources.is_empty()) {
-                    location.producers = sources;
-                }
-                TaskInput::Version { version, location }
-            });
-            let (payload, plan, inputs) = (payload.clone(), request.plan.clone(), inputs.collect());
-            let task = Task {
-                sequence,
-                time,
-                caller,
-                logic_version,
-                idempotency_key,
-                is_aborted,
-                payload,
-                plan,
-                inputs,
-            };
+        let recipients = self.list_task_recipients(context, sequence, worker);
+        for (&recipient, task) in recipients.iter().zip(std::iter::repeat_n(task, recipients.len()))
+        {
+            let task = self.locate_inputs(
+                context,
+                task,
+                self.log[sequence].assignment.executors,
+                recipient,
+            );
             outbox.send_to_worker(recipient, WorkerCommand::Execute(task));
         }
+    }
+
+    /// Adds the locations of the inputs that final requests have written, as far as they are known.
+    pub(super) fn locate_inputs(
+        &mut self,
+        context: &Context,
+        mut task: Task,
+        executors: ReplicaSet,
+        worker: WorkerId,
+    ) -> Task {
+        // Whoever has executed the request is not stalled, and has its inputs in memory.
+        let executed: Vec<_> = self
+            .log
+            .get(task.sequence)
+            .iter()
+            .flat_map(|stored| stored.tally.iter_workers())
+            .collect();
+        for (access, input) in task.plan.accesses.iter().zip(&mut task.inputs) {
+            if let TaskInput::Version { version, location } = input
+                && *version <= context.state.position.sequence
+            {
+                let key = ObjectVersion { object: access.object, version: *version };
+                *location = self.locate_or_wait(context, key, worker);
+                let Some(Location { producers, .. }) = location else { continue };
+                if !executed.is_empty() {
+                    producers.clone_from(&executed);
+                } else if producers.is_empty() && !key.object.is_shared() {
+                    *producers = self.list_loading_workers(context, key.object, executors);
+                }
+            }
+        }
+        task
+    }
+
+    /// Returns the workers of `executors` that read `object` from their own disks for a task anyway.
+    fn list_loading_workers(
+        &self,
+        context: &Context,
+        object: ObjectId,
+        executors: ReplicaSet,
+    ) -> Vec<WorkerAddress> {
+        let bucket = context.state.placement.get_bucket(object);
+        let maintainers = context.state.placement.get_maintainers(bucket, ReplicaSet::EMPTY);
+        let find_owner = |replica: ReplicaId| {
+            Some(WorkerAddress { replica, worker: self.owners[replica.index()].get_owner(bucket)? })
+        };
+        executors.intersection(maintainers).iter().filter_map(find_owner).collect()
     }
 
     /// Every worker reads the shared objects, so each executes their writes.
@@ -264,6 +310,37 @@ impl RequestTracker {
             covered.filter(|stored| stored.is_running()).map(|stored| stored.sequence).collect();
         running.into_iter().for_each(|sequence| self.cancel_execution(context, outbox, sequence));
     }
+}
+
+pub(super) fn create_task(
+    request: &PlannedRequest,
+    sequence: Sequence,
+    time: Timestamp,
+    caller: Caller,
+    logic_version: LogicVersion,
+    inputs: &[Option<Sequence>],
+) -> Option<Task> {
+    let body = &request.request.body;
+    let Command::Service(payload) = &body.command else { return None };
+    let create_input = |input: &Option<Sequence>| {
+        input.map_or(TaskInput::Absent, |version| TaskInput::Version { version, location: None })
+    };
+    Some(Task {
+        sequence,
+        time,
+        caller,
+        logic_version,
+        idempotency_key: body.get_idempotency_key().map(|key| key.0),
+        is_aborted: false,
+        payload: payload.clone(),
+        plan: request.plan.clone(),
+        inputs: inputs.iter().map(create_input).collect(),
+    })
+}
+
+pub(super) fn count_execution(outbox: &mut Outbox, usage: ExecutionUsage) {
+    outbox.counters.execution_count += 1;
+    outbox.counters.execution_cpu_us += u64::from(usage.cpu_us);
 }
 
 /// Records the stages of a task whose outcome arrived `elapsed` after its dispatch.

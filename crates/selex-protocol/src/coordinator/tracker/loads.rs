@@ -1,6 +1,7 @@
 //! Chooses the worker for a task, and limits hedges.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use selex_types::{BucketId, WorkerId, WorkerInfo};
 
@@ -48,19 +49,30 @@ impl WorkerLoads {
         cost_us: u64,
     ) -> Option<WorkerId> {
         let (tuning, workers) = (&context.config.tuning, &context.workers);
-        let owner = workers.get_info(workers.get_owner(bucket)?)?;
+        let owner = workers.get_owner(bucket)?;
         let burst_us = tuning.hedge_burst.as_micros() as u64 * workers.count_threads();
         let is_admitted = tuning.hedge_percent > 0
             && self.hedge_debt_us < burst_us
-            && self.get_wait_us(owner) <= tuning.max_hedge_queue.as_micros() as u64;
+            && self.has_queue_within(context, owner, tuning.max_hedge_queue);
         self.hedge_debt_us += if is_admitted { cost_us } else { 0 };
-        is_admitted.then_some(owner.id)
+        is_admitted.then_some(owner)
     }
 
     /// Adds a share of an assigned request's `cost_us` to the budget for hedges.
     pub fn earn_hedge_budget(&mut self, context: &Context, cost_us: u64) {
         let earned_us = cost_us * context.config.tuning.hedge_percent / 100;
         self.hedge_debt_us = self.hedge_debt_us.saturating_sub(earned_us);
+    }
+
+    /// Returns whether `worker` has at most `max_queue` of pending work per thread.
+    pub fn has_queue_within(
+        &self,
+        context: &Context,
+        worker: WorkerId,
+        max_queue: Duration,
+    ) -> bool {
+        let info = context.workers.get_info(worker);
+        info.is_some_and(|info| Duration::from_micros(self.get_wait_us(info)) <= max_queue)
     }
 
     pub fn add_load(&mut self, worker: WorkerId, cost_us: u64) {

@@ -203,7 +203,7 @@ impl RequestLog {
             self.uncertified_cost_us += stored.get_charged_cost_us();
         }
         for executor in stored.timing.expected.iter() {
-            self.expected_costs_us[executor.index()] += u64::from(stored.request.plan.cost_us);
+            self.expected_costs_us[executor.index()] += stored.get_charged_cost_us();
         }
         if self.chunks.back().is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
             self.chunks.push_back(Vec::with_capacity(CHUNK_LENGTH));
@@ -225,7 +225,7 @@ impl RequestLog {
         let stored = &mut self[sequence];
         let removed = stored.timing.expected.intersection(executors);
         stored.timing.expected = stored.timing.expected.difference(removed);
-        let cost_us = u64::from(stored.request.plan.cost_us);
+        let cost_us = stored.get_charged_cost_us();
         removed.iter().for_each(|executor| self.expected_costs_us[executor.index()] -= cost_us);
         removed
     }

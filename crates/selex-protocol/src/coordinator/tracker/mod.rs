@@ -14,6 +14,7 @@ mod loads;
 mod log;
 mod prefetching;
 mod sequence_set;
+mod speculation;
 mod substitution;
 mod tally;
 mod tracking;
@@ -39,6 +40,7 @@ pub(super) struct RequestTracker {
     loads: loads::WorkerLoads,
     /// For each replica, which of its workers is expected to execute a bucket's requests.
     owners: Vec<OwnerTable>,
+    speculations: speculation::Speculations,
     crashes: crashes::OwnCrashes,
     /// How many open requests the next check of their timers may visit.
     scan_allowance: usize,
@@ -55,6 +57,7 @@ impl RequestTracker {
             early_receipts: EarlyReceipts::new(replica_count),
             loads: loads::WorkerLoads::default(),
             owners: vec![OwnerTable::new(context.config.parameters.bucket_count); replica_count],
+            speculations: speculation::Speculations::default(),
             crashes: crashes::OwnCrashes::default(),
             fingerprints: Fingerprints::new(fingerprints),
             scan_allowance: 0,
@@ -81,6 +84,7 @@ impl RequestTracker {
             self.scan_allowance = 0;
             self.check_open_requests(context, outbox, window_cost_us);
         }
+        self.discard_old_speculations(context, outbox);
         self.announce_crashes(context, outbox);
         self.free_discarded_chunks(outbox);
     }
@@ -117,6 +121,7 @@ impl RequestTracker {
 
     /// Drops all requests, and continues after the checkpoint at `stable_sequence`.
     pub fn reset(&mut self, context: &Context, outbox: &mut Outbox, stable_sequence: Sequence) {
+        self.discard_speculations(context, outbox, |_, _| true);
         self.cancel_through(context, outbox, Sequence(u64::MAX));
         let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
         outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));

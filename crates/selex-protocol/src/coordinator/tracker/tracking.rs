@@ -75,6 +75,9 @@ impl RequestTracker {
                 ..Timing::default()
             },
         });
+        if executors.is_empty() || is_late {
+            self.discard_speculation(context, outbox, sequence);
+        }
         if executors.is_empty() {
             self.handle_belief(context, outbox, sequence);
         } else if !is_late {
@@ -91,9 +94,12 @@ impl RequestTracker {
         } else {
             self.register_waiting_peers(sequence);
         }
+        let is_confirmed = self.confirm_speculation(context, outbox, sequence);
         if executors.contains(context.config.replica) {
             self.loads.earn_hedge_budget(context, self.log[sequence].get_charged_cost_us());
-            self.start_execution(context, outbox, sequence, Purpose::Assigned, None);
+            if !is_confirmed {
+                self.start_execution(context, outbox, sequence, Purpose::Assigned, None);
+            }
         } else {
             self.escalate_request(context, outbox, sequence, 0);
         }

@@ -4,6 +4,7 @@ mod fetching;
 mod persistence;
 mod scheduling;
 mod serving;
+mod speculation;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

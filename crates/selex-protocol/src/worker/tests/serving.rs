@@ -30,3 +30,18 @@ fn one_peer_cannot_occupy_the_disk() {
     }
     assert_eq!(harness.responses.len(), 1002);
 }
+
+#[test]
+fn peers_and_a_task_that_need_one_version_share_one_read() {
+    let mut harness = Harness::new();
+    let key = create_key(1, 1);
+    harness.disk.insert(key, create_object(1));
+    let input =
+        TaskInput::Version { version: key.version, location: Some(create_location(1, &[])) };
+    let requests = (0..3).map(|connection| create_request(connection, key, Vec::new()));
+    harness
+        .give_inputs(requests.chain([Input::Command(create_task(2, key.object, input))]).collect());
+    harness.assert_executions(&[(2, 2)]);
+    assert_eq!(harness.responses.iter().flatten().count(), 3);
+    assert_eq!(harness.worker.get_counters().disk_read_count, 1);
+}

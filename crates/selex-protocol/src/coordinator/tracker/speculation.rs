@@ -1,0 +1,214 @@
+//! Executes requests while their block is being agreed on (journal/speculation.md).
+//!
+//! A speculative task reads only versions of final requests, and a version's name determines its
+//! bytes. So a final task that equals it, input versions included, has the same outcome. Until that
+//! task exists, the outcome stays in this module and the outputs stay apart in the worker: no reply,
+//! receipt, fetch or other task sees them, and nothing has to be rolled back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selex_types::{
+    ExecutionMode, ExecutionUsage, LocalTime, Outcome, RateLimiter, Sequence, SpeculationId, Task,
+    WorkerCommand, WorkerId,
+};
+
+use super::RequestTracker;
+use super::execution::{count_execution, create_task};
+use super::log::Purpose;
+use crate::coordinator::admission::PlannedRequest;
+use crate::coordinator::state::Prediction;
+use crate::coordinator::{Context, Outbox};
+
+/// A speculation whose block is not final after this long is dropped.
+const SPECULATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Discarded speculations may take one part in this many of the threads' time. That bounds what a
+/// faulty leader can waste.
+const WASTE_DIVISOR: u64 = 50;
+const WASTE_BURST: Duration = Duration::from_secs(1);
+
+struct Speculation {
+    id: SpeculationId,
+    worker: WorkerId,
+    /// Without locations.
+    task: Task,
+    cost_us: u64,
+    started_at: LocalTime,
+    state: SpeculationState,
+}
+
+enum SpeculationState {
+    Running,
+    /// With the time from its dispatch to its outcome.
+    Finished(Outcome, ExecutionUsage, Duration),
+    /// The final task was dispatched, but the speculative outcome may already be on its way.
+    Confirmed,
+}
+
+pub(super) struct Speculations {
+    by_sequence: BTreeMap<Sequence, Speculation>,
+    started_count: u64,
+    waste: RateLimiter,
+}
+
+impl Default for Speculations {
+    fn default() -> Self {
+        Self {
+            by_sequence: BTreeMap::new(),
+            started_count: 0,
+            waste: RateLimiter::new(WASTE_BURST),
+        }
+    }
+}
+
+impl RequestTracker {
+    /// Starts a verified request of a proposed block, if this replica is to execute it and that
+    /// would save time.
+    pub fn start_speculation(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        request: &PlannedRequest,
+        prediction: Prediction,
+    ) {
+        let Prediction { sequence, time, caller, assignment } = prediction;
+        let logic_version = context.state.control.rules.logic_version;
+        if !assignment.executors.contains(context.config.replica)
+            || assignment.is_shared_write
+            || context.config.parameters.execution == ExecutionMode::Replay
+            || !self.speculations.waste.has_capacity(context.now)
+        {
+            return;
+        }
+        let Some(task) =
+            create_task(request, sequence, time, caller, logic_version, &assignment.inputs)
+        else {
+            return;
+        };
+        self.discard_speculation(context, outbox, sequence);
+        let is_write = task.plan.iter_writes().next().is_some();
+        let worker =
+            self.loads.choose_worker(&context.workers, assignment.primary_bucket, is_write);
+        let max_queue = context.config.tuning.max_speculation_queue;
+        let Some(worker) =
+            worker.filter(|&worker| self.loads.has_queue_within(context, worker, max_queue))
+        else {
+            return;
+        };
+
+        self.speculations.started_count += 1;
+        let (id, cost_us) =
+            (SpeculationId(self.speculations.started_count), request.get_charged_cost_us());
+        self.loads.add_load(worker, cost_us);
+        let located = self.locate_inputs(context, task.clone(), assignment.executors, worker);
+        outbox.send_to_worker(worker, WorkerCommand::Speculate { id, task: located });
+        outbox.counters.speculated_request_count += 1;
+        let state = SpeculationState::Running;
+        let speculation = Speculation { id, worker, task, cost_us, started_at: context.now, state };
+        self.speculations.by_sequence.insert(sequence, speculation);
+    }
+
+    /// Takes the outcome of a speculative execution, which may have been discarded since.
+    pub fn handle_speculated(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        id: SpeculationId,
+        sequence: Sequence,
+        outcome: Outcome,
+        usage: ExecutionUsage,
+    ) {
+        let speculation = self.speculations.by_sequence.get_mut(&sequence);
+        let Some(speculation) = speculation.filter(|speculation| speculation.id == id) else {
+            return count_execution(outbox, usage);
+        };
+        let worker = speculation.worker;
+        if let SpeculationState::Confirmed = speculation.state {
+            return self.handle_executed(context, outbox, worker, sequence, outcome, usage);
+        }
+        let elapsed = context.now.duration_since(speculation.started_at);
+        speculation.state = SpeculationState::Finished(outcome, usage, elapsed);
+        self.loads.remove_load(worker, speculation.cost_us);
+    }
+
+    /// Dispatches a request that has just been ordered to the worker that has speculated on it, and
+    /// returns true, if that speculation was right. Otherwise it discards the speculation.
+    pub(super) fn confirm_speculation(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) -> bool {
+        let Some(speculation) = self.speculations.by_sequence.get_mut(&sequence) else {
+            return false;
+        };
+        let stored = &self.log[sequence];
+        if !stored.assignment.executors.contains(context.config.replica)
+            || stored.create_task(context).as_ref() != Some(&speculation.task)
+        {
+            self.discard_speculation(context, outbox, sequence);
+            return false;
+        }
+        let Speculation { worker, cost_us, started_at, .. } = *speculation;
+        let state = std::mem::replace(&mut speculation.state, SpeculationState::Confirmed);
+        self.dispatch_task(context, outbox, sequence, Purpose::Assigned, worker);
+        let timing = &mut self.log[sequence].timing;
+        if let SpeculationState::Finished(outcome, usage, elapsed) = state {
+            // The wait for the final block is no part of the task's stages.
+            timing.dispatched_at = context.now - elapsed;
+            self.handle_executed(context, outbox, worker, sequence, outcome, usage);
+        } else {
+            timing.dispatched_at = started_at;
+            self.loads.remove_load(worker, cost_us);
+        }
+        true
+    }
+
+    /// Forgets the confirmed speculation of a request whose execution has ended.
+    pub(super) fn end_speculation(&mut self, sequence: Sequence) {
+        self.speculations.by_sequence.remove(&sequence);
+    }
+
+    pub(super) fn discard_old_speculations(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.discard_speculations(context, outbox, |_, started_at| {
+            context.now > started_at + SPECULATION_TIMEOUT
+        });
+    }
+
+    /// Discards each unconfirmed speculation whose worker and start time `is_selected` accepts.
+    pub(super) fn discard_speculations(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        is_selected: impl Fn(WorkerId, LocalTime) -> bool,
+    ) {
+        let selected = self.speculations.by_sequence.iter().filter(|(_, speculation)| {
+            !matches!(speculation.state, SpeculationState::Confirmed)
+                && is_selected(speculation.worker, speculation.started_at)
+        });
+        for sequence in selected.map(|(&sequence, _)| sequence).collect::<Vec<_>>() {
+            self.discard_speculation(context, outbox, sequence);
+        }
+    }
+
+    pub(super) fn discard_speculation(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) {
+        let Some(speculation) = self.speculations.by_sequence.remove(&sequence) else { return };
+        let Speculation { worker, cost_us, state, .. } = speculation;
+        match state {
+            SpeculationState::Running => self.loads.remove_load(worker, cost_us),
+            SpeculationState::Finished(_, usage, _) => count_execution(outbox, usage),
+            SpeculationState::Confirmed => unreachable!("request {sequence} is final"),
+        }
+        if context.workers.contains(worker) {
+            outbox.send_to_worker(worker, WorkerCommand::Cancel(sequence));
+        }
+        outbox.counters.discarded_speculation_count += 1;
+        let paid_off_after_us = cost_us * WASTE_DIVISOR / context.workers.count_threads().max(1);
+        self.speculations.waste.charge_cost(context.now, Duration::from_micros(paid_off_after_us));
+    }
+}

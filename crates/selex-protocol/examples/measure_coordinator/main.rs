@@ -74,7 +74,7 @@ impl<'a> Replica<'a> {
             key: key.clone(),
             parameters: control.parameters,
             membership: control.membership,
-            expected_worker_count: WORKER_COUNT.into(),
+            expected_workers: (0..WORKER_COUNT).map(WorkerId).collect(),
             history_retention: Default::default(),
             tuning: Tuning::default(),
         };

@@ -26,8 +26,8 @@ pub struct CoordinatorConfig {
     /// The newest membership that the replica knows, from its configuration or from an earlier
     /// [`Action::SetMembership`].
     pub membership: Membership,
-    /// Buckets are assigned once this many workers have joined, or after a grace period.
-    pub expected_worker_count: usize,
+    /// The configured workers. Buckets are assigned once as many have joined, or after a grace period.
+    pub expected_workers: Vec<WorkerId>,
     pub history_retention: HistoryRetention,
     pub tuning: Tuning,
 }

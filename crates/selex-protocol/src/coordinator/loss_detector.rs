@@ -43,6 +43,8 @@ pub(super) struct LossDetector {
     /// How many undecided searches each replica has caused.
     search_counts: BTreeMap<ReplicaId, usize>,
     lost: BTreeMap<ObjectId, ObjectEntry>,
+    /// Workers that were added since the start may have copies too.
+    joined_workers: BTreeSet<WorkerId>,
 }
 
 impl LossDetector {
@@ -55,7 +57,10 @@ impl LossDetector {
         self.lost.keys().copied().take(MAX_LISTED_OBJECT_COUNT).collect()
     }
 
-    pub fn handle_worker_joined(&self, outbox: &mut Outbox, worker: WorkerId) {
+    pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
+        self.joined_workers.insert(worker);
+        // The running searches have not asked it.
+        self.searches.values_mut().for_each(|search| search.remaining_workers.clear());
         for &entry in self.lost.values() {
             outbox.send_to_worker(worker, WorkerCommand::DeclareLost(entry));
         }
@@ -109,7 +114,8 @@ impl LossDetector {
     /// Repeats the searches, also decided ones: a peer may have missed this replica's statement.
     pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
         self.drop_stale_searches(context);
-        let has_all_workers = context.workers.len() >= context.config.expected_worker_count;
+        let mut workers = context.config.expected_workers.iter().chain(&self.joined_workers);
+        let has_all_workers = workers.all(|&worker| context.workers.contains(worker));
         for search in self.searches.values_mut() {
             let entry = search.entry;
             if search.lacking == context.quorums.all()

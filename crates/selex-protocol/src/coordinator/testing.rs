@@ -29,7 +29,7 @@ pub(super) fn create_context(worker_count: u16) -> Context {
         key: create_key(0),
         parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),
         membership: Membership { epoch: 0, first_height: Height(1), members },
-        expected_worker_count: worker_count.into(),
+        expected_workers: (0..worker_count).map(WorkerId).collect(),
         history_retention: Default::default(),
         tuning: Tuning::default(),
     };

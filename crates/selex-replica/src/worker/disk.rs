@@ -1,9 +1,10 @@
 //! The threads that call the blocking object store.
 //!
 //! One thread runs the changes in order, across sessions. The others run loads by priority, and
-//! the scrubber's steps. All of them end when the last handle is dropped.
+//! the scrubber's steps. One more warms the page cache after a start. All of them end when the last handle is dropped.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -16,6 +17,9 @@ use tokio::sync::mpsc;
 
 /// At four steps a second, the scrubber verifies 10 GB in 80 minutes.
 const SCRUB_STEP_BYTES: u64 = 512 << 10;
+
+/// How often warming looks for a moment without loads.
+const WARMING_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 type Job = Box<dyn FnOnce(&ObjectStore) + Send>;
 
@@ -42,10 +46,15 @@ pub struct DiskThreads {
     foreground_loads: Sender<Job>,
     serving_loads: Sender<Job>,
     background_loads: Sender<Job>,
+    pending_load_count: Arc<AtomicUsize>,
 }
 
 impl DiskThreads {
-    pub fn spawn(store: ObjectStore, execution_thread_count: usize) -> std::io::Result<Self> {
+    pub fn spawn(
+        store: ObjectStore,
+        execution_thread_count: usize,
+        cache_bytes: u64,
+    ) -> std::io::Result<Self> {
         let store = Arc::new(store);
         let spawn_thread = |name: String, receive_job: Box<dyn Fn() -> Option<Job> + Send>| {
             let store = store.clone();
@@ -71,7 +80,25 @@ impl DiskThreads {
             spawn_thread(format!("disk-read-{index}"), Box::new(receive_job))?;
         }
         let [foreground_loads, serving_loads, background_loads] = channels.map(|(queue, _)| queue);
-        Ok(Self { store, changes, foreground_loads, serving_loads, background_loads })
+        let pending_load_count = Arc::<AtomicUsize>::default();
+        let (warmed, load_count) = (store.clone(), pending_load_count.clone());
+        std::thread::Builder::new().name("disk-warm".into()).spawn(move || {
+            warmed.warm_page_cache(cache_bytes, || {
+                let is_running = || Arc::strong_count(&warmed) > 1;
+                while load_count.load(Ordering::Relaxed) > 0 && is_running() {
+                    std::thread::sleep(WARMING_POLL_INTERVAL);
+                }
+                is_running()
+            })
+        })?;
+        Ok(Self {
+            store,
+            changes,
+            foreground_loads,
+            serving_loads,
+            background_loads,
+            pending_load_count,
+        })
     }
 
     pub fn create_client(&self, faults: FaultSwitch) -> DiskClient {
@@ -109,8 +136,12 @@ impl DiskClient {
             LoadPurpose::Serving => &self.threads.serving_loads,
             LoadPurpose::Repair => &self.threads.background_loads,
         };
+        let pending_count = self.threads.pending_load_count.clone();
+        pending_count.fetch_add(1, Ordering::Relaxed);
         self.submit_job(queue, move |store| {
-            Ok(Completion::Input(Input::Loaded { id, result: load_version(store, key, purpose)? }))
+            let result = load_version(store, key, purpose);
+            pending_count.fetch_sub(1, Ordering::Relaxed);
+            Ok(Completion::Input(Input::Loaded { id, result: result? }))
         });
     }
 

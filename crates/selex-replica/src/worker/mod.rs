@@ -103,7 +103,7 @@ impl WorkerDriver {
             faults,
             endpoint,
             listener,
-            disk: DiskThreads::spawn(store, thread_count.into())
+            disk: DiskThreads::spawn(store, thread_count.into(), settings.cache_bytes)
                 .context("cannot start the disk threads")?,
         })
     }

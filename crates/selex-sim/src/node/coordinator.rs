@@ -27,7 +27,7 @@ impl Cluster {
             key: state.key.clone(),
             parameters: self.oracle.get_stable_snapshot().control().parameters.clone(),
             membership: state.disks.membership.clone(),
-            expected_worker_count: state.disks.stores.len(),
+            expected_workers: state.disks.stores.keys().copied().collect(),
             history_retention: self.options.history_retention,
             tuning: self.options.tuning.clone(),
         };

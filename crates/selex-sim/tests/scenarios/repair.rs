@@ -142,6 +142,7 @@ fn object_is_not_declared_lost_while_a_worker_that_may_have_it_is_down() {
     restart_replicas(&mut cluster, ReplicaSet::single(ranking[0]), DataLoss::Wipe);
     let worker = cluster.find_storing_worker(ranking[1], OBJECT).unwrap();
     cluster.crash_worker(ranking[1], worker);
+    cluster.add_worker(ranking[1]);
     let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
     cluster.run_for(20 * SECOND);
     assert_eq!(cluster.get_submission(request).get_answer(), None);

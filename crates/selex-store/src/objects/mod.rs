@@ -29,6 +29,8 @@ use crate::journal::Journal;
 
 /// The least that a version counts for against a scrub's budget: about the cost of one random read.
 const MIN_SCRUB_BYTES: u64 = 16 << 10;
+/// A load may have to wait for one read of this size.
+const WARMING_CHUNK_BYTES: usize = 256 << 10;
 const FORMAT: &str = "selex objects 1";
 
 /// The result of [`ObjectStore::load_version`].
@@ -171,6 +173,28 @@ impl ObjectStore {
         }
         damaged_objects.dedup();
         Ok(damaged_objects)
+    }
+
+    /// Reads up to `byte_limit` of the segments into the page cache, newest first, and returns how
+    /// much it read. `wait_for_turn` is called before each read, and stops it by returning false.
+    pub fn warm_page_cache(&self, byte_limit: u64, mut wait_for_turn: impl FnMut() -> bool) -> u64 {
+        let index = self.shared.index.read();
+        let lengths: Vec<_> =
+            index.segments().iter().rev().map(|(&id, usage)| (id, usage.file_bytes)).collect();
+        drop(index);
+        let chunks = lengths.into_iter().flat_map(|(segment, length)| {
+            (0..length).step_by(WARMING_CHUNK_BYTES).map(move |offset| (segment, offset))
+        });
+        let (mut buffer, mut byte_count) = (vec![0; WARMING_CHUNK_BYTES], 0);
+        for (segment, offset) in chunks {
+            if byte_count >= byte_limit || !wait_for_turn() {
+                break;
+            }
+            // A segment may have been removed since, and a load reports any damage.
+            byte_count +=
+                self.shared.reader.read_bytes(segment, offset, &mut buffer).unwrap_or(0) as u64;
+        }
+        byte_count
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {

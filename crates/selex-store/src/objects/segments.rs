@@ -208,6 +208,15 @@ impl SegmentReader {
         }
     }
 
+    pub fn read_bytes(
+        &self,
+        segment: SegmentId,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<usize> {
+        self.open_segment(segment)?.read_at(buffer, offset)
+    }
+
     pub fn remove_segment(&self, segment: SegmentId) -> Result<()> {
         self.directory.remove_file(segment, EXTENSION)?;
         // Closing the last handle frees the file's blocks, which is too slow to do under the lock.

@@ -212,3 +212,16 @@ fn locked_directory_and_unknown_format_are_refused() {
     fs::write(directory.path().join("FORMAT"), "selex objects 2\n").unwrap();
     assert!(open().err().unwrap().to_string().contains("\"selex objects 2\""));
 }
+
+#[test]
+fn warming_ends_at_the_data_or_the_limit_or_on_request() {
+    let directory = tempdir().unwrap();
+    let store = open_store(&directory);
+    // Five segments of eight pages each.
+    (0..40).for_each(|object| {
+        store.write_version(create_key(object, 0), &create_object(&[1])).unwrap()
+    });
+    assert_eq!(store.warm_page_cache(u64::MAX, || true), 40 * PAGE);
+    assert_eq!(store.warm_page_cache(16 * PAGE, || true), 16 * PAGE);
+    assert_eq!(store.warm_page_cache(u64::MAX, || false), 0);
+}

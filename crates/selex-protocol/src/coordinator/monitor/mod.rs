@@ -100,7 +100,7 @@ impl ProgressMonitor {
             voters: ReplicaSet::EMPTY,
             oldest_request_age_ms: oldest.map_or(0, |stored| get_age_ms(stored.block_time)),
             checkpoint_age_ms: (checkpoint.height.0 > 0).then(|| get_age_ms(checkpoint.time)),
-            expected_worker_count: context.config.expected_worker_count as u16,
+            expected_worker_count: context.config.expected_workers.len() as u16,
             demotion_events: self.demotion_events.iter().copied().collect(),
         }
     }

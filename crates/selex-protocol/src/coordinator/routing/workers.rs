@@ -95,7 +95,7 @@ impl Coordinator {
     fn can_assign_buckets(&self) -> bool {
         let context = &self.context;
         context.workers.has_owners()
-            || context.workers.len() >= context.config.expected_worker_count
+            || context.workers.len() >= context.config.expected_workers.len()
             || context.now > context.started_at.local + context.config.tuning.worker_grace
     }
 

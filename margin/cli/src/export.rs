@@ -15,7 +15,7 @@ use selex_replica::StagingDirectory;
 use selex_types::{ObjectEntry, StableCheckpoint};
 
 /// Objects that are formatted in parallel. The reader fetches the next ones meanwhile.
-const BATCH_OBJECT_COUNT: usize = 32;
+const BATCH_OBJECT_COUNT: usize = 64;
 
 pub fn run_command(arguments: CheckpointArguments) -> anyhow::Result<()> {
     let started_at = Instant::now();

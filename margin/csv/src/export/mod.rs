@@ -29,9 +29,26 @@ pub struct Exporter<'a> {
     directory: PathBuf,
     threads: ThreadPool,
     formatter: ObjectFormatter<'a>,
+    files: ObjectFiles,
+}
+
+/// The files that grow with the objects.
+struct ObjectFiles {
     portfolios: RowFile,
     positions: RowFile,
     trades: RowFile,
+    /// The previous batch, which is written while the next one is formatted.
+    pending: Vec<ObjectRows>,
+}
+
+impl ObjectFiles {
+    fn write_pending(&mut self) -> Result<(), CsvError> {
+        self.pending.drain(..).try_for_each(|ObjectRows { portfolios, positions, trades }| {
+            self.portfolios.write_rows(&portfolios)?;
+            self.positions.write_rows(&positions)?;
+            self.trades.write_rows(&trades)
+        })
+    }
 }
 
 impl<'a> Exporter<'a> {
@@ -50,9 +67,16 @@ impl<'a> Exporter<'a> {
             directory: directory.into(),
             threads: ThreadPoolBuilder::new().num_threads(FORMATTING_THREAD_COUNT).build()?,
             formatter,
-            portfolios: RowFile::create(directory, PORTFOLIOS.file_name, &columns)?,
-            positions: RowFile::create(directory, POSITIONS.file_name, &POSITIONS.list_columns(5))?,
-            trades: RowFile::create(directory, TRADES.file_name, &TRADES.list_columns(6))?,
+            files: ObjectFiles {
+                portfolios: RowFile::create(directory, PORTFOLIOS.file_name, &columns)?,
+                positions: RowFile::create(
+                    directory,
+                    POSITIONS.file_name,
+                    &POSITIONS.list_columns(5),
+                )?,
+                trades: RowFile::create(directory, TRADES.file_name, &TRADES.list_columns(6))?,
+                pending: Vec::new(),
+            },
         })
     }
 
@@ -72,25 +96,21 @@ impl<'a> Exporter<'a> {
             };
             rows.map_err(CsvError::for_object(*id))
         });
-        for ObjectRows { portfolios, positions, trades } in
-            self.threads.install(|| formatted.collect::<Result<Vec<_>, _>>())?
-        {
-            self.portfolios.write_rows(&portfolios)?;
-            self.positions.write_rows(&positions)?;
-            self.trades.write_rows(&trades)?;
-        }
-        Ok(())
+        let (written, formatted) = self
+            .threads
+            .join(|| self.files.write_pending(), || formatted.collect::<Result<_, _>>());
+        self.files.pending = formatted?;
+        written
     }
 
     /// Adds the market data, the clients and the manifest, once all objects have been written.
-    pub fn finish(self) -> Result<(), CsvError> {
+    pub fn finish(mut self) -> Result<(), CsvError> {
         let ObjectFormatter { snapshot, market, .. } = &self.formatter;
         let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
-        let mut row_counts = BTreeMap::from([
-            self.portfolios.finish()?,
-            self.positions.finish()?,
-            self.trades.finish()?,
-        ]);
+        self.files.write_pending()?;
+        let ObjectFiles { portfolios, positions, trades, .. } = self.files;
+        let mut row_counts =
+            BTreeMap::from([portfolios.finish()?, positions.finish()?, trades.finish()?]);
         for (file_name, (columns, rows)) in [
             (PRICES.file_name, format_prices(market)),
             (SCENARIOS.file_name, format_scenarios(market)),

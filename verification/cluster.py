@@ -13,20 +13,20 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from checker import Call
-from model import Json
+from risk import Json
 
 REPLICAS = range(10)
 FAULT_LIMIT = 3
 
 
 async def send_http_request(
-    port: int, method_and_path: str, body: Json, key: str | None = None
+    port: int, method_and_path: str, body: Json, headers: dict[str, str] | None = None
 ) -> tuple[int, bytes]:
     """Returns the status and the body. Raises `OSError` if the response is incomplete."""
     content = json.dumps(body)
     lines = [f"{method_and_path} HTTP/1.1", f"Host: 127.0.0.1:{port}", "Connection: close"]
     lines += ["Content-Type: application/json", f"Content-Length: {len(content)}"]
-    lines += [f"Idempotency-Key: {key}"] if key else []
+    lines += [f"{name}: {value}" for name, value in (headers or {}).items()]
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     try:
         writer.write("\r\n".join([*lines, "", content]).encode())
@@ -39,17 +39,13 @@ async def send_http_request(
         writer.close()
 
 
-def parse_outcomes(output: str) -> list[Json]:
-    """Returns the sequence numbers that administrative commands printed."""
-    return [{"sequence": int(number)} for number in re.findall(r"sequence (\d+)", output)]
-
-
 class Cluster:
     def __init__(self, program: str, work_directory: Path, directory: Path | None = None) -> None:
         """`directory` is that of an existing cluster. By default, it is in `work_directory`."""
         self.program = program
         self.work_directory = work_directory
         self.directory = directory or work_directory / "cluster"
+        self.archive = work_directory / "archive"
         self.replica_directories = dict.fromkeys(REPLICAS, self.directory)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.administrative_calls: list[Call] = []
@@ -93,8 +89,7 @@ class Cluster:
     def restart_gateway(self) -> None:
         self.kill_processes({"gateway"} & self.processes.keys())
         arguments = ["--cluster", self.directory, "--listen", f"127.0.0.1:{self.gateway_port}"]
-        arguments += ["--key-file", self.get_key_path("firm-100"), "--timeout", 1]
-        arguments += ["--state-directory", self.work_directory / "gateway"]
+        arguments += ["--key-file", self.get_key_path("firm-100"), "--timeout", 5]
         self.start_process("gateway", "gateway", *arguments)
 
     def kill_processes(self, names: Iterable[str]) -> None:
@@ -126,16 +121,32 @@ class Cluster:
             status, body = await send_http_request(port, "PUT /faults", faults)
             assert status < 300, f"replica {replica} refused the faults {faults}: {body!r}"
 
+    async def administer_cluster(self, *arguments: object) -> None:
+        """Runs and records an administrative command."""
+        call = Call("administrator", "administrator", {"command": str(arguments)}, time.monotonic())
+        self.administrative_calls.append(call)
+        output = await self.run_program(*arguments, "--cluster", self.directory, "--timeout", 60)
+        call.accepted_at = time.monotonic()
+        call.outcomes = [{"sequence": int(it)} for it in re.findall(r"sequence (\d+)", output)]
+
+    def start_archiver(self) -> None:
+        self.start_process(
+            "archive", "archive", "--cluster", self.directory, "--output", self.archive
+        )
+
+    async def read_archive(self, last_sequence: int) -> list[Json]:
+        """Ends the archive with `last_sequence` or later, and returns its records."""
+        self.kill_processes(["archive"])
+        await self.run_command(
+            "archive", "--output", self.archive, "--until-sequence", last_sequence
+        )
+        output = await self.run_program("history", "--archive", self.archive)
+        return [json.loads(line) for line in output.splitlines()]
+
     async def replace_replica(self, replica: int) -> None:
         """Starts a new member in the slot. The old process keeps running, if it still does."""
         output_directory = self.work_directory / f"new-{len(self.administrative_calls)}"
-        call = Call("administrator", {"replace": replica}, time.monotonic())
-        self.administrative_calls.append(call)
-        output = await self.run_command(
-            "replace", "--timeout", 60, "--replica", replica, "--output", output_directory
-        )
-        call.accepted_at = time.monotonic()
-        call.outcomes = parse_outcomes(output)
+        await self.administer_cluster("replace", "--replica", replica, "--output", output_directory)
         if old_process := self.processes.pop(f"replica-{replica}", None):
             self.processes[f"retired-{old_process.pid}"] = old_process
         self.replica_directories[replica] = output_directory

@@ -2,15 +2,13 @@
 
 import argparse
 import asyncio
-import math
 import os
 import signal
 import time
 from pathlib import Path
 
-from checker import Call
-from cluster import Cluster, parse_outcomes
-from model import Model
+from book import write_import
+from cluster import Cluster
 from run import History, Options, add_common_arguments, check_history, record_history
 
 GATEWAY_RESTART_PERIOD_S = 25
@@ -19,8 +17,6 @@ GATEWAY_RESTART_PERIOD_S = 25
 async def record_until_sigterm(cluster: Cluster, options: Options) -> History:
     is_stopped = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
-    administration_log = cluster.work_directory / "administration.log"
-    administration_log.touch()
 
     async def restart_gateway_until_stopped() -> None:
         print(f"recording from {time.strftime('%T')}; end with `kill {os.getpid()}`", flush=True)
@@ -32,11 +28,7 @@ async def record_until_sigterm(cluster: Cluster, options: Options) -> History:
                     return
                 cluster.restart_gateway()
 
-    calls, failures = await record_history(cluster, options, restart_gateway_until_stopped)
-    # The operator's commands use sequence numbers too, but at unknown times.
-    for outcome in parse_outcomes(administration_log.read_text()):
-        calls.append(Call("administrator", {}, sent_at=-math.inf, outcomes=[outcome]))
-    return calls, failures
+    return await record_history(cluster, options, restart_gateway_until_stopped)
 
 
 def main() -> None:
@@ -47,7 +39,7 @@ def main() -> None:
     add_common_arguments(parser)
     arguments = parser.parse_args()
     if arguments.write_import:
-        Model(arguments.seed).write_import(arguments.output)
+        write_import(arguments.seed, arguments.output)
     else:
         cluster = Cluster(arguments.program, arguments.output, arguments.cluster)
         check_history(cluster, arguments.seed, record_until_sigterm(cluster, arguments))

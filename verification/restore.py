@@ -6,7 +6,6 @@ import re
 import sys
 import time
 
-from checker import Call
 from cluster import REPLICAS, Cluster
 from run import History, add_common_arguments, check_history, record_history, run_scenario
 from scenarios import LIES
@@ -22,13 +21,11 @@ def main() -> None:
     add_common_arguments(parser)
     options = parser.parse_args()
     source = Cluster(options.program, options.output)
-    backup, archive = options.output / "backup", options.output / "archive"
+    backup = options.output / "backup"
     backup_started_at, backup_sequence = 0.0, 0
 
     async def back_up_during_faults(cluster: Cluster, victims: list[int]) -> None:
         nonlocal backup_started_at, backup_sequence
-        arguments = ["--cluster", cluster.directory, "--output", archive]
-        cluster.start_process("archive", "archive", *arguments)
         await asyncio.sleep(3)
         cluster.restart_with_disks({victims[0]: None})
         await cluster.set_faults(victims[1:], dict.fromkeys(LIES, True))
@@ -37,24 +34,36 @@ def main() -> None:
         backup_sequence = parse_sequence(await cluster.run_command("backup", "--output", backup))
         await asyncio.sleep(5)
 
-    calls = check_history(
+    history = check_history(
         source, options.seed, run_scenario(source, back_up_during_faults, options)
     )
-    lost_calls = [call for call in calls if call.sequence > backup_sequence]
+    lost_calls = [call for call in history.calls if call.sequence > backup_sequence]
     if any(call.accepted_at < backup_started_at for call in lost_calls):
         sys.exit(f"the backup at {backup_sequence} lacks a request that was accepted before it")
-    sources = ["--backup", backup, "--source-cluster", source.directory]
-    print(asyncio.run(source.run_program("audit", "--archive", archive, *sources)), end="")
+    sources = [
+        "--backup",
+        backup,
+        "--source-cluster",
+        source.directory,
+        "--archive",
+        source.archive,
+    ]
+    print(asyncio.run(source.run_program("audit", *sources)), end="")
 
-    async def restore_backup(cluster: Cluster, restored_calls: list[Call]) -> History:
-        await cluster.run_command("restore", *sources)
+    # Halfway between the backup and the end of the traffic.
+    calls = [call for call in history.calls if call.route == "http"]
+    last_sequence = (backup_sequence + max(call.sequence for call in calls)) // 2
+    calls = [call for call in history.calls if call.sequence <= last_sequence]
+    print(f"restoring the backup at request {backup_sequence}, and the archive to {last_sequence}")
+
+    async def restore_backup(cluster: Cluster) -> History:
+        await cluster.run_command("restore", *sources, "--until-sequence", last_sequence)
         cluster.start_replicas(REPLICAS)
-        return await record_history(cluster, options, lambda: asyncio.sleep(3), restored_calls)
+        prefix = History(calls, history.records[:last_sequence])
+        return await record_history(cluster, options, lambda: asyncio.sleep(3), prefix)
 
     restored = Cluster(options.program, options.output / "restored")
-    restored_calls = [call for call in calls if call.sequence <= backup_sequence]
-    print(f"restoring {len(restored_calls)} requests")
-    check_history(restored, options.seed, restore_backup(restored, restored_calls))
+    check_history(restored, options.seed, restore_backup(restored))
 
 
 if __name__ == "__main__":

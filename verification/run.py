@@ -9,21 +9,30 @@ import random
 import sys
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 
+from book import write_import
 from checker import Call, find_violations
 from cluster import FAULT_LIMIT, REPLICAS, Cluster
 from model import Model
+from risk import Json
 from scenarios import SCENARIOS, Scenario
 from traffic import Traffic
 
 SCENARIO_TIMEOUT_S = 40
 DRAIN_TIMEOUT_S = 15
 
-# The calls, and the failures that they do not show.
-History = tuple[list[Call], list[str]]
 Options = argparse.Namespace
+
+
+@dataclasses.dataclass
+class History:
+    calls: list[Call] = dataclasses.field(default_factory=list)
+    # The lines of `selex history`.
+    records: list[Json] = dataclasses.field(default_factory=list)
+    # The failures that the calls do not show.
+    failures: list[str] = dataclasses.field(default_factory=list)
 
 
 def measure_sync_time(path: Path) -> float:
@@ -46,12 +55,13 @@ async def report_disk_stalls(path: Path) -> None:
 
 async def run_scenario(cluster: Cluster, scenario: Scenario, options: Options) -> History:
     seed = options.seed
-    Model(seed).write_import(cluster.work_directory / "import")
+    write_import(seed, cluster.work_directory / "import")
     await cluster.run_command("init", "--import", cluster.work_directory / "import")
     cluster.start_replicas(REPLICAS)
 
     async def inject_faults() -> None:
         await asyncio.sleep(2)
+        await cluster.administer_cluster("logic", "set", 2)
         victims = random.Random(seed).sample(REPLICAS, FAULT_LIMIT)
         print(f"seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
         monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))
@@ -67,13 +77,15 @@ async def record_history(
     cluster: Cluster,
     options: Options,
     inject_faults: Callable[[], Awaitable[None]],
-    restored_calls: Sequence[Call] = (),
+    restored: History | None = None,
 ) -> History:
     """Sends requests until `inject_faults` returns, and then reads all portfolios."""
+    restored = restored or History()
     cluster.restart_gateway()
+    cluster.start_archiver()
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
-    traffic, failures = Traffic(cluster, options.seed, options.rate), []
-    traffic.calls += restored_calls
+    traffic, failures = Traffic(cluster, f"{options.seed} {len(restored.calls)}", options.rate), []
+    traffic.calls += restored.calls
     sender = asyncio.create_task(traffic.send_forever())
     try:
         await inject_faults()
@@ -86,18 +98,33 @@ async def record_history(
     failures += [f"client failed: {task.exception()!r}" for task in finished if task.exception()]
     failures += [f"unanswered: {len(unfinished)} requests or repetitions"] if unfinished else []
     failures += [f"process exited: {name}" for name in cluster.list_exited_processes()]
-    return traffic.calls + cluster.administrative_calls, failures
+    calls = traffic.calls + cluster.administrative_calls
+    records = await cluster.read_archive(max(call.sequence for call in calls))
+    return History(calls, restored.records + records, failures)
 
 
-def print_summary(calls: list[Call]) -> None:
+def print_summary(history: History) -> None:
+    calls = history.calls
     print("requests:", dict(Counter(call.route for call in calls)))
     print("repeated after acceptance:", sum(len(call.outcomes) > 1 for call in calls))
     print(
         "retried after a timeout:", sum(call.attempt_count > len(call.outcomes) for call in calls)
     )
+    print("repeats of idempotency keys:", sum("repeats_sequence" in it for it in history.records))
+    trade_ids = {record.get("operation", {}).get("trade_id") for record in history.records}
+    failed = [call for call in calls if call.failure]
+    print("abandoned:", dict(Counter(call.failure for call in failed)), end="; ")
+    print("took effect:", sum(call.operation["trade_id"] in trade_ids for call in failed))
+    print(
+        "statuses:", dict(Counter(it.get("status") for call in calls for it in call.outcomes[:1]))
+    )
     waits_by_second: dict[int, float] = {}
     for call in calls:
-        if call.route != "administrator" and call.operation["operation"] != "get_positions":
+        if (
+            call.outcomes
+            and call.route != "administrator"
+            and call.operation["operation"] != "get_positions"
+        ):
             second, wait_s = int(call.sent_at - calls[0].sent_at), call.accepted_at - call.sent_at
             waits_by_second[second] = max(waits_by_second.get(second, 0), wait_s)
     print("longest wait by second, in s:", *(f"{wait:.2f}" for wait in waits_by_second.values()))
@@ -105,21 +132,23 @@ def print_summary(calls: list[Call]) -> None:
 
 def check_history(
     cluster: Cluster, seed: int, recording: Coroutine[None, None, History]
-) -> list[Call]:
-    """Runs `recording`, and saves, checks and returns its calls. A violation exits with 1."""
+) -> History:
+    """Runs `recording`, and saves, checks and returns its history. A violation exits with 1."""
     cluster.work_directory.mkdir(parents=True)
     try:
-        calls, failures = asyncio.run(recording)
+        history = asyncio.run(recording)
     finally:
         cluster.kill_processes(list(cluster.processes))
     with open(cluster.work_directory / "history.jsonl", "w") as file:
-        file.writelines(json.dumps(dataclasses.asdict(call)) + "\n" for call in calls)
-    print_summary(calls)
-    failures += find_violations(calls, Model(seed))
-    print(f"violations: {len(failures)}", *(line[:700] for line in failures[:5]), sep="\n")
+        file.writelines(json.dumps(dataclasses.asdict(call)) + "\n" for call in history.calls)
+    with open(cluster.work_directory / "archive.jsonl", "w") as file:
+        file.writelines(json.dumps(record) + "\n" for record in history.records)
+    print_summary(history)
+    failures = [*history.failures, *find_violations(history.calls, history.records, Model(seed))]
+    print(f"violations: {len(failures)}", *(line[:1500] for line in failures[:5]), sep="\n")
     if failures:
         sys.exit(1)
-    return calls
+    return history
 
 
 def add_common_arguments(parser: argparse.ArgumentParser) -> None:

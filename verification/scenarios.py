@@ -15,6 +15,20 @@ RANDOM_FAULT_DURATION_S = 20
 Scenario = Callable[[Cluster, list[int]], Awaitable[None]]
 
 
+async def inject_no_fault(cluster: Cluster, victims: list[int]) -> None:
+    await sleep(4)
+
+
+async def stop_ordering(cluster: Cluster, victims: list[int]) -> None:
+    """Requests outlive their timeouts in paused replicas, which then resume."""
+    others = [replica for replica in REPLICAS if replica not in victims]
+    for replicas in ([*victims, others[0]], others, list(REPLICAS)):
+        cluster.signal_replicas(replicas, SIGSTOP)
+        await sleep(4)
+        cluster.signal_replicas(replicas, SIGCONT)
+        await sleep(3)
+
+
 async def crash_and_pause(cluster: Cluster, victims: list[int]) -> None:
     cluster.kill_replicas(victims)
     await sleep(4)
@@ -136,6 +150,8 @@ async def inject_random_faults(cluster: Cluster, victims: list[int]) -> None:
 SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
+        inject_no_fault,
+        stop_ordering,
         crash_and_pause,
         lie_in_each_way,
         lose_disks,

@@ -1,73 +1,130 @@
 """The checker accepts a serial history, and rejects each kind of tampering."""
 
+import copy
 import random
+from functools import cache
 
 import pytest
 
 from checker import Call, find_violations
 from model import Model
-from traffic import generate_operation
+from operations import FIRM, OperationGenerator
+from risk import Json
+from run import History
 
 SEED = 1
+REQUEST_INTERVAL_US = 1_000_000
 
 
-@pytest.fixture
-def calls() -> list[Call]:
-    model, generator = Model(SEED), random.Random(SEED)
-    history = []
-    for sequence in range(1, 501):
-        operation = generate_operation(generator)
-        outcome = {"sequence": sequence, **model.execute_operation(operation)}
-        history.append(Call("python", operation, sequence, sequence + 0.5, 1, [outcome]))
+def append_record(history: History, operation: Json, **fields: object) -> int:
+    sequence = len(history.records) + 1
+    record = {"sequence": sequence, "time_us": sequence * REQUEST_INTERVAL_US}
+    history.records.append(record | {"operation": operation} | fields)
+    return sequence
+
+
+@cache
+def generate_history() -> History:
+    model, operations, history = Model(SEED), OperationGenerator(random.Random(SEED)), History()
+    for _ in range(500):
+        client, operation = operations.generate_operation()
+        sequence = append_record(history, operation)
+        reply = model.execute_operation(operation, client, sequence * REQUEST_INTERVAL_US)
+        outcomes = [reply | {"sequence": sequence}]
+        history.calls.append(
+            Call("python", client, operation, sequence, sequence + 0.5, 1, outcomes)
+        )
     return history
 
 
-def list_violation_kinds(calls: list[Call]) -> set[str]:
-    return {line.partition(":")[0] for line in find_violations(calls, Model(SEED))}
+@pytest.fixture
+def history() -> History:
+    return copy.deepcopy(generate_history())
 
 
-def find_applied_trade(calls: list[Call]) -> Call:
-    trades = (call for call in calls if call.operation["operation"] == "book_trade")
+def list_violation_kinds(history: History) -> set[str]:
+    violations = find_violations(history.calls, history.records, Model(SEED))
+    return {line.partition(":")[0] for line in violations}
+
+
+def find_applied_trade(history: History) -> Call:
+    trades = (call for call in history.calls if call.operation["operation"] == "book_trade")
     return next(call for call in trades if call.outcomes[0]["status"] == "applied")
 
 
-def test_serial_history_is_accepted(calls: list[Call]) -> None:
-    assert list_violation_kinds(calls) == set()
+def append_abandoned_trade(history: History, failure: str, lateness_s: int) -> None:
+    operation = find_applied_trade(history).operation | {"trade_id": "abandoned"}
+    deadline_us = (append_record(history, operation) - lateness_s) * REQUEST_INTERVAL_US
+    history.calls.append(Call("http", FIRM, operation, 0, failure=failure, deadline_us=deadline_us))
 
 
-def test_wrong_margin_is_rejected(calls: list[Call]) -> None:
-    find_applied_trade(calls).outcomes[0]["margin"]["requirement"] += 1
-    assert list_violation_kinds(calls) == {"wrong reply"}
+def test_serial_history_is_accepted(history: History) -> None:
+    append_abandoned_trade(history, "outcome_unknown", lateness_s=0)
+    keyed = find_applied_trade(history)
+    keyed.idempotency_key = "key"
+    append_record(history, keyed.operation, repeats_sequence=keyed.sequence)
+    assert list_violation_kinds(history) == set()
 
 
-def test_different_reply_to_a_repetition_is_rejected(calls: list[Call]) -> None:
-    calls[0].outcomes.append({**calls[0].outcomes[0], "sequence": 2})
-    assert list_violation_kinds(calls) == {"contradiction"}
+def test_wrong_margin_is_rejected(history: History) -> None:
+    find_applied_trade(history).outcomes[0]["margin"]["requirement"] += "1"
+    assert list_violation_kinds(history) == {"wrong reply"}
 
 
-def test_request_ordered_before_an_accepted_one_is_rejected(calls: list[Call]) -> None:
-    calls[0].sent_at, calls[0].accepted_at = 3, 4
-    assert list_violation_kinds(calls) == {"real time"}
+def test_different_reply_to_a_repetition_is_rejected(history: History) -> None:
+    history.calls[0].outcomes.append({**history.calls[0].outcomes[0], "sequence": 2})
+    assert list_violation_kinds(history) == {"contradiction"}
 
 
-def test_effect_without_a_request_is_rejected(calls: list[Call]) -> None:
-    calls.remove(find_applied_trade(calls))
-    assert list_violation_kinds(calls) == {"exactly once", "wrong reply"}
+def test_request_ordered_before_an_accepted_one_is_rejected(history: History) -> None:
+    history.calls[0].sent_at, history.calls[0].accepted_at = 3, 4
+    assert list_violation_kinds(history) == {"real time"}
 
 
-def test_lost_write_is_rejected(calls: list[Call]) -> None:
-    model, lost = Model(SEED), find_applied_trade(calls)
-    for call in calls:
-        if call is not lost:
-            call.outcomes[0].update(model.execute_operation(call.operation))
-    assert list_violation_kinds(calls) == {"wrong reply"}
+def test_second_execution_is_rejected(history: History) -> None:
+    append_record(history, find_applied_trade(history).operation)
+    assert list_violation_kinds(history) == {"exactly once"}
 
 
-def test_reused_sequence_number_is_rejected(calls: list[Call]) -> None:
-    calls[-1].outcomes[0]["sequence"] -= 1
-    assert list_violation_kinds(calls) == {"exactly once"}
+def test_effect_that_the_archive_hides_is_rejected(history: History) -> None:
+    hidden = find_applied_trade(history)
+    history.calls.remove(hidden)
+    history.records[hidden.sequence - 1]["error"] = "no effect"
+    assert list_violation_kinds(history) == {"wrong reply"}
 
 
-def test_request_without_a_reply_is_rejected(calls: list[Call]) -> None:
-    calls[-1].outcomes.clear()
-    assert list_violation_kinds(calls) == {"unanswered"}
+def test_reused_sequence_number_is_rejected(history: History) -> None:
+    history.calls.append(history.calls[-1])
+    assert list_violation_kinds(history) == {"exactly once"}
+
+
+def test_request_without_a_reply_is_rejected(history: History) -> None:
+    history.calls.append(Call("python", FIRM, {"operation": "get_market"}, 0))
+    assert list_violation_kinds(history) == {"unanswered"}
+
+
+def test_gap_in_the_archive_is_rejected(history: History) -> None:
+    history.records.pop()
+    assert list_violation_kinds(history) == {"archive"}
+
+
+def test_effect_after_the_deadline_is_rejected(history: History) -> None:
+    append_abandoned_trade(history, "outcome_unknown", lateness_s=1)
+    assert list_violation_kinds(history) == {"deadline"}
+
+
+def test_effect_of_an_expired_request_is_rejected(history: History) -> None:
+    append_abandoned_trade(history, "expired", lateness_s=0)
+    assert list_violation_kinds(history) == {"finality"}
+
+
+def test_repeat_of_a_request_without_a_key_is_rejected(history: History) -> None:
+    call = find_applied_trade(history)
+    append_record(history, call.operation, repeats_sequence=call.sequence)
+    assert list_violation_kinds(history) == {"idempotency"}
+
+
+def test_reply_to_another_operation_with_the_same_key_is_rejected(history: History) -> None:
+    call = find_applied_trade(history)
+    call.reuse_outcome = call.outcomes[0]
+    assert list_violation_kinds(history) == {"idempotency"}

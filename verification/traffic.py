@@ -1,70 +1,42 @@
-"""Sends requests through the Python package, the gateway and `selex call`, and records them."""
+"""Sends random requests, repeats or abandons some of them, and records all outcomes."""
 
 import asyncio
-import dataclasses
-import json
+import math
 import random
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
-from typing import Any
+from collections.abc import Coroutine
 
-import selex
+from book import CONTRACTS, PORTFOLIO_COUNT, get_max_initial_lot_count, get_portfolio_name
+from checker import Call, is_read
+from cluster import Cluster
+from model import HOUSE, PORTFOLIO_PARAMETERS
+from operations import FIRM, OperationGenerator
+from risk import Json
+from routes import Attempt, Routes, is_command_possible
 
-from checker import Call
-from cluster import Cluster, send_http_request
-from model import (
-    INSTRUMENT_COUNT,
-    LARGE_PORTFOLIO_COUNT,
-    PORTFOLIO_COUNT,
-    Json,
-    get_max_initial_lot_count,
-)
-
-HOT_PORTFOLIO_COUNT = 4
 REPEATED_SHARE = 0.2
+KEYED_SHARE = 0.3
+KEY_REUSE_SHARE = 0.05
+ABANDONED_SHARE = 0.1
+COMMAND_SHARE = 0.03
 MAX_COMMAND_COUNT = 4
-PAGE_LOT_COUNT = 2000
+PAGE_LOT_COUNT = 1000
 FINAL_READ_INTERVAL_S = 0.0005
 # Short, so that every fault causes retries.
-ATTEMPT_TIMEOUT_S = 0.2
-POSITIONAL_PARAMETERS = ("operation", "portfolio", "source", "destination")
-
-# Sends one and the same request. Returns `None` if its outcome is unknown.
-Attempt = Callable[[], Awaitable[Json | None]]
-
-
-def generate_operation(generator: random.Random) -> Json:
-    counts = (HOT_PORTFOLIO_COUNT, LARGE_PORTFOLIO_COUNT, PORTFOLIO_COUNT)
-    group = generator.sample(range(generator.choice(counts)), 3)
-    portfolio = {"portfolio": group[0]}
-    quantity = generator.choice([-1, 1]) * generator.randint(1, 60)
-    position = {"instrument": generator.randrange(INSTRUMENT_COUNT), "quantity": quantity}
-    trade = {"trade_id": generator.randint(1, 500), "price": generator.randint(1, 2000)}
-    choices: list[tuple[int, str, Json]] = [
-        (10, "get_margin", portfolio),
-        (10, "check_order", portfolio | position),
-        (25, "book_trade", portfolio | position | trade),
-        (25, "adjust_collateral", portfolio | {"amount": generator.randint(-9000, 9500)}),
-        (25, "transfer_position", {"source": group[0], "destination": group[1]} | position),
-        (5, "get_group_margin", {"portfolios": group}),
-    ]
-    [(_, name, parameters)] = generator.choices(choices, [weight for weight, _, _ in choices])
-    return {"operation": name, **parameters}
+ATTEMPT_TIMEOUT_S = 0.5
+# The shortest ones end while the request is being ordered, also without a fault.
+ABANDONMENT_TIMEOUTS_S = (0.005, 0.02, 0.05, 0.3, 1.5)
 
 
 class Traffic:
-    def __init__(self, cluster: Cluster, seed: int, rate_per_s: float) -> None:
-        self.cluster = cluster
+    def __init__(self, cluster: Cluster, seed: str, rate_per_s: float) -> None:
         self.generator = random.Random(seed)
+        self.operations = OperationGenerator(self.generator)
+        self.routes = Routes(cluster)
         self.rate_per_s = rate_per_s
         self.calls: list[Call] = []
         self.tasks: list[asyncio.Task[None]] = []
-        self.command_count = 0
-        self.clients = {
-            name: selex.AsyncClient(cluster.directory, cluster.get_key_path(name))
-            for name in ("clearing-house-1", "prices")
-        }
 
     async def send_forever(self) -> None:
         """Sends at Poisson times, whether or not replies arrive."""
@@ -72,103 +44,98 @@ class Traffic:
         while True:
             scheduled_at += self.generator.expovariate(self.rate_per_s)
             await asyncio.sleep(scheduled_at - time.monotonic())
-            operation, draw = generate_operation(self.generator), self.generator.random()
-            if draw < 0.01:
-                update = {
-                    "instrument": self.generator.randrange(INSTRUMENT_COUNT),
-                    "price": self.generator.randint(900, 1100),
-                }
-                self._start_call("python", {"operation": "update_prices", "prices": [update]})
-            elif draw < 0.02:
-                self._start_call("http", {"operation": "get_margin", "portfolio": PORTFOLIO_COUNT})
-            elif draw < 0.05 and self.command_count < MAX_COMMAND_COUNT:
-                self._start_call("command", operation)
+            if self.generator.random() < ABANDONED_SHARE:
+                call = self._create_call(FIRM, self.operations.generate_trade())
+                self._start_task(self._attempt_once(call))
             else:
-                self._start_call("http" if draw < 0.5 else "python", operation)
+                call = self._create_call(*self.operations.generate_operation())
+                self._start_task(self._settle_call(call))
 
     async def read_all_portfolios(self) -> None:
-        """Reads enough pages even if each call appended a lot to each portfolio that it names."""
-        names = ("portfolio", "source", "destination")
-        call_counts = Counter(call.operation.get(name) for call in self.calls for name in names)
-        for portfolio in range(PORTFOLIO_COUNT):
-            max_lot_count = get_max_initial_lot_count(portfolio) + call_counts[portfolio]
-            limit = min(max_lot_count, PAGE_LOT_COUNT)
-            for offset in range(0, max_lot_count, limit):
-                page = {"portfolio": portfolio, "offset": offset, "limit": limit}
-                self._start_call("python", {"operation": "get_positions", **page})
+        """Reads each margin, and enough pages even if each call appended all the lots it can."""
+        names = (call.operation.get(name) for call in self.calls for name in PORTFOLIO_PARAMETERS)
+        call_counts = Counter(names)
+        for index in range(PORTFOLIO_COUNT):
+            portfolio = {"portfolio": get_portfolio_name(index)}
+            added_count = call_counts[portfolio["portfolio"]] * len(CONTRACTS)
+            max_lot_count = get_max_initial_lot_count(index) + added_count
+            page = {"operation": "get_positions", "limit": min(max_lot_count, PAGE_LOT_COUNT)}
+            pages = [page | {"offset": it} for it in range(0, max_lot_count, PAGE_LOT_COUNT)]
+            for operation in pages + [{"operation": "get_margin"}] * bool(added_count):
+                call = self._create_call(HOUSE, operation | portfolio, "python")
+                self._start_task(self._record_outcome(call, self._prepare_attempt(call)))
                 await asyncio.sleep(FINAL_READ_INTERVAL_S)
 
-    def _start_call(self, route: str, operation: Json) -> None:
-        call = Call(route, operation, time.monotonic())
-        self.calls.append(call)
-        prepare_attempt = {
-            "python": self._prepare_python_attempt,
-            "http": self._prepare_http_attempt,
-            "command": self._prepare_command_attempt,
-        }[route]
-        # Each run of `selex call` is a new request.
-        is_repeated = self.generator.random() < REPEATED_SHARE and route != "command"
-        delays = [0, self.generator.uniform(0, 3)] if is_repeated else [0.0]
-        self.tasks.append(
-            asyncio.create_task(_settle_call(call, prepare_attempt(operation), delays))
-        )
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        self.tasks.append(asyncio.create_task(coroutine))
 
-    def _prepare_python_attempt(self, operation: Json) -> Attempt:
-        parameters = dict(operation)
-        operation_type = getattr(selex, parameters.pop("operation").title().replace("_", ""))
-        client = self.clients["prices" if "prices" in parameters else "clearing-house-1"]
-        request: selex.PreparedRequest[Any] = client.prepare_request(operation_type(**parameters))
+    def _create_call(self, client: str, operation: Json, route: str | None = None) -> Call:
+        route = route or self._choose_route(client, operation)
+        self.calls.append(call := Call(route, client, operation, time.monotonic()))
+        return call
 
-        async def attempt_call() -> Json | None:
-            try:
-                return dataclasses.asdict(await client.call(request, ATTEMPT_TIMEOUT_S))
-            except selex.OutcomeUnknownError:
-                return None
-            except selex.SelexError as error:
-                return {"error": repr(error)}
+    def _choose_route(self, client: str, operation: Json) -> str:
+        draw, is_idle = self.generator.random(), self.routes.command_count < MAX_COMMAND_COUNT
+        if draw < COMMAND_SHARE and is_idle and is_command_possible(operation):
+            return "command"
+        return "http" if client == FIRM and draw < 0.7 else "python"
 
-        return attempt_call
+    def _prepare_attempt(self, call: Call, route: str | None = None) -> Attempt:
+        route, key = route or call.route, call.idempotency_key
+        return self.routes.prepare_attempt(route, call.client, call.operation, key)
 
-    def _prepare_http_attempt(self, operation: Json) -> Attempt:
-        port, key = self.cluster.gateway_port, f"call-{len(self.calls)}"
+    async def _settle_call(self, call: Call) -> None:
+        """Sends the call until it has an outcome. A repetition with a key may take any route."""
+        needs_key = call.route != "python" or self.generator.random() < KEYED_SHARE
+        if needs_key and not is_read(call.operation):
+            call.idempotency_key = f"key-{self.generator.getrandbits(64)}"
+        attempt = self._prepare_attempt(call)
+        await self._record_outcome(call, attempt)
+        if call.idempotency_key:
+            attempt = self._prepare_attempt(call, self._choose_route(call.client, call.operation))
+        elif call.route != "python":
+            return
+        if self.generator.random() < REPEATED_SHARE:
+            await asyncio.sleep(self.generator.uniform(0, 3))
+            await self._record_outcome(call, attempt)
+        if (
+            call.idempotency_key
+            and call.client != "prices"
+            and self.generator.random() < KEY_REUSE_SHARE
+        ):
+            other = self.operations.generate_trade()
+            attempt = self.routes.prepare_attempt(
+                "python", call.client, other, call.idempotency_key
+            )
+            call.reuse_outcome, _ = await _repeat_attempt(attempt)
 
-        async def attempt_call() -> Json | None:
-            try:
-                status, body = await send_http_request(port, "POST /v1/call", operation, key)
-            except OSError:
-                return None
-            return None if status in (429, 503, 504) else dict(json.loads(body))
-
-        return attempt_call
-
-    def _prepare_command_attempt(self, operation: Json) -> Attempt:
-        arguments: list[object] = ["--json", "--timeout", 60]
-        for name, value in operation.items():
-            if name == "portfolios":
-                arguments += value
-            else:
-                is_positional = name in POSITIONAL_PARAMETERS
-                arguments.append(value if is_positional else f"--{name.replace('_', '-')}={value}")
-        self.command_count += 1
-
-        async def attempt_call() -> Json | None:
-            try:
-                return dict(json.loads(await self.cluster.run_command("call", *arguments)))
-            except ChildProcessError as error:
-                return {"error": str(error)}
-            finally:
-                self.command_count -= 1
-
-        return attempt_call
-
-
-async def _settle_call(call: Call, attempt_call: Attempt, delays: list[float]) -> None:
-    """After each delay, sends the request until it has an outcome."""
-    for delay in delays:
-        await asyncio.sleep(delay)
-        call.attempt_count += 1
-        while (outcome := await attempt_call()) is None:
-            call.attempt_count += 1
-            await asyncio.sleep(0.05)
+    async def _record_outcome(self, call: Call, attempt: Attempt) -> None:
+        outcome, attempt_count = await _repeat_attempt(attempt)
+        call.attempt_count += attempt_count
         call.accepted_at = min(call.accepted_at, time.monotonic())
         call.outcomes.append(outcome)
+
+    async def _attempt_once(self, call: Call) -> None:
+        timeout_s, call.attempt_count = self.generator.choice(ABANDONMENT_TIMEOUTS_S), 1
+        if call.route == "command":
+            timeout_s = math.ceil(timeout_s)
+        outcome = await self._prepare_attempt(call)(timeout_s)
+        if isinstance(outcome, str):
+            # Only these failures can be reported before the timeout has ended.
+            is_early = outcome in ("overloaded", "disconnected") or call.route == "command"
+            call.failure, call.deadline_us = (
+                outcome,
+                int((time.time() + is_early * timeout_s) * 1e6),
+            )
+        else:
+            call.accepted_at = time.monotonic()
+            call.outcomes.append(outcome)
+
+
+async def _repeat_attempt(attempt: Attempt) -> tuple[Json, int]:
+    """Returns the outcome, and the number of attempts."""
+    attempt_count = 1
+    while isinstance(outcome := await attempt(ATTEMPT_TIMEOUT_S * min(attempt_count, 8)), str):
+        attempt_count += 1
+        await asyncio.sleep(0.05)
+    return outcome, attempt_count

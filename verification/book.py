@@ -1,0 +1,137 @@
+"""The random futures book that a run starts from, and its files for `selex init --import`."""
+
+import csv
+import random
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from decimal import Decimal
+from pathlib import Path
+
+from risk import (
+    SCENARIO_COUNT,
+    VALUES_PER_DOLLAR,
+    Balance,
+    Instrument,
+    Market,
+    RiskClass,
+    format_amount,
+    round_up,
+)
+
+# So many that a checkpoint merges only some of its delta tables into their base tables.
+PORTFOLIO_COUNT = 3000
+LARGE_PORTFOLIO_COUNT = 200
+OWNER = 100
+# Each symbol's typical price, tick, multiplier and risk class. `CLK7` trades around 0.
+CONTRACTS = {
+    "ESH7": ("60.25", "0.25", 5, "EQUITY"),
+    "NQH7": ("214.75", "0.25", 2, "TECHNOLOGY"),
+    "ZNH7": ("110.515625", "0.015625", 3, "RATES"),
+    "ZFH7": ("107.2578125", "0.0078125", 3, "RATES"),
+    "6JH7": ("0.0064325", "0.0000005", 12500, "CURRENCIES"),
+    "CLG7": ("71.43", "0.01", 4, "ENERGY"),
+    "CLK7": ("0", "0.01", 100, "ENERGY"),
+}
+OFFSET_GROUPS = {
+    "EQUITY": "INDEXES",
+    "TECHNOLOGY": "INDEXES",
+    "RATES": None,
+    "CURRENCIES": None,
+    "ENERGY": None,
+}
+
+
+def get_portfolio_name(index: int) -> str:
+    return f"GSI-{index:04}"
+
+
+def get_max_initial_lot_count(index: int) -> int:
+    return 900 if index < LARGE_PORTFOLIO_COUNT else 20
+
+
+def generate_price(generator: random.Random, instrument: str) -> Decimal:
+    price, tick, _, _ = CONTRACTS[instrument]
+    return Decimal(price) + generator.randint(-12, 12) * Decimal(tick)
+
+
+def generate_shocks(generator: random.Random, count: int = SCENARIO_COUNT) -> list[int]:
+    shocks = [-900, 800, *(generator.randint(-1500, 1500) for _ in range(count - 2))]
+    return generator.sample(shocks, count)
+
+
+@dataclass
+class Lot:
+    instrument: str
+    quantity: int
+    price: Decimal
+    trade_id: str | None = None
+
+
+@dataclass
+class Trade:
+    lot: Lot
+    is_cleared: bool
+    # The part of the portfolio's pending credit that is this trade's.
+    credit: int
+    is_cancelled: bool = False
+
+
+@dataclass
+class Portfolio:
+    name: str
+    balance: Balance = field(default_factory=Balance)
+    lots: list[Lot] = field(default_factory=list)
+    trades: dict[str, Trade] = field(default_factory=dict)
+
+
+def generate_book(seed: int) -> tuple[Market, dict[str, Portfolio]]:
+    """Returns barely covered portfolios, some of several pages."""
+    generator = random.Random(seed)
+    market = Market(
+        {
+            name: Instrument(Decimal(price), multiplier, 50 * Decimal(tick), risk_class)
+            for name, (price, tick, multiplier, risk_class) in CONTRACTS.items()
+        },
+        {
+            name: RiskClass(generate_shocks(generator), group, 500)
+            for name, group in OFFSET_GROUPS.items()
+        },
+    )
+    portfolios = [Portfolio(get_portfolio_name(index)) for index in range(PORTFOLIO_COUNT)]
+    for index, portfolio in enumerate(portfolios):
+        balance = portfolio.balance
+        for _ in range(generator.randint(1, get_max_initial_lot_count(index))):
+            name, quantity = generator.choice(list(CONTRACTS)), generator.choice([-9, -2, 3, 8])
+            portfolio.lots.append(lot := Lot(name, quantity, generate_price(generator, name)))
+            balance.positions[name] += quantity
+            balance.cost += quantity * market.instruments[name].compute_value(lot.price)
+        excess = market.value_balance(balance).compute_excess()
+        balance.collateral = round_up(max(0, -excess)) + 1000 * VALUES_PER_DOLLAR
+    return market, {portfolio.name: portfolio for portfolio in portfolios}
+
+
+def write_import(seed: int, directory: Path) -> None:
+    market, portfolios = generate_book(seed)
+    shock_columns = ",".join(f"shock_{index + 1}" for index in range(SCENARIO_COUNT))
+    tables: dict[tuple[str, str], Iterable[Iterable[object]]] = {
+        ("portfolios", "portfolio,owner,collateral,currency"): (
+            (name, OWNER, format_amount(portfolio.balance.collateral), "USD")
+            for name, portfolio in portfolios.items()
+        ),
+        ("positions", "portfolio,instrument,quantity,price"): (
+            (name, lot.instrument, lot.quantity, f"{lot.price:f}")
+            for name, portfolio in portfolios.items()
+            for lot in portfolio.lots
+        ),
+        ("prices", "instrument,price,multiplier,price_floor,risk_class"): (
+            (name, *vars(instrument).values()) for name, instrument in market.instruments.items()
+        ),
+        ("scenarios", f"risk_class,offset_group,price_band_bp,{shock_columns}"): (
+            (name, it.offset_group, it.price_band_bp, *it.shocks_bp)
+            for name, it in market.risk_classes.items()
+        ),
+    }
+    directory.mkdir()
+    for (name, header), rows in tables.items():
+        with open(directory / f"{name}.csv", "w", newline="") as file:
+            csv.writer(file).writerows([header.split(","), *rows])

@@ -1,0 +1,163 @@
+"""The margin calculation of docs/margin.md, for a book in US dollars.
+
+Prices are decimals. A value is an exact integer, of which a dollar has `VALUES_PER_DOLLAR`.
+"""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from decimal import Decimal
+from typing import Any
+
+Json = dict[str, Any]
+
+# A millionth of a cent, times a basis point, times the concentration charge.
+VALUES_PER_DOLLAR = 10**13
+VALUES_PER_CENT = VALUES_PER_DOLLAR // 100
+BASIS_POINTS = 10_000
+SCENARIO_COUNT = 16
+
+
+def round_down(value: int) -> int:
+    return value - value % VALUES_PER_CENT
+
+
+def round_up(value: int) -> int:
+    return -round_down(-value)
+
+
+def format_amount(value: int) -> str:
+    return f"{Decimal(value // VALUES_PER_CENT).scaleb(-2):f}"
+
+
+def format_price(price: Decimal) -> str:
+    """Returns at least the currency's two decimals."""
+    whole, _, fraction = f"{price:f}".partition(".")
+    return f"{whole}.{fraction.rstrip('0').ljust(2, '0')}"
+
+
+@dataclass
+class RiskClass:
+    shocks_bp: list[int]
+    offset_group: str | None
+    price_band_bp: int | None
+
+
+@dataclass
+class Instrument:
+    price: Decimal
+    multiplier: int
+    price_floor: Decimal
+    risk_class: str
+
+    def compute_value(self, price: Decimal | None = None) -> int:
+        """Returns what one contract is worth at `price`, or else at the market price."""
+        return int((self.price if price is None else price) * self.multiplier * VALUES_PER_DOLLAR)
+
+    def compute_base(self) -> int:
+        return self.compute_value(max(abs(self.price), self.price_floor))
+
+
+@dataclass(frozen=True)
+class Order:
+    instrument: str
+    quantity: int
+    price: Decimal
+    expiry: int
+
+
+@dataclass
+class Balance:
+    """All that a portfolio's margin depends on. Its profit is its positions' value less `cost`."""
+
+    positions: Counter[str] = field(default_factory=Counter)
+    collateral: int = 0
+    cost: int = 0
+    pending_credit: int = 0
+    orders: dict[str, Order] = field(default_factory=dict)
+
+    def copy(self) -> "Balance":
+        return replace(self, positions=self.positions.copy(), orders=dict(self.orders))
+
+
+@dataclass(frozen=True)
+class Valuation:
+    """A margin before rounding."""
+
+    collateral: int
+    profit: int
+    requirement: int
+    reserved: int
+    pending_credit: int
+
+    def compute_exact_excess(self) -> int:
+        return self.collateral + self.profit - self.requirement - self.reserved
+
+    def compute_excess(self) -> int:
+        equity = self.collateral + round_down(self.profit)
+        return equity - round_up(self.requirement + self.reserved)
+
+    def compute_withdrawable(self) -> int:
+        return max(0, self.compute_excess() - max(0, round_down(self.profit)))
+
+    def to_json(self) -> Json:
+        amounts = {
+            "requirement": round_up(self.requirement),
+            "collateral": self.collateral,
+            "excess": self.compute_excess(),
+            "unrealized_profit": self.profit,
+            "equity": self.collateral + self.profit,
+            "reserved": round_up(self.requirement + self.reserved) - round_up(self.requirement),
+            "withdrawable": self.compute_withdrawable(),
+            "pending_credit": self.pending_credit,
+        }
+        return {name: format_amount(value) for name, value in amounts.items()}
+
+
+@dataclass
+class Market:
+    instruments: dict[str, Instrument]
+    risk_classes: dict[str, RiskClass]
+    logic_version: int = 1
+
+    def compute_requirement(self, positions: Iterable[tuple[str, int]]) -> int:
+        losses: dict[tuple[str, str], list[int]] = {}
+        for name, quantity in positions:
+            instrument = self.instruments[name]
+            risk_class = self.risk_classes[instrument.risk_class]
+            group = risk_class.offset_group
+            key = ("group", group) if group else ("class", instrument.risk_class)
+            exposure = quantity * instrument.compute_base() // BASIS_POINTS
+            group_losses = losses.setdefault(key, [0] * SCENARIO_COUNT)
+            for scenario, shock in enumerate(risk_class.shocks_bp):
+                group_losses[scenario] -= exposure * shock
+        worst = [max(0, *group_losses) for group_losses in losses.values()]
+        return sum(worst) + (max(worst, default=0) // 10 if self.logic_version >= 2 else 0)
+
+    def compute_profit(self, balance: Balance) -> int:
+        values = (
+            self.instruments[name].compute_value() * q for name, q in balance.positions.items()
+        )
+        return sum(values) - balance.cost
+
+    def compute_gain(self, instrument: str, quantity: int, price: Decimal) -> int:
+        """Returns by how much a trade is better than one at the market price."""
+        listed = self.instruments[instrument]
+        return quantity * (listed.compute_value() - listed.compute_value(price))
+
+    def value_balance(self, balance: Balance) -> Valuation:
+        """Tries every combination of whole fills. No partial fill needs more than all of them."""
+        orders = balance.orders.values()
+        fills = [(order.instrument, order.quantity) for order in orders]
+        requirements = [
+            self.compute_requirement([*balance.positions.items(), *combination])
+            for count in range(len(fills) + 1)
+            for combination in itertools.combinations(fills, count)
+        ]
+        gains = (self.compute_gain(it.instrument, it.quantity, it.price) for it in orders)
+        reserved = max(requirements) - requirements[0] + sum(max(0, -gain) for gain in gains)
+        profit = self.compute_profit(balance)
+        return Valuation(
+            balance.collateral, profit, requirements[0], reserved, balance.pending_credit
+        )

@@ -1,0 +1,97 @@
+"""One attempt of a request through the Python package, the gateway or `selex call`."""
+
+import asyncio
+import json
+import math
+import subprocess
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import selex
+
+from cluster import Cluster, send_http_request
+from model import HOUSE
+from operations import FIRM
+from risk import Json
+
+POSITIONAL_PARAMETERS = ("portfolio", "source", "destination", "buyer", "seller")
+EXIT_STATUS_FAILURES = {4: "expired", 5: "outcome_unknown"}
+
+# Takes the timeout in seconds. Returns the outcome, or else the name of the failure.
+Attempt = Callable[[float], Awaitable[Json | str]]
+
+
+class Routes:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.command_count = 0
+        self.clients = {
+            name: selex.AsyncClient(cluster.directory, cluster.get_key_path(name))
+            for name in (FIRM, HOUSE, "prices")
+        }
+
+    def prepare_attempt(self, route: str, client: str, operation: Json, key: str | None) -> Attempt:
+        """Only in Python are all attempts one request. Elsewhere `key` must identify them."""
+        match route:
+            case "python":
+                request = self.clients[client].prepare_request(operation, idempotency_key=key)
+                return lambda timeout_s: self._call_python(client, request, timeout_s)
+            case "http":
+                assert client == FIRM, "the gateway has only the firm's key"
+                return lambda timeout_s: self._call_gateway(operation, key, timeout_s)
+            case _:
+                return lambda timeout_s: self._call_command(client, operation, key, timeout_s)
+
+    async def _call_python(
+        self, client: str, request: selex.PreparedRequest[Any], timeout_s: float
+    ) -> Json | str:
+        try:
+            return dict(await self.clients[client].call(request, timeout_s))
+        except selex.ExpiredError:
+            return "expired"
+        except selex.OverloadedError:
+            return "overloaded"
+        except selex.OutcomeUnknownError:
+            return "outcome_unknown"
+        except selex.RejectedError as error:
+            return {"code": "rejected", "message": str(error), "sequence": error.sequence}
+
+    async def _call_gateway(self, operation: Json, key: str | None, timeout_s: float) -> Json | str:
+        headers = {"Request-Timeout": str(timeout_s)} | ({"Idempotency-Key": key} if key else {})
+        port = self.cluster.gateway_port
+        try:
+            status, body = await send_http_request(port, "POST /v1/call", operation, headers)
+        except OSError:
+            return "disconnected"
+        outcome = dict(json.loads(body))
+        return str(outcome["code"]) if status in (429, 503, 504) else outcome
+
+    async def _call_command(
+        self, client: str, operation: Json, key: str | None, timeout_s: float
+    ) -> Json | str:
+        command = [self.cluster.program, "call", "--cluster", str(self.cluster.directory)]
+        # The command takes whole seconds.
+        command += ["--as", client, "--json", f"--timeout={math.ceil(timeout_s)}"]
+        command += [f"--idempotency-key={key}"] if key else []
+        self.command_count += 1
+        try:
+            command += _format_arguments(operation)
+            result = await asyncio.to_thread(subprocess.run, command, capture_output=True)
+        finally:
+            self.command_count -= 1
+        if result.stdout:
+            return dict(json.loads(result.stdout))
+        return EXIT_STATUS_FAILURES.get(result.returncode) or {"error": result.stderr.decode()}
+
+
+def is_command_possible(operation: Json) -> bool:
+    """The command prints no sequence number with an error, and has other forms for lists."""
+    is_flat = not any(isinstance(value, list) for value in operation.values())
+    return is_flat and operation.get("portfolio") != "UNKNOWN" and "price_floor" not in operation
+
+
+def _format_arguments(operation: Json) -> list[str]:
+    parameters = dict(operation)
+    arguments = [parameters.pop("operation")]
+    arguments += [parameters.pop(name) for name in POSITIONAL_PARAMETERS if name in parameters]
+    return arguments + [f"--{name.replace('_', '-')}={it}" for name, it in parameters.items()]

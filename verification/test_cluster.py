@@ -1,0 +1,19 @@
+"""The model and a real cluster agree. It runs `$SELEX`, or else this checkout's debug build."""
+
+import os
+from argparse import Namespace
+from pathlib import Path
+
+from cluster import Cluster
+from run import check_history, run_scenario
+from scenarios import inject_no_fault
+
+DEBUG_BUILD = Path(__file__).parents[1] / "target/debug/selex"
+
+
+def test_every_reply_equals_that_of_the_model(tmp_path: Path) -> None:
+    cluster = Cluster(os.environ.get("SELEX", str(DEBUG_BUILD)), tmp_path / "run")
+    options = Namespace(seed=1, rate=100)
+    history = check_history(cluster, options.seed, run_scenario(cluster, inject_no_fault, options))
+    statuses = {outcome.get("status") for call in history.calls for outcome in call.outcomes}
+    assert statuses >= {"applied", "insufficient_margin", "insufficient_position"}

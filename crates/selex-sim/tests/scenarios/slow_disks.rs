@@ -191,7 +191,10 @@ fn throughput_holds_while_a_replica_is_down_and_every_disk_is_slow() {
     let mut cluster = Cluster::start(create_sized_options(disk));
     cluster.crash_replica(ReplicaId(1), DataLoss::None);
     let load = Load { zipf_exponent: 0.3, ..Load::new(300) };
-    cluster.run_load(&load, 2 * SECOND);
+    // Until its demotion, each of the stopped replica's turns as leader times out, with any disks.
+    while cluster.get_status(ReplicaId(0)).demoted.is_empty() {
+        cluster.run_load(&load, SECOND);
+    }
     let report = cluster.run_load(&load, 40 * SECOND);
     assert!(
         report.accepted_per_second > 285.0 && report.get_latency(99) < 50 * MILLISECOND,

@@ -20,3 +20,9 @@ passed on an earlier version, and 200 to 319 on this one. A seed takes about 1 s
 | No restart rule; no sitting out | At first **nothing**: views ended before a restarted replica could vote in them again. Now `leader_that_forgot_its_vote_sits_out_the_unfinished_view` |
 
 Not tested: a real power loss, a really full disk (the simulated disk returns the error), and the 1 GiB backlog limit.
+
+## Under the real coordinator
+
+The first 457 seeds of `selex-sim --agreement simplex` found a fault of agreement: a replica that had missed two membership changes could verify no certificate, and waited
+for a checkpoint, which could not form without it. The test for missed epochs had always handed it one. It now takes the latest epoch's first parent from f + 1 peers as final.
+They also found an overflow in the failure detector.

@@ -66,6 +66,8 @@ impl From<Position> for BlockId {
 pub struct Timeouts {
     /// How long a view may last beyond the block interval, before any backoff.
     pub view: Duration,
+    /// How long a busy leader may send nothing, beyond the duration of a typical view.
+    pub silent_leader: Duration,
     /// The limit of the view timeout's backoff.
     pub max_view: Duration,
     /// The time between the empty blocks of an idle cluster.
@@ -81,6 +83,7 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self {
             view: Duration::from_millis(80),
+            silent_leader: Duration::from_millis(20),
             max_view: Duration::from_secs(2),
             idle_block_interval: Duration::from_millis(200),
             slow_leader: Duration::from_millis(8),

@@ -2,9 +2,9 @@
 //!
 //! A replica cannot tell a current disk from an old or an empty one, so after every start it may
 //! have cast votes that it has forgotten. It probes its peers until it holds certificates for the
-//! views that 2f of them report. If those are truthful, a forgotten vote is at most in the first view of the next
-//! term, because a quorum took part in the view before it. The replica votes again after a
-//! finalization at or past that view.
+//! views that 2f of them report. If those are truthful, a forgotten vote is at most in the first view
+//! of the next term or within the lookahead from there, because any later vote needs a quorum in that
+//! term. The replica votes again after a finalization at or past the last of those views.
 //!
 //! If nothing is finalized for the rejoin timeout, the quorum needs this replica, and it votes on
 //! the basis of its disk.
@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use selex_types::{Quorums, ReplicaId, ReplicaSet};
 
-use crate::engine::get_next_term_start;
+use crate::engine::{VIEW_LOOKAHEAD, get_next_term_start};
 use crate::wire::Position;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -62,7 +62,10 @@ impl Rejoin {
             Self::Probing { answers, .. } => {
                 let confirmed_count = answers.values().filter(|&&view| view <= observed).count();
                 if confirmed_count + 1 >= quorums.strong() {
-                    let until = Position { view: get_next_term_start(observed.view), ..observed };
+                    let until = Position {
+                        view: get_next_term_start(observed.view) + VIEW_LOOKAHEAD,
+                        ..observed
+                    };
                     let deadline = now + timeout;
                     *self = Self::Abstaining { until, finalized: latest_finalized, deadline };
                 }

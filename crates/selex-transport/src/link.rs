@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
-use selex_types::PublicKey;
+use selex_types::{Backoff, PublicKey};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -57,7 +57,7 @@ impl Link {
     ) -> (FrameSender, Self) {
         let (endpoint, address) = (endpoint.clone(), address.to_owned());
         Self::spawn(limits, |driver| async move {
-            let mut backoff = MIN_BACKOFF;
+            let mut backoff = Backoff::new(MIN_BACKOFF, MAX_BACKOFF);
             while driver.queue.has_senders() {
                 let result = endpoint.connect(&address, key, purpose).await;
                 let connected_at = Instant::now();
@@ -66,10 +66,9 @@ impl Link {
                     Err(error) => drop(driver.attempts.send(Err(error)).await),
                 }
                 if connected_at.elapsed() > MAX_BACKOFF {
-                    backoff = MIN_BACKOFF;
+                    backoff.reset();
                 }
-                tokio::time::sleep(backoff).await;
-                backoff = MAX_BACKOFF.min(backoff * 2);
+                tokio::time::sleep(backoff.record_failure()).await;
             }
         })
     }

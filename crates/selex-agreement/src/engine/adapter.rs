@@ -45,6 +45,7 @@ pub enum Event {
 
 /// Asks for the digest of a block to propose. The engine closes `reply` when it loses interest.
 pub struct ProposeRequest {
+    pub view: u64,
     pub parent: Digest,
     /// Whether the views between the parent and this proposal were nullified.
     pub follows_nullification: bool,
@@ -53,6 +54,7 @@ pub struct ProposeRequest {
 
 /// Asks whether to cast a notarize vote.
 pub struct VerifyRequest {
+    pub view: u64,
     pub parent: Digest,
     pub digest: Digest,
     pub reply: oneshot::Sender<bool>,
@@ -101,7 +103,12 @@ impl Automaton for Adapter {
         let parent = Digest(context.parent.1.0);
         let follows_nullification = context.parent.0.next() != context.view();
         self.emit_request(|reply| {
-            Event::Propose(ProposeRequest { parent, follows_nullification, reply })
+            Event::Propose(ProposeRequest {
+                view: context.view().get(),
+                parent,
+                follows_nullification,
+                reply,
+            })
         })
     }
 
@@ -111,7 +118,9 @@ impl Automaton for Adapter {
         payload: LibraryDigest,
     ) -> oneshot::Receiver<bool> {
         let (parent, digest) = (Digest(context.parent.1.0), Digest(payload.0));
-        self.emit_request(|reply| Event::Verify(VerifyRequest { parent, digest, reply }))
+        self.emit_request(|reply| {
+            Event::Verify(VerifyRequest { view: context.view().get(), parent, digest, reply })
+        })
     }
 }
 

@@ -15,6 +15,9 @@ use crate::Error;
 
 /// Consecutive views with one leader. It bounds how long a leader can censor a request.
 pub const TERM_LENGTH: u64 = 16;
+/// How many views past the current one a term's leader may propose, and replicas may vote for. Blocks
+/// then follow each other at the block interval, however long a view takes.
+pub const VIEW_LOOKAHEAD: u64 = 3;
 
 /// Returns the term of `view`. Views and terms are numbered from 1.
 pub fn get_term(view: u64) -> u64 {
@@ -94,7 +97,7 @@ impl Elector<Scheme> for Committee {
 
     fn terms(&self) -> Terms {
         let length = TermLength::new(NZU32!(TERM_LENGTH as u32));
-        Terms::stable(length, super::UNREACHABLE_TIMEOUT, ViewDelta::zero())
+        Terms::stable(length, super::UNREACHABLE_TIMEOUT, ViewDelta::new(VIEW_LOOKAHEAD))
     }
 
     fn elect(&self, round: Round, _: ()) -> Participant {

@@ -26,7 +26,9 @@ use rand::rngs::StdRng;
 
 use self::adapter::{Adapter, InputQueue};
 pub use self::adapter::{CertifyRequest, Event, ProposeRequest, VerifyRequest};
-pub use self::committee::{Committee, TERM_LENGTH, get_leader, get_next_term_start, get_term};
+pub use self::committee::{
+    Committee, TERM_LENGTH, VIEW_LOOKAHEAD, get_leader, get_next_term_start, get_term,
+};
 pub use self::input::{Input, Kind, Statement};
 use self::runtime::Executor;
 use crate::log::{EpochRecord, Journal};

@@ -55,6 +55,10 @@ impl Backoff {
         }
     }
 
+    pub fn get_typical_view_duration(&self) -> Duration {
+        self.typical_view_duration
+    }
+
     pub fn set_typical_view_duration(&mut self, duration: Duration) {
         self.typical_view_duration = duration;
     }

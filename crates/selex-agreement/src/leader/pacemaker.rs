@@ -4,6 +4,12 @@
 //! empty block: soon if the cluster was recently busy, so that followers can keep a short timeout,
 //! and otherwise after the idle interval.
 //!
+//! A leader with work also proposes for the views within the lookahead. Only the current view has a
+//! timeout.
+//!
+//! The view timeout must cover slow blocks and disks. A leader that has stalled is recognized sooner:
+//! while the cluster is busy, it sends a frame every few milliseconds, and its silence ends its term.
+//!
 //! A replica whose timeout expires only announces that it wants to abandon the term. It votes to
 //! nullify when f + 1 replicas want that, or when the leader is skipped. A lone nullify vote would
 //! withhold this replica's finalize votes, and stall a quorum that needs them.
@@ -23,11 +29,14 @@ const INITIAL_BLOCK_INTERVAL: Duration = Duration::from_millis(4);
 
 pub struct Pacemaker {
     pub suspicion: Suspicion,
+    replica: ReplicaId,
     quorums: Quorums,
     timeouts: Timeouts,
     backoff: Backoff,
     block_interval: Duration,
     view: View,
+    /// For each later view that has a proposal, its [`View::proposal_due_at`].
+    early_proposals: BTreeMap<u64, Instant>,
     finalized: Position,
     /// Since when earlier views of this term have waited for any finalization.
     unfinalized_since: Option<Instant>,
@@ -69,11 +78,13 @@ impl Pacemaker {
     pub fn new(replica: ReplicaId, quorums: Quorums, timeouts: Timeouts, now: Instant) -> Self {
         Self {
             suspicion: Suspicion::new(replica, quorums, timeouts.slow_leader, now),
+            replica,
             quorums,
             timeouts,
             backoff: Backoff::new(&timeouts, now),
             block_interval: INITIAL_BLOCK_INTERVAL,
             view: View::new(Position::default(), now),
+            early_proposals: BTreeMap::new(),
             finalized: Position::default(),
             unfinalized_since: None,
             last_proposal_at: now,
@@ -116,6 +127,8 @@ impl Pacemaker {
             self.backoff.set_typical_view_duration(self.suspicion.compute_typical_view_duration());
         }
         let is_same_epoch = previous.position.epoch == position.epoch;
+        self.early_proposals.retain(|&view, _| is_same_epoch && view >= position.view);
+        self.view.proposal_due_at = self.early_proposals.remove(&position.view);
         self.votes.retain(|&(view, _), _| is_same_epoch && view >= position.view);
         self.suspicion.enter_view(position, self.get_timeout() / 2, now);
     }
@@ -148,25 +161,46 @@ impl Pacemaker {
     }
 
     /// Records this replica's own proposal, which it started to build at `started_at`.
-    pub fn record_own_proposal(&mut self, started_at: Instant, has_payload: bool, now: Instant) {
-        (self.view.proposal_due_at, self.last_proposal_at) = (Some(started_at), started_at);
+    pub fn record_own_proposal(
+        &mut self,
+        view: u64,
+        started_at: Instant,
+        has_payload: bool,
+        now: Instant,
+    ) {
+        self.record_proposal(view, started_at);
+        self.last_proposal_at = started_at;
         if has_payload {
             self.record_activity(now);
         }
     }
 
     /// Records the leader's proposal, and how long work had to wait for it.
-    pub fn record_peer_proposal(&mut self, has_payload: bool, now: Instant) {
+    pub fn record_peer_proposal(&mut self, view: u64, has_payload: bool, now: Instant) {
         // An empty block leaves the work waiting, so it counts as late.
         let omission = if has_payload { Duration::ZERO } else { self.get_busy_interval() };
         let due_at = self.work_since.take().map_or(now, |work_since| {
             let latest = now.checked_sub(omission).unwrap_or(now);
             self.get_earliest_proposal().max(work_since).min(latest)
         });
-        (self.view.proposal_due_at, self.last_proposal_at) = (Some(due_at), now);
+        self.record_proposal(view, due_at);
+        self.last_proposal_at = now;
         if has_payload {
             self.record_activity(now);
         }
+    }
+
+    fn record_proposal(&mut self, view: u64, due_at: Instant) {
+        if self.is_ahead(view) {
+            self.early_proposals.insert(view, due_at);
+        } else {
+            self.view.proposal_due_at = Some(due_at);
+        }
+    }
+
+    /// Returns whether `view` follows the current one.
+    pub fn is_ahead(&self, view: u64) -> bool {
+        view > self.view.position.view
     }
 
     /// Detects a leader that equivocates: f + 1 votes for other blocks include a correct one.
@@ -201,14 +235,48 @@ impl Pacemaker {
 
     /// Returns when the leader proposes even without a payload.
     pub fn get_latest_proposal(&self) -> Instant {
-        let entered_at = self.view.entered_at;
-        // The leader stays busy for longer than its followers, so that they never expect too much.
-        let is_busy = self.get_busy_since(entered_at, 2).is_some()
+        let delay = if self.is_leader_busy() {
+            self.get_busy_interval()
+        } else {
+            self.timeouts.idle_block_interval
+        };
+        self.get_earliest_proposal().max(self.view.entered_at + delay)
+    }
+
+    /// The leader stays busy for longer than its followers, so that they never expect too much.
+    fn is_leader_busy(&self) -> bool {
+        self.get_busy_since(self.view.entered_at, 2).is_some()
             || self.suspicion.has_rejoining_peer()
-            || self.suspicion.count_abandoning(self.view.position) > 0;
-        let delay =
-            if is_busy { self.get_busy_interval() } else { self.timeouts.idle_block_interval };
-        self.get_earliest_proposal().max(entered_at + delay)
+            || self.suspicion.count_abandoning(self.view.position) > 0
+    }
+
+    /// Returns the longest time between this replica's frames, if its followers expect any.
+    pub fn get_heartbeat_interval(&self) -> Option<Duration> {
+        (self.get_leader() == self.replica && self.is_leader_busy())
+            .then(|| self.timeouts.silent_leader / 2)
+    }
+
+    /// Returns when the leader has been silent for too long. It does not apply after a failed term, so
+    /// that blocks which are slow to transmit cannot prevent progress.
+    fn get_silence_deadline(&self) -> Option<Instant> {
+        let (leader, entered_at) = (self.get_leader(), self.view.entered_at);
+        let busy_since = self.get_busy_since(entered_at, 1)?;
+        let applies = leader != self.replica
+            && self.view.proposal_due_at.is_none()
+            && self.count_failed_terms() == 0;
+        applies.then(|| {
+            let since = self.suspicion.get_heard_at(leader).max(entered_at).max(busy_since);
+            since + self.timeouts.silent_leader + self.backoff.get_typical_view_duration()
+        })
+    }
+
+    fn get_abandonment_time(&self) -> Instant {
+        self.get_silence_deadline().into_iter().fold(self.get_view_deadline(), Ord::min)
+    }
+
+    /// Counts the terms that have ended since the last finalization.
+    fn count_failed_terms(&self) -> u64 {
+        get_term(self.view.position.view).saturating_sub(get_term(self.finalized.view + 1))
     }
 
     /// Returns the time between the empty blocks of a cluster that is not idle.
@@ -229,7 +297,7 @@ impl Pacemaker {
     pub fn is_abandoning(&self, now: Instant) -> bool {
         self.view.is_leader_faulty
             || self.view.nullified_at.is_some()
-            || now >= self.get_view_deadline()
+            || now >= self.get_abandonment_time()
     }
 
     pub fn has_nullified(&self) -> bool {
@@ -246,7 +314,7 @@ impl Pacemaker {
             >= self.quorums.weak()
         {
             self.record_leader_timeout(now);
-        } else if !self.is_leader_skipped(own) {
+        } else if !self.is_leader_skipped(own, own.position.view) {
             return false;
         }
         self.view.nullified_at = Some(now);
@@ -267,19 +335,19 @@ impl Pacemaker {
         }
     }
 
-    /// Skipping stops after f + 1 terms without a finalization, so that it cannot prevent progress.
-    pub fn is_leader_skipped(&self, own: Header) -> bool {
-        let failed_term_count =
-            get_term(self.view.position.view) - get_term(self.finalized.view + 1);
+    /// Returns whether the term should end before `view`. Skipping stops after f + 1 terms without a
+    /// finalization, so that it cannot prevent progress.
+    pub fn is_leader_skipped(&self, own: Header, view: u64) -> bool {
         // A block that has arrived may finish, unless a peer has already voted against it.
-        (self.view.proposal_due_at.is_none() || self.suspicion.count_abandoning(own.position) > 0)
-            && failed_term_count <= self.quorums.max_faults() as u64
+        let has_block = !self.is_ahead(view) && self.view.proposal_due_at.is_some();
+        (!has_block || self.suspicion.count_abandoning(own.position) > 0)
+            && self.count_failed_terms() <= self.quorums.max_faults() as u64
             && self.suspicion.compute_skipped(own).contains(self.get_leader())
     }
 
     pub fn get_deadline(&self) -> Instant {
         let retry_at = self.view.nullified_at.map(|time| time + self.get_retry_interval());
-        retry_at.unwrap_or_else(|| self.get_view_deadline())
+        retry_at.unwrap_or_else(|| self.get_abandonment_time())
     }
 
     /// Returns the time between repetitions of a message that may have been lost. It has no

@@ -179,6 +179,10 @@ impl Suspicion {
         self.suspects = worst.map(|(_, replica)| replica).collect();
     }
 
+    pub fn get_heard_at(&self, peer: ReplicaId) -> Instant {
+        self.peers[peer.index()].heard_at
+    }
+
     pub fn get_suspects(&self) -> ReplicaSet {
         self.suspects
     }

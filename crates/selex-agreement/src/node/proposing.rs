@@ -45,10 +45,10 @@ impl Node {
         let Some(Proposal { request, build: None, is_drained }) = &self.proposal else {
             return false;
         };
-        let (parent, is_drained) = (request.parent, *is_drained);
-        let is_due = self.now >= self.get_latest_proposal(request);
+        let (view, parent, is_drained) = (request.view, request.parent, *is_drained);
+        let is_due = self.is_proposal_due(request);
         let Some(ancestry) = self.find_ancestry(parent) else { return false };
-        if self.now < self.pacemaker.get_earliest_proposal() || self.is_leader_replaced() {
+        if self.now < self.pacemaker.get_earliest_proposal() || self.is_leader_replaced(view) {
             return false;
         }
         let height = ancestry.tip.height.next();
@@ -71,9 +71,10 @@ impl Node {
         false
     }
 
-    /// Returns whether this term is about to end, so that a block would be wasted.
-    fn is_leader_replaced(&self) -> bool {
-        self.pacemaker.has_nullified() || self.pacemaker.is_leader_skipped(self.create_header())
+    /// Returns whether this term is about to end, so that a block for `view` would be wasted.
+    pub(super) fn is_leader_replaced(&self, view: u64) -> bool {
+        self.pacemaker.has_nullified()
+            || self.pacemaker.is_leader_skipped(self.create_header(), view)
     }
 
     /// Takes the result of the latest [`Action::Propose`].
@@ -84,7 +85,7 @@ impl Node {
             return;
         };
         let Some(Proposal { request, .. }) = &self.proposal else { return };
-        if payload.is_empty() && self.now < self.get_latest_proposal(request) {
+        if payload.is_empty() && !self.is_proposal_due(request) {
             return;
         }
         let Build { height, time, started_at } = build;
@@ -100,8 +101,18 @@ impl Node {
     fn finish_proposal(&mut self, digest: Digest, started_at: Instant, has_payload: bool) {
         if let Some(proposal) = self.proposal.take() {
             let _ = proposal.request.reply.send(digest.0.into());
-            self.pacemaker.record_own_proposal(started_at, has_payload, self.now);
+            self.pacemaker.record_own_proposal(
+                proposal.request.view,
+                started_at,
+                has_payload,
+                self.now,
+            );
         }
+    }
+
+    /// Returns whether to propose even without a payload, which is never done ahead of the view.
+    fn is_proposal_due(&self, request: &ProposeRequest) -> bool {
+        !self.pacemaker.is_ahead(request.view) && self.now >= self.get_latest_proposal(request)
     }
 
     fn get_latest_proposal(&self, request: &ProposeRequest) -> Instant {

@@ -60,7 +60,11 @@ impl Node {
         }
         let waiting_since =
             [self.outbox.get_unsent_since(), header.is_abandoning.then_some(announced_at)];
-        Some(waiting_since.into_iter().flatten().min()? + self.pacemaker.get_retry_interval())
+        let retry_interval = self.pacemaker.get_retry_interval();
+        let heartbeat_interval =
+            self.pacemaker.get_heartbeat_interval().filter(|_| self.may_sign());
+        let retries = waiting_since.into_iter().flatten().map(|since| since + retry_interval);
+        retries.chain(heartbeat_interval.map(|interval| announced_at + interval)).min()
     }
 
     pub(super) fn send_messages(

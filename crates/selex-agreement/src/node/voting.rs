@@ -40,8 +40,11 @@ impl Node {
     pub(super) fn start_verification(&mut self, request: VerifyRequest) {
         let is_empty = request.digest == request.parent
             || self.chain.store.get(request.digest).is_some_and(|block| block.payload.is_empty());
-        self.pacemaker.record_peer_proposal(!is_empty, self.now);
-        self.verification = Some(Verification { request, stage: Stage::Waiting });
+        // Otherwise a leader that stays ahead could never be skipped.
+        if !(self.pacemaker.is_ahead(request.view) && self.is_leader_replaced(request.view)) {
+            self.pacemaker.record_peer_proposal(request.view, !is_empty, self.now);
+            self.verification = Some(Verification { request, stage: Stage::Waiting });
+        }
     }
 
     /// Takes the result of the latest [`Action::Verify`].

@@ -106,3 +106,39 @@ async fn false_accusations_of_f_replicas_skip_no_correct_leader() {
     assert!(cluster.measure_max_latency(millis(2000)).await <= millis(32));
     assert_eq!(cluster.get_status(0).skipped_leaders, ReplicaSet::EMPTY);
 }
+
+#[tokio::test(start_paused = true)]
+async fn short_stall_of_a_leader_is_mostly_hidden_and_not_penalized() {
+    let mut cluster = Cluster::start(10, 1).await;
+    (0..10).for_each(|index| cluster.get_handle(index).set_block_interval(millis(8)));
+    cluster.run_for(millis(1500)).await;
+    let start = cluster.world.lock().latencies.len();
+    for _ in 0..10 {
+        let leader = cluster.get_status(0).leader.unwrap().index();
+        cluster.set_paused(leader, true);
+        cluster.run_for(millis(60)).await;
+        cluster.set_paused(leader, false);
+        cluster.run_for(millis(450)).await;
+    }
+    let max_latency = *cluster.world.lock().latencies[start..].iter().max().unwrap();
+    assert!(max_latency <= millis(45), "{max_latency:?}");
+    assert_eq!(cluster.get_status(0).skipped_leaders, ReplicaSet::EMPTY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_sites_order_at_the_block_interval_without_one_of_them() {
+    let mut cluster = Cluster::start(10, 1).await;
+    for index in 0..10 {
+        cluster.get_handle(index).set_block_interval(millis(5));
+        cluster.update_endpoint(index, |endpoint| endpoint.delay = millis(5));
+    }
+    cluster.run_for(millis(2000)).await;
+    (3..6).for_each(|index| cluster.crash_instance(index));
+    let transition = cluster.measure_max_latency(millis(1000)).await;
+    let (height, timeout_count) = (cluster.get_height(), cluster.get_status(0).timeout_count);
+    let steady = cluster.measure_max_latency(millis(3000)).await;
+    assert!(transition < millis(200) && steady <= millis(70), "{transition:?}, then {steady:?}");
+    // A view takes at least 12 ms, so 250 blocks are the most without the lookahead.
+    assert!(cluster.get_height().0 - height.0 > 300);
+    assert_eq!(cluster.get_status(0).timeout_count, timeout_count);
+}

@@ -227,7 +227,8 @@ impl Application for FixedLoad {
     }
 
     fn deliver(&mut self, block: Block) {
-        let now = Timestamp::now();
+        // The block clock is within a millisecond of the system clock of this one machine.
+        let now = Timestamp(selex_types::WallTime::now().0);
         self.deliveries.lock().unwrap().push((now, now.duration_since(block.time)));
         self.handle.acknowledge_blocks(block.height);
         self.handle.prune_blocks(Height(block.height.0.saturating_sub(RETAINED_BLOCK_COUNT)));

@@ -66,13 +66,6 @@ pub struct Now {
     pub block: Timestamp,
 }
 
-impl Timestamp {
-    /// Reads the system clock. State machines take the time as an argument instead.
-    pub fn now() -> Self {
-        Self(WallTime::now().0)
-    }
-}
-
 static PROCESS_START: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 impl LocalTime {

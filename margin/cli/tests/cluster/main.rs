@@ -6,6 +6,7 @@ mod bad_input;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
+mod faulty_peer;
 mod host;
 mod idempotency;
 mod import_export;

@@ -36,9 +36,9 @@ mod tests {
     #[test]
     fn only_a_host_name_for_loopback_becomes_the_wildcard() {
         for (address, resolved, expected) in [
-            ("node0:7400", "127.0.1.1:7400", Some("0.0.0.0:7400")),
-            ("node0:7400", "[::1]:7400", Some("[::]:7400")),
-            ("node0:7400", "192.0.2.1:7400", None),
+            ("replica-a:7400", "127.0.1.1:7400", Some("0.0.0.0:7400")),
+            ("replica-a:7400", "[::1]:7400", Some("[::]:7400")),
+            ("replica-a:7400", "192.0.2.1:7400", None),
             ("localhost:7400", "127.0.0.1:7400", None),
             ("127.0.0.1:7400", "127.0.0.1:7400", None),
             ("[::1]:7400", "[::1]:7400", None),

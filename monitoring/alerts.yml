@@ -31,11 +31,19 @@ groups:
       - alert: SelexRequestStuck
         expr: quantile(0.5, selex_oldest_request_age_seconds) > 10
         labels: {severity: page}
-        annotations: {summary: "An ordered request does not finish. An object may be lost."}
+        annotations: {summary: "An ordered request does not finish. Start the replicas that are down."}
       - alert: SelexCheckpointStalled
         expr: quantile(0.5, selex_checkpoint_age_seconds) > 45
         labels: {severity: page}
         annotations: {summary: "Objects are not reaching the disks. Admission will slow down."}
+      - alert: SelexCheckpointBacklog
+        expr: quantile(0.5, selex_checkpoint_backlog_percent) >= 50
+        labels: {severity: warning}
+        annotations: {summary: "The disks are falling behind. Admission stops at 100 percent."}
+      - alert: SelexObjectsLost
+        expr: quantile(0.5, selex_lost_objects) > 0
+        labels: {severity: page}
+        annotations: {summary: "No replica has a copy of an object. Restore a backup with the archive."}
       - alert: SelexWrongResults
         expr: quantile(0.5, increase(selex_wrong_receipt_total[5m])) > 0
         labels: {severity: page}

@@ -92,7 +92,7 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "An ordered request does not finish. An object may be lost."}
+            exp_annotations: {summary: "An ordered request does not finish. Start the replicas that are down."}
   - name: old checkpoint
     interval: 15s
     input_series:
@@ -194,3 +194,33 @@ tests:
             exp_annotations: {summary: "A request crashed or hung the service. The replica's log names it."}
       - alertname: SelexServiceCrashed
         eval_time: 15m
+  - name: slow disks
+    interval: 15s
+    input_series:
+      - {series: 'selex_checkpoint_backlog_percent{instance="r0"}', values: 0x8 50x52}
+      - {series: 'selex_checkpoint_backlog_percent{instance="r1"}', values: 0x8 50x52}
+      - {series: 'selex_checkpoint_backlog_percent{instance="r2"}', values: 0x8 50x52}
+      - {series: 'selex_checkpoint_backlog_percent{instance="r3"}', values: 50x8 0x52}
+    alert_rule_test:
+      - alertname: SelexCheckpointBacklog
+        eval_time: 2m
+      - alertname: SelexCheckpointBacklog
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The disks are falling behind. Admission stops at 100 percent."}
+  - name: lost object
+    interval: 15s
+    input_series:
+      - {series: 'selex_lost_objects{instance="r0"}', values: 0x8 1x52}
+      - {series: 'selex_lost_objects{instance="r1"}', values: 0x8 1x52}
+      - {series: 'selex_lost_objects{instance="r2"}', values: 0x8 1x52}
+      - {series: 'selex_lost_objects{instance="r3"}', values: 1x8 0x52}
+    alert_rule_test:
+      - alertname: SelexObjectsLost
+        eval_time: 2m
+      - alertname: SelexObjectsLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No replica has a copy of an object. Restore a backup with the archive."}

@@ -46,6 +46,8 @@ pub struct ClusterStatus {
     pub waiting_request_count: Option<u64>,
     /// The age of the oldest ordered request without a certified outcome.
     pub oldest_request_age_ms: Option<u64>,
+    /// Objects of which no replica has a copy.
+    pub lost_object_count: Option<u64>,
     /// The latest demotions and restorations, oldest first.
     pub events: Vec<DemotionEvent>,
     /// One per replica, in order.
@@ -181,6 +183,7 @@ impl ClusterStatus {
             }),
             oldest_request_age_ms: reports
                 .get_confirmed_value(|status| status.progress.oldest_request_age_ms),
+            lost_object_count: reports.get_confirmed_value(|status| status.lost_object_count),
             events: reports.list_events(),
             replicas,
         }
@@ -197,6 +200,12 @@ impl ClusterStatus {
             _ => format!(
                 "{faulty_count} of {replica_count} replicas are faulty, which is tolerated."
             ),
+        };
+        let faults = match self.lost_object_count {
+            Some(count @ 1..) => {
+                format!("{count} objects are LOST, and requests that name them fail. {faults}")
+            }
+            _ => faults,
         };
         match self.health {
             Health::Serving => format!("Serving. {faults}"),

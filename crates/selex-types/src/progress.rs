@@ -22,6 +22,8 @@ pub struct Progress {
     pub oldest_request_age_ms: u64,
     /// The age of the stable checkpoint, by block time. Absent for the initial state.
     pub checkpoint_age_ms: Option<u64>,
+    /// The age of [`crate::ScrubStatus::verified_at`].
+    pub verification_age_s: Option<u64>,
     /// The workers in the replica's settings.
     pub expected_worker_count: u16,
     /// The latest demotions and restorations, oldest first.

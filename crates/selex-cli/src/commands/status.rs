@@ -12,7 +12,7 @@ use crate::runtime::block_on;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const PRINTED_EVENT_COUNT: usize = 10;
-const COLUMN_NAMES: [&str; 10] = [
+const COLUMN_NAMES: [&str; 11] = [
     "REPLICA",
     "STATE",
     "WORKERS",
@@ -23,6 +23,7 @@ const COLUMN_NAMES: [&str; 10] = [
     "STORED",
     "EXECUTED",
     "TO REPAIR",
+    "VERIFIED",
 ];
 
 #[derive(clap::Args)]
@@ -97,6 +98,8 @@ fn format_row(report: &ReplicaReport) -> Vec<String> {
             status.stored_request_count.to_string(),
             status.counters.execution_count.to_string(),
             status.incomplete_bucket_count.to_string(),
+            (status.progress.verification_age_s)
+                .map_or("not yet".into(), |age_s| format!("{age_s} s ago")),
         ]);
     }
     row

@@ -36,7 +36,8 @@ function drawPlot(id, values, unit = "") {
 function describeObjects(status, repairBucketCount) {
   if (!status) return "unknown";
   if (status.worker_count === 0) return "no worker";
-  if (repairBucketCount === 0) return "complete";
+  const age = status.progress.verification_age_s;
+  if (repairBucketCount === 0) return age == null ? "not yet verified" : `verified ${formatNumber(age)} s ago`;
   return `repaired ${repairBucketCount - status.incomplete_bucket_count} of ${repairBucketCount} buckets`;
 }
 
@@ -66,7 +67,8 @@ function createEventItem({ time, text }) {
   return item;
 }
 
-function classifyHealth({ health, faulty_count: faultyCount }) {
+function classifyHealth({ health, faulty_count: faultyCount, lost_object_count: lostCount }) {
+  if (lostCount > 0) return "outage";
   if (health.state === "serving") return faultyCount === 0 ? "good" : "warning";
   return health.state === "overloaded" ? "warning" : health.state;
 }

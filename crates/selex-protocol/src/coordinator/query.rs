@@ -71,6 +71,7 @@ impl Coordinator {
         let demoted = self.context.quorums.all().iter().filter_map(|replica| {
             Some((replica, self.context.state.control.standings[replica.index()].demotion?))
         });
+        let scrub = self.scrubs.get_status(&self.context);
         ReplicaStatus {
             replica: self.context.config.replica,
             started_at: self.context.started_at.block,
@@ -79,7 +80,7 @@ impl Coordinator {
             max_logic_version: self.context.max_logic_version,
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
-            progress: self.progress.get_progress(&self.context, self.tracker.get_log()),
+            progress: self.progress.get_progress(&self.context, self.tracker.get_log(), &scrub),
             applied_height: applied.height,
             applied_sequence: applied.sequence,
             stable_height: stable.height,
@@ -87,7 +88,7 @@ impl Coordinator {
             stable_root: self.context.state.base.root(),
             stable_time: stable.time,
             certified_sequence: self.checkpointer.get_certified_sequence(),
-            scrub: self.scrubs.get_status(&self.context),
+            scrub,
             lost_object_count: self.loss_detector.count_lost_objects() as u64,
             lost_objects: self.loss_detector.list_lost_objects(),
             checkpoint_backlog_percent: (100.0 * self.context.checkpoint_backlog) as u32,

@@ -169,10 +169,10 @@ fn register_traffic(registry: &mut Registry, traffic: &TrafficReport) {
     registry.register("shared_data_age_seconds", "The time since its last update", ages);
 }
 
-fn list_progress_gauges(status: &ReplicaStatus) -> [Sample; 8] {
+fn list_progress_gauges(status: &ReplicaStatus) -> Vec<Sample> {
     let progress = &status.progress;
     let checkpoint_age_s = progress.checkpoint_age_ms.unwrap_or(0) / 1000;
-    [
+    let mut gauges = vec![
         (
             "serving",
             "1 if this replica sees requests being accepted.",
@@ -209,7 +209,17 @@ fn list_progress_gauges(status: &ReplicaStatus) -> [Sample; 8] {
             "The version of the service's logic in force.",
             status.logic_version.0.into(),
         ),
-    ]
+        (
+            "checkpoint_backlog_percent",
+            "Work past the stable checkpoint; admission stops at 100.",
+            status.checkpoint_backlog_percent.into(),
+        ),
+        ("lost_objects", "Objects of which no replica has a copy.", status.lost_object_count),
+    ];
+    let help = "The time within which every stored object was read and verified.";
+    gauges
+        .extend(progress.verification_age_s.map(|age_s| ("verification_age_seconds", help, age_s)));
+    gauges
 }
 
 fn list_history_gauges(history: &HistoryStatus) -> [Sample; 7] {

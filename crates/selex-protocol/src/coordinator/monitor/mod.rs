@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use selex_types::{
-    DemotionEvent, DurationHistogram, LocalTime, Outage, Progress, ReplicaId, ReplicaSet, Stage,
+    DemotionEvent, DurationHistogram, LocalTime, Outage, Progress, ReplicaId, ReplicaSet,
+    ScrubStatus, Stage,
 };
 pub(super) use traffic::TrafficMonitor;
 pub use traffic::TrafficReport;
@@ -89,7 +90,12 @@ impl ProgressMonitor {
     }
 
     /// Leaves [`Progress::voters`] to the driver, which has them from agreement.
-    pub fn get_progress(&self, context: &Context, log: &RequestLog) -> Progress {
+    pub fn get_progress(
+        &self,
+        context: &Context,
+        log: &RequestLog,
+        scrub: &ScrubStatus,
+    ) -> Progress {
         let get_age_ms = |time| context.block_clock.duration_since(time).as_millis() as u64;
         let oldest = log.iter_open().find(|stored| !stored.tally.is_certified());
         let checkpoint = context.state.base.position();
@@ -100,6 +106,7 @@ impl ProgressMonitor {
             voters: ReplicaSet::EMPTY,
             oldest_request_age_ms: oldest.map_or(0, |stored| get_age_ms(stored.block_time)),
             checkpoint_age_ms: (checkpoint.height.0 > 0).then(|| get_age_ms(checkpoint.time)),
+            verification_age_s: scrub.verified_at.map(|time| get_age_ms(time) / 1000),
             expected_worker_count: context.config.expected_workers.len() as u16,
             demotion_events: self.demotion_events.iter().copied().collect(),
         }

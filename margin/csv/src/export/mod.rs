@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use rows::{RowFile, Rows, create_private_file};
+use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
     MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio, decode_retained_trades,
     is_portfolio_object,
@@ -151,14 +151,14 @@ struct ObjectFormatter<'a> {
     market: MarketData,
     view: MarketView<'a>,
     /// Each instrument's name as a cell.
-    instrument_cells: Vec<Rows>,
+    instrument_cells: Vec<NameCell>,
 }
 
 impl<'a> ObjectFormatter<'a> {
     fn new(snapshot: &'a Snapshot, object: &'a Object) -> Result<Self, MarginError> {
         let market = MarketData::decode(object)?;
         let names = market.instruments.iter().map(|instrument| &instrument.name);
-        let instrument_cells = names.map(Rows::from_name).collect();
+        let instrument_cells = names.map(NameCell::new).collect();
         Ok(Self { snapshot, market, view: MarketView::new(object)?, instrument_cells })
     }
 
@@ -167,8 +167,8 @@ impl<'a> ObjectFormatter<'a> {
         let Margin { unrealized_profit, equity, requirement, excess, .. } =
             portfolio.compute_margin(&self.view, self.snapshot.control().rules.logic_version.0)?;
         let Portfolio { name, owner, collateral, settled_profit, pending_credit, lots } = portfolio;
-        let (name, mut summary) = (Rows::from_name(&name), Rows::default());
-        summary.add_cells(&name).add_integer(owner.0).add_decimal(collateral);
+        let (name, mut summary) = (NameCell::new(&name), Rows::default());
+        summary.add_cell(&name).add_integer(owner.0).add_decimal(collateral);
         for amount in [settled_profit, pending_credit] {
             summary.add_decimal(amount.normalize());
         }
@@ -178,7 +178,7 @@ impl<'a> ObjectFormatter<'a> {
         end_row_with_currency(&mut summary, &self.market);
         let mut positions = Rows::with_capacity(object.len());
         for lot in lots {
-            positions.add_cells(&name).add_cells(&self.instrument_cells[lot.instrument as usize]);
+            positions.add_cell(&name).add_cell(&self.instrument_cells[lot.instrument as usize]);
             positions.add_integer(lot.quantity).add_decimal(lot.price);
             positions.add_name(lot.trade_id.as_ref()).end_row();
         }
@@ -190,7 +190,7 @@ impl<'a> ObjectFormatter<'a> {
         for trade in decode_retained_trades(table, object, self.snapshot.position().time)? {
             let states = TRADE_STATES.iter().filter(|(state, _)| *state == trade.state);
             trades.add_text(&hex::encode([&table.0.to_be_bytes()[..], &trade.key].concat()));
-            trades.add_cells(&self.instrument_cells[trade.instrument as usize]);
+            trades.add_cell(&self.instrument_cells[trade.instrument as usize]);
             trades.add_integer(trade.quantity).add_decimal(trade.price);
             states.for_each(|(_, name)| _ = trades.add_bytes(name.as_bytes()));
             trades.add_integer(trade.expiry.0).end_row();

@@ -6,6 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use selex_margin::{Decimal, Name};
+use smallvec::SmallVec;
 
 use crate::CsvError;
 use crate::schema::{TEXT_PREFIX, is_totals_label};
@@ -13,6 +14,15 @@ use crate::table::{NameForm, classify_name};
 
 const BUFFER_BYTES: usize = 256 << 10;
 const OWNER_ONLY_MODE: u32 = 0o600;
+
+/// A name that is formatted once for many rows. A short one is inline, which saves a cache miss.
+pub(super) struct NameCell(SmallVec<[u8; 16]>);
+
+impl NameCell {
+    pub fn new(name: &Name) -> Self {
+        Self(Rows::default().add_name(Some(name)).bytes[..].into())
+    }
+}
 
 /// Rows in memory. They are formatted by hand, since they are nearly all of an export's time.
 #[derive(Default)]
@@ -26,17 +36,9 @@ impl Rows {
         Self { bytes: Vec::with_capacity(byte_count), row_count: 0 }
     }
 
-    /// Returns one cell for [`Self::add_cells`].
-    pub fn from_name(name: &Name) -> Self {
-        let mut cell = Self::default();
-        cell.add_name(Some(name));
-        cell
-    }
-
-    /// Adds cells that are already formatted.
     #[inline]
-    pub fn add_cells(&mut self, cells: &Self) -> &mut Self {
-        self.bytes.extend_from_slice(&cells.bytes);
+    pub fn add_cell(&mut self, cell: &NameCell) -> &mut Self {
+        self.bytes.extend_from_slice(&cell.0);
         self
     }
 

@@ -2,6 +2,7 @@
 
 use foldhash::HashMap;
 use selex_margin::Name;
+use smallvec::SmallVec;
 
 use super::source::Source;
 use crate::table::Cell;
@@ -10,8 +11,9 @@ use crate::table::Cell;
 /// reported.
 pub(super) struct NameIndex {
     file_name: &'static str,
-    /// Keyed by each name's canonical text, so that most cells need no parsing.
-    indexes: HashMap<Box<[u8]>, Option<u32>>,
+    /// Keyed by each name's canonical text, so that most cells need no parsing. A short key is inline,
+    /// which saves a cache miss for each row.
+    indexes: HashMap<SmallVec<[u8; 16]>, Option<u32>>,
     /// Whether every row of the file has defined a name.
     is_complete: bool,
 }
@@ -37,7 +39,7 @@ impl NameIndex {
         values: &mut Vec<T>,
     ) -> Option<()> {
         let index = value.is_some().then_some(values.len() as u32);
-        if self.indexes.insert(name.to_string().into_bytes().into(), index).is_some() {
+        if self.indexes.insert(name.to_string().as_bytes().into(), index).is_some() {
             return cell.reject("an earlier row has it too");
         }
         value.map(|value| values.push(value))

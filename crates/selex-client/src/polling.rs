@@ -1,7 +1,7 @@
 //! When to poll for a request that has some replies, but not f + 1 matching ones.
 //!
 //! The missing executor is either slow or withholds its reply. A poll helps only in the second
-//! case, where other replicas already believe the outcome and answer at once. The delay grows
+//! case, where other replicas already trust the outcome and answer at once. The delay grows
 //! with each poll and shrinks otherwise, until few requests poll. It stops growing while all polls
 //! help, so an executor that withholds cannot raise it beyond the spread of the correct ones.
 //!

@@ -1,5 +1,5 @@
 //! Follows membership changes. A newer membership is adopted only when f + 1 current members report
-//! it, so at least one correct replica vouches for it.
+//! it, so at least one correct replica has stated it.
 
 use std::sync::Arc;
 use std::time::Duration;

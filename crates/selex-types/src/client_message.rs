@@ -12,7 +12,7 @@ use crate::{
 pub enum ClientMessage {
     /// Sent to all replicas. The request's executors reply.
     Submit(Request),
-    /// Asks for the reply to a submitted request. Any replica answers once it believes the outcome.
+    /// Asks for the reply to a submitted request. Any replica answers once it trusts the outcome.
     Poll {
         id: RequestId,
         request_digest: Digest,

@@ -67,19 +67,19 @@ pub struct ControlState {
     /// An ordered change whose first height has not been reached.
     pub next_membership: Option<Membership>,
     /// One entry per replica.
-    pub standings: Vec<Standing>,
+    pub replicas: Vec<ReplicaRecord>,
     pub rules: Rules,
 }
 
 /// The replicated view of one replica's health and load.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Standing {
+pub struct ReplicaRecord {
     pub demotion: Option<FaultKind>,
     /// When the replica was last demoted or restored.
     pub changed_at: Timestamp,
     /// Recent demotions. Each doubles the wait before endorsements count.
     pub demotion_count: u8,
-    /// The time of each replica's latest report that would change this standing.
+    /// The time of each replica's latest report that would change this record.
     pub reports: BTreeMap<ReplicaId, Timestamp>,
     /// The estimated cost assigned to this replica beyond that of the least loaded one.
     pub excess_load_us: u64,
@@ -87,13 +87,13 @@ pub struct Standing {
 
 impl ControlState {
     pub fn new(parameters: Parameters, membership: Membership) -> Self {
-        let standings = vec![Standing::default(); membership.members.len()];
-        Self { parameters, membership, next_membership: None, standings, rules: Rules::default() }
+        let replicas = vec![ReplicaRecord::default(); membership.members.len()];
+        Self { parameters, membership, next_membership: None, replicas, rules: Rules::default() }
     }
 
     pub fn get_demoted(&self) -> ReplicaSet {
         let replicas = self.membership.quorums().all().iter();
-        replicas.filter(|replica| self.standings[replica.index()].demotion.is_some()).collect()
+        replicas.filter(|replica| self.replicas[replica.index()].demotion.is_some()).collect()
     }
 
     pub fn create_placement(&self) -> Placement {

@@ -61,11 +61,11 @@ impl Manifest {
 
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let ControlState { parameters, membership, next_membership, standings, rules } =
+        let ControlState { parameters, membership, next_membership, replicas, rules } =
             &self.control;
         let version = self.get_state_version();
         (version, self.position, self.history_digest).serialize(writer)?;
-        (parameters, membership, next_membership, standings).serialize(writer)?;
+        (parameters, membership, next_membership, replicas).serialize(writer)?;
         if version > OLDEST_STATE_VERSION {
             rules.serialize(writer)?;
         }
@@ -82,13 +82,13 @@ impl BorshDeserialize for Manifest {
                  {OLDEST_STATE_VERSION} to {STATE_VERSION}"
             )));
         }
-        let (position, history_digest, parameters, membership, next_membership, standings) =
+        let (position, history_digest, parameters, membership, next_membership, replicas) =
             BorshDeserialize::deserialize_reader(reader)?;
         let rules = match version {
             OLDEST_STATE_VERSION => Rules::UNVERSIONED,
             _ => Rules::deserialize_reader(reader)?,
         };
-        let control = ControlState { parameters, membership, next_membership, standings, rules };
+        let control = ControlState { parameters, membership, next_membership, replicas, rules };
         let partitions = Vec::deserialize_reader(reader)?;
         let manifest = Self { position, history_digest, control, partitions };
         // Otherwise two encodings with different rules would have one root.

@@ -13,7 +13,7 @@ use crate::{
 pub enum PeerMessage {
     Heartbeat(Heartbeat),
     Receipts(Vec<Receipt>),
-    /// Asks for a receipt for each of these requests whose outcome the recipient believes.
+    /// Asks for a receipt for each of these requests whose outcome the recipient trusts.
     ReceiptQuery(Vec<Sequence>),
     /// This request ended a process of the sender. 2f + 1 such messages abort it.
     Crashed(Sequence),

@@ -95,7 +95,7 @@ pub enum WorkerCommand {
         id: SpeculationId,
         task: Task,
     },
-    /// The digest of a version that a task was given without a location is now believed.
+    /// The digest of a version that a task was given without a location is now trusted.
     Resolve {
         key: ObjectVersion,
         location: Location,
@@ -175,7 +175,7 @@ pub enum TaskInput {
     Version { version: Sequence, location: Option<Location> },
 }
 
-/// The believed digest of a version, and workers that probably have it in memory.
+/// The trusted digest of a version, and workers that probably have it in memory.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Location {
     pub digest: Digest,

@@ -13,7 +13,7 @@ use super::state::Cut;
 use super::tracker::StoredRequest;
 
 /// What a checkpoint needs of the requests since the previous one. Each is added once its outcome
-/// is believed, while it is probably still in the CPU's cache.
+/// is trusted, while it is probably still in the CPU's cache.
 pub(super) struct Interval {
     next_sequence: Sequence,
     records: ChunkBuilder,

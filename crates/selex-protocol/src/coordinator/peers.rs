@@ -26,14 +26,14 @@ struct Peer {
 pub(crate) struct Peers {
     quorums: Quorums,
     peers: Vec<Peer>,
-    vouched_height: Height,
+    quorum_height: Height,
     median_thread_count: u64,
 }
 
 impl Peers {
     pub fn new(quorums: Quorums) -> Self {
         let peers = quorums.all().iter().map(|_| Peer::default()).collect();
-        Self { quorums, peers, vouched_height: Height(0), median_thread_count: 1 }
+        Self { quorums, peers, quorum_height: Height(0), median_thread_count: 1 }
     }
 
     pub fn forget_peer(&mut self, peer: ReplicaId) {
@@ -49,12 +49,12 @@ impl Peers {
         let mut heights: Vec<_> =
             self.peers.iter().map(|peer| peer.heartbeat.applied_height).collect();
         heights.sort_unstable();
-        self.vouched_height = heights[self.quorums.replica_count - self.quorums.weak()];
+        self.quorum_height = heights[self.quorums.replica_count - self.quorums.weak()];
     }
 
     /// Returns the highest height that f + 1 peers claim to have applied.
-    pub fn get_vouched_height(&self) -> Height {
-        self.vouched_height
+    pub fn get_quorum_height(&self) -> Height {
+        self.quorum_height
     }
 
     /// Replaces a peer's workers if each has proved that it belongs to that peer.
@@ -110,15 +110,15 @@ impl Peers {
     }
 
     /// Records a peer's membership, and returns whether f + 1 peers now announce the same one.
-    pub fn vouch_for_membership(&mut self, peer: ReplicaId, membership: &Membership) -> bool {
+    pub fn record_membership(&mut self, peer: ReplicaId, membership: &Membership) -> bool {
         let max_bytes = self.quorums.replica_count * 3 * MAX_TEXT_BYTES;
         if membership.quorums() != self.quorums || get_encoded_length(membership) > max_bytes {
             return false;
         }
         self.peers[peer.index()].membership = Some(membership.clone());
-        let vouchers =
+        let announcers =
             self.peers.iter().filter(|peer| peer.membership.as_ref() == Some(membership));
-        vouchers.count() >= self.quorums.weak()
+        announcers.count() >= self.quorums.weak()
     }
 
     /// Charges the peer's budget for work worth `byte_count`, unless the budget is used up.

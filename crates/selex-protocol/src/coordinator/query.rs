@@ -69,7 +69,7 @@ impl Coordinator {
     pub fn get_status(&self) -> ReplicaStatus {
         let (applied, stable) = (self.context.state.position, self.context.state.base.position());
         let demoted = self.context.quorums.all().iter().filter_map(|replica| {
-            Some((replica, self.context.state.control.standings[replica.index()].demotion?))
+            Some((replica, self.context.state.control.replicas[replica.index()].demotion?))
         });
         let scrub = self.scrubs.get_status(&self.context);
         ReplicaStatus {

@@ -1,4 +1,4 @@
-//! Gets a version with a believed digest from disk or from a peer.
+//! Gets a version with a trusted digest from disk or from a peer.
 //!
 //! An acquisition runs in rounds. A round loads the newest stored version at or below the needed
 //! one, which is either the result or the base of a delta. It then asks one source after another:

@@ -1,4 +1,4 @@
-//! The safety checks on everything that a coordinator, a worker or a client believes.
+//! The safety checks on everything that a coordinator, a worker or a client trusts.
 //!
 //! All statements about one sequence number or one checkpoint must agree with each other and with
 //! the serial [`Model`]. Sequence numbers must follow the final blocks, and no request identifier
@@ -211,7 +211,7 @@ impl Oracle {
         self.stable = snapshot.clone();
     }
 
-    /// Returns the state at `height`. Some replica must believe every outcome up to there.
+    /// Returns the state at `height`. Some replica must trust every outcome up to there.
     pub fn get_entries(&mut self, height: Height) -> Vec<ObjectEntry> {
         let sequence = self.positions[&height];
         while self.modeled_sequence < sequence {

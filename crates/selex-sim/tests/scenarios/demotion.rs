@@ -35,9 +35,9 @@ fn f_false_reporters_demote_no_one_until_they_go_silent() {
     let reporters = ReplicaSet::all(2);
     reporters.iter().for_each(|reporter| cluster.add_behavior(reporter, FalseReports));
     cluster.run_workload(6 * SECOND, 20);
-    let standings = &cluster.get_stable_snapshot().control().standings;
-    assert!(standings[2..].iter().all(|standing| standing.reports.len() == 2));
-    assert!(standings[2..].iter().all(|standing| standing.demotion_count == 0));
+    let replicas = &cluster.get_stable_snapshot().control().replicas;
+    assert!(replicas[2..].iter().all(|record| record.reports.len() == 2));
+    assert!(replicas[2..].iter().all(|record| record.demotion_count == 0));
     crash_replicas(&mut cluster, reporters, DataLoss::None);
     cluster.wait_until_demoted(reporters);
 }

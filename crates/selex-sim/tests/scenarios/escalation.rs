@@ -129,6 +129,24 @@ fn one_hedge_replaces_a_stalled_executor_long_before_the_timeout() {
 }
 
 #[test]
+fn running_hedge_does_not_complete_the_receipts_of_three_liars() {
+    let mut cluster = start_cluster(3);
+    let ranking = cluster.rank_replicas(OBJECT);
+    for &liar in &ranking[..3] {
+        cluster.add_behavior(liar, Faults { wrong_result: true, ..Faults::default() });
+    }
+    // The third wrong receipt arrives while the hedges for it and the correct executor run.
+    let delay = Some(55 * MILLISECOND);
+    cluster.add_behavior(ranking[2], Withhold { delay, ..Withhold::drop_all(Traffic::Receipts) });
+    cluster.pause_replica(ranking[3]);
+    let request = cluster.submit_operation(CLIENT, Operation { cost_us: 50_000, ..Operation::write(OBJECT) });
+    cluster.wait_for_answer(request);
+    assert!(cluster.sum_statuses(|status| status.counters.hedged_request_count) > 0);
+    cluster.resume_replica(ranking[3]);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
 fn hedges_stay_within_their_budget_and_substitutes_do_not() {
     let mut options = Options::new(3);
     (options.tuning.hedge_percent, options.tuning.hedge_burst) = (1, MILLISECOND);

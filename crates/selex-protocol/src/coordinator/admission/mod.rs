@@ -105,7 +105,8 @@ impl Admission {
         }
         let Some(pooled) = pooled else { return Subscribers::default() };
         let block_age = context.block_clock.duration_since(context.state.position.time);
-        let wait = context.now.duration_since(pooled.arrived_at).saturating_sub(block_age);
+        let received_at = pooled.request.received_at.unwrap_or(pooled.arrived_at);
+        let wait = context.now.duration_since(received_at).saturating_sub(block_age);
         outbox.stages.record_duration(Stage::Pool, wait);
         pooled.subscribers
     }

@@ -398,7 +398,7 @@ mod tests {
         let digest = request.compute_digest();
         let required_logic_version = selex_types::LogicVersion::INITIAL;
         let planned =
-            PlannedRequest { digest, request, plan, byte_count: 0, required_logic_version };
+            PlannedRequest { digest, request, plan, byte_count: 0, received_at: None, required_logic_version };
         pool.insert(Arc::new(planned), demand, LocalTime(0))
     }
 

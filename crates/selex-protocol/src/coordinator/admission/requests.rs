@@ -32,8 +32,9 @@ impl Admission {
             |this, group| {
                 _ = this.prefetch_clients(context, group.iter().map(|request| &*request.0))
             },
-            |this, request| {
+            |this, mut request| {
                 if this.screen_request(context, outbox, connection, &request.0) {
+                    Arc::make_mut(&mut request.0).received_at = Some(context.now);
                     new_requests.push(request);
                 }
             },

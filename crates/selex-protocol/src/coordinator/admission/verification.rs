@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use selex_service::{Service, add_key_table, plan_request};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
-use selex_types::{
+use selex_types::{LocalTime, 
     Answer, ClusterId, Command, Digest, LogicVersion, Plan, Request, ServerMessage, Timestamp,
     compute_cost_us, get_encoded_length, verify_batch,
 };
@@ -24,6 +24,8 @@ pub(crate) struct PlannedRequest {
     pub plan: Plan,
     pub byte_count: usize,
     pub required_logic_version: LogicVersion,
+    /// When it reached this coordinator from a client. It then waits for its signature check.
+    pub received_at: Option<LocalTime>,
 }
 
 /// What a request counts for in the limits on work and memory.
@@ -61,7 +63,7 @@ impl PlannedRequest {
             }
         };
         match plan {
-            Ok(plan) => Ok(Self { request, digest, plan, byte_count, required_logic_version }),
+            Ok(plan) => Ok(Self { request, digest, plan, byte_count, required_logic_version, received_at: None }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
         }
     }

@@ -120,7 +120,7 @@ impl Checkpointer {
         let last = self.cuts.front().map_or(context.state.position, |cut| cut.position).sequence;
         while self.interval.get_next_sequence() <= last {
             let stored = &log[self.interval.get_next_sequence()];
-            let Some(outcome) = stored.tally.get_believed() else { return };
+            let Some(outcome) = stored.tally.get_trusted() else { return };
             if stored.sequence.0.is_multiple_of(GROUP_LENGTH as u64) {
                 prefetch_history(log, stored.sequence.next());
             }
@@ -319,7 +319,7 @@ impl Checkpointer {
         let mut covered = log.iter_open().take_while(|stored| stored.sequence <= position.sequence);
         self.latest.position().height < position.height
             && position.height <= context.state.position.height
-            && covered.all(|stored| stored.tally.get_believed().is_some())
+            && covered.all(|stored| stored.tally.get_trusted().is_some())
     }
 
     fn find_pending(&mut self, height: Height) -> Option<&mut PendingCheckpoint> {

@@ -60,7 +60,7 @@ impl ProgressMonitor {
         for replica in
             previous.difference(demoted).iter().chain(demoted.difference(previous).iter())
         {
-            let state = &control.standings[replica.index()];
+            let state = &control.replicas[replica.index()];
             if self.demotion_events.len() == DemotionEvent::MAX_COUNT {
                 self.demotion_events.pop_front();
             }

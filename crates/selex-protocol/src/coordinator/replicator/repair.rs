@@ -20,7 +20,7 @@ impl Replicator {
         let (control, time) = (&context.state.control, context.state.position.time);
         self.absent = (control.get_demoted().difference(refilling).iter())
             .filter(|replica| {
-                time > control.standings[replica.index()].changed_at + REPLICATION_GRACE
+                time > control.replicas[replica.index()].changed_at + REPLICATION_GRACE
             })
             .collect();
         let buckets = context.state.placement.iter_buckets();

@@ -90,7 +90,7 @@ impl Coordinator {
         }
         let delay = context.block_clock.duration_since(block.time);
         let is_late = delay > MAX_BLOCK_AGE
-            || block.height.0 + MAX_HEIGHT_LAG < context.peers.get_vouched_height().0;
+            || block.height.0 + MAX_HEIGHT_LAG < context.peers.get_quorum_height().0;
         self.apply_block(block, is_late);
         if !is_late {
             self.admission.record_block(delay);
@@ -157,7 +157,7 @@ impl Coordinator {
             return;
         }
         for replica in demoted.difference(previous).iter() {
-            let reason = control.standings[replica.index()].demotion;
+            let reason = control.replicas[replica.index()].demotion;
             tracing::warn!(%replica, ?reason, "a replica is demoted");
             self.outbox.counters.demotion_count += 1;
         }

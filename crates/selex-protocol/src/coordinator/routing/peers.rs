@@ -45,7 +45,7 @@ impl Coordinator {
             PeerMessage::Announcement { membership, workers } => {
                 context.peers.verify_and_set_workers(context.config.cluster, sender, workers)?;
                 if membership.epoch > context.config.membership.epoch
-                    && context.peers.vouch_for_membership(sender, &membership)
+                    && context.peers.record_membership(sender, &membership)
                 {
                     self.adopt_membership(membership);
                 }

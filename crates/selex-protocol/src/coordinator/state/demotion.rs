@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use selex_types::{ControlState, DemotionRules, FaultKind, Report, Standing, Timestamp};
+use selex_types::{ControlState, DemotionRules, FaultKind, Report, ReplicaRecord, Timestamp};
 
 /// Returns whether ordering `report` at `time` would change the state.
 pub(crate) fn is_report_effective(
@@ -13,20 +13,20 @@ pub(crate) fn is_report_effective(
     report: &Report,
     time: Timestamp,
 ) -> bool {
-    let Some(standing) = control.standings.get(report.subject.index()) else { return false };
+    let Some(record) = control.replicas.get(report.subject.index()) else { return false };
     let rules = &control.rules.demotion;
-    let earliest = match (standing.demotion, report.fault) {
-        (None, Some(_)) => standing.changed_at,
+    let earliest = match (record.demotion, report.fault) {
+        (None, Some(_)) => record.changed_at,
         (Some(_), None) => {
             let first_backoff = Duration::from_millis(rules.first_backoff_ms.into());
-            standing.changed_at + first_backoff * (1 << standing.demotion_count.saturating_sub(1))
+            record.changed_at + first_backoff * (1 << record.demotion_count.saturating_sub(1))
         }
         _ => return false,
     };
     earliest < report.time
         && report.time <= time
         && !is_expired(rules, report.time, time)
-        && standing.reports.get(&report.reporter).is_none_or(|&previous| previous < report.time)
+        && record.reports.get(&report.reporter).is_none_or(|&previous| previous < report.time)
 }
 
 pub(crate) fn is_expired(rules: &DemotionRules, report_time: Timestamp, time: Timestamp) -> bool {
@@ -35,33 +35,33 @@ pub(crate) fn is_expired(rules: &DemotionRules, report_time: Timestamp, time: Ti
 
 pub(super) fn apply_report(control: &mut ControlState, report: &Report, time: Timestamp) {
     let (quorums, rules) = (control.membership.quorums(), control.rules.demotion);
-    let reports = &mut control.standings[report.subject.index()].reports;
+    let reports = &mut control.replicas[report.subject.index()].reports;
     reports.retain(|_, &mut report_time| !is_expired(&rules, report_time, time));
     reports.insert(report.reporter, report.time);
     if reports.len() < quorums.weak() {
         return;
     }
     if report.fault.is_some() && control.get_demoted().len() >= quorums.max_faults() {
-        let demoted = control.standings.iter_mut().filter(|standing| standing.demotion.is_some());
-        match demoted.min_by_key(|standing| standing.changed_at) {
-            Some(oldest) => change_standing(&rules, oldest, None, time),
+        let demoted = control.replicas.iter_mut().filter(|record| record.demotion.is_some());
+        match demoted.min_by_key(|record| record.changed_at) {
+            Some(oldest) => set_demotion(&rules, oldest, None, time),
             None => return,
         }
     }
-    change_standing(&rules, &mut control.standings[report.subject.index()], report.fault, time);
+    set_demotion(&rules, &mut control.replicas[report.subject.index()], report.fault, time);
 }
 
-fn change_standing(
+fn set_demotion(
     rules: &DemotionRules,
-    standing: &mut Standing,
+    record: &mut ReplicaRecord,
     demotion: Option<FaultKind>,
     time: Timestamp,
 ) {
     let reset_time = Duration::from_millis(rules.backoff_reset_ms.into());
     let demotion_count = match demotion {
-        None => standing.demotion_count,
-        Some(_) if time.duration_since(standing.changed_at) > reset_time => 1,
-        Some(_) => (standing.demotion_count + 1).min(rules.max_demotion_count),
+        None => record.demotion_count,
+        Some(_) if time.duration_since(record.changed_at) > reset_time => 1,
+        Some(_) => (record.demotion_count + 1).min(rules.max_demotion_count),
     };
-    *standing = Standing { demotion, changed_at: time, demotion_count, ..Standing::default() };
+    *record = ReplicaRecord { demotion, changed_at: time, demotion_count, ..ReplicaRecord::default() };
 }

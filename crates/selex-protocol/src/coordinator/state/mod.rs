@@ -165,7 +165,7 @@ impl ReplicatedState {
             self.control.rules.logic_version = LogicVersion::INITIAL;
             // Replicas stopped at different checkpoints, so each balanced a different part of the
             // old requests by the old selector. Only these counters can differ.
-            self.control.standings.iter_mut().for_each(|standing| standing.excess_load_us = 0);
+            self.control.replicas.iter_mut().for_each(|record| record.excess_load_us = 0);
         }
     }
 

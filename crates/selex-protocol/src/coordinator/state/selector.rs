@@ -106,7 +106,7 @@ fn choose_cheapest_replicas(
     penalties: impl Iterator<Item = (ReplicaSet, u64)>,
 ) -> ReplicaSet {
     let get_load =
-        |replica: ReplicaId| (control.standings[replica.index()].excess_load_us, replica);
+        |replica: ReplicaId| (control.replicas[replica.index()].excess_load_us, replica);
     let mut costs: SmallVec<[_; 16]> = active.iter().map(get_load).collect();
     for (maintainers, penalty_us) in penalties {
         for (cost_us, replica) in &mut costs {
@@ -160,14 +160,14 @@ impl Balancer {
         let active = control.membership.quorums().all().difference(self.excluded);
         let mut lowest_us = u64::MAX;
         for replica in active.iter() {
-            let load_us = &mut control.standings[replica.index()].excess_load_us;
+            let load_us = &mut control.replicas[replica.index()].excess_load_us;
             *load_us += get_cost_us(replica);
             lowest_us = lowest_us.min(*load_us);
         }
         let rules = control.rules.selection;
         let limit_us = self.scale_tolerance(&rules, rules.max_excess_load_us);
         for replica in active.iter() {
-            let load_us = &mut control.standings[replica.index()].excess_load_us;
+            let load_us = &mut control.replicas[replica.index()].excess_load_us;
             *load_us = (*load_us - lowest_us).min(limit_us);
         }
     }

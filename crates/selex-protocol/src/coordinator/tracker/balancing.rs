@@ -14,7 +14,7 @@ impl RequestLog {
     pub fn compute_load_corrections(&self, context: &Context) -> Vec<i32> {
         let (control, suspicion) = (&context.state.control, &context.suspicion);
         let compute_error_us = |replica: ReplicaId| {
-            let assigned_us = control.standings[replica.index()].excess_load_us;
+            let assigned_us = control.replicas[replica.index()].excess_load_us;
             self.get_expected_cost_us(replica) as i64 - assigned_us as i64
         };
         // This replica's own receipts arrive sooner than the others', so they do not compare.

@@ -1,4 +1,4 @@
-//! Receipts: believing an outcome and certifying it.
+//! Receipts: trusting an outcome and certifying it.
 
 use selex_types::limits::MAX_TEXT_BYTES;
 use selex_types::{
@@ -84,7 +84,7 @@ impl RequestTracker {
     ) {
         let stored = &mut self.log[sequence];
         let tally = &mut stored.tally;
-        let (was_believed, was_certified) = (tally.get_believed().is_some(), tally.is_certified());
+        let (was_trusted, was_certified) = (tally.get_trusted().is_some(), tally.is_certified());
         let known_wrong_senders = tally.find_wrong_senders();
         let is_own = sender == context.config.replica;
         if tally.add_receipt(sender, worker, outcome, is_own, context.quorums.weak()).is_err() {
@@ -93,7 +93,7 @@ impl RequestTracker {
                  the service is not deterministic, or this machine is faulty"
             )));
         }
-        let (is_believed, is_certified) = (tally.get_believed().is_some(), tally.is_certified());
+        let (is_trusted, is_certified) = (tally.get_trusted().is_some(), tally.is_certified());
         let wrong_senders = tally.find_wrong_senders().difference(known_wrong_senders);
         let has_mismatch = tally.has_mismatch();
         stored.timing.first_receipt_at.get_or_insert(context.now);
@@ -109,8 +109,8 @@ impl RequestTracker {
         }
 
         self.record_wrong_receipts(outbox, wrong_senders);
-        if is_believed && !was_believed {
-            self.handle_belief(context, outbox, sequence);
+        if is_trusted && !was_trusted {
+            self.handle_trusted_outcome(context, outbox, sequence);
         }
         if is_certified && !was_certified {
             self.handle_certification(context, outbox, sequence);
@@ -123,15 +123,15 @@ impl RequestTracker {
         }
     }
 
-    /// Completes the session's result and replies, once the outcome is first believed.
-    pub(super) fn handle_belief(
+    /// Completes the session's result and replies, once the outcome is first trusted.
+    pub(super) fn handle_trusted_outcome(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         sequence: Sequence,
     ) {
         let stored = &mut self.log[sequence];
-        let outcome = stored.tally.get_believed().expect("the outcome is believed");
+        let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
         if self.fingerprints.is_changed(sequence, outcome) {
             return outbox.push(Action::Halt(format!(
                 "request {sequence} has another outcome than before the restart, so the service's \
@@ -157,7 +157,7 @@ impl RequestTracker {
     fn handle_certification(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
         self.log.record_certification(sequence);
         let stored = &self.log[sequence];
-        let outcome = stored.tally.get_believed().expect("a certified outcome is believed");
+        let outcome = stored.tally.get_trusted().expect("a certified outcome is trusted");
         self.fingerprints.record_certified(sequence, outcome);
         let wait = context.now.duration_since(stored.timing.ordered_at);
         if let Some(executed_at) = stored.timing.executed_at {

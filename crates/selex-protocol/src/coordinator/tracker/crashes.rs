@@ -28,7 +28,7 @@ pub(super) struct OwnCrashes {
 
 impl StoredRequest {
     pub(super) fn is_aborted(&self, context: &Context) -> bool {
-        match self.tally.get_believed() {
+        match self.tally.get_trusted() {
             Some(outcome) => outcome.result == Err(Failure::Aborted),
             None => self.crashed_replicas.len() >= context.quorums.strong(),
         }

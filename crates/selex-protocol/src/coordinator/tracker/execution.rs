@@ -110,7 +110,7 @@ impl RequestTracker {
         self.resolve_waiting_workers(context, outbox, sequence);
     }
 
-    /// Gives the waiting workers the locations of a request's outputs, once they are believed. A
+    /// Gives the waiting workers the locations of a request's outputs, once they are trusted. A
     /// worker that is itself executing the request waits for that instead of fetching.
     pub(super) fn resolve_waiting_workers(
         &mut self,
@@ -119,7 +119,7 @@ impl RequestTracker {
         version: Sequence,
     ) {
         let producer = &mut self.log[version];
-        if producer.waiting_workers.is_empty() || producer.tally.get_believed().is_none() {
+        if producer.waiting_workers.is_empty() || producer.tally.get_trusted().is_none() {
             return;
         }
         for (worker, object) in std::mem::take(&mut producer.waiting_workers) {

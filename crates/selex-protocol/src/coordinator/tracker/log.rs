@@ -105,18 +105,18 @@ impl StoredRequest {
         })
     }
 
-    /// Returns the believed location of this request's version of `object`.
+    /// Returns the trusted location of this request's version of `object`.
     pub fn find_output(&self, object: ObjectId) -> Option<Location> {
         let index = self.request.plan.iter_writes().position(|written| written == object)?;
-        let digest = *self.tally.get_believed()?.write_digests.get(index)?;
+        let digest = *self.tally.get_trusted()?.write_digests.get(index)?;
         // Every worker produces a shared object, and most tasks read one.
         let producers = if object.is_shared() { &[] } else { self.tally.get_producers() };
         Some(Location { digest, producers: producers.to_vec() })
     }
 
-    /// Returns this replica's receipt, if it believes the outcome.
+    /// Returns this replica's receipt, if it trusts the outcome.
     pub fn create_receipt(&self) -> Option<Receipt> {
-        let outcome = self.tally.get_believed()?.clone();
+        let outcome = self.tally.get_trusted()?.clone();
         let worker = match self.execution {
             Execution::Finished(worker) => Some(worker),
             _ => None,

@@ -1,4 +1,4 @@
-//! Counts the receipts for one request, and holds the outcome that this replica believes.
+//! Counts the receipts for one request, and holds the outcome that this replica trusts.
 
 use selex_types::{Outcome, ReplicaId, ReplicaSet, WorkerAddress, WorkerId};
 use smallvec::{SmallVec, smallvec};
@@ -12,10 +12,10 @@ struct Claim {
 
 #[derive(Default)]
 pub(crate) struct Tally {
-    /// The believed claim, if any, is first.
+    /// The trusted claim, if any, is first.
     claims: SmallVec<[Claim; 1]>,
     senders: ReplicaSet,
-    is_believed: bool,
+    is_trusted: bool,
     is_certified: bool,
 }
 
@@ -28,10 +28,10 @@ impl Tally {
     pub fn from_order(outcome: Outcome) -> Self {
         let senders = ReplicaSet::EMPTY;
         let claims = smallvec![Claim { outcome, senders, producers: SmallVec::new() }];
-        Self { claims, senders, is_believed: true, is_certified: true }
+        Self { claims, senders, is_trusted: true, is_certified: true }
     }
 
-    /// Counts a receipt, and believes its outcome if it is this replica's own or has `quorum`
+    /// Counts a receipt, and trusts its outcome if it is this replica's own or has `quorum`
     /// senders. Only a peer's first outcome counts.
     pub fn add_receipt(
         &mut self,
@@ -59,18 +59,18 @@ impl Tally {
         }
         let is_certified = claim.senders.len() >= quorum;
         if is_own || is_certified {
-            if self.is_believed && index != 0 {
+            if self.is_trusted && index != 0 {
                 return Err(Contradiction);
             }
             self.claims.swap(0, index);
-            self.is_believed = true;
+            self.is_trusted = true;
             self.is_certified |= is_certified;
         }
         Ok(())
     }
 
-    pub fn get_believed(&self) -> Option<&Outcome> {
-        self.is_believed.then(|| &self.claims[0].outcome)
+    pub fn get_trusted(&self) -> Option<&Outcome> {
+        self.is_trusted.then(|| &self.claims[0].outcome)
     }
 
     pub fn get_first_outcome(&self) -> Option<&Outcome> {
@@ -85,9 +85,9 @@ impl Tally {
         self.senders
     }
 
-    /// Returns the workers that claim to have executed to the believed outcome.
+    /// Returns the workers that claim to have executed to the trusted outcome.
     pub fn get_producers(&self) -> &[WorkerAddress] {
-        if self.is_believed { &self.claims[0].producers } else { &[] }
+        if self.is_trusted { &self.claims[0].producers } else { &[] }
     }
 
     /// Iterates over the workers that claim to have executed the request, to any outcome.
@@ -134,7 +134,7 @@ mod tests {
         for (sender, reply) in [(1, "a"), (1, "a"), (1, "b"), (2, "b")] {
             add_receipt(&mut tally, sender, reply).unwrap();
         }
-        assert!(tally.get_believed().is_none());
+        assert!(tally.get_trusted().is_none());
     }
 
     #[test]

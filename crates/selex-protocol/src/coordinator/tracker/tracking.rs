@@ -79,7 +79,7 @@ impl RequestTracker {
             self.discard_speculation(context, outbox, sequence);
         }
         if executors.is_empty() {
-            self.handle_belief(context, outbox, sequence);
+            self.handle_trusted_outcome(context, outbox, sequence);
         } else if !is_late {
             self.begin_request(context, outbox, sequence);
         }

@@ -89,7 +89,7 @@ fn replacement_beyond_the_tolerated_faults_must_be_forced() {
         AdminCommand::ForceReplaceReplica { replica: ReplicaId(1), member: create_member(9) };
     for command in [replace(ReplicaId(2)), force] {
         let mut state = State::new();
-        state.control.standings[2].demotion = Some(FaultKind::Silent);
+        state.control.replicas[2].demotion = Some(FaultKind::Silent);
         state.assert_refused(replace(ReplicaId(1)), "replicas [2] are faulty");
         assert_eq!(state.apply_command(ADMINISTRATOR, &command), Ok(()));
     }

@@ -69,3 +69,16 @@ fn two_copies_of_one_key_count_once() {
     cluster.make_correct(faulty_replica);
     cluster.wait_until_settled();
 }
+
+#[test]
+fn more_than_f_replicas_without_workers_do_not_displace_each_other() {
+    let mut cluster = start_cluster(3);
+    for replica in ReplicaSet::all(5).iter() {
+        cluster.crash_worker(replica, cluster.get_workers(replica)[0]);
+    }
+    cluster.run_for(20 * SECOND);
+    let demotion_count = cluster.get_status(ReplicaId(9)).counters.demotion_count;
+    assert!((3..=5).contains(&demotion_count), "{demotion_count} demotions");
+    ReplicaSet::all(5).iter().for_each(|replica| cluster.resume_replica(replica));
+    assert!(cluster.wait_until_demoted(ReplicaSet::EMPTY) < 10 * SECOND);
+}

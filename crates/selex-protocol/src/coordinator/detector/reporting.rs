@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{PeerMessage, Report, Signed};
+use selex_types::{PeerMessage, ReplicaId, Report, Signed};
 
 use super::FailureDetector;
 use crate::coordinator::state::demotion::{is_expired, is_report_effective};
@@ -19,15 +19,19 @@ impl FailureDetector {
         self.reports.retain(|_, report| {
             !is_expired(&context.state.control.rules.demotion, report.body.time, time)
         });
-        if !context.is_ready() {
+        if !context.is_ready() || !context.workers.has_owners() {
             self.not_ready_at = context.now;
         }
         if context.now < self.not_ready_at + STARTUP_GRACE {
             return;
         }
-        let reporter = context.config.replica;
+        let (reporter, tuning) = (context.config.replica, &context.config.tuning);
+        // With more than f faulty replicas, demotions would displace each other in every block, and
+        // leave them all with the longest backoff.
+        let is_faulty = |peer: &ReplicaId| *peer != reporter && self.faults[peer.index()].find_fault(tuning, context.now).is_some();
+        let is_saturated = context.state.control.get_demoted().iter().filter(is_faulty).count() >= context.quorums.max_faults();
         for subject in context.get_peer_ids().iter() {
-            let (record, tuning) = (&self.faults[subject.index()], &context.config.tuning);
+            let record = &self.faults[subject.index()];
             let fault = record.find_fault(tuning, context.now);
             let report = Report { reporter, subject, fault, time };
             let is_repeated = self.reports.get(&(reporter, subject)).is_some_and(|previous| {
@@ -36,7 +40,7 @@ impl FailureDetector {
             });
             if !is_repeated
                 && is_report_effective(&context.state.control, &report, time)
-                && (fault.is_some() || record.has_recovered(tuning, context.now))
+                && if fault.is_some() { !is_saturated } else { record.has_recovered(tuning, context.now) }
             {
                 let report = context.config.key.sign(context.config.cluster, report);
                 outbox.broadcast(PeerMessage::Report(report.clone()), true);

@@ -6,13 +6,6 @@ use std::time::Duration;
 use selex_types::{BucketId, WorkerId, WorkerInfo};
 
 use crate::coordinator::Context;
-use crate::coordinator::workers::Workers;
-
-/// A task leaves its bucket's owner when that has this much more work pending per thread than the
-/// least loaded worker. Slower machines thus shed work without moving data on disk. Pending work
-/// includes tasks in transit, and a spill costs a whole fetch, so lower values add network load.
-const READ_SPILL_THRESHOLD_US: u64 = 23_000;
-const WRITE_SPILL_THRESHOLD_US: u64 = 28_000;
 
 #[derive(Default)]
 pub(super) struct WorkerLoads {
@@ -23,20 +16,19 @@ pub(super) struct WorkerLoads {
 }
 
 impl WorkerLoads {
-    pub fn choose_worker(
-        &self,
-        workers: &Workers,
-        bucket: BucketId,
-        is_write: bool,
-    ) -> Option<WorkerId> {
+    /// Returns the owner of `bucket`, unless another worker's queue is so much shorter that it is
+    /// worth a fetch. Slower machines thus shed work without moving data on disk.
+    pub fn choose_worker(&self, context: &Context, bucket: BucketId, is_write: bool) -> Option<WorkerId> {
+        let workers = &context.workers;
         let owner = workers.get_info(workers.get_owner(bucket)?)?;
-        let threshold_us =
-            if is_write { WRITE_SPILL_THRESHOLD_US } else { READ_SPILL_THRESHOLD_US };
+        // The owner has to fetch a spilled write's output too.
+        let threshold_us = context.config.tuning.spill_threshold.as_micros() as u64 * (1 + u64::from(is_write));
         if self.get_wait_us(owner) <= threshold_us {
             return Some(owner.id);
         }
         let idlest = workers.iter_infos().min_by_key(|worker| self.get_wait_us(worker))?;
-        let is_overloaded = self.get_wait_us(owner) > self.get_wait_us(idlest) + threshold_us;
+        // Long queues differ more by chance, and mean that there is no CPU time for needless fetches.
+        let is_overloaded = self.get_wait_us(owner) > self.get_wait_us(idlest) * 5 / 4 + threshold_us;
         Some(if is_overloaded { idlest.id } else { owner.id })
     }
 

@@ -57,7 +57,7 @@ impl MockCluster {
             let ledger = &mut cluster.lock_state().ledger;
             ledger.keys.push(key);
             ledger.control.membership.members.push(member);
-            ledger.control.standings.push(Standing::default());
+            ledger.control.replicas.push(ReplicaRecord::default());
         }
         let placement = cluster.lock_state().ledger.control.create_placement();
         for replica in placement.get_maintainers(BucketId(1), ReplicaSet::EMPTY).iter().take(3) {

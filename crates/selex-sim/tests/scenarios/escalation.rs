@@ -139,7 +139,8 @@ fn running_hedge_does_not_complete_the_receipts_of_three_liars() {
     let delay = Some(55 * MILLISECOND);
     cluster.add_behavior(ranking[2], Withhold { delay, ..Withhold::drop_all(Traffic::Receipts) });
     cluster.pause_replica(ranking[3]);
-    let request = cluster.submit_operation(CLIENT, Operation { cost_us: 50_000, ..Operation::write(OBJECT) });
+    let request =
+        cluster.submit_operation(CLIENT, Operation { cost_us: 50_000, ..Operation::write(OBJECT) });
     cluster.wait_for_answer(request);
     assert!(cluster.sum_statuses(|status| status.counters.hedged_request_count) > 0);
     cluster.resume_replica(ranking[3]);

@@ -397,8 +397,14 @@ mod tests {
         let plan = Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 };
         let digest = request.compute_digest();
         let required_logic_version = selex_types::LogicVersion::INITIAL;
-        let planned =
-            PlannedRequest { digest, request, plan, byte_count: 0, received_at: None, required_logic_version };
+        let planned = PlannedRequest {
+            digest,
+            request,
+            plan,
+            byte_count: 0,
+            received_at: None,
+            required_logic_version,
+        };
         pool.insert(Arc::new(planned), demand, LocalTime(0))
     }
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use selex_service::{Service, add_key_table, plan_request};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
-use selex_types::{LocalTime, 
-    Answer, ClusterId, Command, Digest, LogicVersion, Plan, Request, ServerMessage, Timestamp,
-    compute_cost_us, get_encoded_length, verify_batch,
+use selex_types::{
+    Answer, ClusterId, Command, Digest, LocalTime, LogicVersion, Plan, Request, ServerMessage,
+    Timestamp, compute_cost_us, get_encoded_length, verify_batch,
 };
 
 /// What a request is charged at least, for the work of ordering it.
@@ -63,7 +63,14 @@ impl PlannedRequest {
             }
         };
         match plan {
-            Ok(plan) => Ok(Self { request, digest, plan, byte_count, required_logic_version, received_at: None }),
+            Ok(plan) => Ok(Self {
+                request,
+                digest,
+                plan,
+                byte_count,
+                required_logic_version,
+                received_at: None,
+            }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
         }
     }

@@ -28,8 +28,11 @@ impl FailureDetector {
         let (reporter, tuning) = (context.config.replica, &context.config.tuning);
         // With more than f faulty replicas, demotions would displace each other in every block, and
         // leave them all with the longest backoff.
-        let is_faulty = |peer: &ReplicaId| *peer != reporter && self.faults[peer.index()].find_fault(tuning, context.now).is_some();
-        let is_saturated = context.state.control.get_demoted().iter().filter(is_faulty).count() >= context.quorums.max_faults();
+        let is_faulty = |peer: &ReplicaId| {
+            *peer != reporter && self.faults[peer.index()].find_fault(tuning, context.now).is_some()
+        };
+        let is_saturated = context.state.control.get_demoted().iter().filter(is_faulty).count()
+            >= context.quorums.max_faults();
         for subject in context.get_peer_ids().iter() {
             let record = &self.faults[subject.index()];
             let fault = record.find_fault(tuning, context.now);
@@ -40,7 +43,11 @@ impl FailureDetector {
             });
             if !is_repeated
                 && is_report_effective(&context.state.control, &report, time)
-                && if fault.is_some() { !is_saturated } else { record.has_recovered(tuning, context.now) }
+                && if fault.is_some() {
+                    !is_saturated
+                } else {
+                    record.has_recovered(tuning, context.now)
+                }
             {
                 let report = context.config.key.sign(context.config.cluster, report);
                 outbox.broadcast(PeerMessage::Report(report.clone()), true);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use selex_types::{ControlState, DemotionRules, FaultKind, Report, ReplicaRecord, Timestamp};
+use selex_types::{ControlState, DemotionRules, FaultKind, ReplicaRecord, Report, Timestamp};
 
 /// Returns whether ordering `report` at `time` would change the state.
 pub(crate) fn is_report_effective(
@@ -63,5 +63,6 @@ fn set_demotion(
         Some(_) if time.duration_since(record.changed_at) > reset_time => 1,
         Some(_) => (record.demotion_count + 1).min(rules.max_demotion_count),
     };
-    *record = ReplicaRecord { demotion, changed_at: time, demotion_count, ..ReplicaRecord::default() };
+    *record =
+        ReplicaRecord { demotion, changed_at: time, demotion_count, ..ReplicaRecord::default() };
 }

@@ -105,8 +105,7 @@ fn choose_cheapest_replicas(
     active: ReplicaSet,
     penalties: impl Iterator<Item = (ReplicaSet, u64)>,
 ) -> ReplicaSet {
-    let get_load =
-        |replica: ReplicaId| (control.replicas[replica.index()].excess_load_us, replica);
+    let get_load = |replica: ReplicaId| (control.replicas[replica.index()].excess_load_us, replica);
     let mut costs: SmallVec<[_; 16]> = active.iter().map(get_load).collect();
     for (maintainers, penalty_us) in penalties {
         for (cost_us, replica) in &mut costs {

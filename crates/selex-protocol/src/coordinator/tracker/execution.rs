@@ -63,8 +63,7 @@ impl RequestTracker {
         let stored = &self.log[sequence];
         let is_write = stored.request.plan.iter_writes().next().is_some();
         let bucket = stored.assignment.primary_bucket;
-        let Some(worker) =
-            worker.or_else(|| self.loads.choose_worker(context, bucket, is_write))
+        let Some(worker) = worker.or_else(|| self.loads.choose_worker(context, bucket, is_write))
         else {
             return;
         };

@@ -18,17 +18,24 @@ pub(super) struct WorkerLoads {
 impl WorkerLoads {
     /// Returns the owner of `bucket`, unless another worker's queue is so much shorter that it is
     /// worth a fetch. Slower machines thus shed work without moving data on disk.
-    pub fn choose_worker(&self, context: &Context, bucket: BucketId, is_write: bool) -> Option<WorkerId> {
+    pub fn choose_worker(
+        &self,
+        context: &Context,
+        bucket: BucketId,
+        is_write: bool,
+    ) -> Option<WorkerId> {
         let workers = &context.workers;
         let owner = workers.get_info(workers.get_owner(bucket)?)?;
         // The owner has to fetch a spilled write's output too.
-        let threshold_us = context.config.tuning.spill_threshold.as_micros() as u64 * (1 + u64::from(is_write));
+        let threshold_us =
+            context.config.tuning.spill_threshold.as_micros() as u64 * (1 + u64::from(is_write));
         if self.get_wait_us(owner) <= threshold_us {
             return Some(owner.id);
         }
         let idlest = workers.iter_infos().min_by_key(|worker| self.get_wait_us(worker))?;
         // Long queues differ more by chance, and mean that there is no CPU time for needless fetches.
-        let is_overloaded = self.get_wait_us(owner) > self.get_wait_us(idlest) * 5 / 4 + threshold_us;
+        let is_overloaded =
+            self.get_wait_us(owner) > self.get_wait_us(idlest) * 5 / 4 + threshold_us;
         Some(if is_overloaded { idlest.id } else { owner.id })
     }
 

@@ -87,8 +87,7 @@ impl RequestTracker {
         };
         self.discard_speculation(context, outbox, sequence);
         let is_write = task.plan.iter_writes().next().is_some();
-        let worker =
-            self.loads.choose_worker(context, assignment.primary_bucket, is_write);
+        let worker = self.loads.choose_worker(context, assignment.primary_bucket, is_write);
         let max_queue = context.config.tuning.max_speculation_queue;
         let Some(worker) =
             worker.filter(|&worker| self.loads.has_queue_within(context, worker, max_queue))

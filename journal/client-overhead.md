@@ -52,3 +52,18 @@ together, so each also waits for the interpreter's lock while the others are dec
 | **Also the reply's JSON is written without the lock, and parsed by `raw_decode`** | 0.75, 0.89, 0.81 | 0.57, 0.61, 0.45 |
 
 The blocking figure includes contention with the asyncio callers, which share its process.
+
+## After deadlines and replicated keys
+
+One run of `python/measure_overhead.sh` with a debug build, on a 32-core machine that other builds kept busy. It shows the
+order of the interfaces, and is no figure for the documentation.
+
+| Route | p50 | Requests/s |
+|---|---|---|
+| Rust | 15.1 ms | 9,240 |
+| Gateway; with a key | 15.7; 16.2 ms | 7,830; 7,720 |
+| Python asyncio; blocking | 16.9; 17.2 ms | 6,380 |
+| Python with `program` | | 1,740 |
+| `selex call` | 79 ms | |
+
+The last two are the largest gaps, and are open. The codec takes two synchronous round trips per call.

@@ -20,7 +20,7 @@ impl Api for Margin {
     }
 
     fn encode_original_operation(operation: &Operation) -> Option<Bytes> {
-        crate::original_payload::encode_original_payload(operation)
+        operation.encode_legacy()
     }
 
     fn decode_operation(payload: &[u8]) -> Result<Operation, String> {

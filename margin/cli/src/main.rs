@@ -5,7 +5,6 @@ mod call;
 mod export;
 mod import;
 mod model;
-mod original_payload;
 mod sweep;
 
 use std::process::ExitCode;

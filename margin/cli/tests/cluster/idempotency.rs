@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::Duration;
 
 use selex_replica::LocalCluster;
@@ -63,6 +64,32 @@ fn key_has_one_effect_through_two_gateways_the_command_line_and_a_restore() {
     let _cluster = workspace.start_cluster();
     let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
     assert_eq!(gateway.post_operation(&create_deposit(7), &KEY), first);
+    assert_eq!(get_collateral(&workspace), collateral + 7);
+}
+
+#[test]
+fn key_has_one_effect_after_the_clock_of_the_gateway_steps_past_its_retention() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let (source, library) = (
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/clock_step.c"),
+        workspace.get_path("clock_step.so"),
+    );
+    let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(status.unwrap().success());
+    let arguments =
+        format!("gateway --key-file cluster/clients/{HOUSE}.key --listen 127.0.0.1:0 --timeout 60");
+    let mut command = workspace.create_command(&arguments);
+    command.env("LD_PRELOAD", library);
+    let gateway = Gateway::from_command(command);
+    // The Date header shows the gateway's clock. Its first word is the day of the week.
+    let get_weekday = || gateway.get_date()[..3].to_owned();
+
+    let (collateral, weekday) = (get_collateral(&workspace), get_weekday());
+    let first = gateway.post_operation(&create_deposit(7), &KEY);
+    std::fs::write(workspace.get_path("stepped"), "").unwrap();
+    wait_until("the step", || get_weekday() != weekday);
+    assert_eq!((first.0, &first), (200, &gateway.post_operation(&create_deposit(7), &KEY)));
     assert_eq!(get_collateral(&workspace), collateral + 7);
 }
 

@@ -1,7 +1,7 @@
 //! Runs `selex gateway`, and calls it.
 
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -18,7 +18,11 @@ impl Gateway {
         let arguments = format!(
             "gateway --key-file cluster/clients/{name}.key --listen 127.0.0.1:0 {arguments}"
         );
-        let mut command = workspace.create_command(&arguments);
+        Self::from_command(workspace.create_command(&arguments))
+    }
+
+    /// Runs a `gateway` command.
+    pub fn from_command(mut command: Command) -> Self {
         let mut process = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.as_mut().unwrap()).lines().next();
         let address = line.unwrap().unwrap().split('/').nth(2).unwrap().into();
@@ -33,6 +37,12 @@ impl Gateway {
         let response = request.content_type("application/json").send(operation.to_string());
         let (status, body) = read_response(response.unwrap());
         (status, body.parse().unwrap())
+    }
+
+    /// Returns the `Date` header of a response.
+    pub fn get_date(&self) -> String {
+        let response = create_agent().get(format!("http://{}/livez", self.address)).call().unwrap();
+        response.headers()["date"].to_str().unwrap().into()
     }
 
     pub fn get_page(&self, path: &str) -> (u16, String) {

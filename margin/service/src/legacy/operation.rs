@@ -9,7 +9,8 @@ use crate::{Decimal, ListedLot, MarginError, Name, PriceUpdate};
 
 const PAYLOAD_VERSION: u8 = 1;
 
-#[derive(BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, serde::Deserialize)]
+#[serde(tag = "operation", rename_all = "snake_case")]
 pub(super) enum Operation {
     GetMargin { portfolio: u64 },
     CheckOrder { portfolio: u64, instrument: u32, quantity: i64 },
@@ -56,6 +57,16 @@ pub(super) enum Status {
     InsufficientMargin,
     InsufficientPosition,
     DuplicateTrade,
+}
+
+/// Returns what release 0.1 encoded for the same JSON, or `None` if it had no such operation.
+pub(crate) fn encode_legacy_payload(operation: &crate::Operation) -> Option<bytes::Bytes> {
+    let mut json = serde_json::to_value(operation).ok()?;
+    for update in json["prices"].as_array_mut().into_iter().flatten() {
+        *update = serde_json::json!([update["instrument"], update["price"]]);
+    }
+    let operation: Operation = serde_json::from_value(json).ok()?;
+    Some(selex_types::encode(&(PAYLOAD_VERSION, operation, 0_u64)))
 }
 
 pub(crate) fn is_legacy_payload(payload: &[u8]) -> bool {
@@ -224,5 +235,19 @@ impl From<Status> for crate::Status {
             Status::InsufficientPosition => Self::InsufficientPosition,
             Status::DuplicateTrade => Self::DuplicateTrade,
         }
+    }
+}
+
+#[test]
+fn legacy_payload_decodes_to_the_same_operation() {
+    for json in [
+        r#"{"operation": "update_prices", "prices": [{"instrument": 1, "price": 2}]}"#,
+        r#"{"operation": "book_trade", "portfolio": 1, "trade_id": 2, "instrument": 3, "quantity": -4, "price": 5}"#,
+        r#"{"operation": "open_portfolio", "portfolio": 1}"#,
+        r#"{"operation": "get_positions", "portfolio": 1}"#,
+    ] {
+        let operation: crate::Operation = serde_json::from_str(json).unwrap();
+        let payload = encode_legacy_payload(&operation).unwrap();
+        assert_eq!(convert_operation(&payload).unwrap(), operation);
     }
 }

@@ -7,17 +7,17 @@ use selex_service::{Digest, ObjectView};
 
 use crate::{Operation, Settings};
 
-// The real computation, as `examples/measure_cost.rs` measures it.
+// The real computation, as `examples/measure_operations.rs` measures it.
 const PORTFOLIO_COST_NS: u64 = 4_000;
 const RECORD_COST_NS: u64 = 5;
 const TRADE_TABLE_COST_NS: u64 = 2_000;
-const LISTED_LOT_COST_NS: u64 = 100;
+const LISTED_LOT_COST_NS: u64 = 250;
 /// A changed price, and a page of quotes that is copied and hashed again.
-const PRICE_COST_NS: u64 = 80;
+const PRICE_COST_NS: u64 = 200;
 const QUOTE_PAGE_COST_NS: u64 = 4_000;
 const QUOTES_PER_PAGE: u64 = 512;
 /// An instrument when the whole market-data object is rewritten.
-const INSTRUMENT_COST_NS: u64 = 60;
+const INSTRUMENT_COST_NS: u64 = 80;
 /// A payload does not tell a portfolio's size, so a plan assumes the usual 200 KB.
 const ASSUMED_RECORD_COUNT: usize = 6_250;
 

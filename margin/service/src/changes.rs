@@ -57,9 +57,10 @@ pub(crate) fn describe_changes(operation: &Operation, reply: &Reply) -> Vec<(Cli
     for ((portfolio, &owner), (side, margin)) in
         portfolios.zip(sides.into_iter().zip(list_margins(&reply.body)))
     {
-        let amount = match reply.body {
-            ReplyBody::SettlePortfolio { amount, .. } => Some(amount),
-            _ => side.amount,
+        // `selex settle` names portfolios by their objects' numbers, and the reply has the name.
+        let (portfolio, amount) = match &reply.body {
+            ReplyBody::SettlePortfolio { portfolio, amount, .. } => (portfolio, Some(*amount)),
+            _ => (portfolio, side.amount),
         };
         owner_sides.entry(owner).or_default().push(Side {
             portfolio: Some(portfolio),

@@ -14,11 +14,11 @@ until "$selex" status --cluster cluster >/dev/null 2>&1; do sleep 0.5; done
 "$selex" deficits --cluster cluster >/dev/null 2>&1
 echo "idle: $("$selex" deficits --cluster cluster 2>&1 >/dev/null)"
 
-# The check needs no record of reads.
+# Its check reports the sweep's requests as missing from the history.
 "$selex" bench --cluster cluster --workload workload.toml --no-pin --report report.json >bench.log 2>&1 &
 sleep 5
 echo "live: $("$selex" deficits --cluster cluster 2>&1 >/dev/null)"
-wait $! || tail -n 3 bench.log
+wait $! || grep '^check' bench.log
 python3 - <<'PYTHON'
 import json
 report = json.load(open("report.json"))

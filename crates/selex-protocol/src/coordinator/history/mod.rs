@@ -22,9 +22,9 @@ use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
-    CheckpointHeader, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition, HistoryStatus,
-    HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint, PeerMessage,
-    Refusal, ReplicaId, ReplicaSet, Sequence, ServerMessage,
+    CheckpointHeader, Command, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition,
+    HistoryStatus, HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint,
+    PeerMessage, Refusal, ReplicaId, ReplicaSet, Sequence, ServerMessage,
 };
 
 use super::job::Output;
@@ -49,6 +49,8 @@ const MAX_SEGMENT_BYTES: u64 = 256 << 20;
 /// A checkpoint is stored after this many bytes of records. A manifest has up to 1.3 MB, so storing
 /// each would take more space than the records of a quiet cluster.
 const CHECKPOINT_INTERVAL_BYTES: usize = 32 << 20;
+/// An administrator that is over its share can still send commands of this size, to revoke a client.
+const MAX_EXEMPT_COMMAND_BYTES: usize = 2048;
 /// How long a fingerprint waits for a write.
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 /// If the disk lags by more, records that peers have synced are fetched later instead of queued.
@@ -280,7 +282,10 @@ impl History {
         submissions: &mut Vec<(ConnectionId, VerifiedRequest)>,
     ) {
         let refused = submissions.extract_if(.., |(_, request)| {
-            self.shares.is_over_share(&request.0.request.body.id.client)
+            let body = &request.0.request.body;
+            self.shares.is_over_share(&body.id.client)
+                && (matches!(body.command, Command::Service(_))
+                    || request.0.byte_count > MAX_EXEMPT_COMMAND_BYTES)
         });
         for (connection, request) in refused {
             let (request_digest, reason) = (request.0.digest, Refusal::Overloaded);

@@ -45,6 +45,7 @@ postpones them: after a minute the substitutes copy whole buckets anyway.
 |---|---|---|
 | Slice, 4,000/s, three down, cold 125 MiB/s | 0/s for 20 of 80 s; waits of 34 s | 4,000/s after the first 10 s; waits up to 3.9 s while the caches are cold, then p99 110 ms |
 | One machine, slow disks, three faulty | 0/s | 750/s, p99 25 ms; the stable checkpoint advances, up to 57 s behind |
+| Slice, three faulty, 7,500/s and 14,000/s offered | not run | 6,440 to 6,620/s at both |
 | Slice, 6,000/s, three down | held, p99 105 ms | the same |
 | Slice, wiped replica at 4,000/s | refilled in under 30 s, p99 99 ms | in 31 s, p99 96 ms |
 | Slice, cold 30 MiB/s | no stable checkpoint | none either until admission's window followed the delay; then at most 16 s old, at 600 to 740/s |
@@ -60,6 +61,17 @@ These changes were measured together, apart from the two below. The higher limit
 - **Steps that forgot the write time.** A step without jobs reset the delay to 400 ms, and slow disks made 5 of 6 other replicas copy.
 - **Counting workers before declaring an object lost.** A random seed added one worker while the holder was down, the count was right,
   and a request failed that another replica had executed. Each configured or joined worker must now answer.
+
+## Planted bugs
+
+Each was planted alone, and the scenarios and the 60 random seeds of the test suite were run.
+
+| Bug | Found by |
+|---|---|
+| A claim does not wait for the job that it continues | random seeds, and the power-loss and wipe scenarios |
+| A span continues an earlier job after its bucket was invalidated | random seeds |
+| A bucket without changes in the last 20 requests counts as unchanged | random seeds and scenarios |
+| Blocks are pruned up to the applied height | random seeds and scenarios |
 
 ## Lost objects
 

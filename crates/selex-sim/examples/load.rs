@@ -26,6 +26,8 @@ enum Fault {
     SlowDisks,
     /// One worker's disk has 10 MiB/s.
     OneSlowDisk,
+    /// All replicas restart when the other faults end.
+    PowerLoss,
     /// One replica restarts with empty disks.
     Wipe,
 }
@@ -99,6 +101,9 @@ fn main() {
         } else if period + 2 == arguments.period_count {
             cluster.restore_disk_speeds();
             for replica in cluster.get_replicas().iter() {
+                if arguments.fault.iter().any(|fault| matches!(fault, Fault::PowerLoss)) {
+                    cluster.crash_replica(replica, DataLoss::UnsyncedWrites);
+                }
                 cluster.make_correct(replica);
                 cluster.resume_replica(replica);
             }
@@ -131,6 +136,7 @@ fn inject_fault(cluster: &mut Cluster, fault: Fault, slow_disk: DiskSpeed) {
             }
         }
         Fault::OneSlowDisk => cluster.set_disk_speed(first, WorkerId(0), slow_disk),
+        Fault::PowerLoss => {}
         Fault::Wipe => {
             cluster.crash_replica(first, DataLoss::Wipe);
             cluster.resume_replica(first);

@@ -149,3 +149,17 @@ fn object_is_not_declared_lost_while_a_worker_that_may_have_it_is_down() {
     cluster.resume_replica(ranking[1]);
     assert!(cluster.wait_for_answer(request).get_result().is_ok());
 }
+
+#[test]
+fn lost_objects_do_not_block_the_repair_of_other_buckets() {
+    let mut cluster = Cluster::start(Options { bucket_count: 64, ..Options::new(1) });
+    (0..20).for_each(|object| cluster.lose_object(ObjectId(object)));
+    restart_replicas(&mut cluster, ReplicaSet::single(ReplicaId(0)), DataLoss::Wipe);
+    cluster.run_for(35 * SECOND);
+    for object in (20..40).map(ObjectId) {
+        assert_eq!(
+            cluster.rank_replicas(object)[..2].iter().copied().collect::<ReplicaSet>(),
+            cluster.get_holders(object)
+        );
+    }
+}

@@ -38,6 +38,9 @@ pub(super) struct Replicator {
     /// How much of its limit for unwritten outputs each worker uses.
     output_percents: BTreeMap<WorkerId, u16>,
     repair_queue: VecDeque<BucketId>,
+    /// When the latest repair started.
+    last_repair_at: LocalTime,
+    stalled_repair_count: usize,
     repairing: ReplicaSet,
 }
 
@@ -59,6 +62,8 @@ impl Replicator {
             released_height: Height(0),
             output_percents: BTreeMap::new(),
             repair_queue: VecDeque::new(),
+            last_repair_at: context.now,
+            stalled_repair_count: 0,
             repairing: ReplicaSet::EMPTY,
         }
     }

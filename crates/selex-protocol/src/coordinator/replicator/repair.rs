@@ -10,6 +10,8 @@ use crate::coordinator::checkpointer::PendingCheckpoint;
 use crate::coordinator::{Context, Observation, Outbox};
 
 const MAX_REPAIRS_PER_WORKER: usize = 4;
+/// More buckets start when none has been able to for this long.
+const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A substitute copies whole buckets only after their maintainer has been demoted this long, and
 /// not while that maintainer is refilling them.
 const REPLICATION_GRACE: Duration = Duration::from_secs(60);
@@ -31,14 +33,24 @@ impl Replicator {
 
     pub fn start_repairs(&mut self, context: &Context, outbox: &mut Outbox) {
         let position = context.state.base.position();
+        // An object that no peer delivers keeps its bucket's job open, and must not block the others.
+        let repair_count = self.inventory.get_repair_count();
+        if repair_count == 0 {
+            self.stalled_repair_count = 0;
+        } else if context.now > self.last_repair_at + REPAIR_STALL_TIMEOUT {
+            self.stalled_repair_count = repair_count;
+        }
+        let max_repair_count =
+            MAX_REPAIRS_PER_WORKER * context.workers.len() + self.stalled_repair_count;
         while context.has_state
             && context.workers.has_owners()
-            && self.inventory.get_repair_count() < MAX_REPAIRS_PER_WORKER * context.workers.len()
+            && self.inventory.get_repair_count() < max_repair_count
             && let Some(bucket) = self.repair_queue.pop_front()
         {
             if self.inventory.is_repairing(bucket) {
                 continue;
             }
+            self.last_repair_at = context.now;
             let owner = context.workers.get_owner(bucket).expect("the buckets have owners");
             let after = self.inventory.get_complete_through(bucket);
             if after.is_none() {

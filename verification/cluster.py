@@ -146,7 +146,9 @@ class Cluster:
     async def replace_replica(self, replica: int) -> None:
         """Starts a new member in the slot. The old process keeps running, if it still does."""
         output_directory = self.work_directory / f"new-{len(self.administrative_calls)}"
-        await self.administer_cluster("replace", "--replica", replica, "--output", output_directory)
+        # Scenarios also replace while correct replicas restart, which the command would refuse.
+        arguments = ["--replica", replica, "--output", output_directory, "--force"]
+        await self.administer_cluster("replace", *arguments)
         if old_process := self.processes.pop(f"replica-{replica}", None):
             self.processes[f"retired-{old_process.pid}"] = old_process
         self.replica_directories[replica] = output_directory

@@ -19,6 +19,8 @@ REPEATED_SHARE = 0.2
 KEYED_SHARE = 0.3
 KEY_REUSE_SHARE = 0.05
 ABANDONED_SHARE = 0.1
+# Their keys are separate from those of other operations (docs/clients.md).
+MARKET_WRITES = ("update_prices", "set_scenarios", "set_price_floor")
 COMMAND_SHARE = 0.03
 MAX_COMMAND_COUNT = 4
 PAGE_LOT_COUNT = 1000
@@ -100,7 +102,7 @@ class Traffic:
             await self._record_outcome(call, attempt)
         if (
             call.idempotency_key
-            and call.client != "prices"
+            and call.operation["operation"] not in MARKET_WRITES
             and self.generator.random() < KEY_REUSE_SHARE
         ):
             other = self.operations.generate_trade()

@@ -51,5 +51,6 @@ Against the same commit with the history's writes and fingerprints disabled, alt
 | `many_objects`, 100,000 portfolios, 36,000/s offered, requests/s | 27,674 | 27,095 |
 
 On `peak` the two undisturbed pairs differ by 0.0% and 0.9%. The second row is one run each, so its 2.1% is not a measured cost: in two of three runs of
-each variant, the cluster stopped under that overload, with and without the history. The history adds about 0.3 KB of disk writes per request
+each variant, every coordinator panicked under that overload, in an overflow of the failure detector's lag estimate that has been fixed since.
+The history adds about 0.3 KB of disk writes per request
 and replica. Encoding and hashing the records was already part of each checkpoint.

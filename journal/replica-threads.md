@@ -42,6 +42,8 @@ Idle priority was later dropped altogether: with other processes busy on all cor
 | Raise the protocol threads instead | Needs a privilege |
 | `SCHED_BATCH`, 5 nice levels lower, a slice of 4 ms | **Chosen.** A third of a normal thread's weight. From Linux 6.12 a waking thread with the default, shorter slice preempts it |
 
+With a busy loop on every core, four replicas of one core each now accepted 65 requests/s and answered all 819; execution got 0.16 core (one run, on a busy machine).
+
 Execution threads are no longer pinned. Pinning only corrected the kernel's habit of taking a core with a `SCHED_IDLE` thread for idle.
 
 ## A replica without a checkpoint

@@ -59,6 +59,10 @@ These changes were measured together, apart from the two below. The higher limit
 - **Versions in memory first.** Later checkpoints' versions were in memory and took the write budget, while the first one's fetches
   waited. No checkpoint became stable in 60 s. With fetches first, one did after 28 s.
 - **Steps that forgot the write time.** A step without jobs reset the delay to 400 ms, and slow disks made 5 of 6 other replicas copy.
+- **A long backlog after a power loss stopped the cluster for good.** The newest requests were not late, so they reached the workers
+  first and took all memory for inputs, while they waited for older ones. The rule that the first task is always admitted did not help,
+  since a waiting shared write ranked first. Later tasks now return to the backlog. The timers' scan was also spaced by the whole
+  backlog, although it visits only its head. With one second between checkpoints, neither had shown.
 - **Counting workers before declaring an object lost.** A random seed added one worker while the holder was down, the count was right,
   and a request failed that another replica had executed. Each configured or joined worker must now answer.
 

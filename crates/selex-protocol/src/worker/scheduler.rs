@@ -2,8 +2,8 @@
 //!
 //! A task waits in the backlog, is admitted to collect its inputs, becomes ready, and runs. Each
 //! step takes shared writes first, then the oldest task. Admission bounds the bytes that waiting
-//! tasks keep in memory. The first task in that order is always admitted, and it depends on no
-//! later one, so the bound cannot deadlock.
+//! tasks keep in memory. Later tasks return to the backlog to make room for earlier ones, which they
+//! may be waiting for, so the bound cannot deadlock.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -260,9 +260,28 @@ impl Scheduler {
     }
 
     fn pop_admissible_task(&mut self) -> Option<Rank> {
-        let next = self.backlog.first()?;
-        let is_first = self.admitted.first().is_none_or(|first| next < first);
-        (is_first || self.prefetch_bytes < PREFETCH_BYTES).then(|| self.backlog.pop_first())?
+        let next = *self.backlog.first()?;
+        while self.prefetch_bytes >= PREFETCH_BYTES {
+            let last = *self.admitted.last().filter(|&&last| last > next)?;
+            self.return_to_backlog(last);
+        }
+        self.backlog.pop_first()
+    }
+
+    /// Drops the inputs of an admitted task.
+    fn return_to_backlog(&mut self, rank: Rank) {
+        let pending = self.tasks.get_mut(&rank.sequence).expect("an admitted task is pending");
+        self.prefetch_bytes -= pending.count_prefetch_bytes();
+        for (input, object) in pending.task.inputs.iter_mut().zip(pending.inputs.drain(..)) {
+            // The coordinator does not repeat the location of an own output that had arrived.
+            if let (TaskInput::Version { location, .. }, Some(object)) = (input, object) {
+                location.get_or_insert(Location { digest: object.digest(), producers: Vec::new() });
+            }
+        }
+        self.missing_inputs.extend(iter_input_keys(&pending.task).map(|key| (key, rank.sequence)));
+        self.admitted.remove(&rank);
+        self.ready.remove(&rank);
+        self.backlog.insert(rank);
     }
 
     fn admit_task(&mut self, context: &mut Context, acquirer: &mut Acquirer, rank: Rank) {

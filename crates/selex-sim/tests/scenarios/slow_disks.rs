@@ -226,3 +226,16 @@ fn wiped_replica_refills_over_a_slow_link() {
     });
     cluster.wait_until_repaired();
 }
+
+#[test]
+fn cluster_executes_a_long_backlog_again_after_a_power_loss() {
+    let mut cluster = Cluster::start(create_sized_options(DiskSpeed::UNLIMITED));
+    let all = cluster.get_replicas();
+    set_disk_speeds(&mut cluster, all, STALLED_DISK);
+    cluster.run_load(&Load::new(400), 30 * SECOND);
+    cut_power(&mut cluster);
+    cluster.restore_disk_speeds();
+    // The requests take 12 s of all eight threads.
+    let duration = cluster.wait_until_throughput_recovers();
+    assert!(duration < 25 * SECOND, "{duration:?}");
+}

@@ -29,13 +29,13 @@ const MAX_QUERY_LENGTH: usize = 8192;
 const MAX_OVERDUE_QUERY_LENGTH: usize = 96;
 
 impl RequestTracker {
-    /// Checks the timers of the oldest open requests.
+    /// Checks the timers of the oldest open requests, and returns their number.
     pub(super) fn check_open_requests(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         window_cost_us: u64,
-    ) {
+    ) -> usize {
         let mut head_cost_us = HEAD_WINDOW_COUNT * window_cost_us;
         let mut budget_us = context.config.tuning.max_substitute_queue.as_micros() as u64
             * context.workers.count_threads();
@@ -49,7 +49,7 @@ impl RequestTracker {
         let head: Vec<Sequence> = head.map(|stored| stored.sequence).collect();
         let mut queries = Vec::new();
         let mut is_behind = false;
-        for sequence in head {
+        for &sequence in &head {
             let timeouts = self.count_timeouts(context, sequence);
             self.report_lateness(context, outbox, sequence, timeouts);
             if self.log[sequence].tally.is_certified() {
@@ -80,6 +80,7 @@ impl RequestTracker {
         if !queries.is_empty() {
             outbox.broadcast(PeerMessage::ReceiptQuery(queries), true);
         }
+        head.len()
     }
 
     /// Returns how many timeouts have passed since the request became ready.

@@ -42,8 +42,8 @@ pub(super) struct RequestTracker {
     owners: Vec<OwnerTable>,
     speculations: speculation::Speculations,
     crashes: crashes::OwnCrashes,
-    /// How many open requests the next check of their timers may visit.
-    scan_allowance: usize,
+    /// The requests that the last check of timers visited, less the allowance of the ticks since.
+    scan_debt: usize,
     /// Parts of the log that a stable checkpoint covers, and that are not yet freed.
     discarded_chunks: Vec<Vec<StoredRequest>>,
 }
@@ -60,7 +60,7 @@ impl RequestTracker {
             speculations: speculation::Speculations::default(),
             crashes: crashes::OwnCrashes::default(),
             fingerprints: Fingerprints::new(fingerprints),
-            scan_allowance: 0,
+            scan_debt: 0,
             discarded_chunks: Vec::new(),
         }
     }
@@ -79,10 +79,9 @@ impl RequestTracker {
         for (owners, workers) in self.owners.iter_mut().zip(context.peers.iter_workers()) {
             owners.set_workers(workers);
         }
-        self.scan_allowance += SCANNED_REQUESTS_PER_TICK;
-        if self.scan_allowance >= self.log.open.len() {
-            self.scan_allowance = 0;
-            self.check_open_requests(context, outbox, window_cost_us);
+        self.scan_debt = self.scan_debt.saturating_sub(SCANNED_REQUESTS_PER_TICK);
+        if self.scan_debt == 0 {
+            self.scan_debt = self.check_open_requests(context, outbox, window_cost_us);
         }
         self.discard_old_speculations(context, outbox);
         self.announce_crashes(context, outbox);

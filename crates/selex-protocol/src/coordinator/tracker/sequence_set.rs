@@ -13,14 +13,9 @@ pub(super) struct SequenceSet {
     words: VecDeque<u64>,
     /// The index that `words[0]` would have in a bitmap that begins at sequence 0.
     first_word_index: u64,
-    len: usize,
 }
 
 impl SequenceSet {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
     /// Adds `sequence`, which is greater than every member.
     pub fn push(&mut self, sequence: Sequence) {
         if self.words.is_empty() {
@@ -29,7 +24,6 @@ impl SequenceSet {
         let index = (sequence.0 / WORD_BITS - self.first_word_index) as usize;
         self.words.resize(self.words.len().max(index + 1), 0);
         self.words[index] |= 1 << (sequence.0 % WORD_BITS);
-        self.len += 1;
     }
 
     pub fn remove(&mut self, sequence: &Sequence) {
@@ -38,7 +32,6 @@ impl SequenceSet {
         };
         let Some(word) = self.words.get_mut(index as usize) else { return };
         let bit = 1 << (sequence.0 % WORD_BITS);
-        self.len -= usize::from(*word & bit != 0);
         *word &= !bit;
         while self.words.pop_front_if(|word| *word == 0).is_some() {
             self.first_word_index += 1;
@@ -87,7 +80,6 @@ mod tests {
                 expected.remove(&removed);
             }
             assert!(set.iter().eq(expected.iter().copied()));
-            assert_eq!(set.len(), expected.len());
         }
     }
 }

@@ -16,6 +16,7 @@ A book with symbols and decimals did not import, and each run showed one error. 
 | No line break at the end | Accept, as RFC 4180 does; refuse; refuse unless the last field is evidently whole | The last. Some spreadsheets write no final line break, but `5` and the start of `50` are the same bytes. A quoted field, or text as long as in the previous row, is accepted. A file that is cut between two rows shows only in the control totals, a totals row, or an export's manifest |
 | `1,200` | Refuse, as 0.1 did; always thousands; decide per file | Per file, from its first number that has only one reading. Without one, commas as delimiters imply decimal points |
 | Totals row | Refuse; skip; verify | Verify, which makes it a control total. `Total` can be a firm's name, so a row that does not add up is an error, never skipped |
+| A misspelled `offset_group`; an empty lot price | Accept; refuse | Refuse. Found by rewriting the example's files as people type them: one changed letter raised the requirement from 22.9 to 26.4 million, and one empty cell removed 63,000 of profit |
 | Many errors | The first N; the first few of each kind | Each kind, where a kind is a file, a column and a cause. One bad column would fill the first N. A name whose own row is invalid resolves silently to nothing, so one error does not cause thousands |
 
 Repeated trade identifiers show only once a portfolio's rows are together. So an import with invalid rows still runs the merge,

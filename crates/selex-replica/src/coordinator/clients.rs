@@ -38,6 +38,9 @@ const BATCH_BYTES: usize = 32 << 10;
 const MAX_UNSENT_BYTES: usize = 256 << 20;
 const MESSAGE_COST: Duration = Duration::from_micros(2);
 const BYTE_COST_NS: u64 = 4;
+/// A large payload is decoded and planned on the threads that also run agreement. So each byte beyond
+/// a mean of [`MESSAGE_OVERHEAD_BYTES`] per message costs this much more.
+const LARGE_PAYLOAD_BYTE_COST_NS: u64 = 60;
 /// Anyone may ask for the status or the membership.
 const PUBLIC_QUERY_COST: Duration = Duration::from_millis(1);
 /// Anyone can send an invalid request, and a wrong signature makes its whole batch be checked one by
@@ -136,11 +139,13 @@ pub(super) async fn accept_connections(
 fn compute_batch_cost(batch: &ClientBatch, byte_count: u32) -> Duration {
     let message_count = batch.count_messages().max(1);
     let encoded_bytes = byte_count as usize - message_count * MESSAGE_OVERHEAD_BYTES;
+    let large_bytes = encoded_bytes.saturating_sub(message_count * MESSAGE_OVERHEAD_BYTES);
     let queries = batch.queries.iter();
     let public_count =
         queries.filter(|(_, query)| matches!(query, Query::Status | Query::Membership));
     MESSAGE_COST * message_count as u32
         + Duration::from_nanos(encoded_bytes as u64 * BYTE_COST_NS)
+        + Duration::from_nanos(large_bytes as u64 * LARGE_PAYLOAD_BYTE_COST_NS)
         + PUBLIC_QUERY_COST * public_count.count() as u32
 }
 

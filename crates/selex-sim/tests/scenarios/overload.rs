@@ -10,12 +10,14 @@ const ROOFLINE: u32 = 2000;
 const GREEDY_CLIENT: ClientId = ClientId(5);
 
 fn start_loaded_cluster() -> Cluster {
+    // As with a clearing house, a few clients with a high weight send a fifth of the requests.
+    let client_weights = (0..200).map(|client| if client < 160 { 1 } else { 256 }).collect();
     Cluster::start(Options {
         object_count: 2000,
         thread_count: 4,
         worker_count: 1,
         cache_bytes: 1 << 30,
-        client_weights: vec![1; 200],
+        client_weights,
         ..Options::new(1)
     })
 }
@@ -86,7 +88,7 @@ fn measure_load(
 
 #[test]
 fn overload_is_refused_quickly_and_wastes_no_capacity() {
-    for (share, duration) in [(3.0, 3 * SECOND), (10.0, 2 * SECOND)] {
+    for (share, duration) in [(3.0, 6 * SECOND), (10.0, 2 * SECOND)] {
         let mut cluster = start_loaded_cluster();
         let [overload, _] = offer_load(&mut cluster, &create_load(share), duration, |_| vec![]);
         offer_load(&mut cluster, &create_load(0.5), 2 * SECOND, |_| vec![]);
@@ -138,6 +140,7 @@ fn low_priority_requests_use_the_spare_capacity_and_delay_no_others() {
     };
     let send_bulk =
         |cluster: &mut Cluster| (0..2).map(|_| cluster.submit_load_request(&bulk)).collect();
+    offer_load(&mut cluster, &create_load(0.5), SECOND, |_| vec![]);
     let handles = offer_load(&mut cluster, &create_load(0.5), 3 * SECOND, send_bulk);
     cluster.run_for(SECOND);
     let [live, bulk] = handles.map(|handles| compute_figures(&cluster, &handles, 3 * SECOND));

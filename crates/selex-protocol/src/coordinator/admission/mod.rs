@@ -6,11 +6,12 @@
 //! | Step | Modules |
 //! |---|---|
 //! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool` |
-//! | Bound the unfinished work | `cost`, `window`, `chains`, `pacing` |
+//! | Bound the unfinished work | `cost`, `window`, `isolation`, `chains`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `voting` |
 
 mod chains;
 mod cost;
+mod isolation;
 mod pacing;
 mod planning;
 mod pool;
@@ -45,6 +46,8 @@ pub(super) struct Admission {
     forbidden_request_limits: shedding::ForbiddenRequestLimits,
     costs: cost::CostModel,
     window: window::Window,
+    isolation: isolation::Isolation,
+    wait_correction: shedding::WaitCorrection,
     pacing: pacing::Pacing,
     light_client_seen_at: Option<LocalTime>,
     planned_blocks: planning::BlockCache,
@@ -60,6 +63,8 @@ impl Admission {
             forbidden_request_limits: Default::default(),
             costs: Default::default(),
             window: Default::default(),
+            isolation: Default::default(),
+            wait_correction: Default::default(),
             pacing: Default::default(),
             light_client_seen_at: None,
             planned_blocks: Default::default(),
@@ -108,6 +113,7 @@ impl Admission {
         let received_at = pooled.request.received_at.unwrap_or(pooled.arrived_at);
         let wait = context.now.duration_since(received_at).saturating_sub(block_age);
         outbox.stages.record_duration(Stage::Pool, wait);
+        self.wait_correction.record_wait(&pooled, wait);
         pooled.subscribers
     }
 

@@ -74,7 +74,12 @@ impl Admission {
                 has_pooled_requests: self.pool.len() > 0,
             };
             self.window.update_scale(sample, self.get_nominal_window(context));
+            if period.request_count > 0 {
+                let wait = Duration::from_micros(wait_us.saturating_sub(mean_cost_us));
+                self.isolation.update_scale(self.window.get_ordering_delay() + wait);
+            }
         }
+        self.wait_correction.decay_factor();
         let block_interval = self.choose_block_interval(&period, elapsed);
         if std::mem::replace(&mut self.pacing.block_interval, block_interval) != block_interval {
             outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));

@@ -79,6 +79,8 @@ pub(super) struct PooledRequest {
     pub subscribers: Subscribers,
     pub arrived_at: LocalTime,
     pub demand: Demand,
+    /// [`Pool::estimate_wait`] on its arrival.
+    pub estimated_wait: Duration,
     tag: Tag,
     /// Copies, so that lookups and scans need not read `request`.
     digest: Digest,
@@ -180,7 +182,7 @@ impl Pool {
         self.requests.iter().map(|(_, pooled)| pooled)
     }
 
-    /// Returns an upper bound on the cluster's time for the pooled requests that would be served
+    /// Returns the cluster's time for the pooled requests that would be served
     /// before a new one.
     pub fn estimate_wait(&self, demand: Demand) -> Duration {
         let (earlier, own) = self.classes.split_at(demand.class as usize);
@@ -230,6 +232,7 @@ impl Pool {
         now: LocalTime,
     ) -> &mut PooledRequest {
         let (digest, deadline) = (request.digest, request.get_deadline());
+        let estimated_wait = self.estimate_wait(demand);
         let usage = self.clients.entry((demand.client, demand.class)).or_default();
         let class = &mut self.classes[demand.class as usize];
         if usage.weight == 0 {
@@ -255,6 +258,7 @@ impl Pool {
             arrived_at: now,
             tag,
             demand,
+            estimated_wait,
             digest,
             deadline,
             lane: None,

@@ -105,10 +105,12 @@ impl Admission {
             return requests;
         }
         let (tuning, scale) = (&context.config.tuning, self.get_window_scale(context));
-        let queues = [tuning.window, tuning.heavy_client_window, tuning.low_priority_window];
-        let [limit, heavy_limit, low_limit] = queues.map(|queue| {
+        let create_limit = |queue, scale| {
             Limit::new(self.window.get_nominal_length(queue, self.pacing.block_interval), scale)
-        });
+        };
+        let limit = create_limit(tuning.window, scale);
+        let [heavy_limit, low_limit] = [tuning.heavy_client_window, tuning.low_priority_window]
+            .map(|queue| create_limit(queue, scale * self.isolation.get_scale()));
         let light_time_ns = limit.time_ns / HEAVY_CLIENT_DIVISOR;
         let has_light_clients =
             self.light_client_seen_at.is_some_and(|time| context.now < time + LIGHT_CLIENT_TIMEOUT);
@@ -121,6 +123,9 @@ impl Admission {
             let (request, demand) = (&pooled.request, pooled.demand);
             if proposed.contains_key(&request.digest) || request.get_deadline() < block_time {
                 return Visit::Continue;
+            }
+            if demand.class == Class::Low {
+                self.isolation.record_request(tuning.low_priority_window);
             }
             let class_time_ns = match demand.class {
                 Class::Administration => u64::MAX,
@@ -141,6 +146,9 @@ impl Admission {
                 Class::Normal => is_heavy.then_some(heavy_limit),
                 Class::Low => Some(low_limit),
             };
+            if is_heavy && demand.class == Class::Normal {
+                self.isolation.record_request(tuning.heavy_client_window);
+            }
             let start_us = backlog.chains.get_start_us(&request.plan);
             if shorter_limit
                 .is_some_and(|limit| backlog.time_ns >= limit.time_ns || start_us > limit.chain_us)

@@ -145,6 +145,7 @@ impl Admission {
         self.expiry_scanned_at = context.now;
         for digest in self.pool.list_expired(context.state.position.time) {
             let pooled = self.pool.get(digest).expect("a listed request is pooled");
+            self.wait_correction.record_wait(pooled, context.now.duration_since(pooled.arrived_at));
             self.drop_request(
                 outbox,
                 digest,

@@ -11,7 +11,7 @@ use selex_types::{
     Caller, ClientId, ClientRecord, Command, RateLimiter, RequestPriority, Signature,
 };
 
-use super::pool::{Class, Demand};
+use super::pool::{Class, Demand, PooledRequest};
 use super::{Admission, PlannedRequest};
 use crate::RandomHashMap;
 use crate::coordinator::Context;
@@ -24,9 +24,47 @@ const WAIT_SHARE_SCALE: f64 = 1.0 / 16.0;
 /// a mistaken caller gets the service's error.
 const FORBIDDEN_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 const FORBIDDEN_REQUEST_BURST: Duration = Duration::from_secs(2);
+/// A shorter estimate is dominated by the block interval.
+const MIN_CORRECTED_WAIT: Duration = Duration::from_millis(30);
+/// The weight of the latest wait in the averages.
+const WAIT_WEIGHT: f64 = 1.0 / 256.0;
+const WAIT_DECAY_PER_PERIOD: f64 = 0.95;
+/// Bounds what a stall, or one client's blocked requests, can do to the other clients' estimates.
+const MAX_WAIT_FACTOR: f64 = 5.0;
 
 #[derive(Default)]
 pub(super) struct ForbiddenRequestLimits(RandomHashMap<ClientId, RateLimiter>);
+
+/// How much longer normal requests wait than the pool estimates. Under overload, later arrivals with
+/// a higher weight pass them, and the cluster is slower than its declared costs.
+#[derive(Default)]
+pub(super) struct WaitCorrection {
+    /// Moving averages, in seconds.
+    estimated: f64,
+    actual: f64,
+}
+
+impl WaitCorrection {
+    pub fn record_wait(&mut self, pooled: &PooledRequest, wait: Duration) {
+        if pooled.demand.class == Class::Normal && pooled.estimated_wait >= MIN_CORRECTED_WAIT {
+            self.estimated += (pooled.estimated_wait.as_secs_f64() - self.estimated) * WAIT_WEIGHT;
+            self.actual += (wait.as_secs_f64() - self.actual) * WAIT_WEIGHT;
+        }
+    }
+
+    /// Moves the factor toward 1, so that an old overload or stall causes no refusals.
+    pub fn decay_factor(&mut self) {
+        self.actual = self.estimated + (self.actual - self.estimated) * WAIT_DECAY_PER_PERIOD;
+    }
+
+    fn get_factor(&self) -> f64 {
+        if self.actual > self.estimated {
+            (self.actual / self.estimated).min(MAX_WAIT_FACTOR)
+        } else {
+            1.0
+        }
+    }
+}
 
 impl Admission {
     pub(super) fn compute_demand(&self, record: &ClientRecord, request: &PlannedRequest) -> Demand {
@@ -49,7 +87,8 @@ impl Admission {
         let demand = self.compute_demand(record, request);
         let remaining = request.get_deadline().duration_since(context.block_clock);
         let max_wait = remaining.mul_f64(draw_wait_share(&request.request.signature));
-        self.pool.estimate_wait(demand) > max_wait.mul_f64(self.get_window_scale(context))
+        self.pool.estimate_wait(demand).mul_f64(self.wait_correction.get_factor())
+            > max_wait.mul_f64(self.get_window_scale(context))
             || !self.pool.has_space(demand, context.state.registry.get_client_count())
             || self.is_forbidden_too_often(context, record, request)
     }

@@ -54,6 +54,10 @@ impl Window {
         queue + block_interval + ORDERING_DELAY_COUNT * self.ordering_delay
     }
 
+    pub fn get_ordering_delay(&self) -> Duration {
+        self.ordering_delay
+    }
+
     pub fn get_scale(&self) -> f64 {
         self.scale
     }

@@ -87,15 +87,10 @@ impl<'a> Replica<'a> {
         )
         .expect("the initial state is decodable");
         coordinator.handle_input(get_time(0), Input::Voting(true));
-        for id in (0..WORKER_COUNT).map(WorkerId) {
-            let (key, address) = (key.public_key(), String::new());
-            let info = WorkerInfo {
-                id,
-                key,
-                address,
-                thread_count: 8,
-                proof: selex_types::Signature([0; 64]),
-            };
+        for worker in (0..WORKER_COUNT).map(WorkerId) {
+            let key = workload::create_key("worker", u32::from(id.0) << 16 | u32::from(worker.0));
+            let worker = selex_types::WorkerAddress { replica: id, worker };
+            let info = WorkerInfo::create_signed(CLUSTER, &key, worker, "", 8);
             coordinator.handle_input(get_time(0), Input::WorkerJoined(info));
         }
         let (worker_events, jobs, cpu_time) = Default::default();

@@ -9,6 +9,9 @@ use std::time::Duration;
 const MAX_DELAY_FACTOR: u32 = 2;
 const MIN_SCALE: f64 = 1.0 / 16.0;
 const SCALE_GROWTH_PER_PERIOD: f64 = 1.1;
+/// A sample counts as at most this multiple of the baseline, because a client floods the cluster for a
+/// period before its cost is measured and it is seen as heavy.
+const MAX_BASELINE_SAMPLE: f64 = 1.25;
 
 pub(super) struct Isolation {
     /// A moving average of the delay in periods without such requests.
@@ -43,7 +46,10 @@ impl Isolation {
             }
             (Some(_), None) => 1.0,
             (None, baseline) => {
-                self.baseline = Some(baseline.map_or(delay, |baseline| (baseline * 7 + delay) / 8));
+                let update = |baseline: Duration| {
+                    (baseline * 7 + delay.min(baseline.mul_f64(MAX_BASELINE_SAMPLE))) / 8
+                };
+                self.baseline = Some(baseline.map_or(delay, update));
                 SCALE_GROWTH_PER_PERIOD
             }
         };
@@ -59,6 +65,7 @@ mod tests {
     fn window_shrinks_until_the_delay_is_within_twice_its_baseline() {
         let (mut isolation, baseline) = (Isolation::default(), Duration::from_millis(5));
         isolation.update_scale(baseline);
+        isolation.update_scale(100 * baseline);
         let run_period = |_| {
             let delay = baseline + Duration::from_millis(50).mul_f64(isolation.get_scale());
             isolation.record_request(Duration::from_millis(4));
@@ -66,6 +73,6 @@ mod tests {
             delay
         };
         let delays: Vec<_> = (0..20).map(run_period).collect();
-        assert!(delays[19].abs_diff(2 * baseline) < Duration::from_micros(100), "{delays:?}");
+        assert!(delays[19].abs_diff(2 * baseline) < Duration::from_micros(500), "{delays:?}");
     }
 }

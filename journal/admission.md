@@ -1,0 +1,54 @@
+# Admission under overload
+
+## Problem
+
+In release 0.1, three times the capacity from callers with a 2 s timeout gave a goodput of 0 and no refusal. One firm's group
+reads raised the others' median from 10 ms to 22 s. Only declared CPU time counted, in two windows, for cost and for count.
+
+Figures from real processes are three runs on a quiet 32-core machine, of `workloads/abandoned.toml` and of
+`margin/cli/examples/measure_isolation.rs` with 3 s per case.
+
+## Refusals
+
+Ten pools that each refuse above a sharp limit keep different requests: the first to arrive after a block take the free room,
+and blocks arrive at different times. A caller then gives up on a request that one pool still orders. That was reasoned, not
+measured. Each attempt now draws its limit from its signature, so the pools keep nested sets. None of 254,000 failed requests
+took effect in any run.
+
+| Version | Result |
+|---|---|
+| The client gives up at its first retry if 2f + 1 have refused | Simulation: 1.2% of the failures came after 300 to 700 ms, from requests that one replica had pooled |
+| It gives up once every replica that is shedding has refused | Simulation: failures after 2 ms (p99) |
+| The same on real processes | 1,468 to 1,507/s accepted at 3 times the roofline, and 1,426 to 1,459/s at 10 times. But at 3 times, over 1% of the failures were expiries after 1.6 s. The house's identities have weight 256 and pass the firms' requests, so the median wait was 590 ms where about 200 were intended |
+| The estimate is multiplied by the measured ratio of actual to estimated waits | Kept |
+
+## Cost
+
+Charging a client what this replica's own executions measured failed in the simulation: with 100 µs declared and 20 ms used, the
+others' p99 was 1.5 s. The likely cause was that the selector kept such cheap requests on the same f + 1 replicas, so the other
+leaders measured nothing. With factors exchanged between replicas, the p99 is 25 ms, against 15 ms alone.
+
+## One window
+
+A controller that shrinks the window whenever the delay is long would collapse when a fault adds delay without a queue. This
+one shrinks only above twice the nominal window, and only to the recent peak of throughput. The former window on the number of
+requests became part of the cost: 8 ns per byte, with 1 KiB of overhead per request.
+
+## Heavy clients and low priorities
+
+Fair order in the pool does not help a light client, whose request then waits behind a full window at the executors.
+
+| Version | Result |
+|---|---|
+| One shorter window with a queue of 4 ms for both | Simulation: the others' p99 from 15 to 25 ms; low priorities get 65% of the spare capacity |
+| 14 ms for low priorities | Simulation: 99% of it, at a live p99 of 27 ms |
+| The same on real processes | The others' p99 from 12 ms to 74 to 515 ms with group reads, and 134 to 216 ms with listings. Listings load the coordinators, since each receipt carries the 64 KiB reply |
+| Both windows shrink until the delay is within twice its value without such requests | Kept |
+
+A client whose declared cost is far too low still fills one window before its first executions are measured.
+
+## Large replies
+
+Retained listings were part of every checkpoint. Expiring them by time would turn the outcome of a request into unknown after a
+long outage. Reads with large replies are now not retained at all, and a late repeat reads again. Four seconds after the floods, a
+replica writes 45 to 266 kB/s and has 0.8 GB resident; release 0.1 wrote 122 MB/s and had 4 to 5 GiB, with a larger state.

@@ -45,6 +45,7 @@ Idle priority was later dropped altogether: with other processes busy on all cor
 With a busy loop on every core, four replicas of one core each now accepted 65 requests/s and answered all 819; execution got 0.16 core (one run, on a busy machine).
 
 Execution threads are no longer pinned. Pinning only corrected the kernel's habit of taking a core with a `SCHED_IDLE` thread for idle.
+What the new priority and the lack of pinning cost on an otherwise idle machine has not been measured by itself.
 
 ## A replica without a checkpoint
 

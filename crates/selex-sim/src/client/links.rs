@@ -8,14 +8,14 @@ use selex_protocol::coordinator::{
     ConnectionId, Input, InvalidRequest, UnverifiedRequest, VerifiedRequest, verify_requests,
 };
 use selex_types::{
-    Answer, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, Request, ServerMessage,
-    Timestamp, decode,
+    Answer, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, Request, RequestBody,
+    ServerMessage, Timestamp, decode,
 };
 
 use super::Clients;
 use crate::Cluster;
 use crate::cluster::Event;
-use crate::genesis::CLUSTER;
+use crate::genesis::{CLUSTER, create_client_key};
 use crate::node::{NodeEvent, NodeId, ProcessId};
 use crate::service::DigestService;
 
@@ -100,6 +100,16 @@ impl Cluster {
     pub(crate) fn check_client_time(&self) -> Result<(), String> {
         let time = self.clients.tracker.get_cluster_time(self.get_instant());
         time.map(drop).ok_or_else(|| "the client does not know the cluster's time".into())
+    }
+
+    /// Signs `body` with its client's first key and gives it to one replica at once, as a faulty
+    /// client can. It is not repeated, and its replies are ignored.
+    pub fn submit_body_to_replica(&mut self, replica: ReplicaId, body: RequestBody) {
+        let request = create_client_key(body.id.client).sign(CLUSTER, body);
+        let unverified =
+            UnverifiedRequest::new(&DigestService, request).expect("the request is well-formed");
+        let verified = verify_requests(CLUSTER, vec![unverified.clone()]).remove(0);
+        self.handle_submitted(self.members[replica.index()], Submitted { unverified, verified });
     }
 
     /// Does what a replica's driver does with a submission.

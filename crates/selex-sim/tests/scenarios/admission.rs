@@ -1,8 +1,8 @@
 //! Overload, fairness and faulty leaders.
 
-use selex_sim::Operation;
 use selex_sim::byzantine::{Censor, FixedProposal, ForcedProposal};
-use selex_types::BlockPayload;
+use selex_sim::{Operation, create_profile};
+use selex_types::{AdminCommand, BlockPayload, ClientProfile, Command, Timestamp};
 
 use crate::*;
 
@@ -101,6 +101,25 @@ fn leader_cannot_pad_its_blocks() {
         assert!(measure_max_latency(&mut cluster, SECOND) < 200 * MILLISECOND);
     }
     assert!(cluster.get_final_blocks().iter().all(|block| block.payload.len() < 10_000));
+}
+
+#[test]
+fn client_cannot_make_correct_leaders_pad_their_blocks() {
+    let mut cluster = start_cluster(1);
+    let profile = ClientProfile { name: "x".repeat(60_000), ..create_profile(CLIENT) };
+    let command = Command::Admin(Box::new(AdminCommand::AddClient { client: CLIENT, profile }));
+    // Each replica pools requests that no other has, and that can never get a sequence number.
+    for replica in cluster.get_replicas().iter().flat_map(|replica| [replica; 4]) {
+        let mut body = cluster.create_request(OTHER_CLIENT, command.clone()).body;
+        cluster.submit_body_to_replica(replica, body.clone());
+        body.terms.as_mut().unwrap().deadline = Timestamp(u64::MAX);
+        cluster.submit_body_to_replica(replica, body);
+    }
+    assert_eq!(cluster.sum_statuses(|status| status.pooled_request_count), 16);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    assert!(cluster.wait_for_answer(request).get_latency() < Some(100 * MILLISECOND));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.sum_statuses(|status| status.pooled_request_count), 0);
 }
 
 #[test]

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_types::limits::MAX_BLOCK_BYTES;
+use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES};
 use selex_types::{Block, ClientId, Digest, ExecutionMode, Report, Signed, Timestamp};
 
 use super::chains::Chains;
 use super::cost::CostModel;
 use super::planning::PlannedBlock;
 use super::pool::{Class, Visit};
+use super::requests::find_new_request_client;
 use super::{Admission, PlannedRequest};
 use crate::coordinator::state::demotion::is_report_effective;
 use crate::coordinator::{Context, RequestLog};
@@ -29,6 +30,10 @@ const LIGHT_CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
 /// A longer block would stall every coordinator, and its executors, for tens of milliseconds.
 const MAX_PROPOSED_REQUEST_COUNT: usize = 2048;
+/// A pooled request can lose its effect, by a newer attempt or by another request of its client. The
+/// block that includes it removes it from the pools, but voters that lack it count it as padding. So
+/// a proposer stays below their limit.
+const MAX_PROPOSED_INEFFECTIVE_BYTES: usize = MAX_CLIENT_MESSAGE_BYTES;
 const MAX_REPORTS_PER_REPORTER: usize = 2;
 const REPORT_BYTES_RESERVE: usize = 64 << 10;
 
@@ -118,7 +123,7 @@ impl Admission {
         let proposed: HashMap<Digest, ()> = (ancestors.iter())
             .flat_map(|ancestor| ancestor.requests.iter().map(|request| (request.digest, ())))
             .collect();
-        let mut byte_count = REPORT_BYTES_RESERVE;
+        let (mut byte_count, mut ineffective_bytes) = (REPORT_BYTES_RESERVE, 0);
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
             if proposed.contains_key(&request.digest) || request.get_deadline() < block_time {
@@ -160,6 +165,12 @@ impl Admission {
                     backlog.chains.reserve_objects(&request.plan);
                 }
                 return Visit::SkipLane;
+            }
+            if find_new_request_client(context, &self.recent_reads, request).is_err() {
+                if ineffective_bytes + request.byte_count > MAX_PROPOSED_INEFFECTIVE_BYTES {
+                    return Visit::SkipLane;
+                }
+                ineffective_bytes += request.byte_count;
             }
             backlog.add_request(&self.costs, request);
             byte_count += request.byte_count;

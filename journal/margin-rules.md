@@ -68,3 +68,7 @@ result does not depend on when a portfolio is converted.
 The first version took 141 µs for the standard mix on a busy machine, where 0.1 took 43 to 88 µs. The lookup of a quote was not
 inlined, and 64 classes times 16 scenarios in 128 bits dominated small portfolios. A class that offsets no other needs only its two
 extreme shocks. Generating a portfolio as a list of decoded lots ran at 0.23 GB/s, and one pass into the records at 0.62.
+
+Three alternating runs on a busy machine then gave 91 to 113 µs against 48 to 81 µs for 200 KB portfolios, and 6.5 to 6.8 µs against
+4.2 to 4.9 µs for 1 KB ones: a lot now needs two multiplications and a quote of twice the size. The filler's estimate of a lot rose
+from 4 to 8 ns to match.

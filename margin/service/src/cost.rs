@@ -9,7 +9,8 @@ use crate::{Operation, Settings};
 
 // The real computation, as `examples/measure_operations.rs` measures it.
 const PORTFOLIO_COST_NS: u64 = 4_000;
-const RECORD_COST_NS: u64 = 5;
+/// A record takes 3 to 6 ns in the processor's cache, and 11 to 14 ns outside it on a busy machine.
+const RECORD_COST_NS: u64 = 8;
 const TRADE_TABLE_COST_NS: u64 = 2_000;
 const LISTED_LOT_COST_NS: u64 = 250;
 /// A changed price, and a page of quotes that is copied and hashed again.

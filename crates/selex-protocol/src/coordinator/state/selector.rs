@@ -171,3 +171,19 @@ impl Balancer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selex_types::FaultKind;
+
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn proposer_excludes_at_most_f_replicas_with_the_demoted_ones() {
+        let mut control = create_context(1).state.control;
+        control.replicas[9].demotion = Some(FaultKind::Silent);
+        let balancer = Balancer::new(&mut control, &[AVOID_REPLICA; 10], 4000);
+        assert_eq!(balancer.excluded, [0, 1, 9].map(ReplicaId).into_iter().collect());
+    }
+}

@@ -86,3 +86,38 @@ impl WorkerLoads {
         self.pending_costs_us.get(&worker.id).unwrap_or(&0) / u64::from(worker.thread_count.max(1))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    const BUCKET: BucketId = BucketId(1);
+
+    #[test]
+    fn reads_leave_a_busy_owner_before_writes_do() {
+        let (context, mut loads) = (create_context(2), WorkerLoads::default());
+        let owner = context.workers.get_owner(BUCKET).unwrap();
+        // Each step adds 3 ms for each of the owner's two threads.
+        for expected in [[true, true], [false, true], [false, false]] {
+            loads.add_load(owner, 6000);
+            let stays = [false, true]
+                .map(|is_write| loads.choose_worker(&context, BUCKET, is_write) == Some(owner));
+            assert_eq!(stays, expected);
+        }
+    }
+
+    #[test]
+    fn hedges_need_budget_and_a_short_queue() {
+        let (context, mut loads) = (create_context(1), WorkerLoads::default());
+        let count_hedges = |loads: &mut WorkerLoads| {
+            std::iter::from_fn(|| loads.admit_hedge(&context, BUCKET, 4000)).count()
+        };
+        assert_eq!(count_hedges(&mut loads), 40, "80 ms for each of two threads");
+        (0..100).for_each(|_| loads.earn_hedge_budget(&context, 4000));
+        loads.add_load(WorkerId(0), 30_000);
+        assert_eq!(count_hedges(&mut loads), 0);
+        loads.remove_load(WorkerId(0), 30_000);
+        assert_eq!(count_hedges(&mut loads), 4);
+    }
+}

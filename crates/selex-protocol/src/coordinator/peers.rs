@@ -13,6 +13,10 @@ use crate::PeerError;
 const BUDGET_BYTES_PER_TICK: usize = 1 << 20;
 const MAX_BUDGET_BYTES: usize = 8 << 20;
 pub(super) const SIGNATURE_COST_BYTES: usize = 128 << 10;
+/// After a change of a peer's workers, each bucket's owner is computed again, with one hash per
+/// worker. So a change costs this many ticks per worker. A later announcement repeats a refused one.
+const CHANGE_TICKS_PER_WORKER: usize = 2;
+const MAX_CHANGE_DEBT_TICKS: usize = 200;
 
 #[derive(Default)]
 struct Peer {
@@ -20,6 +24,7 @@ struct Peer {
     membership: Option<Membership>,
     workers: Vec<WorkerInfo>,
     spent_bytes: usize,
+    change_debt_ticks: usize,
 }
 
 /// One entry per replica. This replica's own entry has its workers and nothing else.
@@ -69,6 +74,9 @@ impl Peers {
         if *known == workers {
             return Ok(());
         }
+        if self.peers[peer.index()].change_debt_ticks >= MAX_CHANGE_DEBT_TICKS {
+            return Err(PeerError::OverBudget);
+        }
         // Every change costs a signature's worth, because it also causes a new directory.
         let new_workers: Vec<_> = workers.iter().filter(|info| !known.contains(info)).collect();
         self.charge_budget(peer, (new_workers.len() * 2 + 1) * SIGNATURE_COST_BYTES)?;
@@ -82,6 +90,7 @@ impl Peers {
         if let Some(info) = new_workers.iter().find(|info| !info.is_worker_of(cluster, peer)) {
             return Err(PeerError::ForeignWorker(info.id));
         }
+        self.peers[peer.index()].change_debt_ticks += workers.len() * CHANGE_TICKS_PER_WORKER;
         self.set_workers(peer, workers);
         Ok(())
     }
@@ -134,6 +143,7 @@ impl Peers {
     pub fn refill_budgets(&mut self) {
         for peer in &mut self.peers {
             peer.spent_bytes = peer.spent_bytes.saturating_sub(BUDGET_BYTES_PER_TICK);
+            peer.change_debt_ticks = peer.change_debt_ticks.saturating_sub(1);
         }
     }
 }
@@ -149,6 +159,22 @@ mod tests {
     fn create_worker(replica: u8, id: u16) -> WorkerInfo {
         let worker = WorkerAddress { replica: ReplicaId(replica), worker: WorkerId(id) };
         WorkerInfo::create_signed(CLUSTER, &SecretKey::generate(), worker, "host:1", 4)
+    }
+
+    #[test]
+    fn peer_with_many_workers_can_change_them_only_rarely() {
+        let mut peers = Peers::new(Quorums { replica_count: 4 });
+        let mut workers: Vec<_> =
+            (0..MAX_WORKER_COUNT as u16).map(|id| create_worker(3, id)).collect();
+        let mut change_count = 0;
+        for _ in 0..2000 {
+            if peers.verify_and_set_workers(CLUSTER, ReplicaId(3), workers.clone()).is_ok() {
+                change_count += 1;
+                workers.rotate_left(1);
+            }
+            peers.refill_budgets();
+        }
+        assert!((2..=5).contains(&change_count), "{change_count} changes in 2000 ticks");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 pub use idempotency::add_key_table;
 pub use retention_table::{RetentionTable, TableFull};
-pub use run::{abort_request, describe_changes, plan_request, run_request};
+pub use run::{abort_request, call_service, describe_changes, plan_request, run_request};
 use selex_types::Task;
 pub use selex_types::limits;
 pub use selex_types::{

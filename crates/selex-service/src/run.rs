@@ -117,8 +117,9 @@ fn create_outcome(
     (Outcome { result, write_digests: outputs.iter().map(Object::digest).collect() }, outputs)
 }
 
-/// Turns a panic into an error, and bounds an error's length.
-fn call_service<T>(call: impl FnOnce() -> Result<T, String>) -> Result<T, String> {
+/// Turns a panic into an error, and bounds an error's length. The engine passes a payload to a
+/// service only through this, since a panic would otherwise end every replica that has the payload.
+pub fn call_service<T>(call: impl FnOnce() -> Result<T, String>) -> Result<T, String> {
     // The panic's message is left out: it may differ between builds, and outcomes must not.
     let result = catch_unwind(AssertUnwindSafe(call));
     result.unwrap_or_else(|_| Err("the service panicked".into())).map_err(|mut message| {

@@ -71,7 +71,11 @@ impl Service for DigestService {
     }
 
     fn authorize(&self, _: Caller, payload: &[u8]) -> Result<(), String> {
-        if decode_operation(payload)?.is_forbidden { Err("forbidden".into()) } else { Ok(()) }
+        match decode_operation(payload)? {
+            Operation { is_forbidden: false, .. } => Ok(()),
+            Operation { ending: Ending::Panic, .. } => std::panic::resume_unwind(Box::new(())),
+            _ => Err("forbidden".into()),
+        }
     }
 
     fn execute(

@@ -198,3 +198,15 @@ fn forged_or_malformed_request_is_never_ordered() {
         assert_eq!(count_ordered_requests(&mut cluster), 0);
     }
 }
+
+#[test]
+fn panic_in_authorization_fails_only_its_request() {
+    let mut cluster = start_cluster(1);
+    let operation = Operation {
+        is_forbidden: true,
+        ending: selex_sim::Ending::Panic,
+        ..Operation::write(OBJECT)
+    };
+    let expected = Err(Failure::Service("the service panicked".into()));
+    assert_eq!(cluster.call_operation(CLIENT, operation), expected);
+}

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use selex_service::call_service;
 use selex_types::{
     Caller, ClientId, ClientRecord, Command, RateLimiter, RequestPriority, Signature,
 };
@@ -102,7 +103,9 @@ impl Admission {
         let body = &request.request.body;
         let caller = Caller { client: body.id.client, roles: record.profile.roles };
         let is_allowed = match &body.command {
-            Command::Service(payload) => self.service.authorize(caller, payload).is_ok(),
+            Command::Service(payload) => {
+                call_service(|| self.service.authorize(caller, payload)).is_ok()
+            }
             _ => record.profile.is_administrator,
         };
         if is_allowed {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use selex_service::{Service, add_key_table, plan_request};
+use selex_service::{Service, add_key_table, call_service, plan_request};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
     Answer, ClusterId, Command, Digest, LocalTime, LogicVersion, Plan, Request, ServerMessage,
@@ -49,7 +49,8 @@ impl PlannedRequest {
                 if let Some(key) = request.body.get_idempotency_key() {
                     add_key_table(&mut plan, request.body.id.client, key.0)?;
                 }
-                required_logic_version = service.get_required_logic_version(payload);
+                required_logic_version =
+                    call_service(|| Ok(service.get_required_logic_version(payload)))?;
                 Ok(plan)
             }),
             Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(

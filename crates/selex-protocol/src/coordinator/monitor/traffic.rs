@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_service::Service;
+use selex_service::{Service, call_service};
 use selex_types::{ClientId, Command, LocalTime, ResultSlot, Timestamp};
 
 use crate::RandomHashMap;
@@ -67,7 +67,8 @@ impl TrafficMonitor {
         self.pending_writes.retain(|(time, request, result)| {
             if let (Command::Service(payload), Some(Ok(reply))) =
                 (&request.request.body.command, result.0.get())
-                && let Some(name) = self.service.name_shared_update(payload, reply)
+                && let Ok(Some(name)) =
+                    call_service(|| Ok(self.service.name_shared_update(payload, reply)))
             {
                 self.update_times.insert(name, *time);
             }

@@ -28,11 +28,13 @@ pub struct Accepted {
     /// The request's position in the total order. For a repeated idempotency key, it and `reply`
     /// are those of the first request.
     pub sequence: Sequence,
+    /// The reply, in the service's encoding.
     pub reply: Bytes,
     /// f + 1 replicas refused the request at first, because of overload or catch-up.
     pub was_refused: bool,
 }
 
+/// The settings of a [`Client`].
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// The timeout of [`Client::call`] and [`Client::call_admin`].
@@ -62,6 +64,7 @@ impl Client {
         Self::with_options(cluster, membership, ClientOptions::default())
     }
 
+    /// Does what [`Self::new`] does, with other options than the defaults.
     pub fn with_options(
         cluster: ClusterId,
         membership: Membership,
@@ -80,6 +83,7 @@ impl Client {
         Self { commands, shared, timeout: options.timeout, cluster }
     }
 
+    /// Returns the identifier of the cluster that this client calls.
     pub fn cluster_id(&self) -> ClusterId {
         self.cluster
     }
@@ -100,6 +104,7 @@ impl Client {
         self.send_request(&identity.prepare_request_with(payload, options), self.timeout).await
     }
 
+    /// Sends `command` as a new request. `identity` must be an administrator.
     pub async fn call_admin(
         &self,
         identity: &Identity,
@@ -199,6 +204,7 @@ impl Client {
         self.shared.membership.subscribe()
     }
 
+    /// Returns the totals of this client and its clones.
     pub fn get_statistics(&self) -> Statistics {
         *self.shared.statistics.lock()
     }

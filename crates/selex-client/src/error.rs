@@ -13,10 +13,18 @@ pub enum CallError {
     #[error(
         "unauthorized: client {client} is unregistered or revoked, or this is not its current key"
     )]
-    Unauthorized { client: ClientId },
+    Unauthorized {
+        /// The client that signed the request.
+        client: ClientId,
+    },
     /// The request has not taken effect, and cannot unless it is sent again.
     #[error("expired: the request had no effect within {timeout:?}, and never will; {cause}")]
-    Expired { timeout: Duration, cause: String },
+    Expired {
+        /// The call's timeout.
+        timeout: Duration,
+        /// Why the request was not ordered, as far as the client knows.
+        cause: String,
+    },
     /// The cluster refuses the request, but a replica may order it until the call's timeout. Send
     /// the same [`PreparedRequest`](crate::PreparedRequest) again, or learn its outcome with
     /// [`Client::resolve_request`](crate::Client::resolve_request).
@@ -24,7 +32,10 @@ pub enum CallError {
         "overloaded: the cluster cannot order the request within {timeout:?}; it may still take \
          effect in that time, so repeat the same request later"
     )]
-    Overloaded { timeout: Duration },
+    Overloaded {
+        /// The call's timeout.
+        timeout: Duration,
+    },
     /// The request may have taken effect, or not. It is not ordered after the call's timeout.
     #[error("outcome unknown: {0}")]
     OutcomeUnknown(Uncertainty),
@@ -59,22 +70,36 @@ impl From<Uncertainty> for CallError {
     }
 }
 
+/// Why the cluster rejected a request. A rejected request changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
+    /// The request is malformed, exceeds a limit, or was refused by the service before ordering.
     #[error("invalid request: {0}")]
     Invalid(String),
+    /// Another request was ordered with the same session and number.
     #[error("another process with this key used the same request number; make a new request")]
     NumberReused,
     /// The request was ordered at `sequence`, and failed.
     #[error("{failure}")]
-    Failed { sequence: Sequence, failure: Failure },
+    Failed {
+        /// The request's position in the total order.
+        sequence: Sequence,
+        /// The outcome that f + 1 replicas sent.
+        failure: Failure,
+    },
 }
 
+/// Why the client cannot tell whether a request took effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Uncertainty {
     /// Sending the same [`PreparedRequest`](crate::PreparedRequest) again resolves this.
     #[error("no f + 1 matching replies within {timeout:?}; {connectivity}")]
-    Timeout { timeout: Duration, connectivity: String },
+    Timeout {
+        /// The call's timeout.
+        timeout: Duration,
+        /// Describes the client's connections to the replicas.
+        connectivity: String,
+    },
     /// The request no longer executes. Read the state to learn whether it did.
     #[error(
         "the cluster no longer has the request's session, and will not execute it from now on; \
@@ -86,7 +111,11 @@ pub enum Uncertainty {
         "the request expired, but an earlier one with its idempotency key may have taken effect, so \
          repeat it with that key; {cause}"
     )]
-    KeyNotLookedUp { cause: String },
+    KeyNotLookedUp {
+        /// The `cause` of [`CallError::Expired`].
+        cause: String,
+    },
+    /// The Tokio runtime of the [`Client`](crate::Client) shut down during the call.
     #[error("the client's runtime has shut down")]
     Stopped,
 }
@@ -94,12 +123,32 @@ pub enum Uncertainty {
 /// Why one replica gave no response to a query.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QueryError {
+    /// The connection could not be opened, or was closed.
     #[error("replica {replica} is unreachable: {cause}")]
-    Unreachable { replica: ReplicaId, cause: String },
+    Unreachable {
+        /// The replica that was queried.
+        replica: ReplicaId,
+        /// Describes the connection's failure.
+        cause: String,
+    },
+    /// No response arrived within the timeout.
     #[error("replica {replica} did not respond within {timeout:?}")]
-    Timeout { replica: ReplicaId, timeout: Duration },
+    Timeout {
+        /// The replica that was queried.
+        replica: ReplicaId,
+        /// The query's timeout.
+        timeout: Duration,
+    },
+    /// The query needs [`ClientOptions::administrator_key`](crate::ClientOptions).
     #[error("replica {replica} requires an administrator's key for this query")]
-    Unauthorized { replica: ReplicaId },
+    Unauthorized {
+        /// The replica that was queried.
+        replica: ReplicaId,
+    },
+    /// The response does not belong to this kind of query, so the replica is faulty.
     #[error("replica {replica} sent a response of the wrong kind")]
-    UnexpectedResponse { replica: ReplicaId },
+    UnexpectedResponse {
+        /// The replica that was queried.
+        replica: ReplicaId,
+    },
 }

@@ -23,13 +23,19 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 /// Why no changes were confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WatchError {
+    /// The replicas refuse the client's key.
     #[error("client {0} is unauthorized: it is unregistered or revoked, or has another key")]
     Unauthorized(ClientId),
+    /// The position is older than the history that the replicas retain.
     #[error(
         "the replicas no longer retain request {first_missing}; watch from the present, then read \
          the state again"
     )]
-    Discarded { first_missing: Sequence },
+    Discarded {
+        /// The first request whose changes were asked for and are not available.
+        first_missing: Sequence,
+    },
+    /// Too few replicas sent matching responses within this timeout.
     #[error("fewer than f + 1 replicas confirmed any changes in {0:?}")]
     Timeout(Duration),
 }

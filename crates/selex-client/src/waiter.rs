@@ -12,6 +12,7 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 /// Stands for a timeout that never passes, which an `Instant` cannot represent.
 const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
+/// The result of one call.
 pub type CallResult = Result<Accepted, CallError>;
 
 /// Where a [`Tracker`](crate::Tracker) delivers the result of one call.
@@ -19,6 +20,7 @@ pub trait ResultSender {
     /// Returns whether the caller has gone, which ends the call's retries.
     fn is_closed(&self) -> bool;
 
+    /// Delivers the call's only result.
     fn send_result(self, result: CallResult);
 }
 

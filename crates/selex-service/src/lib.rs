@@ -1,5 +1,7 @@
 //! All that the author of a replicated service needs: implement [`Service`].
 
+#![warn(missing_docs)]
+
 mod idempotency;
 mod retention_table;
 mod run;
@@ -20,8 +22,9 @@ pub use view::ObjectView;
 
 /// A deterministic state machine over objects.
 ///
-/// Both methods must be pure functions of their arguments and of the settings that the service was
-/// created with: no clock, randomness, floating point, I/O or hash-map iteration order.
+/// Every method must be a pure function of its arguments and of the settings that the service was
+/// created with: no clock, randomness, I/O or hash-map iteration order. `docs/writing-a-service.md`
+/// has the rules, also for floating point.
 pub trait Service: Send + Sync + 'static {
     /// Declares the objects that `payload` names and what it costs. It runs on every replica for
     /// every request, so it must be fast. An error rejects the request before it is ordered.
@@ -75,9 +78,11 @@ pub type ServiceFactory = fn(settings: &[u8]) -> Result<Arc<dyn Service>, String
 /// What every replica knows about a request from the order.
 #[derive(Clone, Copy, Debug)]
 pub struct Context {
+    /// The request's position in the total order.
     pub sequence: Sequence,
     /// The time of the request's block.
     pub time: Timestamp,
+    /// The authenticated client, with its roles at `sequence`.
     pub caller: Caller,
     /// The version of the logic that is in force at `sequence`.
     pub logic_version: LogicVersion,

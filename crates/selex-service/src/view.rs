@@ -18,10 +18,12 @@ pub struct ObjectView {
 }
 
 impl ObjectView {
+    /// Returns a view of `input`, which may be written if `access` allows it.
     pub fn new(access: Access, input: Object) -> Self {
         Self { access, byte_count: input.len(), input, written_pages: BTreeMap::new() }
     }
 
+    /// Returns the object's identifier.
     pub fn id(&self) -> ObjectId {
         self.access.object
     }
@@ -31,10 +33,12 @@ impl ObjectView {
         self.input.digest()
     }
 
+    /// Returns the current size in bytes.
     pub fn len(&self) -> usize {
         self.byte_count
     }
 
+    /// Returns whether the object has no bytes, as a newly created one has.
     pub fn is_empty(&self) -> bool {
         self.byte_count == 0
     }
@@ -58,6 +62,7 @@ impl ObjectView {
         }
     }
 
+    /// Adds `bytes` at the end.
     pub fn append(&mut self, bytes: &[u8]) {
         let offset = self.byte_count;
         self.resize(offset + bytes.len());

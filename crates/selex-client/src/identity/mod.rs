@@ -35,6 +35,8 @@ struct Sessions {
 }
 
 impl Identity {
+    /// Returns the identity of `client`, whose requests are signed with `key` and valid only in
+    /// `cluster`.
     pub fn new(cluster: ClusterId, client: ClientId, key: SecretKey) -> Self {
         // Processes that start together have nearby identifiers, and so get different tags. The odd
         // stride gives the identities of one process different tags too.
@@ -84,6 +86,7 @@ impl Identity {
         SecretKey::clone(&self.secret_key)
     }
 
+    /// Returns the client's identifier in the cluster's registry.
     pub fn client_id(&self) -> ClientId {
         self.signer.client
     }

@@ -74,6 +74,7 @@ pub struct Tracker<S> {
 }
 
 impl<S: ResultSender> Tracker<S> {
+    /// Returns a tracker without connections or requests.
     pub fn new(quorums: Quorums, now: Instant) -> Self {
         Self {
             quorums,
@@ -95,10 +96,12 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
+    /// Returns the replicas to which a connection is open.
     pub fn get_connected(&self) -> ReplicaSet {
         self.connected
     }
 
+    /// Returns the totals since this tracker was created.
     pub fn get_statistics(&self) -> Statistics {
         self.statistics
     }
@@ -127,6 +130,7 @@ impl<S: ResultSender> Tracker<S> {
         frames.map(move |(recipients, frame)| (recipients.intersection(connected), frame))
     }
 
+    /// Sends `request` once the cluster's time is known, and delivers its result to `waiter`.
     pub fn submit_request(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
         let time = self.get_cluster_time(now);
         if let Some((time, lifetime)) = time.zip(waiter.get_lifetime(now)) {
@@ -147,6 +151,7 @@ impl<S: ResultSender> Tracker<S> {
         update_timer(&mut self.timers, pending, self.quorums);
     }
 
+    /// Asks `replica` for its time, and sends it all pending requests.
     pub fn handle_connected(&mut self, replica: ReplicaId) {
         self.connected.insert(replica);
         let recipient = ReplicaSet::single(replica);
@@ -161,6 +166,7 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
+    /// Discards the time that `replica` reported, and keeps `cause` for error messages.
     pub fn handle_disconnected(&mut self, replica: ReplicaId, cause: &str) {
         self.connected.remove(replica);
         self.clock.forget_replica(replica);

@@ -34,7 +34,7 @@ impl Application for Margin {
     const ROLES: &[(&str, u32)] = &selex_margin::ROLES;
     const DEMO_WORKLOAD: &str = include_str!("demo.toml");
     const SAMPLE_WORKLOAD: &str = include_str!("sample.toml");
-    const SAMPLE_CALL: &str = "get_margin 0";
+    const SAMPLE_CALL: &str = "get_market";
     const OBJECT_NOUN: &str = "portfolio";
 
     type CallArguments = call::OperationArguments;

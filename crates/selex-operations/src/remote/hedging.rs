@@ -5,39 +5,36 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use selex_types::ReplicaId;
 use selex_types::limits::MAX_REPLICA_COUNT;
+use selex_types::{LocalTime, PeerRanking, ReplicaId};
 use tokio::time::{Instant, sleep};
 
-const FAILURE_PENALTY: Duration = Duration::from_millis(5);
-const MAX_LATENCY: Duration = Duration::from_secs(10);
+/// It is short, so that a replica without a response yet ranks as a fast one and gets tried.
+const MIN_TIMEOUT: Duration = Duration::from_millis(4);
 
-#[derive(Clone, Copy)]
-struct SourceStatistics {
-    /// A moving average, raised by each failure.
-    latency: Duration,
-    attempt_count: u32,
+struct Sources {
+    ranking: PeerRanking<ReplicaId>,
+    attempt_counts: [u32; MAX_REPLICA_COUNT],
 }
 
 /// Ranks replicas by their expected delay, so that requests avoid faulty and slow ones.
 pub(crate) struct Hedger {
     hedge_delay: Duration,
-    sources: Mutex<[SourceStatistics; MAX_REPLICA_COUNT]>,
+    sources: Mutex<Sources>,
 }
 
 impl Hedger {
     pub fn new(hedge_delay: Duration) -> Self {
-        let source = SourceStatistics { latency: Duration::from_millis(1), attempt_count: 0 };
-        Self { hedge_delay, sources: Mutex::new([source; MAX_REPLICA_COUNT]) }
+        let ranking = PeerRanking::new(MIN_TIMEOUT, hedge_delay);
+        Self { hedge_delay, sources: Mutex::new(Sources { ranking, attempt_counts: [0; _] }) }
     }
 
     /// Returns `replicas`, the one with the least expected delay first.
     pub fn rank_replicas(&self, replicas: impl Iterator<Item = ReplicaId>) -> Vec<ReplicaId> {
-        let sources = self.sources.lock();
+        let (sources, now) = (self.sources.lock(), LocalTime::now());
         let mut replicas: Vec<_> = replicas.collect();
         replicas.sort_by_key(|replica| {
-            let source = sources[replica.index()];
-            source.latency * (source.attempt_count + 1)
+            sources.ranking.get_rank(*replica, sources.attempt_counts[replica.index()], now)
         });
         replicas
     }
@@ -80,7 +77,7 @@ struct AttemptTimer<'a> {
 
 impl<'a> AttemptTimer<'a> {
     fn start(hedger: &'a Hedger, replica: ReplicaId) -> Self {
-        hedger.sources.lock()[replica.index()].attempt_count += 1;
+        hedger.sources.lock().attempt_counts[replica.index()] += 1;
         Self { hedger, replica, start: Instant::now(), has_succeeded: false }
     }
 
@@ -91,12 +88,12 @@ impl<'a> AttemptTimer<'a> {
 
 impl Drop for AttemptTimer<'_> {
     fn drop(&mut self) {
-        let source = &mut self.hedger.sources.lock()[self.replica.index()];
-        source.attempt_count -= 1;
-        source.latency = if self.has_succeeded {
-            (source.latency * 3 + self.start.elapsed()) / 4
+        let mut sources = self.hedger.sources.lock();
+        sources.attempt_counts[self.replica.index()] -= 1;
+        if self.has_succeeded {
+            sources.ranking.record_response(self.replica, self.start.elapsed());
         } else {
-            (self.start.elapsed().max(source.latency * 2) + FAILURE_PENALTY).min(MAX_LATENCY)
-        };
+            sources.ranking.record_failure(self.replica, LocalTime::now());
+        }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    Certificate, ChunkId, Height, LocalTime, Manifest, PartitionInfo, PeerMessage, ReplicaId,
-    ReplicaSet, SyncRequest,
+    Backoff, Certificate, ChunkId, Height, LocalTime, Manifest, PartitionInfo, PeerMessage,
+    ReplicaId, ReplicaSet, SyncRequest,
 };
 
 use crate::coordinator::Outbox;
@@ -15,8 +15,7 @@ use crate::coordinator::Outbox;
 const MAX_DOWNLOADS_PER_PEER: usize = 32;
 const MAX_BYTES_IN_FLIGHT_PER_PEER: u64 = 2 << 20;
 /// A peer's timeout doubles each time that it expires, for slow networks.
-const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_TIMEOUT: Duration = Duration::from_secs(8);
+const TIMEOUT: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const WRONG_BYTES_DELAY: Duration = Duration::from_secs(10);
 
@@ -38,7 +37,7 @@ struct Source {
     downloads: BTreeMap<usize, Vec<u8>>,
     /// The downloads that have not timed out, each with the time of its latest request.
     requested_at: BTreeMap<usize, LocalTime>,
-    timeout: Duration,
+    timeout: Backoff,
     retry_at: LocalTime,
 }
 
@@ -80,7 +79,7 @@ impl Transfer {
         let create_source = || Source {
             downloads: BTreeMap::new(),
             requested_at: BTreeMap::new(),
-            timeout: FIRST_TIMEOUT,
+            timeout: TIMEOUT,
             retry_at: now,
         };
         let sources = peers.iter().map(|peer| (peer, create_source())).collect();
@@ -104,10 +103,10 @@ impl Transfer {
     /// Queues the downloads that timed out again, and spreads the queue over the usable peers.
     pub fn request_chunks(&mut self, now: LocalTime, outbox: &mut Outbox) {
         for source in self.sources.values_mut() {
-            if source.requested_at.values().any(|&time| now > time + source.timeout) {
+            if source.requested_at.values().any(|&time| now > time + source.timeout.get_delay()) {
                 self.queue.extend(std::mem::take(&mut source.requested_at).into_keys());
-                source.timeout = (2 * source.timeout).min(MAX_TIMEOUT);
-                source.retry_at = now + source.timeout;
+                source.timeout.record_failure();
+                source.retry_at = now + source.timeout.get_delay();
             }
         }
         let infos = &self.target.manifest.partitions;
@@ -116,8 +115,9 @@ impl Transfer {
                 // Peers that have timed out come last, so that silent ones cannot take turns.
                 let usable =
                     self.sources.iter_mut().filter(|(_, source)| source.has_room(infos, now));
-                let best =
-                    usable.min_by_key(|(_, source)| (source.timeout, source.requested_at.len()));
+                let best = usable.min_by_key(|(_, source)| {
+                    (source.timeout.get_delay(), source.requested_at.len())
+                });
                 let Some((&peer, source)) = best else { return };
                 source.requested_at.insert(index, now);
                 let offset = source.downloads.entry(index).or_default().len() as u64;

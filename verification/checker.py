@@ -6,16 +6,23 @@ explained by a call, and the replies and final reads must equal the model's.
 """
 
 import math
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import zip_longest
 
-from model import Model
+from model import PORTFOLIO_PARAMETERS, Model
 from risk import Json
 
 UNMODELED_FIELDS = ("sequence", "time", "operation", "work_result", "message")
 # How far block time may be ahead of this machine's clock.
 CLOCK_TOLERANCE_US = 250_000
+# Their keys are separate from those of other operations, and they change no portfolio.
+MARKET_WRITES = ("update_prices", "set_scenarios", "set_price_floor")
+# The status may lag by the 2 s that define an outage, plus this for reports and a client's retry.
+STATUS_WINDOW_S = 4
+STATUS_STEP_S = 0.5
 
 
 @dataclass
@@ -44,14 +51,31 @@ class Call:
         return int(self.outcomes[0].get("sequence") or 0) if self.outcomes else 0
 
 
+@dataclass
+class StatusSample:
+    """One run of `selex status`."""
+
+    started_at: float
+    ended_at: float
+    is_serving: bool
+    error: str = ""
+
+
 def is_read(operation: Json) -> bool:
     return bool(operation["operation"].startswith(("get_", "check_")))
 
 
-def find_violations(calls: list[Call], records: list[Json], model: Model) -> Iterator[str]:
+def list_margins(reply: Json) -> list[Json]:
+    return [margin for name, margin in reply.items() if name.endswith("margin") and margin]
+
+
+def find_violations(
+    calls: list[Call], records: list[Json], changes: list[Json], model: Model
+) -> Iterator[str]:
     """Yields one line per violation, which starts with its kind.
 
-    `records` are the lines of `selex history`, and `model` is the initial state.
+    `records` are the lines of `selex history`, `changes` is the feed of the portfolios' owner,
+    and `model` is the initial state.
     """
     for call in calls:
         if not call.sequence and not call.failure:
@@ -65,7 +89,52 @@ def find_violations(calls: list[Call], records: list[Json], model: Model) -> Ite
     executed = {call.sequence: call for call in accepted}
     yield from _explain_records(calls, records, executed)
     yield from _check_real_time_order([executed[sequence] for sequence in sorted(executed)])
-    yield from _check_serial_execution(records, executed, model)
+    expected_changes: list[Json] = []
+    yield from _check_serial_execution(records, executed, model, expected_changes)
+    yield from _check_changes(changes, expected_changes)
+
+
+def find_status_violations(calls: list[Call], samples: list[StatusSample]) -> Iterator[str]:
+    """Compares each status with the times at which requests were accepted around it."""
+    accepted = [call for call in calls if call.sequence]
+    acceptance_times = sorted(call.accepted_at for call in accepted)
+    prompt_send_times = sorted(
+        call.sent_at for call in accepted if call.accepted_at < call.sent_at + STATUS_STEP_S
+    )
+    for sample in samples:
+        start = sample.started_at - STATUS_WINDOW_S
+        if sample.is_serving:
+            if not _has_time_within(acceptance_times, start, sample.ended_at + STATUS_WINDOW_S):
+                yield f"status: serving, but no request was accepted: {sample}"
+            continue
+        # The last step starts after the sample, so it sees an outage that began during the sample.
+        step_count = math.ceil((sample.ended_at - start) / STATUS_STEP_S) + 1
+        starts = (start + index * STATUS_STEP_S for index in range(step_count))
+        if all(_has_time_within(prompt_send_times, it, it + STATUS_STEP_S) for it in starts):
+            yield f"status: not serving, but requests were accepted throughout: {sample}"
+
+
+def _has_time_within(sorted_times: list[float], start: float, end: float) -> bool:
+    return bisect_left(sorted_times, start) < bisect_left(sorted_times, end)
+
+
+def _check_changes(changes: list[Json], expected_changes: list[Json]) -> Iterator[str]:
+    """Reports only the first difference, since an omission shifts all later changes."""
+    actual_changes = (
+        {
+            "sequence": change["sequence"],
+            "time_us": change["time_us"],
+            "operation": change["change"]["operation"],
+            "trade_id": change["change"].get("trade_id"),
+            "portfolios": {side["portfolio"] for side in change["change"]["portfolios"]},
+            "margins": [side["margin"] for side in change["change"]["portfolios"]],
+        }
+        for change in changes
+    )
+    for actual, expected in zip_longest(actual_changes, expected_changes):
+        if actual != expected:
+            yield f"change feed: it has {actual}, expected {expected}"
+            return
 
 
 def _check_sequence_numbers(accepted: list[Call], records: list[Json]) -> Iterator[str]:
@@ -110,8 +179,9 @@ def _check_real_time_order(ordered: list[Call]) -> Iterator[str]:
 
 
 def _check_serial_execution(
-    records: list[Json], executed: dict[int, Call], model: Model
+    records: list[Json], executed: dict[int, Call], model: Model, changes: list[Json]
 ) -> Iterator[str]:
+    """Also appends each write that the model applies to `changes`."""
     for record in records:
         if record.get("command", {}).get("command") == "set_logic_version":
             model.market.logic_version = record["command"]["version"]
@@ -119,6 +189,14 @@ def _check_serial_execution(
         if not call or call.route == "administrator":
             continue
         expected = model.execute_operation(call.operation, call.client, record["time_us"])
+        operation = call.operation
+        if expected.get("status") == "applied" and operation["operation"] not in MARKET_WRITES:
+            changes.append(
+                {name: record[name] for name in ("sequence", "time_us")}
+                | {name: operation.get(name) for name in ("operation", "trade_id")}
+                | {"portfolios": {operation[it] for it in PORTFOLIO_PARAMETERS if it in operation}}
+                | {"margins": list_margins(expected)}
+            )
         for outcome in call.outcomes[:1]:
             actual = {key: value for key, value in outcome.items() if key not in UNMODELED_FIELDS}
             if actual != expected or outcome.get("time", record["time_us"]) != record["time_us"]:

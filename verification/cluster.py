@@ -68,7 +68,7 @@ class Cluster:
         command = [self.program, *map(str, arguments)]
         result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
         if result.returncode:
-            raise ChildProcessError(f"{command} failed: {result.stderr}")
+            raise ChildProcessError(f"{command} failed: {result.stderr}{result.stdout}")
         return result.stdout
 
     def start_replicas(self, replicas: Iterable[int]) -> None:

@@ -59,7 +59,8 @@ def main() -> None:
     async def restore_backup(cluster: Cluster) -> History:
         await cluster.run_command("restore", *sources, "--until-sequence", last_sequence)
         cluster.start_replicas(REPLICAS)
-        prefix = History(calls, history.records[:last_sequence])
+        changes = [change for change in history.changes if change["sequence"] <= last_sequence]
+        prefix = History(calls, history.records[:last_sequence], changes)
         return await record_history(cluster, options, lambda: asyncio.sleep(3), prefix)
 
     restored = Cluster(options.program, options.output / "restored")

@@ -13,9 +13,10 @@ from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 
 from book import write_import
-from checker import Call, find_violations
+from checker import Call, StatusSample, find_status_violations, find_violations
 from cluster import FAULT_LIMIT, REPLICAS, Cluster
 from model import Model
+from monitors import Monitors
 from risk import Json
 from scenarios import SCENARIOS, Scenario
 from traffic import Traffic
@@ -31,6 +32,9 @@ class History:
     calls: list[Call] = dataclasses.field(default_factory=list)
     # The lines of `selex history`.
     records: list[Json] = dataclasses.field(default_factory=list)
+    # The firm's change feed.
+    changes: list[Json] = dataclasses.field(default_factory=list)
+    status_samples: list[StatusSample] = dataclasses.field(default_factory=list)
     # The failures that the calls do not show.
     failures: list[str] = dataclasses.field(default_factory=list)
 
@@ -86,12 +90,16 @@ async def record_history(
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
     traffic, failures = Traffic(cluster, f"{options.seed} {len(restored.calls)}", options.rate), []
     traffic.calls += restored.calls
+    monitors = Monitors(cluster, len(restored.records) + 1)
     sender = asyncio.create_task(traffic.send_forever())
+    sampler = asyncio.create_task(monitors.sample_status())
+    follower = asyncio.create_task(monitors.follow_changes())
     try:
         await inject_faults()
     except OSError as error:
         failures.append(f"scenario failed: {error!r}")
     sender.cancel()
+    sampler.cancel()
     await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
     await traffic.read_all_portfolios()
     finished, unfinished = await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
@@ -100,7 +108,13 @@ async def record_history(
     failures += [f"process exited: {name}" for name in cluster.list_exited_processes()]
     calls = traffic.calls + cluster.administrative_calls
     records = await cluster.read_archive(max(call.sequence for call in calls))
-    return History(calls, restored.records + records, failures)
+    try:
+        last_sequence = records[-1]["sequence"]
+        await asyncio.wait_for(monitors.wait_for_changes(last_sequence), DRAIN_TIMEOUT_S)
+    except TimeoutError:
+        failures.append(f"change feed: it stopped at {monitors.next_sequence}: {follower}")
+    changes = restored.changes + monitors.changes
+    return History(calls, restored.records + records, changes, monitors.status_samples, failures)
 
 
 def print_summary(history: History) -> None:
@@ -118,6 +132,8 @@ def print_summary(history: History) -> None:
     print(
         "statuses:", dict(Counter(it.get("status") for call in calls for it in call.outcomes[:1]))
     )
+    print("changes:", len(history.changes))
+    print("serving:", dict(Counter(sample.is_serving for sample in history.status_samples)))
     waits_by_second: dict[int, float] = {}
     for call in calls:
         if (
@@ -144,7 +160,11 @@ def check_history(
     with open(cluster.work_directory / "archive.jsonl", "w") as file:
         file.writelines(json.dumps(record) + "\n" for record in history.records)
     print_summary(history)
-    failures = [*history.failures, *find_violations(history.calls, history.records, Model(seed))]
+    failures = [
+        *history.failures,
+        *find_violations(history.calls, history.records, history.changes, Model(seed)),
+        *find_status_violations(history.calls, history.status_samples),
+    ]
     print(f"violations: {len(failures)}", *(line[:1500] for line in failures[:5]), sep="\n")
     if failures:
         sys.exit(1)

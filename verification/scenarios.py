@@ -5,6 +5,8 @@ import shutil
 import time
 from asyncio import gather, sleep
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from cluster import FAULT_LIMIT, REPLICAS, Cluster
@@ -62,6 +64,37 @@ async def lose_disks(cluster: Cluster, victims: list[int]) -> None:
     await sleep(4)
     cluster.restart_with_disks(dict.fromkeys(victims))
     await cluster.wait_until_repaired()
+    others = [replica for replica in REPLICAS if replica not in victims][:FAULT_LIMIT]
+    cluster.restart_with_disks(dict.fromkeys(others))
+    await sleep(3)
+
+
+def damage_files(directory: Path, generator: random.Random) -> None:
+    """Inverts a few bytes of each numbered file, skipping the zeros of preallocated space."""
+    for path in directory.glob("*[0-9]*"):
+        with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+            content = file.read().rstrip(b"\0")
+            for offset in generator.sample(range(len(content)), min(len(content), 8)):
+                file.seek(offset)
+                file.write(bytes([content[offset] ^ 0xFF]))
+
+
+async def damage_disks(cluster: Cluster, victims: list[int]) -> None:
+    """After the repair, three other replicas are wiped, so the repaired copies are needed."""
+    generator = random.Random(str(victims))
+    stores = generator.sample(["agreement", "checkpoints", "history", "objects"], len(victims))
+    for replica, store in zip(victims, stores, strict=True):
+        damage_files(cluster.get_data_directory(replica) / store, generator)
+    await sleep(2)
+    cluster.kill_replicas(victims)
+    cluster.start_replicas(victims)
+    await sleep(6)
+    print("damaged:", dict(zip(victims, stores, strict=True)))
+    exited = [it for it in victims if f"replica-{it}" in cluster.list_exited_processes()]
+    print("refused to start on a damaged disk, and wiped:", exited)
+    cluster.restart_with_disks(dict.fromkeys(exited))
+    await cluster.wait_until_repaired()
+    await cluster.run_command("scrub")
     others = [replica for replica in REPLICAS if replica not in victims][:FAULT_LIMIT]
     cluster.restart_with_disks(dict.fromkeys(others))
     await sleep(3)
@@ -155,6 +188,7 @@ SCENARIOS: dict[str, Scenario] = {
         crash_and_pause,
         lie_in_each_way,
         lose_disks,
+        damage_disks,
         replace_running_replicas,
         replace_faulty_replicas,
         kill_all_replicas,

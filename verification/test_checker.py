@@ -6,8 +6,15 @@ from functools import cache
 
 import pytest
 
-from checker import Call, find_violations
-from model import Model
+from checker import (
+    MARKET_WRITES,
+    Call,
+    StatusSample,
+    find_status_violations,
+    find_violations,
+    list_margins,
+)
+from model import PORTFOLIO_PARAMETERS, Model
 from operations import FIRM, OperationGenerator
 from risk import Json
 from run import History
@@ -23,6 +30,17 @@ def append_record(history: History, operation: Json, **fields: object) -> int:
     return sequence
 
 
+def append_change(history: History, operation: Json, reply: Json) -> None:
+    """Adds the latest record to the change feed, if it changed a portfolio."""
+    if reply.get("status") == "applied" and operation["operation"] not in MARKET_WRITES:
+        names = [operation[name] for name in operation if name in PORTFOLIO_PARAMETERS]
+        sides = zip(names, copy.deepcopy(list_margins(reply)), strict=True)
+        portfolios = [{"portfolio": name, "margin": margin} for name, margin in sides]
+        history.changes.append(
+            history.records[-1] | {"change": operation | {"portfolios": portfolios}}
+        )
+
+
 @cache
 def generate_history() -> History:
     model, operations, history = Model(SEED), OperationGenerator(random.Random(SEED)), History()
@@ -30,6 +48,7 @@ def generate_history() -> History:
         client, operation = operations.generate_operation()
         sequence = append_record(history, operation)
         reply = model.execute_operation(operation, client, sequence * REQUEST_INTERVAL_US)
+        append_change(history, operation, reply)
         outcomes = [reply | {"sequence": sequence}]
         history.calls.append(
             Call("python", client, operation, sequence, sequence + 0.5, 1, outcomes)
@@ -43,7 +62,7 @@ def history() -> History:
 
 
 def list_violation_kinds(history: History) -> set[str]:
-    violations = find_violations(history.calls, history.records, Model(SEED))
+    violations = find_violations(history.calls, history.records, history.changes, Model(SEED))
     return {line.partition(":")[0] for line in violations}
 
 
@@ -53,7 +72,9 @@ def find_applied_trade(history: History) -> Call:
 
 
 def append_abandoned_trade(history: History, failure: str, lateness_s: int) -> None:
-    operation = find_applied_trade(history).operation | {"trade_id": "abandoned"}
+    """The trade is declined, so the change feed stays as it is."""
+    terms = {"trade_id": "abandoned", "quantity": 1_000_000}
+    operation = find_applied_trade(history).operation | terms
     deadline_us = (append_record(history, operation) - lateness_s) * REQUEST_INTERVAL_US
     history.calls.append(Call("http", FIRM, operation, 0, failure=failure, deadline_us=deadline_us))
 
@@ -90,7 +111,7 @@ def test_effect_that_the_archive_hides_is_rejected(history: History) -> None:
     hidden = find_applied_trade(history)
     history.calls.remove(hidden)
     history.records[hidden.sequence - 1]["error"] = "no effect"
-    assert list_violation_kinds(history) == {"wrong reply"}
+    assert list_violation_kinds(history) == {"wrong reply", "change feed"}
 
 
 def test_reused_sequence_number_is_rejected(history: History) -> None:
@@ -128,3 +149,32 @@ def test_reply_to_another_operation_with_the_same_key_is_rejected(history: Histo
     call = find_applied_trade(history)
     call.reuse_outcome = call.outcomes[0]
     assert list_violation_kinds(history) == {"idempotency"}
+
+
+@pytest.mark.parametrize("index", [0, -1])
+def test_omitted_change_is_rejected(history: History, index: int) -> None:
+    history.changes.pop(index)
+    assert list_violation_kinds(history) == {"change feed"}
+
+
+def test_repeated_change_is_rejected(history: History) -> None:
+    history.changes.append(history.changes[-1])
+    assert list_violation_kinds(history) == {"change feed"}
+
+
+def test_change_with_a_wrong_margin_is_rejected(history: History) -> None:
+    history.changes[0]["change"]["portfolios"][0]["margin"]["requirement"] += "1"
+    assert list_violation_kinds(history) == {"change feed"}
+
+
+@pytest.mark.parametrize(
+    ("time", "is_serving", "violation_count"),
+    [(5, True, 0), (5, False, 1), (9.9, False, 0), (12, True, 0), (15, True, 1), (15, False, 0)],
+)
+def test_status_must_match_an_outage_from_second_10(
+    time: float, is_serving: bool, violation_count: int
+) -> None:
+    times = [index / 10 for index in range(100)]
+    calls = [Call("http", FIRM, {}, it, it + 0.05, 1, [{"sequence": 1}]) for it in times]
+    violations = find_status_violations(calls, [StatusSample(time, time + 0.2, is_serving)])
+    assert len(list(violations)) == violation_count

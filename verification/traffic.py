@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Coroutine
 
 from book import CONTRACTS, PORTFOLIO_COUNT, get_max_initial_lot_count, get_portfolio_name
-from checker import Call, is_read
+from checker import MARKET_WRITES, Call, is_read
 from cluster import Cluster
 from model import HOUSE, PORTFOLIO_PARAMETERS
 from operations import FIRM, OperationGenerator
@@ -19,8 +19,6 @@ REPEATED_SHARE = 0.2
 KEYED_SHARE = 0.3
 KEY_REUSE_SHARE = 0.05
 ABANDONED_SHARE = 0.1
-# Their keys are separate from those of other operations (docs/clients.md).
-MARKET_WRITES = ("update_prices", "set_scenarios", "set_price_floor")
 COMMAND_SHARE = 0.03
 MAX_COMMAND_COUNT = 4
 PAGE_LOT_COUNT = 1000

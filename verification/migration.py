@@ -1,0 +1,132 @@
+"""Kills a cluster of release 0.1 under load, migrates it, and repeats every request."""
+
+import argparse
+import asyncio
+import json
+import random
+import sys
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+
+from cluster import FAULT_LIMIT, REPLICAS, Cluster, send_http_request
+from risk import Json
+from run import add_common_arguments
+from scenarios import LIES
+
+# The sample state gives this portfolio to the gateway's firm.
+PORTFOLIO = 0
+ANSWER_TIMEOUT_S = 30
+
+
+@dataclass
+class Withdrawal:
+    key: str
+    amount: int
+    # The reply under release 0.1, if one arrived before the kill.
+    old_reply: Json | None = None
+
+    def format_request(self) -> tuple[Json, dict[str, str]]:
+        """Returns the body and the headers."""
+        body = {"operation": "adjust_collateral", "portfolio": PORTFOLIO, "amount": -self.amount}
+        return body, {"Idempotency-Key": self.key}
+
+
+async def call_gateway(cluster: Cluster, body: Json, headers: dict[str, str]) -> Json | None:
+    with suppress(OSError):
+        status, reply = await send_http_request(
+            cluster.gateway_port, "POST /v1/call", body, headers
+        )
+        if status not in (429, 503, 504):
+            return dict(json.loads(reply))
+    return None
+
+
+async def repeat_call(cluster: Cluster, body: Json, headers: dict[str, str]) -> Json:
+    while True:
+        if reply := await call_gateway(cluster, body, headers):
+            return reply
+        await asyncio.sleep(0.1)
+
+
+async def read_collateral(cluster: Cluster) -> int:
+    reply = await repeat_call(cluster, {"operation": "get_margin", "portfolio": PORTFOLIO}, {})
+    return int(reply["margin"]["collateral"])
+
+
+def find_violations(
+    withdrawals: list[Withdrawal], replies: list[Json], collateral: int, final_collateral: int
+) -> Iterator[str]:
+    pairs = list(zip(withdrawals, replies, strict=True))
+    yield from (f"no reply: {it}: {reply}" for it, reply in pairs if "status" not in reply)
+    pairs = [(withdrawal, reply) for withdrawal, reply in pairs if "status" in reply]
+    for withdrawal, reply in sorted(pairs, key=lambda pair: pair[1]["sequence"]):
+        if old := withdrawal.old_reply:
+            shared_fields = {name: reply[name] for name in old}
+            shared_fields["margin"] = {name: reply["margin"][name] for name in old["margin"]}
+            if shared_fields != old:
+                yield f"contradiction: {withdrawal} now has {reply}"
+        if reply["status"] == "applied":
+            collateral -= withdrawal.amount
+            if reply["margin"]["collateral"] != collateral:
+                yield f"exactly once: expected the collateral {collateral} in {reply}"
+    if collateral != final_collateral:
+        yield f"exactly once: the final collateral is {final_collateral}, expected {collateral}"
+
+
+async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> list[str]:
+    generator = random.Random(options.seed)
+    victims = generator.sample(REPLICAS, FAULT_LIMIT)
+    await cluster.run_command("init")
+    cluster.start_replicas(REPLICAS)
+    cluster.restart_gateway()
+    collateral = await read_collateral(cluster)
+    await cluster.set_faults(victims, dict.fromkeys(LIES, True))
+    withdrawals: list[Withdrawal] = []
+
+    async def send_old_request(withdrawal: Withdrawal) -> None:
+        withdrawal.old_reply = await call_gateway(cluster, *withdrawal.format_request())
+
+    async with asyncio.TaskGroup() as tasks:
+        for index in range(int(options.rate * generator.uniform(3, 5))):
+            withdrawals.append(Withdrawal(f"old-{index}", generator.randint(1, 9)))
+            tasks.create_task(send_old_request(withdrawals[-1]))
+            await asyncio.sleep(generator.expovariate(options.rate))
+        cluster.kill_processes(list(cluster.processes))
+    print("answered before the kill:", Counter(bool(it.old_reply) for it in withdrawals))
+
+    cluster.program = options.program
+    await cluster.run_command("migrate")
+    cluster.start_replicas(replica for replica in REPLICAS if replica not in victims)
+    cluster.restart_gateway()
+    withdrawals += [Withdrawal(f"new-{index}", generator.randint(1, 9)) for index in range(100)]
+    async with asyncio.timeout(ANSWER_TIMEOUT_S):
+        replies = await asyncio.gather(
+            *(repeat_call(cluster, *it.format_request()) for it in withdrawals)
+        )
+        cluster.kill_replicas(replica for replica in REPLICAS if replica not in victims)
+        cluster.start_replicas(REPLICAS)
+        final_collateral = await read_collateral(cluster)
+        await cluster.wait_until_repaired()
+    print("replies:", Counter((it.get("logic_version"), it.get("status")) for it in replies))
+    return list(find_violations(withdrawals, replies, collateral, final_collateral))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--old-program", required=True, help="the selex binary of release 0.1")
+    add_common_arguments(parser)
+    options = parser.parse_args()
+    options.output.mkdir(parents=True)
+    cluster = Cluster(options.old_program, options.output)
+    try:
+        violations = asyncio.run(migrate_under_load(cluster, options))
+    finally:
+        cluster.kill_processes(list(cluster.processes))
+    print(f"violations: {len(violations)}", *violations[:5], sep="\n")
+    sys.exit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::{
-    ClusterId, ControlState, ExecutionMode, Height, LocalTime, LogicVersion, Member, Membership,
-    Now, Parameters, ReplicaId, SecretKey, Sequence, Snapshot, Timestamp, WorkerId, WorkerInfo,
+    Access, AccessMode, ClientId, ClusterId, Command, ControlState, ExecutionMode, Height,
+    LocalTime, LogicVersion, Member, Membership, Now, ObjectId, Parameters, Plan, PublicKey,
+    ReplicaId, Request, RequestBody, RequestId, RequestNumber, SecretKey, Sequence, SessionId,
+    Signature, Snapshot, Timestamp, WorkerId, WorkerInfo,
 };
 
-use super::{Context, CoordinatorConfig, ReplicatedState};
+use super::{Context, CoordinatorConfig, PlannedRequest, ReplicatedState};
 use crate::Tuning;
 
 pub(super) const MILLISECOND: Duration = Duration::from_millis(1);
@@ -45,7 +47,7 @@ pub(super) fn create_context(worker_count: u16) -> Context {
             key,
             address: String::new(),
             thread_count: 2,
-            proof: selex_types::Signature([0; 64]),
+            proof: Signature([0; 64]),
         });
     }
     context.workers.assign_buckets(&context.state.placement);
@@ -53,4 +55,29 @@ pub(super) fn create_context(worker_count: u16) -> Context {
         context.peers.set_workers(replica, context.workers.list_infos());
     }
     context
+}
+
+/// Returns an unsigned request that writes `object` and costs 20 ms.
+pub(super) fn create_planned_request(
+    client: ClientId,
+    number: RequestNumber,
+    object: ObjectId,
+) -> PlannedRequest {
+    let body = RequestBody {
+        id: RequestId { client, session: SessionId(0), number },
+        key: PublicKey([0; 32]),
+        acknowledged: RequestNumber(0),
+        terms: None,
+        command: Command::Service(Bytes::new()),
+    };
+    let request = Request { body, signature: Signature([0; 64]) };
+    let accesses = vec![Access { object, mode: AccessMode::Write }];
+    PlannedRequest {
+        digest: request.compute_digest(),
+        request,
+        plan: Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 },
+        byte_count: 0,
+        received_at: None,
+        required_logic_version: LogicVersion::INITIAL,
+    }
 }

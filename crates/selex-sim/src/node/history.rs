@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use rand::Rng;
 use selex_protocol::coordinator::{HistoryRead, Input};
@@ -14,6 +15,7 @@ use super::{NodeEvent, NodeId};
 use crate::Cluster;
 
 const FREE_BYTES: u64 = 1 << 40;
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Default)]
 pub(crate) struct HistoryDisk {
@@ -21,6 +23,8 @@ pub(crate) struct HistoryDisk {
     fingerprints: Vec<OutcomeFingerprint>,
     /// Each write makes new segments.
     next_segment: u32,
+    /// No write ends.
+    is_stalled: bool,
 }
 
 impl HistoryDisk {
@@ -62,6 +66,13 @@ impl Cluster {
 
     /// The write is durable a moment before the coordinator learns it.
     pub(super) fn finish_history_write(&mut self, node: NodeId, write: HistoryWrite) {
+        if self.nodes[node].disks.history.is_stalled {
+            return self.schedule_on_node(
+                node,
+                STALL_CHECK_INTERVAL,
+                NodeEvent::WriteHistory(write),
+            );
+        }
         let written = self.nodes[node].disks.history.write(write);
         let delay = self.draw_delay(self.conditions.max_disk_delay);
         self.schedule_on_node(node, delay, NodeEvent::Input(Input::HistoryWritten(written)));
@@ -72,6 +83,13 @@ impl Cluster {
         let Ok(output) = read.run(|location| Ok::<_, Infallible>(items.get(&location).cloned()));
         let delay = self.draw_delay(self.conditions.max_disk_delay);
         self.schedule_on_node(node, delay, NodeEvent::Input(Input::HistoryRead(output)));
+    }
+
+    /// Stalls or resumes the history writes of all replicas. Their other stores are unaffected.
+    pub fn set_history_stalled(&mut self, is_stalled: bool) {
+        for &node in &self.members {
+            self.nodes[node].disks.history.is_stalled = is_stalled;
+        }
     }
 
     /// Makes one chunk of `replica`'s history unreadable.

@@ -1,5 +1,6 @@
 //! Who executes a request without faults, in each mode.
 
+use selex_sim::byzantine::ForcedProposal;
 use selex_sim::{Ending, Operation, SHARED_OBJECT};
 use selex_types::{AccessMode, ExecutionMode, Failure};
 
@@ -108,4 +109,15 @@ fn speculation_on_a_block_that_never_becomes_final_has_no_effect() {
     cluster.restore_links();
     cluster.wait_for_all_answers();
     cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn proposed_request_with_a_forged_signature_is_not_executed() {
+    let mut cluster = start_with_slow_agreement(Duration::ZERO);
+    let command = cluster.create_command(Operation::write(OBJECT));
+    let mut forged = cluster.create_request(CLIENT, command);
+    forged.signature.0[0] ^= 1;
+    cluster.add_behavior(ReplicaId(0), ForcedProposal(vec![forged]));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.sum_statuses(|status| status.counters.speculated_request_count), 0);
 }

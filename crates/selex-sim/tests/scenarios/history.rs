@@ -84,6 +84,20 @@ fn history_has_no_gap_after_power_losses_under_load() {
 }
 
 #[test]
+fn history_has_no_gap_after_a_power_loss_during_stalled_history_writes() {
+    let mut cluster = start_cluster(1);
+    cluster.set_history_stalled(true);
+    cluster.run_workload(3 * SECOND, 50);
+    cluster.wait_for_all_answers();
+    cut_power(&mut cluster);
+    cluster.set_history_stalled(false);
+    cluster.wait_until_settled();
+    for replica in cluster.get_replicas().iter() {
+        assert_history_is_complete(&mut cluster, replica);
+    }
+}
+
+#[test]
 fn wiped_replica_refills_its_history_while_a_peer_sends_wrong_records() {
     let mut cluster = start_cluster(2);
     cluster.run_workload(5 * SECOND, 50);

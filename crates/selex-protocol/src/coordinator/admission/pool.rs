@@ -373,12 +373,10 @@ fn get_virtual_duration(demand: Demand) -> u64 {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use selex_types::{
-        Access, AccessMode, Command, Plan, PublicKey, RequestBody, RequestId, RequestNumber,
-        SessionId, Signature,
-    };
+    use selex_types::RequestNumber;
 
     use super::*;
+    use crate::coordinator::testing::create_planned_request;
 
     const REQUEST_TIME: Duration = Duration::from_millis(3);
 
@@ -389,26 +387,7 @@ mod tests {
 
     fn insert_request(pool: &mut Pool, demand: Demand, object: u64) -> &mut PooledRequest {
         let number = RequestNumber(pool.arrival_count);
-        let body = RequestBody {
-            id: RequestId { client: demand.client, session: SessionId(0), number },
-            key: PublicKey([0; 32]),
-            acknowledged: RequestNumber(0),
-            terms: None,
-            command: Command::Acknowledge,
-        };
-        let request = Request { body, signature: Signature([0; 64]) };
-        let accesses = vec![Access { object: ObjectId(object), mode: AccessMode::Write }];
-        let plan = Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 };
-        let digest = request.compute_digest();
-        let required_logic_version = selex_types::LogicVersion::INITIAL;
-        let planned = PlannedRequest {
-            digest,
-            request,
-            plan,
-            byte_count: 0,
-            received_at: None,
-            required_logic_version,
-        };
+        let planned = create_planned_request(demand.client, number, ObjectId(object));
         pool.insert(Arc::new(planned), demand, LocalTime(0))
     }
 

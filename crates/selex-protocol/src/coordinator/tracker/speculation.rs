@@ -211,3 +211,62 @@ impl RequestTracker {
         self.speculations.waste.charge_cost(context.now, Duration::from_micros(paid_off_after_us));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{BucketId, Caller, ClientId, ObjectId, ReplicaSet, RequestNumber, Timestamp};
+
+    use super::*;
+    use crate::coordinator::state::Assignment;
+    use crate::coordinator::testing::{MILLISECOND, create_context, create_planned_request};
+
+    const SEQUENCE: Sequence = Sequence(1);
+
+    /// Speculates on a request in a block with `time`, which replaces the previous speculation.
+    fn propose_request(
+        tracker: &mut RequestTracker,
+        context: &Context,
+        outbox: &mut Outbox,
+        time: u64,
+    ) {
+        let request = create_planned_request(ClientId(1), RequestNumber(0), ObjectId(7));
+        let assignment = Assignment {
+            inputs: [None].into_iter().collect(),
+            primary_bucket: BucketId(1),
+            executors: ReplicaSet::single(context.config.replica),
+            is_shared_write: false,
+            is_cross_object: false,
+        };
+        let caller = Caller { client: ClientId(1), roles: 0 };
+        let prediction =
+            Prediction { sequence: SEQUENCE, time: Timestamp(time), caller, assignment };
+        tracker.start_speculation(context, outbox, &request, prediction);
+    }
+
+    #[test]
+    fn outcome_of_a_discarded_speculation_is_not_used_for_the_next_one() {
+        let (context, mut outbox) = (create_context(1), Outbox::default());
+        let mut tracker = RequestTracker::new(&context, Vec::new());
+        (1..=2).for_each(|time| propose_request(&mut tracker, &context, &mut outbox, time));
+        for (id, is_finished) in [(SpeculationId(1), false), (SpeculationId(2), true)] {
+            let outcome = Outcome { result: Ok("reply".into()), write_digests: Vec::new() };
+            let usage = ExecutionUsage::default();
+            tracker.handle_speculated(&context, &mut outbox, id, SEQUENCE, outcome, usage);
+            let state = &tracker.speculations.by_sequence[&SEQUENCE].state;
+            assert_eq!(matches!(state, SpeculationState::Finished(..)), is_finished, "{id:?}");
+        }
+    }
+
+    #[test]
+    fn blocks_that_never_become_final_waste_two_percent_of_the_threads() {
+        let (mut context, mut outbox) = (create_context(1), Outbox::default());
+        let mut tracker = RequestTracker::new(&context, Vec::new());
+        for time in 0..10_000 {
+            context.now = context.now + 10 * MILLISECOND;
+            propose_request(&mut tracker, &context, &mut outbox, time);
+        }
+        // 2% of two threads for 100 s are 200 requests of 20 ms. The burst adds a few.
+        let count = outbox.counters.speculated_request_count;
+        assert!((195..210).contains(&count), "{count} speculations");
+    }
+}

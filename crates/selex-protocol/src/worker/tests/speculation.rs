@@ -77,3 +77,25 @@ fn wrong_speculation_is_dropped_whether_it_has_finished_or_was_cancelled() {
         assert_eq!(take_reports(&mut harness), [(1, None), (2, speculation), (2, None), (3, None)]);
     }
 }
+
+#[test]
+fn speculation_is_dropped_if_any_field_of_the_final_task_differs() {
+    let changes: [fn(&mut Task); 5] = [
+        |task| task.time.0 += 1,
+        |task| task.caller.roles += 1,
+        |task| task.logic_version.0 += 1,
+        |task| task.payload = "other".into(),
+        |task| task.plan.max_reply_bytes += 1,
+    ];
+    for change_task in changes {
+        let mut harness = Harness::new();
+        let mut speculation = create_speculation(1, 1, TaskInput::Absent);
+        let WorkerCommand::Speculate { task, .. } = &mut speculation else { unreachable!() };
+        change_task(task);
+        harness.send_command(speculation);
+        harness.assert_executions(&[(1, 1)]);
+        harness.send_command(create_task(1, OBJECT, TaskInput::Absent));
+        harness.assert_executions(&[(1, 1)]);
+        assert_eq!(take_reports(&mut harness), [(1, Some(1)), (1, None)]);
+    }
+}

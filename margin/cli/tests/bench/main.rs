@@ -119,6 +119,22 @@ fn requests_that_time_out_are_accounted_for() {
 }
 
 #[test]
+fn overload_with_short_requests_ends_no_process_and_leaves_no_request_unanswered() {
+    let (workspace, _lock) = create_workspace("");
+    // The executions alone would need about 16 cores, so queues grow and receipts become overdue.
+    let arguments = "--replicas 4 --set state.portfolio_count=5000 --set state.portfolio_bytes_mean=1000 \
+                     --set phase.duration_s=1 --set phase.rate=40000";
+    workspace.run_command(&format_bench("overload", arguments));
+    let report: Value =
+        serde_json::from_slice(&fs::read(workspace.get_path("overload.json")).unwrap()).unwrap();
+    assert!(report["sent_count"].as_u64().unwrap() > 35_000, "{report:#}");
+    assert_eq!(report["accepted_count"], report["sent_count"]);
+    assert_eq!(report["check"]["checked_count"], report["accepted_count"]);
+    // A process that exits is an error.
+    assert_eq!(report["errors"], serde_json::json!([]));
+}
+
+#[test]
 fn used_cluster_is_checked_from_its_current_state() {
     let (workspace, _lock) = create_workspace("");
     workspace.run_command("init --replicas 4 --workload workload.toml");

@@ -238,9 +238,14 @@ impl<'a> Replay<'a> {
                 (Some(object), ..) => Ok(object),
                 (None, ..) if access.object.exists_implicitly() => Ok(Object::default()),
                 // A history does not have the quotas, so any creation may exceed one.
-                (None, AccessMode::Create, Err(failure @ Failure::ObjectQuotaExceeded { .. })) => {
-                    Err(failure.clone())
-                }
+                (
+                    None,
+                    AccessMode::Create,
+                    Err(
+                        failure @ (Failure::ObjectQuotaExceeded { .. }
+                        | Failure::ObjectIdConflict(_)),
+                    ),
+                ) => Err(failure.clone()),
                 (None, AccessMode::Create, _) => Ok(Object::default()),
                 (None, ..) => Err(Failure::UnknownObject(access.object)),
             }

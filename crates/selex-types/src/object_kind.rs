@@ -16,6 +16,12 @@ const SHARED_KEY_TABLE_PREFIX: u64 = 0b1001 << 60;
 const KEY_TABLE_PREFIX: u64 = 0b1010 << 60;
 const COMPANION_PREFIX: u64 = 0b11 << 62;
 const COMPANION_INDEX_MASK: u64 = MAX_COMPANION_COUNT as u64 - 1;
+/// The bits of a parent's hash that its companions' identifiers lack.
+const OMITTED_HASH_MASK: u64 = COMPANION_INDEX_MASK << 2 | 0b11;
+/// Fibonacci hashing spreads consecutive identifiers evenly.
+const HASH_MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
+const INVERSE_HASH_MULTIPLIER: u64 = 0xF1DE_83E1_9937_733D;
+const _: () = assert!(HASH_MULTIPLIER.wrapping_mul(INVERSE_HASH_MULTIPLIER) == 1);
 
 impl ObjectId {
     /// Returns the identifier of shared object number `index`.
@@ -27,7 +33,8 @@ impl ObjectId {
     ///
     /// A companion is in its parent's bucket, so it has the same maintainers. It starts empty and
     /// needs no creation, and a plan that names it must name its parent too. One in 2^58 pairs of
-    /// parents has the same companions, so a record in one should identify its parent.
+    /// parents has the same companions. No request can create the second of such a pair, but an
+    /// initial state may have both, so a record in a companion should identify its parent.
     ///
     /// # Panics
     ///
@@ -36,6 +43,14 @@ impl ObjectId {
         assert!(index < MAX_COMPANION_COUNT, "a companion's index exceeds MAX_COMPANION_COUNT");
         let hash_bits = (parent.compute_placement_hash() >> 2) & !COMPANION_INDEX_MASK;
         Self(COMPANION_PREFIX | hash_bits | index as u64)
+    }
+
+    /// Iterates over the other ordinary identifiers that have the companions of this ordinary one.
+    pub fn iter_conflicting_ids(self) -> impl Iterator<Item = Self> {
+        let first_hash = self.compute_placement_hash() & !OMITTED_HASH_MASK;
+        let hashes = first_hash..=first_hash | OMITTED_HASH_MASK;
+        let ids = hashes.map(|hash| Self(hash.wrapping_mul(INVERSE_HASH_MULTIPLIER)));
+        ids.filter(move |&other| other != self && other.is_ordinary())
     }
 
     /// Returns the identifier of one of the tables of a client's idempotency keys.
@@ -80,7 +95,6 @@ impl ObjectId {
 
     /// Returns a hash whose top 32 bits determine the bucket.
     pub(crate) const fn compute_placement_hash(self) -> u64 {
-        // Fibonacci hashing spreads consecutive identifiers evenly.
-        if self.is_companion() { self.0 << 2 } else { self.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) }
+        if self.is_companion() { self.0 << 2 } else { self.0.wrapping_mul(HASH_MULTIPLIER) }
     }
 }

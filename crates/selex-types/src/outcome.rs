@@ -33,12 +33,23 @@ pub enum Failure {
     /// No replica has the object any more, which takes more than f faults.
     #[error("every copy of object {0} is lost; restore the cluster from a backup and its archive")]
     ObjectLost(ObjectId),
+    /// The object was not created, because it would have the companions of an existing one.
+    #[error(
+        "object {0} would share its companions with an existing object; choose another identifier"
+    )]
+    ObjectIdConflict(ObjectId),
 }
 
 impl Failure {
     /// Returns whether executors produced the failure. The order alone decides all others.
     pub fn is_from_execution(&self) -> bool {
-        !matches!(self, Self::UnknownObject(_) | Self::ObjectQuotaExceeded { .. } | Self::Admin(_))
+        !matches!(
+            self,
+            Self::UnknownObject(_)
+                | Self::ObjectQuotaExceeded { .. }
+                | Self::ObjectIdConflict(_)
+                | Self::Admin(_)
+        )
     }
 }
 

@@ -277,7 +277,7 @@ impl Oracle {
             Err(Failure::UnknownObject(object)) => {
                 absent.any(|access| access.object == *object && access.mode != AccessMode::Create)
             }
-            Err(Failure::ObjectQuotaExceeded { .. }) => {
+            Err(Failure::ObjectQuotaExceeded { .. } | Failure::ObjectIdConflict(_)) => {
                 absent.any(|access| access.mode == AccessMode::Create)
             }
             _ => false,

@@ -137,6 +137,20 @@ fn unknown_objects_cost_no_execution_and_no_state() {
 }
 
 #[test]
+fn client_cannot_create_an_object_with_the_companions_of_another() {
+    let mut cluster = start_cluster(1);
+    let create = |object| Operation::new(AccessMode::Create, [object]);
+    cluster.call_operation(OTHER_CLIENT, create(ObjectId(100))).unwrap();
+    for existing in [OBJECT, ObjectId(100)] {
+        let object = existing.iter_conflicting_ids().last().unwrap();
+        assert_eq!(ObjectId::companion(object, 3), ObjectId::companion(existing, 3));
+        let expected = Err(Failure::ObjectIdConflict(object));
+        assert_eq!(cluster.call_operation(CLIENT, create(object)), expected);
+    }
+    cluster.wait_until_settled();
+}
+
+#[test]
 fn object_creation_ends_at_the_quota() {
     let mut cluster = start_cluster(1);
     let create =

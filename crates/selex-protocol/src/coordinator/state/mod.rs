@@ -200,6 +200,13 @@ impl ReplicatedState {
         self.find_recent_version(object).or_else(|| Some(self.base.find_object(object)?.version))
     }
 
+    /// Returns whether `object` would have the companions of an existing object. Anyone can compute
+    /// such an identifier, and its creator could then write another client's companions.
+    fn has_conflict(&self, object: ObjectId) -> bool {
+        object.is_ordinary()
+            && object.iter_conflicting_ids().any(|other| self.find_version(other).is_some())
+    }
+
     fn assign_request(
         &mut self,
         caller: Caller,
@@ -212,6 +219,12 @@ impl ReplicatedState {
         for (access, _) in plan.accesses.iter().zip(&inputs).filter(|(_, input)| input.is_none()) {
             match access.mode {
                 _ if access.object.exists_implicitly() => {}
+                AccessMode::Create
+                    if !request.request.body.is_legacy_format()
+                        && self.has_conflict(access.object) =>
+                {
+                    return Err(Failure::ObjectIdConflict(access.object));
+                }
                 AccessMode::Create => created_count += 1,
                 _ => return Err(Failure::UnknownObject(access.object)),
             }

@@ -13,14 +13,15 @@ Figures from real processes are three runs on a quiet 32-core machine, of `workl
 Ten pools that each refuse above a sharp limit keep different requests: the first to arrive after a block take the free room,
 and blocks arrive at different times. A caller then gives up on a request that one pool still orders. That was reasoned, not
 measured. Each attempt now draws its limit from its signature, so the pools keep nested sets. None of 254,000 failed requests
-took effect in any run.
+took effect in each of the first three runs, and 0, 8 and 1 did in three later ones, all before their deadlines.
 
 | Version | Result |
 |---|---|
 | The client gives up at its first retry if 2f + 1 have refused | Simulation: 1.2% of the failures came after 300 to 700 ms, from requests that one replica had pooled |
 | It gives up once every replica that is shedding has refused | Simulation: failures after 2 ms (p99) |
 | The same on real processes | 1,468 to 1,507/s accepted at 3 times the roofline, and 1,426 to 1,459/s at 10 times. But at 3 times, over 1% of the failures were expiries after 1.6 s. The house's identities have weight 256 and pass the firms' requests, so the median wait was 590 ms where about 200 were intended |
-| The estimate is multiplied by the measured ratio of actual to estimated waits | Kept |
+| The estimate is multiplied by the measured ratio of actual to estimated waits | The median wait fell to 439 to 475 ms, but over 1% of the failures were still expiries, now at 10 times too. The diagnosis was incomplete |
+| The estimate includes how far the client's tag is ahead of the virtual time | A firm's second request waits for a whole round of the house's weights, even if its own queue is empty. Simulation with such weights: 34 and 53 expiries became none, and the p99 of accepted requests fell from 1.0 and 1.4 s to 0.58 s. Not yet run on real processes |
 
 ## Cost
 
@@ -43,7 +44,7 @@ Fair order in the pool does not help a light client, whose request then waits be
 | One shorter window with a queue of 4 ms for both | Simulation: the others' p99 from 15 to 25 ms; low priorities get 65% of the spare capacity |
 | 14 ms for low priorities | Simulation: 99% of it, at a live p99 of 27 ms |
 | The same on real processes | The others' p99 from 12 ms to 74 to 515 ms with group reads, and 134 to 216 ms with listings. Listings load the coordinators, since each receipt carries the 64 KiB reply |
-| Both windows shrink until the delay is within twice its value without such requests | Kept |
+| Both windows shrink until the delay is within twice its value without such requests | Group reads: the others' p50 from 28 to 101 ms to 12 to 17 ms. Their p99 is 29 to 51 ms once the cost is known, and 317 to 475 ms in the first 3 s. Listings did not improve: 142 to 239 ms. The cause is not established; the share that a client has before it counts as heavy, 1/16 of the window, does not shrink |
 
 A client whose declared cost is far too low still fills one window before its first executions are measured.
 

@@ -11,7 +11,7 @@ const GREEDY_CLIENT: ClientId = ClientId(5);
 
 fn start_loaded_cluster() -> Cluster {
     // As with a clearing house, a few clients with a high weight send a fifth of the requests.
-    let client_weights = (0..200).map(|client| if client < 160 { 1 } else { 256 }).collect();
+    let client_weights = (0..80).map(|client| if client < 64 { 1 } else { 256 }).collect();
     Cluster::start(Options {
         object_count: 2000,
         thread_count: 4,
@@ -94,6 +94,8 @@ fn overload_is_refused_quickly_and_wastes_no_capacity() {
         offer_load(&mut cluster, &create_load(0.5), 2 * SECOND, |_| vec![]);
         let after = measure_load(&mut cluster, &create_load(0.5), SECOND, |_| vec![]);
         let during = compute_figures(&cluster, &overload, duration);
+        let errors = cluster.get_submissions().iter().filter_map(Submission::get_error);
+        assert_eq!(errors.filter(|error| error.is_final()).count(), 0, "pooled requests expired");
         assert!(during.accepted_share > 0.9, "{during:?}");
         assert!(during.failure_p99 < Some(250 * MILLISECOND), "{during:?}");
         assert!(after.p99 < 50 * MILLISECOND && after.failure_p99.is_none(), "{after:?}");

@@ -34,6 +34,8 @@ const MAX_UNRANKED_COUNT: usize = 16_384;
 /// and for all of its class, is below these limits.
 const CLIENT_BURST_NS: u64 = 8_000_000;
 const CLASS_BURST_NS: u64 = 200_000_000;
+/// A request is expected to wait for at most this many times the backlog that it finds.
+const MAX_PASSING_FACTOR: u64 = 16;
 
 /// The connections that wait for one request's reply, each with whether it has polled.
 #[derive(Default)]
@@ -194,7 +196,14 @@ impl Pool {
             _ => demand.time_ns.saturating_mul(own[0].weight) / u64::from(demand.weight),
         };
         let earlier_ns: u64 = earlier.iter().map(|class| class.time_ns).sum();
-        Duration::from_nanos(earlier_ns + own_wait_ns.min(own[0].time_ns))
+        // A client that has had more than its share is passed by later arrivals too, until the
+        // virtual time reaches its tag. That lasts only while the class has a backlog.
+        let next_start =
+            self.clients.get(&(demand.client, demand.class)).map_or(0, |usage| usage.next_start);
+        let lead_ns = next_start.saturating_sub(own[0].virtual_time).saturating_mul(own[0].weight);
+        let wait_ns =
+            own_wait_ns.min(own[0].time_ns).max(lead_ns.min(MAX_PASSING_FACTOR * own[0].time_ns));
+        Duration::from_nanos(earlier_ns + wait_ns)
     }
 
     /// Returns whether the client's and its class's limits on memory allow another request.

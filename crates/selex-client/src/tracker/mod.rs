@@ -244,11 +244,11 @@ impl<S: ResultSender> Tracker<S> {
         if wrong_senders.is_empty() && !was_early {
             self.policy.adapt_delay(poll_age);
         }
-        // An answer that a poll has just fetched says nothing about the queue. Counting it would
+        // An answer that a poll or a retry has just fetched says nothing about the queue. Counting it would
         // postpone the polls of all other requests whose replies were lost.
-        if pending.last_polled_at == pending.submitted_at
-            || now - pending.last_polled_at > MIN_SILENCE_DELAY
-        {
+        let contacted_at =
+            pending.last_polled_at.max(pending.retried_at.unwrap_or(pending.submitted_at));
+        if contacted_at == pending.submitted_at || now - contacted_at > MIN_SILENCE_DELAY {
             self.typical_latency = (self.typical_latency * 63 + (now - pending.submitted_at)) / 64;
             self.last_accepted_at = Some(now);
         } else {

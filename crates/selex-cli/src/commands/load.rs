@@ -69,7 +69,11 @@ pub fn run_command<A: Application>(
         let loader = open_loader()?;
         match import {
             Some(import) => import.load_objects(&loader, directory.path())?,
-            None => generate_state(&loader, &*A::GENERATOR(&load_state_parameters(&directory)?)?)?,
+            None => {
+                let parameters = load_state_parameters(&directory)
+                    .context("if the cluster was created with --import, pass the same --import")?;
+                generate_state(&loader, &*A::GENERATOR(&parameters)?)?
+            }
         }
         let clients = genesis.clients.into_iter().map(|client| (client.id, client.into_record()));
         loader.finish(Sequence(0), clients)?

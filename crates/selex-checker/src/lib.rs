@@ -1,4 +1,5 @@
-//! Checks what the clients of a cluster recorded. It shares no code with the engine.
+//! Checks what the clients of a cluster recorded. It executes requests with the same service and
+//! `selex-service` as the workers, but shares no protocol code with them.
 //!
 //! Load generators write [`Record`]s with a [`HistoryWriter`]. [`check_histories`] merges their
 //! files and verifies that:

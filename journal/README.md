@@ -85,4 +85,5 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [fault-runs](fault-runs.md) | Soak, power loss and fault timings |
 | [scaling](scaling.md) | Runs on many machines |
 | [independent-check](independent-check.md) | A check of the promises by a model that wrote none of the product |
+| [protocol-review](protocol-review.md) | What one faulty replica or client can do to the others |
 | [library-review](library-review.md) | The assumptions about libraries and the file system, checked against their source |

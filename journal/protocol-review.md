@@ -5,9 +5,10 @@ the history, idempotency keys and overflow checks were added. The reader had wri
 
 **Read in full, without their tests:** the coordinator and the worker in `selex-protocol`; their drivers, the crash log and the supervisor
 in `selex-replica`; `selex-service`; the client's tracker, clock, change feed and status; agreement's node, block clock, pacemaker,
-chain and driver; the transport's framing and queues; the history store; the message types.
+chain and driver; the transport's framing and queues; the history store; the message types; the gateway's routes and access checks;
+the archiver and the remote readers of `selex-operations`; the margin service's authorization and descriptions of changes.
 
-**Not read:** the object and checkpoint stores, agreement's log, TLS, `selex-operations`, the gateway, and the margin calculation.
+**Not read:** the object and checkpoint stores, agreement's log, TLS, the files of backup and restore, the dashboard, and the margin calculation.
 
 No wrong answer and no loss was found.
 
@@ -40,6 +41,8 @@ executed, which is part of the rise. A proposer would have to apply its unapplie
 - A source's wrong bytes count toward the measured cost of the request that fetched them, until that source is demoted.
 - An execution that gets no CPU time for 10 s is recorded as hung. If that happened to one request on f + 1 correct replicas, f liars
   could have it aborted after another correct replica had replied.
+- A backup calls an object lost when 2f + 1 replicas answer without it. The 2f that do not maintain it always do, so one liar suffices
+  while all correct holders are unreachable for the whole timeout.
 - A client's key tables can grow to 2 GiB, and are outside its object quota. They never shrink.
 
 ## Checked against a library's source

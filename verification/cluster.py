@@ -17,6 +17,8 @@ from risk import Json
 
 REPLICAS = range(10)
 FAULT_LIMIT = 3
+# Some commands wait forever for a cluster that has stopped.
+COMMAND_TIMEOUT_S = 90
 
 
 async def send_http_request(
@@ -66,7 +68,9 @@ class Cluster:
     async def run_program(self, *arguments: object) -> str:
         """Like `run_command`, for a command without `--cluster`."""
         command = [self.program, *map(str, arguments)]
-        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        result = await asyncio.to_thread(
+            subprocess.run, command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S
+        )
         if result.returncode:
             raise ChildProcessError(f"{command} failed: {result.stderr}{result.stdout}")
         return result.stdout

@@ -1,18 +1,25 @@
 """Fault schedules. Only the three `victims` lie or lose data, until they are repaired."""
 
 import random
+import re
 import shutil
 import time
-from asyncio import gather, sleep
+from asyncio import gather, open_connection, sleep
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
+import selex
+
+from book import OWNER, get_portfolio_name
 from cluster import FAULT_LIMIT, REPLICAS, Cluster
+from model import HOUSE
+from risk import Json
 
 LIES = ("wrong_result", "wrong_object", "withhold", "equivocate")
 RANDOM_FAULT_DURATION_S = 20
+FAULTY_CLIENT_DURATION_S = 10
 
 Scenario = Callable[[Cluster, list[int]], Awaitable[None]]
 
@@ -143,6 +150,41 @@ async def kill_all_and_lose_disks(cluster: Cluster, victims: list[int]) -> None:
     await sleep(6)
 
 
+async def run_faulty_clients(cluster: Cluster, victims: list[int]) -> None:
+    """Among three liars, clients send garbage, stall, flood reads and use an unregistered key."""
+    await cluster.set_faults(victims, dict.fromkeys(LIES, True))
+    generator, ends_at = random.Random(str(victims)), time.monotonic() + FAULTY_CLIENT_DURATION_S
+    forged_key = cluster.work_directory / "forged.key"
+    await cluster.run_program("keygen", forged_key, "--client", OWNER)
+    configuration = (cluster.directory / "cluster.toml").read_text()
+    ports = re.findall(r'client_address = "127.0.0.1:(\d+)"', configuration)
+    assert len(ports) == len(REPLICAS), f"cluster.toml has the client ports {ports}"
+
+    async def send_garbage(port: str) -> None:
+        with ExitStack() as connections:
+            while time.monotonic() < ends_at:
+                _, writer = await open_connection("127.0.0.1", port)
+                connections.callback(writer.close)
+                writer.write(generator.randbytes(generator.choice([0, 3, 100, 70_000])))
+                await sleep(0.2)
+
+    async def send_repeatedly(key_path: Path, operation: Json) -> None:
+        """Each round opens a new session, and abandons the requests that take over a second."""
+        while time.monotonic() < ends_at:
+            async with selex.AsyncClient(cluster.directory, key_path) as client:
+                calls = (client.call(operation, 1) for _ in range(200))
+                await gather(*calls, sleep(0.2), return_exceptions=True)
+
+    portfolio = {"portfolio": get_portfolio_name(0)}
+    withdrawal = portfolio | {"operation": "adjust_collateral", "amount": "-1"}
+    await gather(
+        *map(send_garbage, ports),
+        send_repeatedly(forged_key, withdrawal),
+        send_repeatedly(cluster.get_key_path("prices"), withdrawal),
+        send_repeatedly(cluster.get_key_path(HOUSE), portfolio | {"operation": "get_margin"}),
+    )
+
+
 async def inject_random_faults(cluster: Cluster, victims: list[int]) -> None:
     """Any number of correct replicas crash or pause, while the victims do anything."""
     generator, ends_at = random.Random(str(victims)), time.monotonic() + RANDOM_FAULT_DURATION_S
@@ -193,6 +235,7 @@ SCENARIOS: dict[str, Scenario] = {
         replace_faulty_replicas,
         kill_all_replicas,
         kill_all_and_lose_disks,
+        run_faulty_clients,
         inject_random_faults,
     )
 }

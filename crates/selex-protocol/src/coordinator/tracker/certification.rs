@@ -133,9 +133,16 @@ impl RequestTracker {
         let stored = &mut self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
         if self.fingerprints.is_changed(sequence, outcome) {
+            let cause = match &outcome.result {
+                Err(Failure::ObjectLost(object)) => format!(
+                    "because no replica has its input, object {object}; restore a backup with its archive"
+                ),
+                _ => "so the service's logic has changed without a new logic version; start the \
+                      previous binary"
+                    .to_owned(),
+            };
             return outbox.push(Action::Halt(format!(
-                "request {sequence} has another outcome than before the restart, so the service's \
-                 logic has changed without a new logic version; start the previous binary"
+                "request {sequence} has another outcome than before the restart, {cause}"
             )));
         }
         let result = stored.result_slot.0.get_or_init(|| outcome.result.clone());

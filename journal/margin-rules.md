@@ -59,9 +59,23 @@ more objects per portfolio in an import. They stay on their lots, which netting 
 ## Old data in one object
 
 A migrated cluster has one shared object, and a plan cannot name another that may not exist. So prices, floors and the marks of
-old lots share 8 MiB: 24 bytes per instrument, where 0.1 had 8. That lowers the limit from 1,000,000 instruments to 349,000 for a
-migrated book. The marks are fixed by the first write of the market data; before it, the current prices are the marks. So the
+old lots share 8 MiB: 24 bytes per instrument, where 0.1 had 8. That holds 349,184 instruments, and 0.1 allowed
+1,000,000 (see below). The marks are fixed by the first write of the market data; before it, the current prices are the marks. So the
 result does not depend on when a portfolio is converted.
+
+## A million instruments
+
+8 MiB leave 67 bits for each of 1,000,000 instruments. A price and a mark of up to 10^12 and a class need 86, so no format in one
+object holds every book of 0.1.
+
+| Option | Why not |
+|---|---|
+| More shared objects | Holds every book. But the engine has no shared object for a service that exists before its first write, and plans, export and import all assume one object |
+| Refuse above 349,184 | Breaks the promise for books with ordinary prices |
+| **An 8-byte word, and full width for the exceptions** | Leaves out books with more than 15,850 of 1,000,000 prices at 2^28 minor units or above; `migrate` refuses those |
+
+The word has no floor, because an old instrument's floor is half its mark. The format is used only when format 2 does not fit, so
+smaller books keep their bytes. A price update overwrites words, and encodes the object again only when an instrument becomes wide.
 
 ## Speed
 

@@ -85,7 +85,9 @@ pub enum MarginError {
     #[error("all {RISK_CLASS_COUNT} risk classes are in use")]
     TooManyRiskClasses,
     #[error(
-        "{instrument_count} instruments take {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}"
+        "{instrument_count} instruments take {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}. \
+         An instrument takes more space if it has a name, a multiplier, a changed price_floor, or a \
+         price that is not a whole number of minor units below 268,435,456"
     )]
     MarketFull { instrument_count: usize, byte_count: usize },
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 pub const SCENARIO_COUNT: usize = 16;
 pub const RISK_CLASS_COUNT: usize = 64;
 /// The most instruments that are named by their index and have a multiplier of 1. All instruments
-/// share one object, in which any other takes 4.5 times the space: 100,000 of those fit.
-pub const MAX_INSTRUMENT_COUNT: u32 = 500_000;
+/// share one object, in which any other takes more space: 100,000 of those fit.
+/// It is the limit of release 0.1, whose data must stay valid.
+pub const MAX_INSTRUMENT_COUNT: u32 = 1_000_000;
 
 /// The longest name of a portfolio, trade or order.
 pub const MAX_NAME_BYTES: usize = 64;

@@ -6,11 +6,10 @@ use selex_types::limits::MAX_REQUEST_COST_US;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{check_range, check_version};
+use crate::limits::MAX_INSTRUMENT_COUNT;
 use crate::{MarginError, calibrate_iterations_per_ms};
 
 const SETTINGS_VERSION: u8 = 1;
-/// The limit of release 0.1, whose settings stay valid.
-const MAX_INSTRUMENT_COUNT: u32 = 1_000_000;
 const MAX_ITERATIONS_PER_MS: u64 = 100_000_000;
 
 #[derive(

@@ -3,7 +3,7 @@
 use selex_service::{ObjectView, Timestamp};
 
 use crate::limits::{MAX_LISTED_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
-use crate::market::{Quote, StoredMarket, write_prices};
+use crate::market::{Quote, StoredMarket};
 use crate::operation::create_risk_class;
 use crate::risk::BASIS_POINTS_PER_UNIT;
 use crate::{
@@ -108,20 +108,28 @@ fn update_prices(
     Ok(ReplyBody::UpdatePrices { status: Status::Applied, outside_band })
 }
 
-/// Converts an object of format 1 first, which fixes the marks before any price changes.
+/// Overwrites `quotes` in place if the object's format allows. Otherwise it encodes the object
+/// again, which in format 1 fixes the marks at the prices before this change.
 fn write_quotes(
     object: &mut ObjectView,
     quotes: &[(u32, Quote)],
     price_time: Option<Timestamp>,
 ) -> Result<(), MarginError> {
     let market = MarketView::from_view(object)?;
-    if market.has_format_1() {
-        market.load_sections()?.write_object(object)?;
-    }
-    let mut header = MarketView::from_view(object)?.header;
-    header.price_version = header.price_version.wrapping_add(1);
+    let mut header = market.header;
     header.price_time = price_time.unwrap_or(header.price_time);
-    write_prices(object, &header, quotes);
+    let patches: Option<Vec<_>> =
+        quotes.iter().map(|&(index, quote)| market.encode_quote_patch(index, quote)).collect();
+    let Some(patches) = patches.filter(|_| !market.has_format_1()) else {
+        return change_sections(object, |sections| {
+            sections.header = header;
+            quotes.iter().for_each(|&(index, quote)| sections.quotes[index as usize] = quote);
+            Ok(())
+        });
+    };
+    header.price_version = header.price_version.wrapping_add(1);
+    object.write_at(0, &selex_types::encode(&header));
+    patches.iter().for_each(|(offset, bytes)| object.write_at(*offset, bytes));
     Ok(())
 }
 

@@ -1,32 +1,39 @@
-//! Format 2 of the market-data object.
+//! Formats 2 and 3 of the market-data object.
 //!
 //! | Section | Contents |
 //! |---|---|
 //! | page 0 | the [`Header`], a [`ClassRecord`] per risk class, and the classes' names |
 //! | quotes | a [`Quote`] per instrument: all that a valuation reads or a price update writes |
 //! | marks | the value of each instrument of release 0.1 when the rules changed |
+//! | words | in format 3, a [`CompactWord`] per instrument |
 //! | details | the [`Details`] of each instrument after the numbered ones |
 //! | index | a hash table from those instruments' names to their indexes, with linear probing |
 //!
 //! The numbered instruments are the first ones, as long as each is named by its index and has a
 //! multiplier of 1.
+//!
+//! Market data that is too large for format 2 has format 3. It has a quote and a mark only for each
+//! wide instrument, which is one that a word cannot represent.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
 use selex_service::{ObjectView, Timestamp};
 use selex_types::append_encoded;
 
+use super::compact::CompactWord;
 use crate::limits::{MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::unit::Unit;
 use crate::{Currency, Decimal, Instrument, MarginError, Name, RiskClass};
 
 pub(super) const FORMAT_VERSION: u32 = 2;
+pub(super) const COMPACT_FORMAT_VERSION: u32 = 3;
 pub(super) const CLASSES_OFFSET: usize = 64;
 pub(super) const CLASS_BYTES: usize = 44;
 pub(super) const CLASS_NAMES_OFFSET: usize = CLASSES_OFFSET + RISK_CLASS_COUNT * CLASS_BYTES;
 pub(super) const QUOTES_OFFSET: usize = PAGE_BYTES;
 pub(super) const QUOTE_BYTES: usize = 16;
 pub(super) const MARK_BYTES: usize = 8;
+pub(super) const WORD_BYTES: usize = 8;
 pub(super) const DETAILS_BYTES: usize = 48;
 /// A slot is 0 if it is free, or else an instrument's index plus 1.
 pub(super) const SLOT_BYTES: usize = 4;
@@ -42,6 +49,8 @@ pub(crate) struct Header {
     pub mark_count: u32,
     /// The code and the decimals.
     pub currency: Option<([u8; 3], u8)>,
+    /// 0 except in format 3.
+    pub wide_count: u32,
 }
 
 impl Header {
@@ -58,6 +67,7 @@ impl Header {
             numbered_count: 0,
             mark_count: 0,
             currency: currency.map(encode_currency),
+            wide_count: 0,
         }
     }
 
@@ -66,11 +76,27 @@ impl Header {
         Unit(self.currency.map(|(_, decimals)| decimals))
     }
 
+    #[inline]
+    pub(super) fn is_compact(&self) -> bool {
+        self.format_version == u64::from(COMPACT_FORMAT_VERSION)
+    }
+
     pub(super) fn get_marks_offset(&self) -> usize {
-        QUOTES_OFFSET + self.instrument_count as usize * QUOTE_BYTES
+        let quote_count = if self.is_compact() { self.wide_count } else { self.instrument_count };
+        QUOTES_OFFSET + quote_count as usize * QUOTE_BYTES
+    }
+
+    /// Returns the offset of the word of instrument `index` in format 3.
+    #[inline]
+    pub(super) fn get_word_offset(&self, index: u32) -> usize {
+        let wide_bytes = self.wide_count as usize * (QUOTE_BYTES + MARK_BYTES);
+        QUOTES_OFFSET + wide_bytes + index as usize * WORD_BYTES
     }
 
     pub(super) fn get_details_offset(&self) -> usize {
+        if self.is_compact() {
+            return self.get_word_offset(self.instrument_count);
+        }
         self.get_marks_offset() + self.mark_count as usize * MARK_BYTES
     }
 
@@ -107,7 +133,7 @@ pub(crate) struct ClassRecord {
 }
 
 /// The values of one contract at its price and at its price floor.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Quote {
     pub value: i64,
     pub floor: i64,
@@ -129,7 +155,7 @@ impl Quote {
         Self { value: (bits >> 67) as i64, floor, risk_class: bits as u8 % RISK_CLASS_COUNT as u8 }
     }
 
-    fn encode(self) -> [u8; QUOTE_BYTES] {
+    pub(super) fn encode(self) -> [u8; QUOTE_BYTES] {
         let bits = i128::from(self.value) << 67 | i128::from(self.floor) << 6;
         (bits | i128::from(self.risk_class)).to_le_bytes()
     }
@@ -168,6 +194,14 @@ pub(crate) struct StoredMarket {
     pub details: Vec<Details>,
 }
 
+/// The sections in which format 3 differs.
+#[derive(Default)]
+struct CompactSections {
+    quotes: Vec<Quote>,
+    marks: Vec<i64>,
+    words: Vec<CompactWord>,
+}
+
 impl StoredMarket {
     /// Validates and appends `instrument`, whose name is new.
     pub fn add_instrument(&mut self, instrument: &Instrument) -> Result<(), MarginError> {
@@ -187,12 +221,22 @@ impl StoredMarket {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>, MarginError> {
-        let header = Header {
+        let mut header = Header {
             format_version: FORMAT_VERSION.into(),
             instrument_count: self.quotes.len() as u32,
             numbered_count: (self.quotes.len() - self.details.len()) as u32,
             mark_count: self.marks.len() as u32,
+            wide_count: 0,
             ..self.header
+        };
+        let compact = (header.get_object_bytes() > MAX_OBJECT_BYTES).then(|| self.compact_quotes());
+        if let Some(compact) = &compact {
+            header.format_version = COMPACT_FORMAT_VERSION.into();
+            header.wide_count = compact.quotes.len() as u32;
+        }
+        let (quotes, marks, words) = match &compact {
+            Some(CompactSections { quotes, marks, words }) => (quotes, marks, &words[..]),
+            None => (&self.quotes, &self.marks, &[][..]),
         };
         let byte_count = header.get_object_bytes();
         if byte_count > MAX_OBJECT_BYTES {
@@ -206,8 +250,9 @@ impl StoredMarket {
         bytes.resize(CLASSES_OFFSET, 0);
         self.append_risk_classes(&mut bytes);
         bytes.resize(QUOTES_OFFSET, 0);
-        self.quotes.iter().for_each(|quote| bytes.extend_from_slice(&quote.encode()));
-        self.marks.iter().for_each(|mark| bytes.extend_from_slice(&mark.to_le_bytes()));
+        quotes.iter().for_each(|quote| bytes.extend_from_slice(&quote.encode()));
+        marks.iter().for_each(|mark| bytes.extend_from_slice(&mark.to_le_bytes()));
+        words.iter().for_each(|word| bytes.extend_from_slice(&word.0.to_le_bytes()));
         self.details.iter().for_each(|details| bytes.extend_from_slice(&details.0));
         let mut slots = vec![[0; SLOT_BYTES]; self.details.len() * SLOTS_PER_NAME];
         for (index, details) in (header.numbered_count..).zip(&self.details) {
@@ -216,6 +261,20 @@ impl StoredMarket {
         }
         bytes.extend_from_slice(slots.as_flattened());
         Ok(bytes)
+    }
+
+    fn compact_quotes(&self) -> CompactSections {
+        let mut sections = CompactSections::default();
+        for (index, &quote) in self.quotes.iter().enumerate() {
+            let mark = self.marks.get(index).copied();
+            let word = CompactWord::encode(quote, mark).unwrap_or_else(|| {
+                sections.quotes.push(quote);
+                sections.marks.push(mark.unwrap_or(0));
+                CompactWord::from_wide_index(sections.quotes.len() - 1)
+            });
+            sections.words.push(word);
+        }
+        sections
     }
 
     fn append_risk_classes(&self, bytes: &mut Vec<u8>) {
@@ -244,13 +303,5 @@ impl StoredMarket {
         object.resize(0);
         object.append(&bytes);
         Ok(())
-    }
-}
-
-/// Overwrites the header and the given instruments' quotes in an object of format 2.
-pub(crate) fn write_prices(object: &mut ObjectView, header: &Header, quotes: &[(u32, Quote)]) {
-    object.write_at(0, &selex_types::encode(header));
-    for &(index, quote) in quotes {
-        object.write_at(QUOTES_OFFSET + index as usize * QUOTE_BYTES, &quote.encode());
     }
 }

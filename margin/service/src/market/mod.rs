@@ -1,5 +1,6 @@
 //! The market data: instruments, prices and scenarios, in one shared object.
 
+mod compact;
 mod layout;
 mod view;
 
@@ -7,7 +8,7 @@ use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-pub(crate) use layout::{Details, Header, Quote, StoredMarket, write_prices};
+pub(crate) use layout::{Details, Header, Quote, StoredMarket};
 use selex_service::{Object, ObjectId, Timestamp};
 use serde::{Deserialize, Serialize};
 pub use view::MarketView;

@@ -8,9 +8,10 @@ use borsh::BorshDeserialize;
 use selex_service::limits::PAGE_BYTES;
 use selex_service::{Object, ObjectView, Timestamp};
 
+use super::compact::{CompactWord, compute_migrated_floor};
 use super::layout::{
-    CLASS_BYTES, CLASS_NAMES_OFFSET, CLASSES_OFFSET, ClassRecord, DETAILS_BYTES, FORMAT_VERSION,
-    MARK_BYTES, QUOTE_BYTES, QUOTES_OFFSET, SLOT_BYTES,
+    CLASS_BYTES, CLASS_NAMES_OFFSET, CLASSES_OFFSET, COMPACT_FORMAT_VERSION, ClassRecord,
+    DETAILS_BYTES, FORMAT_VERSION, MARK_BYTES, QUOTE_BYTES, QUOTES_OFFSET, SLOT_BYTES,
 };
 use super::{Details, Header, Quote, StoredMarket};
 use crate::error::check_version;
@@ -61,7 +62,9 @@ impl<'a> MarketView<'a> {
             };
             return Ok(Self { header, pages });
         }
-        check_version(FORMAT, version as u32, FORMAT_VERSION)?;
+        if version != u64::from(COMPACT_FORMAT_VERSION) {
+            check_version(FORMAT, version as u32, FORMAT_VERSION)?;
+        }
         let header = Header::deserialize(&mut &*pages[0]).map_err(|_| invalid())?;
         if header.get_object_bytes() != byte_count {
             return Err(invalid());
@@ -145,13 +148,63 @@ impl<'a> MarketView<'a> {
 
     #[inline(always)]
     pub(crate) fn get_quote(&self, index: u32) -> Quote {
+        if self.header.format_version == u64::from(FORMAT_VERSION) {
+            return self.read_quote(index as usize);
+        }
         if self.has_format_1() {
             let word = self.read_aligned(FORMAT_1_PRICES_OFFSET + index as usize * MARK_BYTES);
             let price = i64::from_le_bytes(word) >> 8;
-            let [value, floor] = [price, ((price + 1) / 2).max(1)].map(|at| at * VALUE_PER_AMOUNT);
+            let [value, floor] =
+                [price, compute_migrated_floor(price)].map(|at| at * VALUE_PER_AMOUNT);
             return Quote { value, floor, risk_class: word[0] % RISK_CLASS_COUNT as u8 };
         }
-        Quote::decode(self.read_aligned(QUOTES_OFFSET + index as usize * QUOTE_BYTES))
+        self.get_compact_quote(index)
+    }
+
+    /// Not inlined, so that the valuation loop of the other formats stays small.
+    #[inline(never)]
+    fn get_compact_quote(&self, index: u32) -> Quote {
+        let word = self.read_word(index);
+        match word.get_wide_index() {
+            Some(wide_index) => self.read_quote(wide_index),
+            None => word.decode_quote(index < self.header.mark_count),
+        }
+    }
+
+    #[inline(always)]
+    fn read_quote(&self, quote_index: usize) -> Quote {
+        Quote::decode(self.read_aligned(QUOTES_OFFSET + quote_index * QUOTE_BYTES))
+    }
+
+    #[inline]
+    fn read_word(&self, index: u32) -> CompactWord {
+        CompactWord(i64::from_le_bytes(self.read_aligned(self.header.get_word_offset(index))))
+    }
+
+    /// Returns the offset and the bytes that give instrument `index` its new `quote`, or `None` if
+    /// the object must be encoded again. That is always so in format 1, which has no marks yet.
+    pub(crate) fn encode_quote_patch(&self, index: u32, quote: Quote) -> Option<(usize, Vec<u8>)> {
+        if self.has_format_1() {
+            return None;
+        }
+        let quote_index = match self.header.is_compact() {
+            true => self.read_word(index).get_wide_index(),
+            false => Some(index as usize),
+        };
+        if let Some(quote_index) = quote_index {
+            return Some((QUOTES_OFFSET + quote_index * QUOTE_BYTES, quote.encode().into()));
+        }
+        let mark = (index < self.header.mark_count).then(|| self.get_mark(index));
+        let word = CompactWord::encode(quote, mark)?;
+        Some((self.header.get_word_offset(index), word.0.to_le_bytes().into()))
+    }
+
+    /// Fails if the market data has format 1 and its first write could not convert it.
+    pub fn check_conversion(&self) -> Result<(), MarginError> {
+        if self.has_format_1() {
+            self.load_sections()?.encode()?;
+        }
+        Ok(())
     }
 
     /// Returns the value that an instrument of release 0.1 had when the rules changed.
@@ -161,14 +214,23 @@ impl<'a> MarketView<'a> {
             return self.get_quote(index).value;
         }
         assert!(index < self.header.mark_count, "instrument {index} has no mark");
-        let offset = self.header.get_marks_offset() + index as usize * MARK_BYTES;
+        let mut mark_index = index as usize;
+        if self.header.is_compact() {
+            let word = self.read_word(index);
+            let Some(wide_index) = word.get_wide_index() else { return word.decode_mark() };
+            mark_index = wide_index;
+        }
+        let offset = self.header.get_marks_offset() + mark_index * MARK_BYTES;
         i64::from_le_bytes(self.read_aligned(offset))
     }
 
     /// Prepares for `lookup_count` quotes. If they would reach most of the quotes' cache lines, it
     /// reads those in order, which is several times faster than missing them one by one.
     pub(crate) fn prefetch_quotes(&self, lookup_count: usize) {
-        let byte_count = self.header.get_marks_offset();
+        let byte_count = match self.header.is_compact() {
+            true => self.header.get_details_offset(),
+            false => self.header.get_marks_offset(),
+        };
         if lookup_count >= byte_count / CACHE_LINE_BYTES / 2 {
             for page in self.pages.iter().take(byte_count.div_ceil(PAGE_BYTES)) {
                 let bytes = page.iter().step_by(CACHE_LINE_BYTES);

@@ -89,3 +89,77 @@ fn old_book_takes_new_classes_and_instruments_and_keeps_its_marks() {
     let reply = fixture.call(FIRM, "check_order", order);
     assert_fields(&reply["margin"], json!({"requirement": 815, "unrealized_profit": 50}));
 }
+
+const MAX_OLD_INSTRUMENT_COUNT: u32 = 1_000_000;
+/// The lowest price that a word of format 3 cannot represent.
+const WIDE_PRICE: i64 = 1 << 28;
+
+/// The last three instruments have the prices 100, 101 and 10^12, and portfolios 1 and 2 hold them.
+/// The first `wide_count` instruments have [`WIDE_PRICE`].
+fn create_sized_migrated(instrument_count: u32, wide_count: usize) -> Fixture {
+    let mut prices = vec![(7, 63); instrument_count as usize - 3];
+    prices[..wide_count].fill((WIDE_PRICE, 0));
+    prices.extend([(100, 0), (101, 1), (1_000_000_000_000, 63)]);
+    let market = encode_market(|_, scenario| [1_000, -1_000][scenario as usize % 2], &prices);
+    let first = i64::from(instrument_count) - 3;
+    let lots = [(first, 50, 1, None), (first + 1, -30, 500, None), (first + 2, 1, 1, None)];
+    let portfolio = encode_portfolio(100, 2_000_000_000_000, &lots);
+    let objects =
+        [(MARKET_OBJECT, market), (ObjectId(1), portfolio.clone()), (ObjectId(2), portfolio)];
+    Fixture::from_objects(objects.into(), instrument_count as usize)
+}
+
+#[test]
+fn largest_old_book_has_the_margins_of_a_small_one() {
+    let [expected, actual] = [3, MAX_OLD_INSTRUMENT_COUNT].map(|instrument_count| {
+        let (mut fixture, first) =
+            (create_sized_migrated(instrument_count, 0), u64::from(instrument_count) - 3);
+        let mut margins = vec![fixture.get_margin(2)];
+        // The prices are below the floor, negative, at both sides of a word's limit, and wide.
+        let updates =
+            [(0, 30), (1, -5), (1, WIDE_PRICE - 1), (1, WIDE_PRICE), (1, 90), (2, 3), (0, 110)];
+        for (offset, price) in updates {
+            fixture.set_price(first + offset, price);
+            assert_eq!(fixture.book_trade(FIRM, 1, (first + offset, 1, price)), "applied");
+            margins.extend([fixture.get_margin(1), fixture.get_margin(2)]);
+        }
+        fixture.call(HOUSE, "set_price_floor", json!({"instrument": first, "price_floor": 400}));
+        let listing = json!({
+            "instrument": "GCJ7", "type": "future", "price": 2, "multiplier": 100, "risk_class": 0
+        });
+        fixture.call(HOUSE, "list_instrument", listing);
+        let order = json!({"portfolio": 2, "instrument": "GCJ7", "quantity": 1});
+        let reply = fixture.call(FIRM, "check_order", order);
+        assert_eq!(reply["price_version"], 9);
+        margins.push(reply["margin"].clone());
+        margins
+    });
+    assert_eq!(actual, expected);
+    let profit = 50 * (110 - 100) - 30 * (90 - 101) + (3 - 1_000_000_000_000_i64);
+    let requirement = (50 * 400 + 200 + 30 * 90 + 500_000_000_000_i64) / 10;
+    let expected = json!({"unrealized_profit": profit, "requirement": requirement});
+    assert_fields(actual.last().unwrap(), expected);
+}
+
+#[test]
+fn largest_old_book_is_encoded_for_an_import_and_updated() {
+    let mut fixture = create_sized_migrated(MAX_OLD_INSTRUMENT_COUNT, 15_000);
+    let mut expected = MarketData::decode(&fixture.objects[&MARKET_OBJECT]).unwrap();
+    let object = selex_service::Object::from_bytes(expected.encode().unwrap()).unwrap();
+    fixture.objects.insert(MARKET_OBJECT, object);
+    for index in [0, 999_998] {
+        fixture.set_price(index, 55);
+        expected.instruments[index].price = 55.into();
+    }
+    let expected = MarketData { price_version: 2, price_time: fixture.time, ..expected };
+    assert!(MarketData::decode(&fixture.objects[&MARKET_OBJECT]) == Ok(expected));
+}
+
+#[test]
+fn conversion_check_refuses_only_market_data_that_does_not_fit() {
+    for (wide_count, is_convertible) in [(15_849, true), (15_850, false)] {
+        let fixture = create_sized_migrated(MAX_OLD_INSTRUMENT_COUNT, wide_count);
+        let result = MarketView::new(&fixture.objects[&MARKET_OBJECT]).unwrap().check_conversion();
+        assert_eq!(result.is_ok(), is_convertible, "{result:?}");
+    }
+}

@@ -39,6 +39,13 @@ pub fn read_durable_file(path: &Path) -> io::Result<Vec<u8>> {
     fs::read(path)
 }
 
+/// Raises the process's soft limit on open files to its hard limit.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
 /// Returns `max_count`, or the limit on open files divided by `divisor` if that is less. Everything
 /// that holds many descriptors takes such a share, so that opening a file never fails for lack of one.
 pub fn limit_by_open_files(max_count: usize, divisor: u64) -> usize {

@@ -11,6 +11,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
+use selex_filesystem::{limit_by_open_files, raise_open_file_limit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
@@ -19,6 +20,9 @@ use crate::StartError;
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 10_000;
+/// Connections take at most half of the limit on open files. The rest is for the connections to the
+/// replicas, and for files.
+const OPEN_FILE_DIVISOR: u64 = 2;
 /// How long a connection may take to send the headers of its next request.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -40,8 +44,11 @@ impl Server {
     }
 
     /// Serves until SIGINT or SIGTERM. The requests in progress then get until their timeout, or
-    /// until a second signal.
+    /// until a second signal. It first raises the process's limit on open files.
     pub async fn serve_until_signal(self) -> std::io::Result<()> {
+        if let Err(error) = raise_open_file_limit() {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
         let (first_signal, second_signal) = (wait_for_signals(1)?, wait_for_signals(2)?);
         tokio::select! {
             () = self.serve_until(first_signal) => {}
@@ -52,7 +59,8 @@ impl Server {
 
     /// Serves until `shutdown` completes and the requests in progress are answered.
     pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) {
-        let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+        let max_count = limit_by_open_files(MAX_CONNECTION_COUNT, OPEN_FILE_DIVISOR);
+        let permits = Arc::new(Semaphore::new(max_count));
         let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
         // `axum::serve` gives hyper no timer, and so has no header timeout.
         let mut builder = http1::Builder::new();

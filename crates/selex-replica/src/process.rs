@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use rustix::process::{self, Resource, Rlimit, Signal};
+use rustix::process::{self, Resource, Signal};
 use selex_config::{ClusterConfig, ClusterDirectory, ProcessId, WorkerSettings};
 use selex_faults::FaultSwitch;
 use selex_service::ServiceFactory;
@@ -45,10 +45,7 @@ impl Process {
             let is_running = process::Pid::as_raw(process::getppid()) == parent;
             ensure!(is_running, "the parent process {parent} has exited");
         }
-        let Rlimit { maximum, .. } = process::getrlimit(Resource::Nofile);
-        if let Err(error) =
-            process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        {
+        if let Err(error) = selex_filesystem::raise_open_file_limit() {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         let file_count = process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);

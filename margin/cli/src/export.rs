@@ -10,9 +10,9 @@ use selex_cli::progress::Progress;
 use selex_cli::runtime::block_on_until_signal;
 use selex_margin::MARKET_OBJECT;
 use selex_margin_csv::Exporter;
-use selex_operations::CheckpointReader;
+use selex_operations::{CheckpointReader, OperationError};
 use selex_replica::StagingDirectory;
-use selex_types::{ObjectEntry, StableCheckpoint};
+use selex_types::{ObjectEntry, Snapshot, StableCheckpoint};
 
 /// Objects that are formatted in parallel. The reader fetches the next ones meanwhile.
 const BATCH_OBJECT_COUNT: usize = 64;
@@ -39,7 +39,9 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
     let snapshot = &reader.checkpoint().snapshot;
     let market_entry = snapshot.find_object(MARKET_OBJECT);
     let market_entry = market_entry.context("the checkpoint is not of the margin service")?;
-    let market = reader.read_objects([market_entry].into_iter()).try_collect::<Vec<_>>().await?;
+    let market = reader.read_objects([market_entry].into_iter()).try_collect::<Vec<_>>().await;
+    let add_context = |error| describe_read_error(snapshot, error);
+    let market = market.map_err(add_context)?;
     let is_needed = |entry: &ObjectEntry| Exporter::needs_object(entry.object);
     let mut entries: Vec<_> = snapshot.iter_objects().filter(is_needed).collect();
     entries.sort_unstable_by_key(|entry| entry.object);
@@ -49,7 +51,7 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
     let mut batches = pin!(reader.read_objects(entries.into_iter()).chunks(BATCH_OBJECT_COUNT));
     let mut written_count = 0;
     while let Some(results) = batches.next().await {
-        let objects = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let objects = results.into_iter().collect::<Result<Vec<_>, _>>().map_err(add_context)?;
         exporter.write_objects(&objects)?;
         written_count += objects.len() as u64;
         progress.set_counts(written_count, total_count);
@@ -57,4 +59,21 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
     exporter.finish()?;
     staging.publish()?;
     Ok(reader.checkpoint().clone())
+}
+
+/// Names the part of the book that a missing object holds. A portfolio's name is stored only in its
+/// object, so the message has its number.
+fn describe_read_error(snapshot: &Snapshot, error: OperationError) -> anyhow::Error {
+    let (OperationError::ObjectLost { key } | OperationError::ObjectUnavailable { key, .. }) =
+        &error
+    else {
+        return error.into();
+    };
+    let mut objects = snapshot.iter_objects().map(|entry| entry.object);
+    let subject = match objects.find(|&parent| key.object.is_companion_of(parent)) {
+        Some(portfolio) => format!("the trade identifiers of portfolio {}", portfolio.0),
+        None if key.object == MARKET_OBJECT => "the market data".into(),
+        None => format!("portfolio {}", key.object.0),
+    };
+    anyhow::Error::new(error).context(format!("cannot read {subject}, so no export was written"))
 }

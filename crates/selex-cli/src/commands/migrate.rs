@@ -6,10 +6,11 @@ use selex_replica::migrate_process;
 use selex_types::WorkerId;
 use selex_types::limits::MAX_WORKER_COUNT;
 
+use crate::Application;
 use crate::connection::ClusterArgument;
 use crate::output::print_line;
 
-pub fn run_command(cluster: ClusterArgument) -> anyhow::Result<()> {
+pub fn run_command<A: Application>(cluster: ClusterArgument) -> anyhow::Result<()> {
     let directory = cluster.get_directory();
     let replicas = directory.load_cluster()?.membership.quorums().all();
     // A machine has the directories of its own processes only.
@@ -29,7 +30,7 @@ pub fn run_command(cluster: ClusterArgument) -> anyhow::Result<()> {
         directory.path().display()
     );
     for process in processes {
-        let sequence = migrate_process(&directory, process)
+        let sequence = migrate_process(&directory, process, A::check_migration)
             .with_context(|| format!("cannot migrate {process}"))?;
         match sequence {
             Some(sequence) => print_line(format_args!(

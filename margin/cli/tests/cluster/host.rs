@@ -1,7 +1,7 @@
 //! Processes on a host that misbehaves: broken logs, few file descriptors, a permissive umask.
 
 use std::fs::{self, File, Permissions};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -10,7 +10,8 @@ use std::process::{Command, Stdio};
 use selex_transport::{Endpoint, Limits, Purpose};
 
 use crate::common::deposits::Deposits;
-use crate::common::{ChildGuard, PROGRAM, Workspace};
+use crate::common::gateway::Gateway;
+use crate::common::{ChildGuard, PROGRAM, Workspace, wait_until};
 
 /// Creates a command that runs `selex` after the shell statement `setup`.
 fn create_shell_command(workspace: &Workspace, setup: &str, arguments: &str) -> Command {
@@ -111,4 +112,25 @@ fn key_file_may_be_readable_by_its_group_and_is_never_printed() {
         let error = directory.load_client_key("administrator").unwrap_err().to_string();
         assert!(error.contains("administrator.key") && !error.contains(&seed[..16]), "{error}");
     }
+}
+
+#[test]
+fn idle_http_connections_leave_file_descriptors_for_the_replicas() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let arguments =
+        "gateway --key-file cluster/clients/clearing-house-0.key --listen 127.0.0.1:0 --timeout 20";
+    let setup = "ulimit -n 128 && ulimit -S -n 48";
+    let gateway = Gateway::from_command(create_shell_command(&workspace, setup, arguments));
+    let _cluster = workspace.start_cluster();
+    let mut connections: Vec<_> =
+        (0..150).map(|_| TcpStream::connect(&gateway.address).unwrap()).collect();
+    wait_until("connections up to half the hard limit", || gateway.count_open_files() > 64);
+    let body = r#"{"operation": "get_market"}"#;
+    let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+    let request =
+        format!("POST /v1/call HTTP/1.1\r\nHost: {}\r\n{headers}\r\n\r\n{body}", gateway.address);
+    connections[0].write_all(request.as_bytes()).unwrap();
+    let status_line = BufReader::new(&connections[0]).lines().next().unwrap().unwrap();
+    assert_eq!(status_line, "HTTP/1.1 200 OK");
+    assert!(gateway.count_open_files() < 112, "{} open files", gateway.count_open_files());
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use selex_replica::allocate_ports;
-use selex_types::ReplicaId;
+use selex_types::{ObjectVersion, ReplicaId, Sequence};
 use serde_json::{Value, json};
 
 use crate::common::Workspace;
@@ -176,4 +176,21 @@ fn machines_of_a_host_list_load_their_shares_from_the_files() {
     workspace.run_command("export --output output");
     let clients = &read_csv_files(&workspace.get_path("output"))["clients.csv"];
     assert!(clients.contains("\n101,former,1,1,5,2,false,true,"), "{clients}");
+}
+
+#[test]
+fn export_names_a_lost_portfolio_and_writes_nothing() {
+    let workspace = create_workspace("futures");
+    workspace.run_command("init --import input --replicas 4");
+    let object = selex_margin::get_portfolio_object(&"GSI-HOUSE-01".parse().unwrap());
+    for store in (0..4).map(|replica| workspace.open_object_store(replica)) {
+        store
+            .prune_older_versions(&[ObjectVersion { object, version: Sequence(u64::MAX) }])
+            .unwrap();
+        store.sync().unwrap();
+    }
+    let _cluster = workspace.start_cluster();
+    let expected = format!("cannot read portfolio {}, so no export was written", object.0);
+    workspace.assert_error("export --output book --timeout 5", &expected);
+    assert!(!workspace.get_path("book").exists());
 }

@@ -9,7 +9,7 @@ use super::{ChildGuard, Workspace};
 
 pub struct Gateway {
     pub address: String,
-    _process: ChildGuard,
+    process: ChildGuard,
 }
 
 impl Gateway {
@@ -26,7 +26,7 @@ impl Gateway {
         let mut process = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.as_mut().unwrap()).lines().next();
         let address = line.unwrap().unwrap().split('/').nth(2).unwrap().into();
-        Self { address, _process: process }
+        Self { address, process }
     }
 
     /// Returns the status and the body of the response.
@@ -37,6 +37,10 @@ impl Gateway {
         let response = request.content_type("application/json").send(operation.to_string());
         let (status, body) = read_response(response.unwrap());
         (status, body.parse().unwrap())
+    }
+
+    pub fn count_open_files(&self) -> usize {
+        std::fs::read_dir(format!("/proc/{}/fd", self.process.0.id())).unwrap().count()
     }
 
     /// Returns the `Date` header of a response.

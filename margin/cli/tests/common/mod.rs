@@ -10,8 +10,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-use selex_config::ClusterDirectory;
+use selex_config::{ClusterDirectory, ProcessId};
 use selex_replica::{LocalCluster, LocalClusterOptions};
+use selex_store::ObjectStore;
+use selex_types::ReplicaId;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -69,6 +71,14 @@ impl Workspace {
     pub fn call_operation(&self, arguments: &str) -> Value {
         let arguments = format!("call --json --timeout {} {arguments}", TIMEOUT.as_secs());
         serde_json::from_str(&self.run_command(&arguments)).unwrap()
+    }
+
+    /// Opens the object store of a stopped replica that has no separate workers.
+    pub fn open_object_store(&self, replica: u8) -> ObjectStore {
+        let (directory, process) =
+            (self.get_directory(), ProcessId::coordinator(ReplicaId(replica)));
+        let path = directory.list_data_directories(process).unwrap().remove(0).join("objects");
+        ObjectStore::open(&path, directory.load_cluster().unwrap().parameters.bucket_count).unwrap()
     }
 
     pub fn get_status(&self) -> Value {

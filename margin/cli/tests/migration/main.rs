@@ -8,7 +8,7 @@ use std::process::Command;
 
 use common::Workspace;
 use common::gateway::Gateway;
-use selex_types::ReplicaId;
+use selex_types::{Object, ObjectVersion, ReplicaId, Sequence};
 use serde_json::Value;
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/migration/release-0.1.tar.gz");
@@ -160,4 +160,23 @@ fn export_is_imported() {
         [&reply["collateral"], &reply["lots"]],
         [&expected["collateral"], &expected["lots"]]
     );
+}
+
+#[test]
+fn only_market_data_that_cannot_be_converted_is_refused() {
+    let workspace = unpack_fixture();
+    let store_market = |version: u64, price: i64| {
+        // Format 1: its version, the price version and the shocks, then a word per instrument.
+        let mut bytes = 1_u64.to_le_bytes().to_vec();
+        bytes.resize(16 + 64 * 32, 0);
+        bytes.extend((price << 8).to_le_bytes().repeat(1_000_000));
+        let key = ObjectVersion { object: selex_margin::MARKET_OBJECT, version: Sequence(version) };
+        let store = workspace.open_object_store(0);
+        store.write_version(key, &Object::from_bytes(bytes.into()).unwrap()).unwrap();
+        store.sync().unwrap();
+    };
+    store_market(1_000_000, (1 << 28) - 1);
+    workspace.run_command("migrate");
+    store_market(1_000_001, 1 << 28);
+    workspace.assert_error("migrate", "keep running release 0.1: 1000000 instruments take");
 }

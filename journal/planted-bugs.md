@@ -36,3 +36,28 @@ Three bugs passed every scenario at first.
 - (b) No scenario had such a vote. This one was added.
 - (c) The shared `wrong_object` fault alternates between wrong and slow data, and nothing proved that a wrong chunk had
   arrived. The scenarios now use a liar that corrupts every chunk, and one asserts that the liar is suspected.
+
+## Checkpoints, hedging and speculation
+
+A model that had not written them planted 15 more bugs in the same way, and ran the scenarios and the unit tests of
+`selex-protocol`. Eight failed those, and two more failed the random runs. Five passed, and now have a test.
+
+| Bug | Found by |
+|---|---|
+| Call a checkpoint stable without its holders | `certificate_with_the_vote_of_a_replaced_key_is_adopted` |
+| Claim a substitute's bucket before it is written | the same |
+| Count a vote for another root | `three_colluding_maintainers_are_outvoted` |
+| Claim the bucket of an abandoned job | only the random runs, all four tests |
+| Vote before the history is synced | **nothing**; now `history_has_no_gap_after_a_power_loss_during_stalled_history_writes` |
+| Certify with f receipts while a hedge runs | `running_hedge_does_not_complete_the_receipts_of_three_liars` |
+| Ignore the hedge budget; never hedge (two bugs) | `hedges_stay_within_their_budget_and_substitutes_do_not` |
+| Hedge behind a long queue | **nothing**; now `hedges_need_budget_and_a_short_queue` |
+| Confirm a speculation with another block time | `leader_cannot_pad_its_blocks` |
+| Confirm one with other inputs | `wrong_speculation_is_dropped_whether_it_has_finished_or_was_cancelled` |
+| Confirm one with another logic version | **nothing**; now `speculation_is_dropped_if_any_field_of_the_final_task_differs` |
+| Use a discarded speculation's outcome for its successor | two of the random runs' tests; now also `outcome_of_a_discarded_speculation_is_not_used_for_the_next_one` |
+| Speculate on an unverified signature | **nothing**; now `proposed_request_with_a_forged_signature_is_not_executed` |
+| Ignore the limit on wasted speculation | **nothing**; now `blocks_that_never_become_final_waste_two_percent_of_the_threads` |
+
+Each new test fails with its bug and passes without. The random runs were not tried with the two bugs in limits. The history bug probably
+passed because the simulated history store had the same short delays as the other stores, so its write had ended before a checkpoint was saved.

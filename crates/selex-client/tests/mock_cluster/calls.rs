@@ -121,6 +121,17 @@ async fn refused_key_is_reported_only_once_its_attempt_has_expired() {
 }
 
 #[tokio::test]
+async fn key_that_only_a_weak_quorum_refuses_still_gets_a_reply() {
+    let cluster = MockCluster::start(|index, message| match message {
+        _ if index < 2 => Response::Refusal(Refusal::Unauthorized),
+        Poll { .. } => reply_with("right"),
+        _ => Response::Nothing,
+    })
+    .await;
+    assert_eq!(cluster.call(LONG_TIMEOUT).await.err(), None);
+}
+
+#[tokio::test]
 async fn call_without_the_clusters_time_sends_nothing_and_is_final() {
     let cluster = MockCluster::start(|_, _| reply_with("right")).await;
     cluster.replicas[..2].iter().for_each(|replica| replica.abort());

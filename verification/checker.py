@@ -6,11 +6,10 @@ explained by a call, and the replies and final reads must equal the model's.
 """
 
 import math
-from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import zip_longest
+from itertools import pairwise, zip_longest
 
 from model import PORTFOLIO_PARAMETERS, Model
 from risk import Json
@@ -22,7 +21,8 @@ CLOCK_TOLERANCE_US = 250_000
 MARKET_WRITES = ("update_prices", "set_scenarios", "set_price_floor")
 # The status may lag by the 2 s that define an outage, plus this for reports and a client's retry.
 STATUS_WINDOW_S = 4
-STATUS_STEP_S = 0.5
+# The shortest time without an accepted request that justifies the report of an outage.
+MIN_OUTAGE_S = 0.25
 
 
 @dataclass
@@ -96,26 +96,19 @@ def find_violations(
 
 def find_status_violations(calls: list[Call], samples: list[StatusSample]) -> Iterator[str]:
     """Compares each status with the times at which requests were accepted around it."""
-    accepted = [call for call in calls if call.sequence]
-    acceptance_times = sorted(call.accepted_at for call in accepted)
-    prompt_send_times = sorted(
-        call.sent_at for call in accepted if call.accepted_at < call.sent_at + STATUS_STEP_S
-    )
+    times = sorted(call.accepted_at for call in calls if call.sequence)
+    pairs = pairwise([-math.inf, *times, math.inf])
+    gaps = [(start, end) for start, end in pairs if end - start > MIN_OUTAGE_S]
     for sample in samples:
-        start = sample.started_at - STATUS_WINDOW_S
+        earliest = sample.started_at - STATUS_WINDOW_S
         if sample.is_serving:
-            if not _has_time_within(acceptance_times, start, sample.ended_at + STATUS_WINDOW_S):
+            latest = sample.ended_at + STATUS_WINDOW_S
+            if any(start < earliest and latest < end for start, end in gaps):
                 yield f"status: serving, but no request was accepted: {sample}"
-            continue
-        # The last step starts after the sample, so it sees an outage that began during the sample.
-        step_count = math.ceil((sample.ended_at - start) / STATUS_STEP_S) + 1
-        starts = (start + index * STATUS_STEP_S for index in range(step_count))
-        if all(_has_time_within(prompt_send_times, it, it + STATUS_STEP_S) for it in starts):
+        elif not any(
+            earliest < end and start < sample.ended_at + MIN_OUTAGE_S for start, end in gaps
+        ):
             yield f"status: not serving, but requests were accepted throughout: {sample}"
-
-
-def _has_time_within(sorted_times: list[float], start: float, end: float) -> bool:
-    return bisect_left(sorted_times, start) < bisect_left(sorted_times, end)
 
 
 def _check_changes(changes: list[Json], expected_changes: list[Json]) -> Iterator[str]:

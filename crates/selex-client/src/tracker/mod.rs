@@ -32,8 +32,8 @@ use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_SILENCE_DELAY: Duration = Duration::from_millis(250);
-/// The most polls that may leave despite the pacing of retries.
-const MAX_EARLY_POLL_COUNT: u32 = 8192;
+/// The most polls and retries that may leave at once despite their pacing.
+const MAX_EARLY_SEND_COUNT: u32 = 8192;
 
 /// Totals since a client was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,8 +62,8 @@ pub struct Tracker<S> {
     /// A moving average of the time to acceptance.
     typical_latency: Duration,
     last_accepted_at: Option<Instant>,
-    early_poll_count: u32,
-    early_polls_refilled_at: Option<Instant>,
+    early_send_count: u32,
+    early_sends_refilled_at: Option<Instant>,
     connected: ReplicaSet,
     /// When each replica last refused a request as overloaded.
     overloaded_at: Vec<Option<Instant>>,
@@ -86,8 +86,8 @@ impl<S: ResultSender> Tracker<S> {
             policy: PollPolicy::new(),
             typical_latency: Duration::ZERO,
             last_accepted_at: None,
-            early_poll_count: 0,
-            early_polls_refilled_at: None,
+            early_send_count: 0,
+            early_sends_refilled_at: None,
             connected: ReplicaSet::EMPTY,
             overloaded_at: vec![None; quorums.replica_count],
             connection_error: String::new(),
@@ -252,7 +252,7 @@ impl<S: ResultSender> Tracker<S> {
             self.typical_latency = (self.typical_latency * 63 + (now - pending.submitted_at)) / 64;
             self.last_accepted_at = Some(now);
         } else {
-            self.early_poll_count = (self.early_poll_count + 2).min(MAX_EARLY_POLL_COUNT);
+            self.early_send_count = (self.early_send_count + 2).min(MAX_EARLY_SEND_COUNT);
         }
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(!pending.polled.is_empty());

@@ -138,6 +138,45 @@ fn paced_requests_resume_when_the_backlog_is_gone() {
     ));
 }
 
+/// Returns the retries of 40,000 requests within 6 s after each was refused twice. The pacing alone
+/// allows none while all are pending.
+fn count_retries_of_refused_backlog(is_overloaded: bool) -> usize {
+    let mut fixture = Fixture::new();
+    let digests: Vec<_> = (0..40_000).map(|_| fixture.submit_request()).collect();
+    let refuse_request = |fixture: &mut Fixture, digest| {
+        for replica in ReplicaSet::all(4).iter() {
+            fixture.tracker.handle_refusal(replica, digest, Refusal::Overloaded, fixture.now);
+        }
+    };
+    digests.iter().for_each(|&digest| refuse_request(&mut fixture, digest));
+    fixture.advance_clock(2600);
+    digests.iter().for_each(|&digest| refuse_request(&mut fixture, digest));
+    let mut retry_count = 0;
+    for _ in 0..120 {
+        let step_start = fixture.now;
+        fixture.advance_clock(50);
+        let retried: Vec<_> = (fixture.tracker.pending.iter())
+            .filter(|(_, pending)| pending.retried_at > Some(step_start))
+            .map(|(&digest, _)| digest)
+            .collect();
+        retry_count += retried.len();
+        for digest in retried {
+            match is_overloaded {
+                true => refuse_request(&mut fixture, digest),
+                false => (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1)),
+            }
+        }
+    }
+    retry_count
+}
+
+#[test]
+fn refused_backlog_is_retried_early_only_if_the_cluster_accepts_it() {
+    assert_eq!(count_retries_of_refused_backlog(false), 40_000);
+    let retry_count = count_retries_of_refused_backlog(true);
+    assert!(retry_count <= 6 * 1024, "{retry_count}");
+}
+
 #[test]
 fn lost_replies_are_all_polled_once_the_queue_has_drained() {
     let mut fixture = Fixture::new();

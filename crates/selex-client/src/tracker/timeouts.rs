@@ -14,10 +14,11 @@ const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
 const RETRIES_PER_SECOND: u32 = 4000;
 /// A backlog repeats those decisions at most at this rate, which leaves time for the replies.
 const TIMEOUTS_PER_SECOND: u32 = 50_000;
-/// Polls that may leave despite that pacing: this many per `MAX_SILENCE_DELAY`, and two more for
-/// each one that helped. A backlog whose submissions were lost thus drains at the cluster's rate.
-const MIN_EARLY_POLL_COUNT: u32 = 1024;
-const MIN_EARLY_POLL_DELAY: Duration = Duration::from_secs(3);
+/// Polls and retries that may leave despite that pacing: this many per `MAX_SILENCE_DELAY`, and two
+/// more for each one that was answered promptly. A backlog whose submissions were lost, refused or
+/// have expired thus drains at the cluster's rate.
+const MIN_EARLY_SEND_COUNT: u32 = 1024;
+const MIN_EARLY_SEND_DELAY: Duration = Duration::from_secs(3);
 
 /// Visiting every request of a large backlog takes longer than the requests' timers. Without this
 /// limit, the driver would have no time left for the replies.
@@ -75,13 +76,15 @@ impl<S: ResultSender> Tracker<S> {
         let min_timer_delay = backlog / TIMEOUTS_PER_SECOND;
         if pending.retry_due_at.is_some_and(|due_at| due_at <= now) {
             // The first retry is not paced, so one client's backlog barely delays the others.
-            match pending.retried_at.map(|retried_at| retried_at + pace).filter(|&time| time > now)
-            {
-                Some(allowed_at) => {
-                    pending.retry_due_at =
-                        Some(allowed_at.min(now + MAX_RETRY_DELAY.max(min_timer_delay)))
+            let paced = pending.retried_at.filter(|&retried_at| now < retried_at + pace);
+            // Faulty replicas' refusals alone must not use up the early sends.
+            let needs_retry = pending.refusing.len() >= self.quorums.weak();
+            match paced {
+                Some(retried_at) if !(needs_retry && self.take_early_send(retried_at, now)) => {
+                    let next_check_at = now + MAX_RETRY_DELAY.max(min_timer_delay);
+                    pending.retry_due_at = Some(next_check_at.min(retried_at + pace));
                 }
-                None => self.send_retry(pending, now),
+                _ => self.send_retry(pending, now),
             }
         }
         if pending.get_expiry_poll_time(self.quorums) <= now {
@@ -92,10 +95,12 @@ impl<S: ResultSender> Tracker<S> {
             let is_missing_answers =
                 pending.first_answer_at.is_some() && pending.polled_at.is_none();
             let silence = now - pending.last_polled_at;
+            let can_poll_help =
+                pending.first_answer_at.is_some() || pending.refusing.len() < self.quorums.strong();
             if is_missing_answers
                 || (!self.is_probably_queued(pending, now)
                     && (silence >= pace
-                        || (silence >= MIN_EARLY_POLL_DELAY && self.take_early_poll(now))))
+                        || (can_poll_help && self.take_early_send(pending.last_polled_at, now))))
             {
                 self.send_poll(pending, now);
             }
@@ -104,13 +109,17 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    fn take_early_poll(&mut self, now: Instant) -> bool {
-        if self.early_polls_refilled_at.is_none_or(|time| now - time >= MAX_SILENCE_DELAY) {
-            self.early_polls_refilled_at = Some(now);
-            self.early_poll_count = self.early_poll_count.max(MIN_EARLY_POLL_COUNT);
+    /// Returns whether a poll or retry that last left at `sent_at` may leave despite the pacing.
+    fn take_early_send(&mut self, sent_at: Instant, now: Instant) -> bool {
+        if now - sent_at < MIN_EARLY_SEND_DELAY {
+            return false;
         }
-        let is_available = self.early_poll_count > 0;
-        self.early_poll_count -= u32::from(is_available);
+        if self.early_sends_refilled_at.is_none_or(|time| now - time >= MAX_SILENCE_DELAY) {
+            self.early_sends_refilled_at = Some(now);
+            self.early_send_count = self.early_send_count.max(MIN_EARLY_SEND_COUNT);
+        }
+        let is_available = self.early_send_count > 0;
+        self.early_send_count -= u32::from(is_available);
         is_available
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_types::{Block, Membership, Now, ReplicaSet, Timestamp};
 
-use crate::coordinator::prefetching::handle_in_groups;
+use crate::coordinator::prefetching::{GROUP_LENGTH, handle_in_groups};
 use crate::coordinator::state::Forecast;
 use crate::coordinator::{
     Action, AgreementCommand, BlockVerdict, Coordinator, DecodedBlock, PlannedRequest,
@@ -66,13 +66,16 @@ impl Coordinator {
             planned.requests.iter().for_each(|request| drop(forecast.predict_request(request)));
         }
         forecast.begin_block(time, &block.load_corrections_us, block.sum_cost_us());
-        for request in &block.requests {
-            // The signature of a request that is not pooled has not been checked yet.
-            if let Some(prediction) = forecast.predict_request(request)
-                && is_costly(request)
-                && admission.is_pooled(request)
-            {
-                tracker.start_speculation(context, outbox, request, prediction);
+        for group in block.requests.chunks(GROUP_LENGTH) {
+            admission.prefetch_inputs(context, tracker.get_log(), group.iter().map(Arc::as_ref));
+            for request in group {
+                // The signature of a request that is not pooled has not been checked yet.
+                if let Some(prediction) = forecast.predict_request(request)
+                    && is_costly(request)
+                    && admission.is_pooled(request)
+                {
+                    tracker.start_speculation(context, outbox, request, prediction);
+                }
             }
         }
     }

@@ -101,3 +101,38 @@ build job is not the only cause. A later run of the whole workload with neither 
 deserve alternating runs.
 The profile also shows first touches of memory on the coordinator's thread, of up to 16 ms, and the load generator
 needs a whole core of its two. A table that is updated in place, with a tree of digests, would remove most of the job; it was not built.
+
+## Short requests after deadlines, speculation and companions
+
+All figures in this section are from a shared machine (32 cores, load average 20 to 80), unpinned, with the data in memory. The builds
+of each comparison ran at the same time, so only they compare.
+
+One run of `many_objects` had stayed at about 1,000/s for 40 s after its fault. That did not recur: shortened to 22 s with a pause of 8 s,
+ten replicas and 2 million portfolios accepted 19,957 of 20,009/s, with a p99 of 100 ms (one run).
+
+**Draining after overload.** Four replicas were offered 35,000/s for 14 s, with one paused for 5 s (one run). Release 0.1 needed 46 s and
+this code 30 s, but both fell below 2,500/s with over 70,000 requests waiting: for 15 s and for 3 s. I suspected the floor of the
+admission window, and did not measure it. The client has a rule that gives such a gap: a repeated retry waits for the backlog's length
+divided by 4,000/s, so requests that were refused together all wait together. Retries now share the polls' early budget.
+
+| Longest wait of 540,727 requests at 45,000/s, two of four replicas paused for 7 s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 42.3 s | 43.0 s | 58.6 s |
+| Early retries | 36.9 s | 43.4 s | 47.4 s |
+
+So two runs gained and one did not, and 1 to 8 points more of the requests were refused at least once. Both builds accept almost nothing for
+6 s or more once the first attempts expire. I guessed that voters count nearly expired requests as padding, but they judge expiry by the
+applied block. A profile showed the client's thread saturated, mostly by signing 400,000 new attempts, and the replicas idle
+toward the end of that gap. This is not fixed.
+
+**CPU time.** At 15,000/s on four replicas, one replica's coordinator took 23.7 µs per request against 18.4 in release 0.1, and its worker
+13.6 against 11.2 (one run). The profile is flat. `measure_coordinator`, whose requests are costly enough for speculation, shows more:
+
+| Comparison, mean µs per request | Before | After |
+|---|---|---|
+| Release 0.1, and this code | 6.8, 7.1, 6.5 | 13.5, 13.6, 13.3 |
+| Prefetching for the forecast of a proposal | 14.1, 14.7, 14.7 | 12.9, 13.4, 13.4 |
+| Then speculation off (not kept; release 0.1 took 6.8 in this run) | 11.9 | 9.0 |
+
+Speculation is thus over half of the remaining difference: every replica classifies each request and selects its executors twice.
+Reusing the forecast when its block becomes final was not tried. The other 2.2 µs were not attributed.

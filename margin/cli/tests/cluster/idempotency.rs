@@ -178,3 +178,26 @@ fn request_of_a_caller_that_timed_out_or_disconnected_never_takes_effect() {
     );
     assert!(has_metric(r#"selex_gateway_responses_total{status="200"} 1"#));
 }
+
+#[test]
+fn price_update_that_timed_out_in_an_outage_never_overwrites_a_later_one() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "prices", "--timeout 60");
+    let post_price = |price: i64, headers: &[(&str, &str)]| {
+        let prices = json!([{"instrument": 0, "price": price}]);
+        gateway.post_operation(&json!({"operation": "update_prices", "prices": prices}), headers)
+    };
+    let first_version = post_price(10_000, &[]).1["price_version"].as_u64().unwrap();
+    (0..2).for_each(|replica| cluster.pause(ReplicaId(replica)).unwrap());
+    let (status, body) = post_price(11_111, &[("Request-Timeout", "1")]);
+    assert!(matches!(status, 503 | 504), "{body}");
+
+    // Replica 0 still has the old update in its socket when the later one is accepted.
+    cluster.resume(ReplicaId(1)).unwrap();
+    assert_eq!(post_price(12_222, &[]).0, 200);
+    cluster.resume(ReplicaId(0)).unwrap();
+    workspace.wait_until_healthy();
+    let reply = workspace.call_operation("get_instrument 0");
+    assert_eq!([&reply["price"], &reply["price_version"]], [12_222, first_version + 1]);
+}

@@ -84,6 +84,8 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [baseline](baseline.md) | The baseline commit and its figures |
 | [fault-runs](fault-runs.md) | Soak, power loss and fault timings |
 | [scaling](scaling.md) | Runs on many machines |
+| [release-0.1-one-machine](release-0.1-one-machine.md) | Release 0.1's final figures on one machine, with and without faults |
+| [release-0.1-full-size](release-0.1-full-size.md) | Release 0.1's final figures on 170 machines |
 | [independent-check](independent-check.md) | A check of the promises by a model that wrote none of the product |
 | [protocol-review](protocol-review.md) | What one faulty replica or client can do to the others |
 | [library-review](library-review.md) | The assumptions about libraries and the file system, checked against their source |

@@ -6,7 +6,7 @@ binary was built from `5e11a02`, which differs from the baseline only in documen
 
 | Figure | Measured |
 |---|---|
-| Saturated rate, 2 runs by the method of docs/performance.md | 1,564 (1,491 to 1,637) requests/s |
+| Saturated rate, 2 runs by the method of [release 0.1](release-0.1-one-machine.md) | 1,564 (1,491 to 1,637) requests/s |
 | Executions per request in those runs, half of whose traffic is overload | 4.12 (4.10 to 4.14) |
 | p99 at load 0.6 | 46 (46 to 46) ms |
 | One earlier run on a quieter host | 1,741/s saturated, 4.005 executions per request, 15.2% cross-object, p99 38 ms at load 0.72 |

@@ -6,7 +6,7 @@ A replica has 3 cores. In the first full-size run, at 1,195 accepted requests/s,
 load 0.75 showed 0.35 core on the protocol thread, 0.06 on disk reads and 0.06 in the kernel's memory compaction.
 
 All figures are single runs of short sweeps of `peak`, on a host whose speed varied by 5% between runs. Several other runs
-overlapped with builds and are left out. `docs/performance.md` of release 0.1 has the repeated measurements.
+overlapped with builds and are left out. [release-0.1-one-machine.md](release-0.1-one-machine.md) has the repeated measurements.
 
 ## What was tried
 

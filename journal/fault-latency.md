@@ -1,7 +1,7 @@
 # Latency under faults
 
 All runs used ten replicas on 32 otherwise idle cores with one shared disk. The diagnostic runs were shortened to 12 to 33 s.
-Each figure is one run. `docs/fault-performance.md` of release 0.1 has the final figures.
+Each figure is one run. [release-0.1-one-machine.md](release-0.1-one-machine.md) has the final figures.
 
 ## The problem
 

@@ -45,7 +45,19 @@ Idle priority was later dropped altogether: with other processes busy on all cor
 With a busy loop on every core, four replicas of one core each now accepted 65 requests/s and answered all 819; execution got 0.16 core (one run, on a busy machine).
 
 Execution threads are no longer pinned. Pinning only corrected the kernel's habit of taking a core with a `SCHED_IDLE` thread for idle.
-What the new priority and the lack of pinning cost on an otherwise idle machine has not been measured by itself.
+
+On an otherwise idle 32-core machine, idle priority would gain about 1.5 ms of p50 and 4 ms of p99. It is not used, because it starves.
+These are three runs each of `peak` with 5,000 portfolios, for 4, 6 and 6 s at loads 0.3, 0.7 and 0.97, with a quarter of the replies checked:
+
+| Variant | p50 at load 0.7, ms | p99 at load 0.7, ms | Saturated, requests/s |
+|---|---|---|---|
+| Release 0.1 | 25.8, 26.1, 25.5 | 38, 41, 39 | 1,637, 1,645, 1,647 |
+| 5 nice levels lower, not pinned (chosen) | 24.1, 23.5, 23.8 | 41, 39, 40 | 1,629, 1,629, 1,644 |
+| `SCHED_IDLE`, pinned | 22.7, 21.9, 22.2 | 36, 35, 36 | 1,638, 1,645, 1,636 |
+| 5 nice levels lower, pinned | 24.0, 24.1, 23.2 | 39, 39, 40 | 1,612, 1,643, 1,615 |
+| The chosen one, without proposals ahead of notarization | 24.6, 25.0, 23.7 | 41, 49, 39 | 1,635, 1,636, 1,659 |
+
+At load 0.3, the p50 was 13.4, 13.4 and 13.6 ms for release 0.1, and 12.0, 12.1 and 11.8 ms for the chosen variant.
 
 ## A replica without a checkpoint
 

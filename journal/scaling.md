@@ -1,7 +1,7 @@
 # Scaling across machines
 
 Problem: everything had run on one machine. The target is 40,000 requests/s on 400 GB, with replicas that span machines.
-`docs/scaling.md` of release 0.1 has the machines and the figures of the second run, which is described last. Every figure of the first is from one run, with phases of
+[release-0.1-full-size.md](release-0.1-full-size.md) has the machines and the figures of the second run, which is described last. Every figure of the first is from one run, with phases of
 6 or 7 s, for lack of machine time. Changes were built in groups, so most have no gain of their own on record.
 
 ## Coordinators alone
@@ -150,7 +150,7 @@ At d7cf434 the result was the same: 50,000/s held, and 60,000/s offered gave 52,
 
 ## The full size
 
-Eight runs on one cluster at d7cf434, with the default timeout; `docs/scaling.md` of release 0.1 has the figures. 40,000/s now holds, where the first
+Eight runs on one cluster at d7cf434, with the default timeout; [release-0.1-full-size.md](release-0.1-full-size.md) has the figures. 40,000/s now holds, where the first
 run saturated at 36,400/s and needed a timeout of 400 ms. The silence passed too. Three faulty replicas did not.
 
 I expected three faulty replicas to be short of cores, at about 33,000/s, from the rehearsal's 2,540/s per worker. That was wrong: the

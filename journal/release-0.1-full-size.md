@@ -1,8 +1,8 @@
-# Scaling across machines
+# Release 0.1 at the full size
 
 With 16 workers per replica and 400 GB of state, ten replicas hold 40,000 requests/s, also while one of them is silent. That is
 close to their limit, and the p99 is 427 ms against a target of 50 ms. **With three faulty replicas they did not hold even 22,000/s.**
-No reply was wrong or missing in any run. [deployment.md](deployment.md#sizing) turns these figures into sizing rules.
+No reply was wrong or missing in any run. [deployment.md](../docs/deployment.md#sizing) turns these figures into sizing rules.
 
 | Target | Measured | Result |
 |---|---|---|
@@ -16,13 +16,11 @@ No reply was wrong or missing in any run. [deployment.md](deployment.md#sizing) 
 | The service survives one dead worker in each of five replicas | 28,000/s, and waits of up to 1.8 s | met, at a lower load |
 | 100,000/s of short requests | 50,000/s | missed |
 
-![Waits by offered rate](images/scaling.svg)
-
 ## Method
 
 - Every figure is from a single run of commit d7cf434, and none is extrapolated.
 - Each of the 10 coordinators and 160 workers had its own virtual machine, with 8 cores, 32 GiB and a virtual disk. Four
-  [load generators](benchmarking.md#several-load-generators) had 4 cores each.
+  [load generators](../docs/benchmarking.md#several-load-generators) had 4 cores each.
 - The state, cost and mix are those of `workloads/full_scale.toml`: 2 million portfolios, stored four times, and 4.3 ms of
   measured work per execution. The phases and faults differ, and each run ramps up. `selex load` took at most 83 s.
 - Workers had `cache_bytes = 8000000000`. All other settings, including `receipt_timeout_ms`, had their defaults.

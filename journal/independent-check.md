@@ -1,11 +1,104 @@
 # Independent check
 
-A model that had written none of the product checked it as a user, with the harness in `verification/`. The last runs were
+Models that had written none of the product checked it as users, with the harness in `verification/` and `selex bench`. The newest
+results are first. From [Release 0.1](#release-01) on, this file is about that release.
+
+## After release 0.1
+
+No run found a wrong answer or lost data within f faults. Two findings beyond that are [below](#findings-after-release-01).
+
+| Promise | Check, besides those of release 0.1 |
+|---|---|
+| No request is ordered after its deadline, and an expiry is final | A tenth of the recorder's requests, and whole phases of `selex bench`, are abandoned. The archive shows which took effect, and when |
+| An idempotency key takes effect once | Repeats through another interface, across kills of the gateway and the cluster |
+| The archive has no gap | An archiver runs through every fault. Each sequence number must be there, and each write must belong to one call |
+| Recovery to any request | `restore.py` restores a backup and half of the later archive, and continues the record |
+| Logic versions | Each local schedule sets version 2 under load, and the model follows at that sequence number |
+| Migration from 0.1 | `migration.py` |
+| The change feed has each change once | It must equal the writes that the model applies, with their margins |
+| The status is true | `selex status` runs twice a second, and is compared with the gaps between accepted requests |
+| The margin rules | Every reply equals that of a model that was written from `docs/margin.md` |
+
+### Separate machines
+
+Ten machines with three cores ran two clusters side by side, so both had the same faults. One served `selex bench`, and the
+other the recorder at 150 requests/s. Four replicas had two separate workers. An eleventh machine ran the clients and both archivers.
+
+| Commit | Schedule | `selex bench`: sent, replies checked, failed but took effect | Recorder | Violations |
+|---|---|---|---|---|
+| `02597bf` | 4 ms requests, 190 s: 5 power losses of all, three liars, three wipes, two kinds of partition, capped disks with packet loss, only seven returning, three clocks an hour wrong across restarts, all clocks stepped by 10 min | 279,095; 99,857; 2,256 | 35,945 | 0 |
+| `02597bf` | 1 ms requests, 140 s: 4 power losses of all, one with disks at 4 MiB/s and followed by three wipes, one during a partition with three liars in overload | 270,094; 141,867; 11,370 | 28,220 | 0 |
+| `4a4ac47` | 4 ms requests, 140 s: 3 power losses of all, one during three refills and one in overload with capped disks and three liars; a partition; the same kinds of clock steps. Only seven ran for the last 50 s | 153,207; 55,361; 793 | 27,320 | 0 |
+
+Each had a phase at about four or more times the capacity. The 4 ms schedules were meant to run at 80% otherwise, but the second cluster took
+enough CPU time to make that about 100% and 90%. `selex audit` verified the benchmark cluster's archive after each.
+
+In the second, seven replicas served nothing for about 22 s after the power loss. They were executing 22,000 requests of 1 ms again,
+since liars, a partition and overload had held back the stable checkpoint for 30 s. The third schedule had a similar
+wait of about 20 s. Both are within the documented limit of 60 s.
+
+### One machine
+
+The machine was busy and the data on tmpfs, so these runs show neither latency nor the effect of syncs.
+
+| Commit | Runs | Requests | Violations |
+|---|---|---|---|
+| `02597bf`, `efa5061` | 11 runs of `run.py`, `restore.py` and `migration.py` | 84,331 in `run.py` | 1 false one |
+| `02597bf`, `efa5061` | 5 of `selex bench`: liars with kills of all correct replicas in overload, slow disks, random faults with separate workers, 40,000 short requests/s | 1,546,220 | 0 |
+| `199d095` | 11 schedules, `restore.py`, and `migration.py` twice | 92,647, and 1,837 in the migrations | 2 false ones |
+| `2de9052` | the same | 93,076, and 2,013 | 0 |
+| `4a4ac47` | the same, and 2 of `selex bench` | 92,613, and 1,581; 565,185 | 0 |
+
+**The false violations were errors of the new status check,** which called the true report of an outage false. It first asked for an
+accepted request in each half second, which the last replies before a kill satisfied. It then asked for a promptly accepted one, which
+missed a real outage of 1.1 s. It now looks for a gap of 0.25 s between acceptances. No second person has reviewed that change.
+
+[planted-bugs.md](planted-bugs.md) has the bugs that were planted in checkpoints, hedging and speculation.
+
+### Findings after release 0.1
+
+| Finding | Result |
+|---|---|
+| Beyond f faults: all replicas were killed, and six lost their object stores. An accepted request after the stable checkpoint then failed with `ObjectLost` when it was executed again. All ten exited and blamed a change of logic, while the manual said that everything else goes on | The exit is right, since the result would be contradicted. The message now names the object and asks for a restore, and the manual says so. Confirmed by repeating the run. It has no test: the simulation's oracle rejects the contradiction first |
+| **Not fixed:** one client that is offered 40,000 requests/s with timeouts of 1 s accepts none after about 3 s, until the load ends. It needs no fault, and the cluster is then nearly idle | The client's thread is saturated, mostly by signing, so calls probably expire in its own queue. It serves again at once afterwards. Seen in 5 of 5 runs on the busy machine, the last on `4a4ac47` |
+
+### Review of changed tests
+
+These were read, not run against planted bugs.
+
+| Test | Verdict |
+|---|---|
+| `throughput_holds_while_a_replica_is_down_and_every_disk_is_slow` starts at the demotion | The same limits and duration. The time until the demotion is unbounded here |
+| Three escalation tests without hedges | As strict: a hedge would hide the substitute that they test |
+| `receipts_just_inside_the_timeout_do_not_raise_it` | **Less strict:** 120 ms for 110, and no assertion that nothing escalated |
+| `receipts_just_inside_the_timeout_move_executions_and_demote_no_one` | It asserts the new reaction, but **no longer** that the timeout stays low under load |
+| `timeout_adapts_to_a_slow_network`, the report flood | Equal: they follow changed constants, and still assert exact values or the same margin |
+| The benchmark's `final_object_count` | **Less strict:** a range of 3,200 would hide unchecked portfolios |
+| `ForceReplaceReplica` in the simulation, `--force` in the harness | As strict: the same replacements happen, and the refusal has its own test |
+| Writes for reads in the large table and the reply quota; an administrator in the history flood; `assert_unauthorized` | As strict: they reach the same code under the new rules |
+| The successor of `unauthorized_needs_a_strong_quorum` | It had lost the case of f + 1 refusals, which is a test again |
+| The harness does not reuse the key of a shared write for an ordinary one | It follows the documented promise, which is weaker. It does not reuse it for another shared write either |
+
+The simulation's seed 1483 with the real agreement, which once stalled a repair, passes. Other code makes it another run, so that does not show the cause.
+
+### Not checked
+
+- Torn writes within a 4 KiB block, lost directory entries, full disks, and a power loss of the clients' machine.
+- States above 1 GB, more than about 2,000 requests/s on separate machines, and runs longer than 210 s.
+- Replacement, backup, restore, migration and a change of the logic version on separate machines. A rolling upgrade between two builds.
+- After a migration, a new write that is applied: the new margin rules decline the withdrawals of the sample portfolio.
+- That a firm's feed omits other firms' data, since one firm owns the whole book. The expiry of keys and history after 24 hours.
+- The margin rules that the model leaves out: netting, restricted roles, listings and the limits.
+- Lies other than those of the product's fault switches, and clients that sign hostile requests. Only the simulation has those.
+
+## Release 0.1
+
+The last runs were
 on commit `6d3526b`: **two schedules on separate machines and eleven on one, 548,412 requests, no violation.** No run found a
 wrong answer or lost data. Two runs on an earlier commit failed: a control without syncs, and one with a second, unrecorded
 client. Both are below.
 
-## Promises
+### Promises
 
 | Promise | Check |
 |---|---|
@@ -22,7 +115,7 @@ client. Both are below.
 | An archive can be audited and executed again | `restore.py` runs `selex audit --backup` |
 | A replacement delays a request by at most 1 s (a target) | The longest wait |
 
-## Method
+### Method
 
 Ten replicas hold 3,000 imported portfolios, 200 of them with up to 900 lots, with no simulated cost. Open-loop traffic goes
 through the Python package, the gateway and `selex call`. A third of it names four portfolios, and a quarter is transfers.
@@ -31,12 +124,12 @@ Before `6d3526b`, there were only those 200 portfolios, at 200 requests/s. The m
 The checker rejected five changes to a real record: an amount off by one, a removed write, a shifted time, a different
 reply to a repetition, and a missing lot. `test_checker.py` has seven such cases.
 
-## Results on `8e4936f`
+### Results on `8e4936f`
 
 The only change of code after `6d3526b` makes `selex replace` refuse another cluster's directory. Its author repeated the eight local
 schedules with the unchanged harness, on seed 131 at 1,000 requests/s: 168,596 requests, with no violation and no panic.
 
-## Results on `6d3526b`
+### Results on `6d3526b`
 
 A third model, which had written neither the product nor the earlier harness, reviewed the changes since `c6d8607`, added
 `restore.py`, and made these runs. The binary and the Python package were built from that commit.
@@ -79,7 +172,7 @@ overwrote that directory's `cluster.toml`, although it belonged to another clust
 
 Rehearsals on `2b979e1` had no violation either: 246,336 requests in the fixed schedule at 1,000/s, and over 170,000 on one machine.
 
-### Review of the changes since `c6d8607`
+#### Review of the changes since `c6d8607`
 
 Reading found no nondeterminism, skipped check, reachable panic or lost durability.
 
@@ -104,12 +197,12 @@ last request that a stable checkpoint covered by then, before and after `6d3526b
 So that commit helps without faults, and may cost checkpoints with them. On it, all 240 requests were answered in every case, and a
 checkpoint covered them at most 9 s after the disks recovered. Under more load, the log would reach its limit and admission would stop.
 
-## Results on `b50c048`
+### Results on `b50c048`
 
 Another model, which had written neither the product nor the harness, added `external.py` and made these runs. The binary and
 the Python package were both built from that commit.
 
-### Separate machines
+#### Separate machines
 
 Ten virtual machines with one core each ran the replicas, one more took the replacement, and one with two cores ran the
 clients. A power loss kills the processes and drops their unsynced writes. Partitions were in the network, not the product's
@@ -141,7 +234,7 @@ The random schedule drew a fault about every 4 s: 9 power losses of all ten and 
 lies of those three, pauses and partitions. Correct replicas on these saturated cores were at times demoted for late receipts.
 In both runs, the logs show demotions for wrong results of all three liars, and of no other replica.
 
-### One machine
+#### One machine
 
 Seed 61, two clusters at a time on one virtual machine with eight cores: 31,964 requests and no violation.
 
@@ -156,7 +249,7 @@ Seed 61, two clusters at a time on one virtual machine with eight cores: 31,964 
 | `kill_all_and_lose_disks` | 3,563 | 3.55 s, with the outage |
 | `inject_random_faults` | 4,903 | 2.05 s, with the outages |
 
-### Rehearsals on `3ac99e9`, with the two failed runs
+#### Rehearsals on `3ac99e9`, with the two failed runs
 
 | Run | Seed | Requests | Violations |
 |---|---|---|---|
@@ -175,7 +268,7 @@ recorded request, and 266 fall in the next 20 s. None follow for its drain timeo
 200 portfolios. The remaining 200 s have none. No recorded request was unanswered or contradicted, or shared its number. The run
 was repeated once, with nothing else changed but a newer build of the Python package.
 
-## Review of a rewritten test
+### Review of a rewritten test
 
 `ac66068` rewrote `repair_rejects_wrong_bytes_and_finishes_after_the_fault`. A model that had not written the change read both
 versions and the fault's code, without running mutants, and found the new one **as strict as the original**.
@@ -190,7 +283,7 @@ versions and the fault's code, without running mutants, and found the new one **
   starts another job. A report that is lost only sometimes could pass, as it could before.
 - Neither version reads the stored bytes back.
 
-## Results on `faec50f`, seed 42
+### Results on `faec50f`, seed 42
 
 Four clusters ran at a time, on a shared 32-core machine with a load average of about 45, so the waits are upper bounds.
 
@@ -221,7 +314,7 @@ missing directory for any replica, so a wrong path would have made a wipe do not
 for a replacement. The same review found that the gateway's port was free for others between two gateway processes; the
 harness now holds it.
 
-## Findings
+### Findings
 
 | Finding | Fix | Test |
 |---|---|---|
@@ -240,7 +333,7 @@ These worked as documented, once each, on earlier commits: `cargo install --git 
 it, `demo --keep-running`, `pip install ./python`, curl, `keygen`, `client add`, `revoke` and `rekey`, `export`, and
 `archive`, `audit` and `restore` across a replacement.
 
-## Not checked
+### Not checked
 
 - Torn writes within a 4 KiB block, lost directory entries (in these power losses, any sync saves all creates and renames), and a
   power loss of the gateway's machine.

@@ -101,7 +101,7 @@ fn receipts_just_inside_the_timeout_do_not_raise_it() {
     cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
     let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
     let latency = cluster.wait_for_answer(request).get_latency().unwrap();
-    assert!((80 * MILLISECOND..120 * MILLISECOND).contains(&latency), "{latency:?}");
+    assert!((80 * MILLISECOND..110 * MILLISECOND).contains(&latency), "{latency:?}");
 }
 
 #[test]
@@ -113,6 +113,11 @@ fn receipts_just_inside_the_timeout_move_executions_and_demote_no_one() {
     let count_executions =
         |rank| cluster.get_status(cluster.rank_replicas(OBJECT)[rank]).counters.execution_count;
     assert!(2 * count_executions(0) < count_executions(2));
+    // The load has not raised the timeout.
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+    assert!(latency < 200 * MILLISECOND, "{latency:?}");
 }
 
 #[test]

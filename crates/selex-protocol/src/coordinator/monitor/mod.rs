@@ -126,3 +126,34 @@ impl ProgressMonitor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn long_waits_and_refusals_are_overload_until_they_have_ended() {
+        let causes: [fn(&mut Outbox); 2] = [
+            |outbox| outbox.stages.record_duration(Stage::Pool, Duration::from_secs(20)),
+            |outbox| outbox.counters.refused_request_count += 1,
+        ];
+        for add_cause in causes {
+            let mut context = Context { is_voting: true, is_caught_up: true, ..create_context(1) };
+            let (mut monitor, mut outbox) =
+                (ProgressMonitor::new(&context), Outbox::new(context.get_peer_ids()));
+            let log =
+                RequestLog::new(context.state.position.sequence, context.quorums.replica_count);
+            let mut is_overloaded_after = |elapsed, outbox: &Outbox| {
+                context.now = context.now + elapsed;
+                monitor.handle_tick(&context, outbox, 0);
+                monitor.get_progress(&context, &log, &ScrubStatus::default()).is_overloaded
+            };
+            outbox.stages.record_duration(Stage::Pool, OVERLOAD_WAIT / 10);
+            assert!(!is_overloaded_after(SAMPLE_INTERVAL, &outbox));
+            add_cause(&mut outbox);
+            assert!(is_overloaded_after(SAMPLE_INTERVAL, &outbox));
+            assert!(!is_overloaded_after(OVERLOAD_MEMORY, &outbox));
+        }
+    }
+}

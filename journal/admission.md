@@ -21,7 +21,7 @@ took effect in each of the first three runs, and 0, 8 and 1 did in three later o
 | It gives up once every replica that is shedding has refused | Simulation: failures after 2 ms (p99) |
 | The same on real processes | 1,468 to 1,507/s accepted at 3 times the roofline, and 1,426 to 1,459/s at 10 times. But at 3 times, over 1% of the failures were expiries after 1.6 s. The house's identities have weight 256 and pass the firms' requests, so the median wait was 590 ms where about 200 were intended |
 | The estimate is multiplied by the measured ratio of actual to estimated waits | The median wait fell to 439 to 475 ms, but over 1% of the failures were still expiries, now at 10 times too. The diagnosis was incomplete |
-| The estimate includes how far the client's tag is ahead of the virtual time | A firm's second request waits for a whole round of the house's weights, even if its own queue is empty. Simulation with such weights: 34 and 53 expiries became none, and the p99 of accepted requests fell from 1.0 and 1.4 s to 0.58 s. Not yet run on real processes |
+| The estimate includes how far the client's tag is ahead of the virtual time | A firm's second request waits for a whole round of the house's weights, even if its own queue is empty. Simulation with such weights: 34 and 53 expiries became none, and the p99 of accepted requests fell from 1.0 and 1.4 s to 0.58 s. On real processes the p99 of failures stayed at 1.6 s, so expiries have another cause too |
 
 ## Cost
 

@@ -67,3 +67,10 @@ order of the interfaces, and is no figure for the documentation.
 | `selex call` | 79 ms | |
 
 The last two are the largest gaps, and are open. The codec takes two synchronous round trips per call.
+
+## The start of `selex call`
+
+`strace` showed 60 ms of CPU time between connecting and the first TLS message, and `perf` put it in AWS-LC's CPU jitter entropy
+source, which tests itself once per process. `AWS_LC_SYS_NO_JITTER_ENTROPY=1` at build time makes AWS-LC take its seed from the
+operating system instead. Medians of 15 calls, in three alternating runs of a debug build on a busy machine: 101, 80 and 88 ms
+without it; 39, 36 and 28 ms with it. It is not set: it changes the source of TLS's randomness, and has had no review.

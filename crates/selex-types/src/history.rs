@@ -285,6 +285,8 @@ pub struct HistoryWritten {
     Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 pub struct HistoryStatus {
+    /// The replica has every retained record and certificate up to its stable checkpoint.
+    pub is_complete: bool,
     /// The replica has every certified record from this one on.
     pub first_sequence: Sequence,
     /// About how old that record is.

@@ -294,6 +294,12 @@ impl History {
         }
     }
 
+    /// Returns whether the disk has every retained record and certificate up to the checkpoint of
+    /// [`Self::set_restart_sequence`].
+    pub fn is_complete(&self) -> bool {
+        self.certified.is_some() && self.index.find_gap().is_none()
+    }
+
     pub fn get_status(&self) -> HistoryStatus {
         let Some(certified) = &self.certified else { return HistoryStatus::default() };
         let get_age = |after: Sequence| {
@@ -308,6 +314,7 @@ impl History {
             .map_or(0.0, |last| get_age(last).div_duration_f64(self.retention.max_age));
         let size_ratio = self.index.get_unarchived_bytes() as f64 / max_bytes as f64;
         HistoryStatus {
+            is_complete: self.is_complete(),
             first_sequence: base.next(),
             retained_s: get_age(base).as_secs(),
             byte_count: self.index.get_byte_count(),

@@ -8,7 +8,9 @@ use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
-use selex_checker::{FinalState, HistoryWriter, LateRequest, Record, RequestRecord, TimeSource};
+use selex_checker::{
+    FinalState, HistoryWriter, LateRequest, Record, RequestRecord, RequestTimes, TimeSource,
+};
 use selex_config::ADMINISTRATOR_NAME;
 use selex_operations::{CheckpointReader, RemoteCluster};
 use selex_types::{HistoryRecord, ObjectEntry, ObjectId, RequestId, Sequence};
@@ -108,9 +110,11 @@ pub async fn record_order(
     }
     let failed_ids = HashSet::<_>::from_iter(failed_ids);
     let (mut late_requests, mut block_times) = (Vec::new(), Vec::new());
-    let handle_record = |HistoryRecord { sequence, time, request, outcome, .. }: HistoryRecord| {
-        if block_times.last().is_none_or(|&(_, last_time)| last_time != time) {
-            block_times.push((sequence, time));
+    let handle_record = |record: HistoryRecord| {
+        let HistoryRecord { sequence, time, running_time, request, outcome, .. } = record;
+        let times = RequestTimes { block: time, running: running_time };
+        if block_times.last().is_none_or(|&(_, last_times)| last_times != times) {
+            block_times.push((sequence, times));
         }
         let id = request.body.id;
         if failed_ids.contains(&id) {

@@ -5,11 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selex_types::{LogicVersion, Object, ObjectId, Sequence, Timestamp};
+use selex_types::{LogicVersion, Object, ObjectId, Sequence};
 
 use crate::clocks::Clock;
 use crate::file::HistoryReader;
-use crate::{FinalState, Header, HistoryError, LateRequest, Model, Record, RequestRecord};
+use crate::{
+    FinalState, Header, HistoryError, LateRequest, Model, Record, RequestRecord, RequestTimes,
+};
 
 pub(crate) struct HistoryFile {
     path: PathBuf,
@@ -35,7 +37,7 @@ pub(crate) struct History {
     pub final_states: Vec<FinalState>,
     /// `None` if the cluster's history was not read, so that any failed request may have taken effect.
     pub late_requests: Option<Vec<LateRequest>>,
-    block_times: BTreeMap<Sequence, Timestamp>,
+    block_times: BTreeMap<Sequence, RequestTimes>,
     initial_objects: HashMap<ObjectId, RecordLocation>,
 }
 
@@ -129,7 +131,7 @@ impl History {
     }
 
     /// Returns the block time of the request at `sequence`, if the histories have it.
-    pub fn find_block_time(&self, sequence: Sequence) -> Option<Timestamp> {
+    pub fn find_block_time(&self, sequence: Sequence) -> Option<RequestTimes> {
         self.block_times.range(..=sequence).next_back().map(|(_, &time)| time)
     }
 }

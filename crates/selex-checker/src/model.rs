@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use selex_service::Service;
-use selex_types::{Object, ObjectId, Timestamp};
+use selex_types::{Object, ObjectId};
+
+use crate::RequestTimes;
 
 /// A service with a generated initial state, which is the same on every machine.
 pub trait Model: Send + Sync {
@@ -43,11 +45,11 @@ pub trait Model: Send + Sync {
     }
 }
 
-/// Where the value of [`selex_service::Context::time`] comes from.
+/// Where a request's [`RequestTimes`] come from.
 #[derive(Clone, Copy, Debug)]
 pub enum TimeSource {
     /// The load generator reads the cluster's history after the run. This suits every service.
     ClusterHistory,
-    /// The function extracts it from a reply. It returns `None` if the time has no influence.
-    Reply(fn(&[u8]) -> Option<Timestamp>),
+    /// The function extracts them from a reply. It returns `None` if they have no influence.
+    Reply(fn(&[u8]) -> Option<RequestTimes>),
 }

@@ -22,6 +22,7 @@ pub(crate) struct OrderedRequest {
     pub result: RequestResult,
     /// The time of its block, or 0 if the service does not need it.
     pub time: Timestamp,
+    pub running_time: Timestamp,
     pub logic_version: LogicVersion,
     /// A request that is sent after this must have a higher sequence number.
     accepted_at: WallTime,
@@ -122,6 +123,7 @@ fn resolve_failure(
         request: request.clone(),
         result,
         time,
+        running_time: time,
         accepted_at,
         clock_index: file.clock_index,
         logic_version: file.logic_version,
@@ -129,11 +131,14 @@ fn resolve_failure(
 }
 
 fn set_block_time(request: &mut OrderedRequest, history: &History) {
-    let time = match history.model.get_time_source() {
+    let times = match history.model.get_time_source() {
         TimeSource::ClusterHistory => history.find_block_time(request.sequence),
         TimeSource::Reply(get_time) => request.result.as_deref().ok().and_then(get_time),
     };
-    request.time = time.unwrap_or(request.time);
+    if let Some(times) = times {
+        request.time = times.block;
+        request.running_time = times.running;
+    }
 }
 
 /// Compares the records of one request. Returns `None` if none of them has an acceptance.
@@ -168,6 +173,7 @@ fn merge_duplicates(
         request,
         result: first.result.clone(),
         time: Timestamp(0),
+        running_time: Timestamp(0),
         accepted_at,
         clock_index: file.clock_index,
         logic_version: file.logic_version,

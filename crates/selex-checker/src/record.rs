@@ -50,8 +50,15 @@ pub enum Record {
     ClockSample(ClockSample),
     /// All failed requests of a run that the cluster's history contains.
     LateRequests(Vec<LateRequest>),
-    /// The time of each block of a run, with the sequence number of its first request.
-    BlockTimes(Vec<(Sequence, Timestamp)>),
+    /// The times of each block of a run, with the sequence number of its first request.
+    BlockTimes(Vec<(Sequence, RequestTimes)>),
+}
+
+/// The values of [`selex_service::Context::time`] and [`selex_service::Context::running_time`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestTimes {
+    pub block: Timestamp,
+    pub running: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -83,6 +83,7 @@ impl Step<'_> {
         let (sequence, caller) = (self.ordered.sequence, self.ordered.request.caller);
         let context = Context {
             logic_version: self.ordered.logic_version,
+            running_time: self.ordered.running_time,
             ..Context::new(sequence, self.ordered.time, caller)
         };
         run_request(service, &context, self.payload, &self.plan, inputs)

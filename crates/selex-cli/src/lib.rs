@@ -17,7 +17,7 @@ pub use application::{Application, Import, NoCommand, NoImport, check_determinis
 use clap::{CommandFactory, FromArgMatches};
 pub use selex_bench::workload::Cost;
 pub use selex_bench::{ClientTemplate, Generator, GeneratorFactory, StateParameters};
-pub use selex_checker::{Model, TimeSource};
+pub use selex_checker::{Model, RequestTimes, TimeSource};
 pub use selex_gateway::Api;
 
 #[derive(clap::Parser)]

@@ -49,6 +49,12 @@ pub struct RecoveredState {
 impl RecoveredState {
     /// Returns the state of `backup` itself.
     pub fn from_backup(backup: Backup) -> Result<Self> {
+        let mut state = Self::open_backup(backup)?;
+        state.replayer.upgrade_rules();
+        Ok(state)
+    }
+
+    fn open_backup(backup: Backup) -> Result<Self> {
         let replayer = RecordReplayer::new(backup.checkpoint().snapshot.clone());
         let replayer =
             replayer.map_err(|error| OperationError::invalid_file(backup.path(), error))?;
@@ -70,7 +76,7 @@ impl RecoveredState {
             service.map_err(|cause| OperationError::invalid_file(backup.path(), cause))?;
         let versions = VersionStore::create(options.scratch_directory, snapshot.bucket_count())?;
         let executor = Executor { service, backup: backup.index_objects()?, versions };
-        let (mut state, mut batch) = (Self::from_backup(backup)?, Vec::new());
+        let (mut state, mut batch) = (Self::open_backup(backup)?, Vec::new());
         options.archive.read_records(start.sequence, last, |position, record| {
             if position.sequence == start.sequence && position != start {
                 let cause = "the archive has another history before it";
@@ -92,6 +98,7 @@ impl RecoveredState {
             Ok(())
         })?;
         assert_eq!(state.get_sequence(), last, "the archive's last file ends at its name");
+        state.replayer.upgrade_rules();
         state.versions = Some(executor.versions);
         Ok(state)
     }

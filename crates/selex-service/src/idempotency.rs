@@ -50,7 +50,7 @@ pub(crate) fn execute_once(
     execute: impl FnOnce() -> Result<Vec<u8>, String>,
 ) -> RequestResult {
     let fingerprint = *Digest::of_bytes(payload).0.first_chunk().expect("a digest has 32 bytes");
-    if let Some(value) = RetentionTable::find_value(object, key, context.time) {
+    if let Some(value) = RetentionTable::find_value(object, key, context.running_time) {
         let (first_fingerprint, sequence, result): Evidence =
             decode(&value).expect("only this function writes a key table");
         if first_fingerprint != fingerprint {
@@ -65,7 +65,13 @@ pub(crate) fn execute_once(
     if result.is_err() && object.id().is_shared() && object.len() + value.len() > PAGE_BYTES / 2 {
         return result;
     }
-    RetentionTable::insert_value(object, key, &value, context.time, IDEMPOTENCY_KEY_RETENTION)
-        .map_err(|_| Failure::IdempotencyKeyQuotaExceeded)?;
+    RetentionTable::insert_value(
+        object,
+        key,
+        &value,
+        context.running_time,
+        IDEMPOTENCY_KEY_RETENTION,
+    )
+    .map_err(|_| Failure::IdempotencyKeyQuotaExceeded)?;
     result
 }

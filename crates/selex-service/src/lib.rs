@@ -15,8 +15,8 @@ pub use run::{abort_request, call_service, describe_changes, plan_request, run_r
 use selex_types::Task;
 pub use selex_types::limits;
 pub use selex_types::{
-    Access, AccessMode, Caller, ClientId, Digest, LogicVersion, Object, ObjectId, Plan, Sequence,
-    Timestamp,
+    Access, AccessMode, Caller, ClientId, Digest, LogicVersion, Object, ObjectId, Plan, Revision,
+    Sequence, Timestamp,
 };
 pub use view::ObjectView;
 
@@ -82,6 +82,11 @@ pub struct Context {
     pub sequence: Sequence,
     /// The time of the request's block.
     pub time: Timestamp,
+    /// The clock for retention. It advances only while the cluster runs, and not faster than real
+    /// time, whatever the system clocks show. Compare it only with other running times.
+    pub running_time: Timestamp,
+    /// Tells which release of selex ordered the request.
+    pub revision: Revision,
     /// The authenticated client, with its roles at `sequence`.
     pub caller: Caller,
     /// The version of the logic that is in force at `sequence`.
@@ -91,14 +96,32 @@ pub struct Context {
 }
 
 impl Context {
-    /// Returns the context of a request without an idempotency key, under the initial logic.
+    /// Returns the context of a request without an idempotency key, under the initial logic. Its
+    /// running time is `time`.
     pub fn new(sequence: Sequence, time: Timestamp, caller: Caller) -> Self {
-        Self { sequence, time, caller, logic_version: LogicVersion::INITIAL, idempotency_key: None }
+        Self {
+            sequence,
+            time,
+            running_time: time,
+            revision: Revision::CURRENT,
+            caller,
+            logic_version: LogicVersion::INITIAL,
+            idempotency_key: None,
+        }
     }
 
     /// Returns the context under which an executor runs `task`.
     pub fn from_task(task: &Task) -> Self {
-        let Task { sequence, time, caller, logic_version, idempotency_key, .. } = *task;
-        Self { sequence, time, caller, logic_version, idempotency_key }
+        let Task {
+            sequence,
+            time,
+            running_time,
+            revision,
+            caller,
+            logic_version,
+            idempotency_key,
+            ..
+        } = *task;
+        Self { sequence, time, running_time, revision, caller, logic_version, idempotency_key }
     }
 }

@@ -7,7 +7,7 @@
 //! | Bytes | Field |
 //! |---|---|
 //! | 12 | the start of the key's digest |
-//! | 4 | the expiry, in minutes since the Unix epoch; 0 ends the leaf |
+//! | 4 | the expiry, in minutes of running time; 0 ends the leaf |
 //! | 2 | the value's length |
 //! | | the value |
 
@@ -34,6 +34,8 @@ pub struct TableFull;
 /// A lookup reads two pages, and an insertion writes one, or three when a leaf splits. An entry is
 /// never dropped before its expiry: a full table refuses the insertion instead. An entry takes 18
 /// bytes plus its value, and a table holds at least 5 MB of entries whose keys are uniform.
+///
+/// Pass [`crate::Context::running_time`] as `now`, so that no clock or stop expires an entry early.
 pub struct RetentionTable;
 
 impl RetentionTable {

@@ -82,7 +82,7 @@ fn repeated_key_gets_the_first_result_until_it_expires() {
         let mut server = Server::new(object, 1);
         let results = [server.call(create_key(1), b"a"), server.call(create_key(2), b"fail")];
         assert_eq!(results, [Ok(vec![1].into()), Err(Failure::Service("failed at 2".into()))]);
-        server.context.time = server.context.time + IDEMPOTENCY_KEY_RETENTION;
+        server.context.running_time = server.context.running_time + IDEMPOTENCY_KEY_RETENTION;
         let repeated = Failure::Repeated { sequence: Sequence(1), reply: vec![1].into() };
         assert_eq!(server.call(create_key(1), b"a"), Err(repeated));
         assert_eq!(server.call(create_key(2), b"fail"), results[1]);
@@ -90,7 +90,7 @@ fn repeated_key_gets_the_first_result_until_it_expires() {
         assert_eq!(server.call(create_key(1), b"b"), Err(conflict));
         assert_eq!(server.count_appended_bytes(), 1);
 
-        server.context.time = server.context.time + Duration::from_mins(1);
+        server.context.running_time = server.context.running_time + Duration::from_mins(1);
         assert_eq!(server.call(create_key(1), b"b"), Ok(vec![2].into()));
     }
 }

@@ -51,7 +51,7 @@ pub struct ChunkRange {
     pub base: HistoryPosition,
     /// The position after the last record.
     pub end: HistoryPosition,
-    /// The block time of the last record.
+    /// The running time of the last record.
     pub time: Timestamp,
 }
 
@@ -78,7 +78,7 @@ impl HistoryChunk {
     fn from_records(base: HistoryPosition, records: Bytes) -> Option<Self> {
         let end = split_records(&records).try_fold(base, HistoryPosition::append_encoded)?;
         let last: HistoryRecord = decode(split_records(&records).last()?).ok()?;
-        Some(Self { range: ChunkRange { base, end, time: last.time }, records })
+        Some(Self { range: ChunkRange { base, end, time: last.running_time }, records })
     }
 
     /// Iterates over the sequence number and the encoding of each record.

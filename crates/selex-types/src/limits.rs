@@ -1,11 +1,9 @@
 //! Limits and format versions. They are part of the protocol: all replicas must agree on them.
 
 /// Version of every message on client, replica and worker links.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 /// Version of the replicated state inside a checkpoint.
-pub const STATE_VERSION: u16 = 3;
-/// The version of a state that has applied only requests of release 0.1.
-pub const OLDEST_STATE_VERSION: u16 = 2;
+pub const STATE_VERSION: u16 = crate::Revision::CURRENT.get_state_version();
 
 pub const MAX_REPLICA_COUNT: usize = 64;
 pub const MAX_WORKER_COUNT: usize = 256;

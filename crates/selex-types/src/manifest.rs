@@ -4,8 +4,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{OLDEST_STATE_VERSION, STATE_VERSION};
-use crate::{ControlState, Digest, Height, LogicVersion, Rules, Sequence, Timestamp};
+use crate::limits::STATE_VERSION;
+use crate::{ControlState, Digest, Height, Revision, Rules, Sequence, Timestamp};
 
 /// A checkpoint's position in the order: the end of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,13 +40,10 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// Returns the version of the manifest's encoding. A state keeps that of release 0.1 until it
+    /// Returns the version of the manifest's encoding. A state keeps that of its release until it
     /// applies a newer request, so its root and the signatures on it stay valid.
     pub fn get_state_version(&self) -> u16 {
-        match self.control.rules.logic_version {
-            LogicVersion::UNVERSIONED => OLDEST_STATE_VERSION,
-            _ => STATE_VERSION,
-        }
+        self.control.rules.revision.get_state_version()
     }
 
     pub fn compute_root(&self) -> Digest {
@@ -66,9 +63,7 @@ impl BorshSerialize for Manifest {
         let version = self.get_state_version();
         (version, self.position, self.history_digest).serialize(writer)?;
         (parameters, membership, next_membership, replicas).serialize(writer)?;
-        if version > OLDEST_STATE_VERSION {
-            rules.serialize(writer)?;
-        }
+        rules.write_fields(writer)?;
         self.partitions.serialize(writer)
     }
 }
@@ -76,27 +71,19 @@ impl BorshSerialize for Manifest {
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let version = u16::deserialize_reader(reader)?;
-        if !(OLDEST_STATE_VERSION..=STATE_VERSION).contains(&version) {
+        let has_version = |revision: &Revision| revision.get_state_version() == version;
+        let Some(revision) = Revision::ALL.into_iter().find(has_version) else {
+            let oldest_version = Revision::R0.get_state_version();
             return Err(io::Error::other(format!(
                 "the state has format version {version}; this release reads versions \
-                 {OLDEST_STATE_VERSION} to {STATE_VERSION}"
+                 {oldest_version} to {STATE_VERSION}"
             )));
-        }
+        };
         let (position, history_digest, parameters, membership, next_membership, replicas) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let rules = match version {
-            OLDEST_STATE_VERSION => Rules::UNVERSIONED,
-            _ => Rules::deserialize_reader(reader)?,
-        };
+        let rules = Rules::read_fields(revision, reader)?;
         let control = ControlState { parameters, membership, next_membership, replicas, rules };
         let partitions = Vec::deserialize_reader(reader)?;
-        let manifest = Self { position, history_digest, control, partitions };
-        // Otherwise two encodings with different rules would have one root.
-        if manifest.get_state_version() != version {
-            return Err(io::Error::other(format!(
-                "a state of version {version} has no logic version"
-            )));
-        }
-        Ok(manifest)
+        Ok(Self { position, history_digest, control, partitions })
     }
 }

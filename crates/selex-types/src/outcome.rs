@@ -1,9 +1,12 @@
 //! What an ordered request produced.
 
+use std::borrow::Borrow;
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Caller, Digest, ObjectId, Request, Sequence, Timestamp, encode};
+use crate::{Caller, Digest, ObjectId, Request, Revision, Sequence, Timestamp, encode};
 
 /// Why an ordered request changed no object's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -65,13 +68,36 @@ pub struct Outcome {
 
 /// One position of the order with its outcome: enough to execute the request again.
 /// With references as `R` and `O`, it has the same encoding and needs no copies.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryRecord<R = Request, O = Outcome> {
     pub sequence: Sequence,
     pub time: Timestamp,
     pub caller: Caller,
     pub request: R,
     pub outcome: O,
+    /// See [`crate::Rules::running_time`]. Before [`Revision::R2`] it is `time`, and not stored.
+    pub running_time: Timestamp,
+}
+
+impl<R: Borrow<Request>, O: BorshSerialize> BorshSerialize for HistoryRecord<R, O> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let request = self.request.borrow();
+        (self.sequence, self.time, self.caller, request, &self.outcome).serialize(writer)?;
+        if request.body.get_revision() >= Revision::R2 {
+            self.running_time.serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for HistoryRecord {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (sequence, time, caller, request, outcome): (_, _, _, Request, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let is_stored = request.body.get_revision() >= Revision::R2;
+        let running_time = if is_stored { Timestamp::deserialize_reader(reader)? } else { time };
+        Ok(Self { sequence, time, caller, request, outcome, running_time })
+    }
 }
 
 impl HistoryRecord {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::{
     ClientId, ClientProfile, Digest, LogicVersion, Member, ObjectId, PublicKey, ReplicaId,
-    RequestNumber, SessionId, Signable, Signed, Timestamp,
+    RequestNumber, Revision, SessionId, Signable, Signed, Timestamp,
 };
 
 /// A request with its client's signature.
@@ -39,11 +39,19 @@ pub struct RequestBody {
 }
 
 /// The conditions under which an attempt is ordered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestTerms {
+    /// At least [`Revision::R1`].
+    pub revision: Revision,
     /// A block with a later time does not order the attempt.
     pub deadline: Timestamp,
     pub options: RequestOptions,
+}
+
+impl RequestTerms {
+    pub fn new(deadline: Timestamp, options: RequestOptions) -> Self {
+        Self { revision: Revision::CURRENT, deadline, options }
+    }
 }
 
 /// What a caller may choose for a request besides its payload and its timeout.
@@ -90,6 +98,10 @@ impl RequestBody {
         self.terms.is_none()
     }
 
+    pub fn get_revision(&self) -> Revision {
+        self.terms.map_or(Revision::R0, |terms| terms.revision)
+    }
+
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.terms.map(|terms| terms.deadline)
     }
@@ -103,14 +115,19 @@ impl RequestBody {
     }
 }
 
-/// Precedes [`RequestBody::terms`], where the legacy format has the tag of its [`Command`].
-const TERMS_TAG: u8 = u8::MAX;
+/// These precede [`RequestBody::terms`], where [`Revision::R0`] has the tag of its [`Command`].
+const R1_TAG: u8 = 0xFF;
+const R2_TAG: u8 = 0xFE;
 
 impl BorshSerialize for RequestBody {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.id, self.key, self.acknowledged).serialize(writer)?;
-        if let Some(terms) = self.terms {
-            (TERMS_TAG, terms).serialize(writer)?;
+        if let Some(RequestTerms { revision, deadline, options }) = self.terms {
+            let tag = match revision {
+                Revision::R0 | Revision::R1 => R1_TAG,
+                Revision::R2 => R2_TAG,
+            };
+            (tag, deadline, options).serialize(writer)?;
         }
         self.command.serialize(writer)
     }
@@ -120,9 +137,10 @@ impl BorshDeserialize for RequestBody {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, key, acknowledged, tag) = BorshDeserialize::deserialize_reader(reader)?;
         let (terms, command) = match tag {
-            TERMS_TAG => {
-                let (terms, command) = BorshDeserialize::deserialize_reader(reader)?;
-                (Some(terms), command)
+            R1_TAG | R2_TAG => {
+                let revision = if tag == R1_TAG { Revision::R1 } else { Revision::R2 };
+                let (deadline, options, command) = BorshDeserialize::deserialize_reader(reader)?;
+                (Some(RequestTerms { revision, deadline, options }), command)
             }
             tag => (None, Command::deserialize_variant(reader, tag)?),
         };
@@ -271,7 +289,7 @@ mod tests {
     fn attempts_share_a_digest_unless_their_options_differ() {
         let create_terms = |deadline, idempotency_key| {
             let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
-            Some(RequestTerms { deadline: Timestamp(deadline), options })
+            Some(RequestTerms::new(Timestamp(deadline), options))
         };
         let first = sign_request(0, create_terms(10, None));
         let second = sign_request(1, create_terms(20, None));

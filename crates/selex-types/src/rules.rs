@@ -1,15 +1,29 @@
-//! The replicated parameters that release 0.1 had as constants, and the logic version.
+//! The replicated parameters that release 0.1 had as constants, the logic version and the running
+//! time: what a restored cluster takes over from the control state.
 //!
 //! Each feeds the checkpoint root. As replicated state, they are the same on every replica whatever
 //! its build's defaults, so a release can change a default without breaking a rolling upgrade.
 
+use std::io;
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::LogicVersion;
+use crate::{LogicVersion, Revision, Timestamp};
+
+/// A longer interval between two blocks is a stop, a stall or a step of the block clock.
+const MAX_RUNNING_TIME_STEP: Duration = Duration::from_secs(1);
+/// The block clock gains or loses at most the elapsed time divided by this, to follow system clocks.
+pub const BLOCK_CLOCK_SLEW_DIVISOR: u32 = 50;
 
 /// The part of [`crate::ControlState`] that state version 3 added.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rules {
+    /// That of the newest request. It selects the state's encoding.
+    pub revision: Revision,
+    /// The clock for retention. It advances only while blocks are ordered, and not faster than real
+    /// time. It starts at 0 in a new cluster, and at the last request's block time after an upgrade.
+    pub running_time: Timestamp,
     /// The version of the service's logic under which the next request executes.
     pub logic_version: LogicVersion,
     /// A checkpoint is cut early after this many bytes of blocks.
@@ -76,6 +90,8 @@ pub struct SessionRules {
 impl Rules {
     /// The rules of a state of version 2, which does not store them. They never change.
     pub const UNVERSIONED: Self = Self {
+        revision: Revision::R0,
+        running_time: Timestamp(0),
         logic_version: LogicVersion::UNVERSIONED,
         checkpoint_interval_bytes: 32 << 20,
         sessions: SessionRules {
@@ -102,11 +118,61 @@ impl Rules {
             backoff_reset_ms: 60_000,
         },
     };
+
+    /// Counts the `interval` of block time between two consecutive blocks.
+    pub fn advance_running_time(&mut self, interval: Duration) {
+        if self.revision >= Revision::R2 {
+            let step = interval.min(MAX_RUNNING_TIME_STEP);
+            self.running_time = self.running_time + (step - step / (BLOCK_CLOCK_SLEW_DIVISOR + 1));
+        }
+    }
+
+    /// Returns the running time of the requests in the latest block, which has `block_time`.
+    pub fn get_running_time(&self, block_time: Timestamp) -> Timestamp {
+        if self.revision >= Revision::R2 { self.running_time } else { block_time }
+    }
+
+    /// Writes the fields that a state of `self.revision` stores.
+    pub(crate) fn write_fields(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        if self.revision >= Revision::R1 {
+            (self.logic_version, self.checkpoint_interval_bytes).serialize(writer)?;
+            (self.sessions, self.selection, self.demotion).serialize(writer)?;
+        }
+        if self.revision >= Revision::R2 {
+            self.running_time.serialize(writer)?;
+        }
+        Ok(())
+    }
+
+    /// Reads what [`Self::write_fields`] wrote under `revision`.
+    pub(crate) fn read_fields(revision: Revision, reader: &mut impl io::Read) -> io::Result<Self> {
+        let mut rules = Self { revision, ..Self::UNVERSIONED };
+        if revision >= Revision::R1 {
+            (rules.logic_version, rules.checkpoint_interval_bytes) =
+                BorshDeserialize::deserialize_reader(reader)?;
+            (rules.sessions, rules.selection, rules.demotion) =
+                BorshDeserialize::deserialize_reader(reader)?;
+            if rules.logic_version == LogicVersion::UNVERSIONED {
+                let version = revision.get_state_version();
+                return Err(io::Error::other(format!(
+                    "a state of version {version} has no logic version"
+                )));
+            }
+        }
+        if revision >= Revision::R2 {
+            rules.running_time = Timestamp::deserialize_reader(reader)?;
+        }
+        Ok(rules)
+    }
 }
 
 /// The rules of a new cluster.
 impl Default for Rules {
     fn default() -> Self {
-        Self { logic_version: LogicVersion::INITIAL, ..Self::UNVERSIONED }
+        Self {
+            revision: Revision::CURRENT,
+            logic_version: LogicVersion::INITIAL,
+            ..Self::UNVERSIONED
+        }
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::{
     BucketId, Caller, ClusterId, Digest, LogicVersion, Membership, ObjectDelta, ObjectEntry,
-    ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey, ReplicaId, ReplicaSet,
+    ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey, ReplicaId, ReplicaSet, Revision,
     SecretKey, Sequence, Signable, Signature, Signed, Timestamp, WorkerAddress, WorkerCounters,
     WorkerId,
 };
@@ -135,6 +135,8 @@ pub enum WorkerCommand {
 pub struct Task {
     pub sequence: Sequence,
     pub time: Timestamp,
+    pub running_time: Timestamp,
+    pub revision: Revision,
     pub caller: Caller,
     pub logic_version: LogicVersion,
     pub idempotency_key: Option<Digest>,

@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selex_cli::{ClientTemplate, Cost, Generator, Model, StateParameters, TimeSource};
+use selex_cli::{
+    ClientTemplate, Cost, Generator, Model, RequestTimes, StateParameters, TimeSource,
+};
 use selex_margin::limits::{MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT};
 use selex_margin::{
     MARKET_OBJECT, Operation, Reply, ReplyBody, Settings, StandardClient, StateGenerator,
@@ -70,7 +72,12 @@ impl Model for MarginModel {
     }
 
     fn get_time_source(&self) -> TimeSource {
-        TimeSource::Reply(|reply| Reply::decode(reply).ok().map(|reply| Timestamp(reply.time)))
+        TimeSource::Reply(|reply| {
+            Reply::decode(reply).ok().map(|reply| RequestTimes {
+                block: Timestamp(reply.time),
+                running: Timestamp(reply.time),
+            })
+        })
     }
 
     fn describe_payload(&self, payload: &[u8]) -> String {

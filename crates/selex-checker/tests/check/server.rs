@@ -101,7 +101,10 @@ impl Server {
 
     /// Each request is alone in its block.
     pub fn list_block_times(&self) -> Record {
-        Record::BlockTimes((1..=self.sequence.0).map(|s| (Sequence(s), Timestamp(s))).collect())
+        let create_times = |time| selex_checker::RequestTimes { block: time, running: time };
+        Record::BlockTimes(
+            (1..=self.sequence.0).map(|s| (Sequence(s), create_times(Timestamp(s)))).collect(),
+        )
     }
 
     pub fn check_history(&self) -> Report {

@@ -153,7 +153,7 @@ impl PreparedRequest {
 
 impl Contents {
     fn sign_attempt(&self, deadline: Timestamp, time: Timestamp) -> Attempt {
-        let terms = RequestTerms { deadline, options: self.options };
+        let terms = RequestTerms::new(deadline, self.options);
         Attempt::new(self.session.sign_command(self.number, terms, self.command.clone(), time))
     }
 }

@@ -107,7 +107,14 @@ impl Ledger {
             command: Command::Service(payload.to_vec().into()),
         };
         let request = self.administrator.sign(self.cluster, body);
-        self.history.push(HistoryRecord { sequence, time, caller, request, outcome });
+        self.history.push(HistoryRecord {
+            sequence,
+            time,
+            caller,
+            request,
+            outcome,
+            running_time: time,
+        });
     }
 
     pub fn cut_checkpoint(&mut self) {

@@ -218,11 +218,18 @@ impl MockState {
         let digest =
             earlier.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest));
         let mut builder = ChunkBuilder::default();
-        for &HistoryRecord { sequence, mut time, caller, ref request, ref outcome } in
+        for &HistoryRecord { sequence, mut time, caller, ref request, ref outcome, running_time } in
             later.iter().take(HISTORY_CHUNK_RECORD_COUNT)
         {
             time.0 += u64::from(behavior == Behavior::Corrupting);
-            builder.push_record(HistoryRecord { sequence, time, caller, request, outcome });
+            builder.push_record(HistoryRecord {
+                sequence,
+                time,
+                caller,
+                request,
+                outcome,
+                running_time,
+            });
         }
         let (chunks, _) =
             builder.finish(HistoryPosition { sequence: Sequence(start as u64), digest });

@@ -86,7 +86,7 @@ pub fn create_requests(request_count: usize) -> Vec<Request> {
             id: RequestId { client: ClientId(client as u32), session: SessionId(1), number },
             key: keys[client].public_key(),
             acknowledged: RequestNumber(acknowledged_counts[client]),
-            terms: Some(RequestTerms { deadline, options: RequestOptions::default() }),
+            terms: Some(RequestTerms::new(deadline, RequestOptions::default())),
             command: Command::Service(encode(&plan)),
         }
     };

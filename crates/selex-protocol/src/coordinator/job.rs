@@ -38,7 +38,14 @@ impl Interval {
             digest,
         }));
         let request = &request.request;
-        self.records.push_record(HistoryRecord { sequence, time, caller, request, outcome });
+        self.records.push_record(HistoryRecord {
+            sequence,
+            time,
+            caller,
+            request,
+            outcome,
+            running_time: stored.running_time,
+        });
         self.next_sequence = sequence.next();
     }
 

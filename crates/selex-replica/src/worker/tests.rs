@@ -71,6 +71,8 @@ impl TestWorker {
             time: Timestamp(0),
             caller: Caller { client: ClientId(0), roles: 0 },
             logic_version: selex_types::LogicVersion::INITIAL,
+            running_time: selex_types::Timestamp(0),
+            revision: selex_types::Revision::CURRENT,
             idempotency_key: None,
             is_aborted: false,
             payload: Bytes::new(),

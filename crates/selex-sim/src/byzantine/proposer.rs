@@ -94,10 +94,7 @@ fn create_impersonation(sender: &mut Sender) -> Request {
         id: RequestId { client, session, number: RequestNumber(0) },
         key: sender.key.public_key(),
         acknowledged: RequestNumber(0),
-        terms: Some(RequestTerms {
-            deadline: sender.now + Duration::from_secs(1),
-            options: Default::default(),
-        }),
+        terms: Some(RequestTerms::new(sender.now + Duration::from_secs(1), Default::default())),
         command: Command::Service(payload),
     })
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::{Answer, ClientRecord, Digest, Refusal, RequestId, ServerMessage, Timestamp};
+use selex_types::{
+    Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, Timestamp,
+};
 
 use super::pool::PooledRequest;
 use super::recent_reads::RecentReads;
@@ -232,7 +234,7 @@ pub(super) fn find_new_request_client<'a>(
     request: &PlannedRequest,
 ) -> Result<&'a ClientRecord, Disposition> {
     let (body, state) = (&request.request.body, &context.state);
-    if body.is_legacy_format() || reads.find_read(request.digest).is_some() {
+    if body.get_revision() != Revision::CURRENT || reads.find_read(request.digest).is_some() {
         let deadline = request.get_deadline();
         return Err(find_ordered_request(context, reads, body.id, request.digest, deadline));
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use selex_types::limits::MAX_REQUEST_COST_US;
-use selex_types::{Block, Command, Digest, Sequence};
+use selex_types::{Block, Command, Digest, Revision, Sequence};
 
 use super::chains::Chains;
 use super::planning::{DecodedBlock, PlannedBlock};
@@ -117,8 +117,9 @@ fn validate_block(
     if count > limit {
         return Err(format!("the block has {count} load corrections; the limit is {limit}"));
     }
-    if block.requests.iter().any(|planned| planned.request.body.is_legacy_format()) {
-        return Err("a request has no deadline".into());
+    if block.requests.iter().any(|planned| planned.request.body.get_revision() != Revision::CURRENT)
+    {
+        return Err("a request has the format of an earlier release".into());
     }
     let chain_us = extend_chains(&mut Chains::default(), block.requests.iter());
     if chain_us > MAX_BLOCK_CHAIN_US {

@@ -19,6 +19,7 @@ fn create_chunk(base: HistoryPosition, record_count: u64, reply: &'static str) -
         builder.push_record(HistoryRecord {
             sequence,
             time: Timestamp(0),
+            running_time: Timestamp(0),
             caller,
             request,
             outcome,

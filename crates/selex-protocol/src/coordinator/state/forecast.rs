@@ -14,6 +14,7 @@ use crate::coordinator::PlannedRequest;
 pub(crate) struct Prediction {
     pub sequence: Sequence,
     pub time: Timestamp,
+    pub running_time: Timestamp,
     pub caller: Caller,
     pub assignment: Assignment,
 }
@@ -42,6 +43,7 @@ impl<'a> Forecast<'a> {
 
     /// Starts the next block, whose requests cost `cost_us`.
     pub fn begin_block(&mut self, time: Timestamp, corrections_us: &[i32], cost_us: u64) {
+        self.control.rules.advance_running_time(time.duration_since(self.time));
         self.time = time;
         self.balancer = Balancer::new(&mut self.control, corrections_us, cost_us);
     }
@@ -81,6 +83,7 @@ impl<'a> Forecast<'a> {
             inputs,
         );
         let caller = Caller { client: body.id.client, roles: record.profile.roles };
-        Some(Prediction { sequence, time, caller, assignment })
+        let running_time = self.control.rules.get_running_time(time);
+        Some(Prediction { sequence, time, running_time, caller, assignment })
     }
 }

@@ -17,8 +17,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use selex_types::{
     AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
-    LogicVersion, ObjectId, Placement, Position, Report, RequestResult, ResultSlot, Sequence,
-    Signed, Snapshot, Timestamp,
+    LogicVersion, ObjectId, Placement, Position, Report, RequestResult, ResultSlot, Revision,
+    Sequence, Signed, Snapshot, Timestamp,
 };
 
 use super::PlannedRequest;
@@ -91,6 +91,7 @@ impl ReplicatedState {
 
     pub fn begin_block(&mut self, block: &Block) {
         let (height, block_digest, time) = (block.height, block.digest, block.time);
+        self.control.rules.advance_running_time(time.duration_since(self.position.time));
         self.position = Position { height, block_digest, time, sequence: self.position.sequence };
         self.bytes_since_cut += block.payload.len() as u64;
     }
@@ -121,6 +122,8 @@ impl ReplicatedState {
             Disposition::New => {}
             disposition => return Err(disposition),
         }
+        self.upgrade_rules(request.request.body.get_revision());
+        let rules = &self.control.rules.sessions;
         let record = self.registry.get_mut(client).expect("a new request's client is registered");
         if request.request.body.command == Command::Acknowledge {
             return Err(session::record_acknowledgement(record, &request.request.body));
@@ -139,9 +142,6 @@ impl ReplicatedState {
         caller: Caller,
         request: &PlannedRequest,
     ) -> Result<Assignment, RequestResult> {
-        if !request.request.body.is_legacy_format() {
-            self.upgrade_rules();
-        }
         match &request.request.body.command {
             Command::Service(_) => self.assign_request(caller, request).map_err(Err),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
@@ -159,14 +159,30 @@ impl ReplicatedState {
         }
     }
 
-    /// Leaves the rules of release 0.1 behind, at the first request that is newer than it.
-    fn upgrade_rules(&mut self) {
-        if self.control.rules.logic_version == LogicVersion::UNVERSIONED {
-            self.control.rules.logic_version = LogicVersion::INITIAL;
-            // Replicas stopped at different checkpoints, so each balanced a different part of the
-            // old requests by the old selector. Only these counters can differ.
-            self.control.replicas.iter_mut().for_each(|record| record.excess_load_us = 0);
+    /// Adopts the rules of `revision`, before the first request that has it.
+    fn upgrade_rules(&mut self, revision: Revision) {
+        let rules = &mut self.control.rules;
+        if revision <= rules.revision {
+            return;
         }
+        rules.revision = revision;
+        rules.logic_version = rules.logic_version.max(LogicVersion::INITIAL);
+        if revision >= Revision::R2 {
+            // Stored expiry times are block times. The present one already includes the stop for
+            // the upgrade, and any error of the system clocks at the start after it.
+            let sessions = self.registry.iter().flat_map(|(_, record)| record.sessions.iter());
+            let last_request_time = sessions.map(|(_, session)| session.last_used).max();
+            rules.running_time =
+                rules.running_time.max(last_request_time.unwrap_or(self.position.time));
+        }
+        // Replicas stopped at different checkpoints, so each balanced a different part of the
+        // old requests by the old selector. Only these counters can differ.
+        self.control.replicas.iter_mut().for_each(|record| record.excess_load_us = 0);
+    }
+
+    /// Returns the running time of the last applied block's requests.
+    pub fn get_running_time(&self) -> Timestamp {
+        self.control.rules.get_running_time(self.position.time)
     }
 
     /// Returns a cut if a checkpoint lies at the end of this block.

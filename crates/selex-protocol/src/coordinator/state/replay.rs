@@ -9,7 +9,7 @@ use bytes::Bytes;
 use selex_service::{Context, Service};
 use selex_types::{
     AdminCommand, Caller, ClientId, ClientRecord, Command, DecodeError, HistoryRecord, ObjectId,
-    Outcome, Plan, Rules, Sequence, Snapshot,
+    Outcome, Plan, Revision, Rules, Sequence, Snapshot,
 };
 
 use super::ReplicatedState;
@@ -51,6 +51,8 @@ impl RecordReplayer {
         let planned = PlannedRequest::new(service, record.request.clone())
             .map_err(|invalid| format!("the service rejects it: {}", invalid.reason))?;
         (state.position.sequence, state.position.time) = (record.sequence, record.time);
+        state.upgrade_rules(body.get_revision());
+        state.control.rules.running_time = record.running_time;
         let decision = state.decide_request(record.caller, &planned);
         let logic_version = state.control.rules.logic_version;
         if logic_version > service.get_max_logic_version() {
@@ -62,6 +64,8 @@ impl RecordReplayer {
             (Ok(assignment), Command::Service(payload)) => {
                 let context = Context {
                     logic_version,
+                    running_time: record.running_time,
+                    revision: body.get_revision(),
                     idempotency_key: body.get_idempotency_key().map(|key| key.0),
                     ..Context::new(record.sequence, record.time, record.caller)
                 };
@@ -80,6 +84,11 @@ impl RecordReplayer {
     /// The last request that was applied.
     pub fn get_sequence(&self) -> Sequence {
         self.state.position.sequence
+    }
+
+    /// Adopts this release's rules after the last record, for a cluster that continues the state.
+    pub fn upgrade_rules(&mut self) {
+        self.state.upgrade_rules(Revision::CURRENT);
     }
 
     pub fn get_rules(&self) -> &Rules {

@@ -17,11 +17,12 @@ use crate::coordinator::{Context, Event, Outbox};
 impl StoredRequest {
     /// Returns the request's task without locations, unless it is not for the service.
     pub(super) fn create_task(&self, context: &Context) -> Option<Task> {
-        let Self { sequence, block_time, caller, logic_version, .. } = *self;
+        let Self { sequence, block_time, running_time, caller, logic_version, .. } = *self;
         let task = create_task(
             &self.request,
             sequence,
             block_time,
+            running_time,
             caller,
             logic_version,
             &self.assignment.inputs,
@@ -315,6 +316,7 @@ pub(super) fn create_task(
     request: &PlannedRequest,
     sequence: Sequence,
     time: Timestamp,
+    running_time: Timestamp,
     caller: Caller,
     logic_version: LogicVersion,
     inputs: &[Option<Sequence>],
@@ -327,6 +329,8 @@ pub(super) fn create_task(
     Some(Task {
         sequence,
         time,
+        running_time,
+        revision: body.get_revision(),
         caller,
         logic_version,
         idempotency_key: body.get_idempotency_key().map(|key| key.0),

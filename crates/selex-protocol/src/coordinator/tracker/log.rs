@@ -39,6 +39,7 @@ pub(super) enum Execution {
 pub(crate) struct StoredRequest {
     pub sequence: Sequence,
     pub block_time: Timestamp,
+    pub running_time: Timestamp,
     pub caller: Caller,
     pub logic_version: LogicVersion,
     /// The replicas on which the request has ended a process.

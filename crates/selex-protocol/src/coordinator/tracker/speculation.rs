@@ -71,7 +71,7 @@ impl RequestTracker {
         request: &PlannedRequest,
         prediction: Prediction,
     ) {
-        let Prediction { sequence, time, caller, assignment } = prediction;
+        let Prediction { sequence, time, running_time, caller, assignment } = prediction;
         let logic_version = context.state.control.rules.logic_version;
         if !assignment.executors.contains(context.config.replica)
             || assignment.is_shared_write
@@ -80,9 +80,15 @@ impl RequestTracker {
         {
             return;
         }
-        let Some(task) =
-            create_task(request, sequence, time, caller, logic_version, &assignment.inputs)
-        else {
+        let Some(task) = create_task(
+            request,
+            sequence,
+            time,
+            running_time,
+            caller,
+            logic_version,
+            &assignment.inputs,
+        ) else {
             return;
         };
         self.discard_speculation(context, outbox, sequence);
@@ -238,8 +244,13 @@ mod tests {
             is_cross_object: false,
         };
         let caller = Caller { client: ClientId(1), roles: 0 };
-        let prediction =
-            Prediction { sequence: SEQUENCE, time: Timestamp(time), caller, assignment };
+        let prediction = Prediction {
+            sequence: SEQUENCE,
+            time: Timestamp(time),
+            running_time: Timestamp(time),
+            caller,
+            assignment,
+        };
         tracker.start_speculation(context, outbox, &request, prediction);
     }
 

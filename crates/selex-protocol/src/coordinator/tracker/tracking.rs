@@ -55,6 +55,7 @@ impl RequestTracker {
         self.log.push(StoredRequest {
             sequence,
             block_time: context.state.position.time,
+            running_time: context.state.get_running_time(),
             caller,
             crashed_replicas: ReplicaSet::EMPTY,
             logic_version: context.state.control.rules.logic_version,

@@ -20,7 +20,7 @@ pub enum OperationArguments {
         #[arg(long, allow_negative_numbers = true)]
         price: Option<Decimal>,
     },
-    /// Book a trade if the portfolio stays covered or its excess improves
+    /// Book one side of a trade whose other side is outside the book (trade source, clearing house)
     BookTrade {
         portfolio: Name,
         #[command(flatten)]
@@ -28,6 +28,9 @@ pub enum OperationArguments {
         /// The reservation that the trade fills
         #[arg(long = "order-id")]
         order_id: Option<Name>,
+        /// Accept a price outside its band (clearing house)
+        #[arg(long)]
+        confirm: bool,
     },
     /// Withdraw a negative amount, or deposit a positive one as the clearing house
     AdjustCollateral {
@@ -112,6 +115,9 @@ pub enum OperationArguments {
         /// The seller's reservation
         #[arg(long = "seller-order-id")]
         seller_order_id: Option<Name>,
+        /// Accept a price outside its band
+        #[arg(long)]
+        confirm: bool,
     },
     /// Reverse a trade at its own price (clearing house)
     CancelTrade {
@@ -127,6 +133,9 @@ pub enum OperationArguments {
         quantity: i64,
         #[arg(long, allow_negative_numbers = true)]
         price: Decimal,
+        /// Accept a price outside its band
+        #[arg(long)]
+        confirm: bool,
     },
     /// Add an instrument (clearing house)
     ListInstrument {
@@ -174,8 +183,8 @@ pub enum OperationArguments {
     },
     /// Move all positions and collateral to another portfolio (clearing house)
     PortPortfolio { source: Name, destination: Name },
-    /// Close all positions at market prices (clearing house)
-    CloseOut { portfolio: Name },
+    /// Move all positions to another portfolio at market prices (clearing house)
+    CloseOut { portfolio: Name, destination: Name },
     /// Move the profit or loss into the collateral (clearing house)
     SettlePortfolio { portfolio: Name },
 }
@@ -205,7 +214,7 @@ pub struct BookedTrade {
     portfolio: Name,
     #[arg(long)]
     trade_id: Name,
-    /// The other portfolio of a cleared trade
+    /// The portfolio of the other side; required, except for a trade of book_trade
     #[arg(long)]
     counterparty: Option<Name>,
 }
@@ -225,9 +234,22 @@ impl From<OperationArguments> for Operation {
             CheckOrder { portfolio, position: Position { instrument, quantity }, price } => {
                 Self::CheckOrder { portfolio, instrument, quantity, price }
             }
-            BookTrade { portfolio, trade: Trade { trade_id, position, price }, order_id } => {
+            BookTrade {
+                portfolio,
+                trade: Trade { trade_id, position, price },
+                order_id,
+                confirm,
+            } => {
                 let Position { instrument, quantity } = position;
-                Self::BookTrade { portfolio, trade_id, instrument, quantity, price, order_id }
+                Self::BookTrade {
+                    portfolio,
+                    trade_id,
+                    instrument,
+                    quantity,
+                    price,
+                    order_id,
+                    confirm,
+                }
             }
             AdjustCollateral { portfolio, amount } => Self::AdjustCollateral { portfolio, amount },
             TransferPosition { source, destination, position } => {
@@ -255,7 +277,7 @@ impl From<OperationArguments> for Operation {
             ReleaseMargin { portfolio, order_id } => Self::ReleaseMargin { portfolio, order_id },
             GetInstrument { instrument } => Self::GetInstrument { instrument },
             GetMarket => Self::GetMarket {},
-            ClearTrade { buyer, seller, trade, buyer_order_id, seller_order_id } => {
+            ClearTrade { buyer, seller, trade, buyer_order_id, seller_order_id, confirm } => {
                 Self::ClearTrade {
                     buyer,
                     seller,
@@ -265,14 +287,15 @@ impl From<OperationArguments> for Operation {
                     price: trade.price,
                     buyer_order_id,
                     seller_order_id,
+                    confirm,
                 }
             }
             CancelTrade { booked: BookedTrade { portfolio, trade_id, counterparty } } => {
                 Self::CancelTrade { portfolio, trade_id, counterparty }
             }
-            CorrectTrade { booked, quantity, price } => {
+            CorrectTrade { booked, quantity, price, confirm } => {
                 let BookedTrade { portfolio, trade_id, counterparty } = booked;
-                Self::CorrectTrade { portfolio, trade_id, counterparty, quantity, price }
+                Self::CorrectTrade { portfolio, trade_id, counterparty, quantity, price, confirm }
             }
             ListInstrument {
                 instrument,
@@ -298,7 +321,9 @@ impl From<OperationArguments> for Operation {
                 Self::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp }
             }
             PortPortfolio { source, destination } => Self::PortPortfolio { source, destination },
-            CloseOut { portfolio } => Self::CloseOut { portfolio },
+            CloseOut { portfolio, destination } => {
+                Self::CloseOut { portfolio, destination: Some(destination) }
+            }
             SettlePortfolio { portfolio } => Self::SettlePortfolio { portfolio },
         }
     }

@@ -11,7 +11,6 @@ use selex_margin::limits::{MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT};
 use selex_margin::{
     MARKET_OBJECT, Operation, Reply, ReplyBody, Settings, StandardClient, StateGenerator,
     TrafficKind, create_service, get_clearing_house_client, is_portfolio_object,
-    list_standard_clients,
 };
 use selex_service::Service;
 use selex_types::limits::PAGE_BYTES;
@@ -95,7 +94,7 @@ impl Generator for MarginModel {
             |StandardClient { id, name, roles, is_administrator, weight, object_quota }| {
                 ClientTemplate { id, name, roles, is_administrator, weight, object_quota }
             };
-        list_standard_clients(self.0.description().firm_count).into_iter().map(convert).collect()
+        self.0.description().list_clients().into_iter().map(convert).collect()
     }
 
     fn get_object_count(&self) -> u64 {

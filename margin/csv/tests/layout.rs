@@ -22,6 +22,7 @@ fn unsorted_rows_are_grouped_in_file_order() {
         quantity,
         price: price.into(),
         trade_id: None,
+        kind: Default::default(),
     });
     let expected = Portfolio::new(7.into(), ClientId(4711), 5_000.into());
     assert_eq!(portfolios["7"], Portfolio { lots: lots.into(), ..expected });

@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     Ok(())
 }
 
-/// Returns two portfolios whose lots have text identifiers, an empty one, and the market data.
+/// Returns two portfolios with opposite lots that have text identifiers, an empty one, and the market data.
 fn create_objects(
     lot_count: u32,
     instrument_count: u32,
@@ -67,12 +67,14 @@ fn create_objects(
     };
     let market = Object::from_bytes(market.encode()?)?;
     let mut objects = HashMap::from([(MARKET_OBJECT, market.clone())]);
-    for (name, lot_count) in [("A", lot_count), ("B", lot_count), ("EMPTY", 0)] {
+    for (name, lot_count, quantity) in
+        [("A", lot_count, 10), ("B", lot_count, -10), ("EMPTY", 0, 0)]
+    {
         let mut portfolio = Portfolio::new(name.parse()?, ClientId(100), 10i64.pow(14).into());
         for index in 0..lot_count {
             let trade_id = Some(format!("T20270108-{index:06}").parse()?);
             let instrument = index * 7_919 % instrument_count;
-            portfolio.lots.push(Lot { instrument, quantity: 10, price: 110.into(), trade_id });
+            portfolio.lots.push(Lot::new(instrument, quantity, 110.into(), trade_id));
         }
         let object = Object::from_bytes(portfolio.encode(&MarketView::new(&market)?)?)?;
         objects.insert(get_portfolio_object(&portfolio.name), object);
@@ -95,9 +97,9 @@ fn list_operations(instrument_count: u32) -> Vec<Value> {
         json!({"operation": "get_positions", "portfolio": "A", "limit": 2_000}),
         json!({"operation": "get_trade", "portfolio": "A", "trade_id": new_id}),
         json!({"operation": "clear_trade", "buyer": "A", "seller": "B", "trade_id": new_id, "instrument": "S0", "quantity": 1, "price": 111}),
-        json!({"operation": "correct_trade", "portfolio": "A", "trade_id": old_id, "quantity": 1, "price": 111}),
+        json!({"operation": "correct_trade", "portfolio": "A", "counterparty": "B", "trade_id": old_id, "quantity": 1, "price": 111}),
         json!({"operation": "settle_portfolio", "portfolio": "A"}),
-        json!({"operation": "close_out", "portfolio": "A"}),
+        json!({"operation": "close_out", "portfolio": "A", "destination": "EMPTY"}),
         json!({"operation": "port_portfolio", "source": "A", "destination": "EMPTY"}),
         json!({"operation": "update_prices", "prices": prices[..100]}),
         json!({"operation": "update_prices", "prices": prices}),

@@ -1,15 +1,19 @@
 //! Who may send which operation. The payload and the caller's roles decide this without any object,
 //! so a replica can refuse a request before it is ordered. Execution checks the ownership.
 
-use selex_service::{Caller, ClientId};
+use selex_service::{Caller, ClientId, Revision};
 
 use crate::operation::convert_owner;
 use crate::{
     MarginError, Operation, ROLE_CLEARING_HOUSE, ROLE_FIRM, ROLE_PRICES, ROLE_REDUCE_ONLY,
-    ROLE_SUSPENDED,
+    ROLE_SUSPENDED, ROLE_TRADE_SOURCE,
 };
 
-pub(crate) fn check_roles(caller: Caller, operation: &Operation) -> Result<(), MarginError> {
+pub(crate) fn check_roles(
+    caller: Caller,
+    operation: &Operation,
+    revision: Revision,
+) -> Result<(), MarginError> {
     let Caller { client, roles } = caller;
     if roles & ROLE_SUSPENDED != 0 {
         return Err(MarginError::Suspended(client));
@@ -21,6 +25,10 @@ pub(crate) fn check_roles(caller: Caller, operation: &Operation) -> Result<(), M
         Operation::AdjustCollateral { .. } if operation.is_deposit() => clearing_house,
         Operation::OpenPortfolio { owner: Some(owner), .. } if convert_owner(owner)? != client => {
             clearing_house
+        }
+        Operation::BookTrade { confirm: true, .. } => clearing_house,
+        Operation::BookTrade { .. } if revision >= Revision::R2 => {
+            ("trade_source", ROLE_TRADE_SOURCE | ROLE_CLEARING_HOUSE)
         }
         Operation::ClearTrade { .. }
         | Operation::CancelTrade { .. }

@@ -149,7 +149,6 @@ fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
         | ReplyBody::AdjustCollateral { margin, .. }
         | ReplyBody::ReserveMargin { margin, .. }
         | ReplyBody::ReleaseMargin { margin, .. }
-        | ReplyBody::CloseOut { margin, .. }
         | ReplyBody::SettlePortfolio { margin, .. } => [Some(margin), None],
         ReplyBody::TransferPosition {
             source_margin: first, destination_margin: second, ..
@@ -158,9 +157,10 @@ fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
         | ReplyBody::ClearTrade { buyer_margin: first, seller_margin: second, .. } => {
             [Some(first), Some(second)]
         }
-        ReplyBody::CancelTrade { margin, counterparty_margin, .. }
-        | ReplyBody::CorrectTrade { margin, counterparty_margin, .. } => {
-            [Some(margin), counterparty_margin.as_ref()]
+        ReplyBody::CancelTrade { margin, counterparty_margin: other, .. }
+        | ReplyBody::CorrectTrade { margin, counterparty_margin: other, .. }
+        | ReplyBody::CloseOut { margin, destination_margin: other, .. } => {
+            [Some(margin), other.as_ref()]
         }
         _ => [None; 2],
     }

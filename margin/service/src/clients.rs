@@ -12,13 +12,16 @@ pub const ROLE_PRICES: u32 = 4;
 pub const ROLE_REDUCE_ONLY: u32 = 8;
 /// A restriction: may do nothing, whatever its other roles.
 pub const ROLE_SUSPENDED: u32 = 16;
+/// May send `book_trade` for its own portfolios. It is trusted that the other side exists.
+pub const ROLE_TRADE_SOURCE: u32 = 32;
 /// Each role's name and bit.
-pub const ROLES: [(&str, u32); 5] = [
+pub const ROLES: [(&str, u32); 6] = [
     ("firm", ROLE_FIRM),
     ("clearing_house", ROLE_CLEARING_HOUSE),
     ("prices", ROLE_PRICES),
     ("reduce_only", ROLE_REDUCE_ONLY),
     ("suspended", ROLE_SUSPENDED),
+    ("trade_source", ROLE_TRADE_SOURCE),
 ];
 
 pub const ADMINISTRATOR_CLIENT: ClientId = ClientId(0);

@@ -113,6 +113,25 @@ pub enum MarginError {
     TooManyReservations(Name),
     #[error("the trade was cleared between two portfolios; counterparty must name the other one")]
     MissingCounterparty,
+    #[error(
+        "trade {0} was imported or booked by an earlier release, so its other side may be in the \
+         book; counterparty must name the portfolio that has it"
+    )]
+    UnknownCounterparty(Name),
+    #[error(
+        "the lot of trade {trade_id} in portfolio {portfolio} was ported, closed out or netted; \
+         send an opposite trade instead"
+    )]
+    ClosedLot { trade_id: Name, portfolio: Name },
+    #[error(
+        "trade {0} is from release 0.1, which counted no profit from its price; send an opposite \
+         trade instead"
+    )]
+    MigratedLot(Name),
+    #[error("destination must name the portfolio that takes the positions")]
+    MissingDestination,
+    #[error("order {0} was reserved by the clearing house, which alone may release it")]
+    ReservedByClearingHouse(Name),
     #[error("object {0} is not a trade table, or has more trades than a table holds")]
     InvalidTradeTable(ObjectId),
     #[error("the value of the positions in risk class {0} is too large to margin")]

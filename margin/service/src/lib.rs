@@ -19,6 +19,7 @@ mod name;
 #[cfg(feature = "openapi")]
 mod openapi;
 mod operation;
+mod payload;
 mod plan;
 mod portfolio;
 mod reply;
@@ -26,6 +27,7 @@ mod risk;
 mod service;
 mod settings;
 mod trade_table;
+mod trailing;
 mod unit;
 mod varint;
 
@@ -39,7 +41,7 @@ pub use market::{
 };
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use operation::{DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Operation, PriceUpdate};
-pub use portfolio::{Lot, Portfolio};
+pub use portfolio::{Lot, LotKind, Portfolio};
 pub use reply::{ListedLot, Margin, Reply, ReplyBody, Status, Trade};
 pub use risk::MAX_LOGIC_VERSION;
 pub use service::{MarginService, create_service};

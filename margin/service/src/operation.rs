@@ -1,21 +1,17 @@
-//! What a client asks of the service. A payload is a version byte, the operation and a nonce.
+//! What a client asks of the service.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use selex_types::{ClientId, Failure};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{check_range, check_version};
+use crate::error::check_range;
 use crate::limits::{
     MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT, MAX_PRICE_UPDATE_COUNT, MAX_QUANTITY, MAX_RESERVATION_MS,
     SCENARIO_COUNT,
 };
 use crate::portfolio::{check_portfolio_name, check_quantity};
-use crate::{
-    Decimal, MarginError, Name, RiskClass, check_instrument_type, get_portfolio_object, legacy,
-};
+use crate::{Decimal, MarginError, Name, RiskClass, check_instrument_type, get_portfolio_object};
 
-const PAYLOAD_VERSION: u8 = 2;
 /// The default `limit` of `get_positions`.
 pub const DEFAULT_LISTED_LOT_COUNT: u32 = 100;
 /// The default `duration_ms` of `reserve_margin`.
@@ -28,7 +24,7 @@ pub const DEFAULT_RESERVATION_MS: u32 = 60_000;
 pub enum Operation {
     /// Returns a portfolio's requirement, equity and excess.
     GetMargin { portfolio: Name },
-    /// Returns the margin as if the order filled, and whether `book_trade` would pass it.
+    /// Returns the margin as if the order filled, and whether a trade with its terms would pass.
     CheckOrder {
         portfolio: Name,
         instrument: Name,
@@ -36,7 +32,9 @@ pub enum Operation {
         /// Defaults to the market price.
         price: Option<Decimal>,
     },
-    /// Books a trade once per `trade_id`, if the portfolio stays covered or its excess improves.
+    /// Books one side of a trade whose other side is outside the book, once per `trade_id`, if the
+    /// portfolio stays covered or its excess improves. It needs the trade-source or the
+    /// clearing-house role.
     BookTrade {
         portfolio: Name,
         trade_id: Name,
@@ -45,6 +43,10 @@ pub enum Operation {
         price: Decimal,
         /// The reservation that the trade fills.
         order_id: Option<Name>,
+        /// Accepts a price outside its risk class's band. It needs the clearing-house role.
+        #[borsh(skip)]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        confirm: bool,
     },
     /// Withdraws a negative amount if it is withdrawable. The clearing house deposits a positive one.
     AdjustCollateral { portfolio: Name, amount: Decimal },
@@ -103,23 +105,31 @@ pub enum Operation {
         price: Decimal,
         buyer_order_id: Option<Name>,
         seller_order_id: Option<Name>,
+        /// Accepts a price outside its risk class's band.
+        #[borsh(skip)]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        confirm: bool,
     },
     /// Reverses a trade at its own price, whatever the margin. It needs the clearing-house role.
     CancelTrade {
         portfolio: Name,
         trade_id: Name,
-        /// The other portfolio of a cleared trade.
+        /// The portfolio of the other side. Required, except for a trade of `book_trade`.
         counterparty: Option<Name>,
     },
     /// Replaces a trade's quantity and price, whatever the margin. It needs the clearing-house role.
     CorrectTrade {
         portfolio: Name,
         trade_id: Name,
-        /// The other portfolio of a cleared trade.
+        /// The portfolio of the other side. Required, except for a trade of `book_trade`.
         counterparty: Option<Name>,
         /// Positive if `portfolio` buys.
         quantity: i64,
         price: Decimal,
+        /// Accepts a price outside its risk class's band.
+        #[borsh(skip)]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        confirm: bool,
     },
     /// Adds an instrument. It needs the clearing-house role.
     ListInstrument {
@@ -151,8 +161,16 @@ pub enum Operation {
     /// Moves all positions, collateral and unsettled profit, whatever the margin. It needs the
     /// clearing-house role.
     PortPortfolio { source: Name, destination: Name },
-    /// Closes all positions at market prices. It needs the clearing-house role.
-    CloseOut { portfolio: Name },
+    /// Moves all positions to `destination` at market prices, whatever the margin. It needs the
+    /// clearing-house role.
+    CloseOut {
+        portfolio: Name,
+        /// Required. Only requests of earlier releases lack it.
+        #[borsh(skip)]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(feature = "openapi", schema(required, value_type = Name))]
+        destination: Option<Name>,
+    },
     /// Moves the profit or loss into the collateral. It needs the clearing-house role.
     SettlePortfolio { portfolio: Name },
 }
@@ -174,35 +192,6 @@ fn get_default_duration() -> u32 {
 }
 
 impl Operation {
-    /// Returns the payload that release 0.1 sent for this operation, if it had one. Its gateway
-    /// stored that payload's digest with each idempotency key.
-    pub fn encode_legacy(&self) -> Option<Bytes> {
-        legacy::encode_legacy_payload(self)
-    }
-
-    /// Returns the payload of a request.
-    pub fn encode(&self) -> Bytes {
-        self.encode_with_nonce(0)
-    }
-
-    /// `nonce` only varies the simulated cost, which is a hash of the payload. A load generator
-    /// gives each request its own, so that repeated reads of a popular portfolio do not skew it.
-    pub fn encode_with_nonce(&self, nonce: u64) -> Bytes {
-        selex_types::encode(&(PAYLOAD_VERSION, self, nonce))
-    }
-
-    /// Also decodes the payloads of release 0.1, which histories and archives still have.
-    pub fn decode(payload: &[u8]) -> Result<Self, MarginError> {
-        if legacy::is_legacy_payload(payload) {
-            return legacy::convert_operation(payload);
-        }
-        if let Some(&version) = payload.first() {
-            check_version("payload", version.into(), PAYLOAD_VERSION.into())?;
-        }
-        let (_version, operation, _nonce): (u8, Self, u64) = selex_types::decode(payload)?;
-        Ok(operation)
-    }
-
     /// Returns the portfolios that the operation names.
     pub fn list_portfolios(&self) -> Vec<&Name> {
         match self {
@@ -215,14 +204,14 @@ impl Operation {
             | Self::GetTrade { portfolio, .. }
             | Self::ReserveMargin { portfolio, .. }
             | Self::ReleaseMargin { portfolio, .. }
-            | Self::CloseOut { portfolio }
             | Self::SettlePortfolio { portfolio } => vec![portfolio],
             Self::TransferPosition { source, destination, .. }
             | Self::PortPortfolio { source, destination } => vec![source, destination],
             Self::ClearTrade { buyer, seller, .. } => vec![buyer, seller],
-            Self::CancelTrade { portfolio, counterparty, .. }
-            | Self::CorrectTrade { portfolio, counterparty, .. } => {
-                std::iter::once(portfolio).chain(counterparty).collect()
+            Self::CancelTrade { portfolio, counterparty: other, .. }
+            | Self::CorrectTrade { portfolio, counterparty: other, .. }
+            | Self::CloseOut { portfolio, destination: other } => {
+                std::iter::once(portfolio).chain(other).collect()
             }
             Self::GetGroupMargin { portfolios } => portfolios.iter().collect(),
             Self::UpdatePrices { .. }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{
     MAX_LISTED_INSTRUMENT_COUNT, MAX_NAME_BYTES, MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT,
 };
+use crate::trailing::{read_trailing, write_trailing};
 use crate::{Decimal, MarginError, Name, Operation, RiskClass, legacy};
 
 const DECIMAL_BYTES: usize = 1 + 19;
@@ -37,6 +38,11 @@ pub struct Reply {
     pub owners: Vec<u32>,
     #[serde(flatten)]
     pub body: ReplyBody,
+    /// The cluster's running time in microseconds, by which trade identifiers expire. Absent in
+    /// replies of earlier releases.
+    #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
+    #[serde(skip)]
+    pub running_time: Option<u64>,
 }
 
 /// With `insufficient_margin` or `reduce_only`, a margin is what the change would have led to.
@@ -150,6 +156,10 @@ pub enum ReplyBody {
     CloseOut {
         status: Status,
         margin: Margin,
+        /// Absent only in replies of earlier releases.
+        #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        destination_margin: Option<Margin>,
     },
     SettlePortfolio {
         status: Status,

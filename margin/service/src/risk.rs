@@ -60,10 +60,21 @@ pub(crate) struct Reservation {
     /// The start of the digest of the order's identifier.
     pub key: [u8; 16],
     pub instrument: u32,
+    /// What has not filled yet. With 0, the reservation only retains its identifier.
     pub quantity: i64,
     /// The value of one contract at the order's worst price.
     pub value: i64,
     pub expiry: Timestamp,
+    /// Absent if a request of revision 1 made the reservation. The summary's extension stores it.
+    #[borsh(skip)]
+    pub origin: Option<ReservationOrigin>,
+}
+
+/// The request that made a reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReservationOrigin {
+    pub quantity: i64,
+    pub is_clearing_house: bool,
 }
 
 /// The money of a portfolio.
@@ -89,12 +100,8 @@ impl Balance {
         self.exposure.market_value - self.funds.cost_basis
     }
 
-    /// Books `quantity` contracts at `value` each.
-    ///
-    /// A price that is worse than the market's is a loss at once, and a better one is no gain before
-    /// settlement. So a trade never raises the equity.
-    pub fn add_trade(&mut self, quote: Quote, quantity: i64, value: i64) {
-        let credit = multiply(quantity, quote.value - value).max(0);
+    /// Books `quantity` contracts at `value` each. `credit` of their gain is pending until settlement.
+    pub fn add_trade(&mut self, quote: Quote, quantity: i64, value: i64, credit: i128) {
         self.exposure.add_positions([(quote, quantity)].into_iter());
         self.funds.cost_basis += multiply(quantity, value) + credit;
         self.funds.pending_credit += credit;
@@ -117,10 +124,13 @@ impl Balance {
         self.funds.reservations.extend_from_slice(&other.funds.reservations);
     }
 
-    /// Closes all positions at market prices, which fixes the unrealized profit.
-    pub fn close_positions(&mut self) {
-        self.funds.cost_basis -= std::mem::take(&mut self.exposure).market_value;
+    /// Removes all reservations, and all positions at market prices, which fixes the unrealized
+    /// profit. Returns a balance that has those positions and no equity.
+    pub fn take_positions(&mut self) -> Self {
+        let exposure = std::mem::take(&mut self.exposure);
+        self.funds.cost_basis -= exposure.market_value;
         self.funds.reservations.clear();
+        Self { funds: Funds { cost_basis: exposure.market_value, ..Funds::default() }, exposure }
     }
 
     /// Moves the unrealized profit and the pending credit into the collateral, and returns that

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use selex_service::{Caller, ClientId, Context, LogicVersion, ObjectView, Plan, Service};
+use selex_service::{Caller, ClientId, Context, LogicVersion, ObjectView, Plan, Revision, Service};
 
 use crate::authorization::check_roles;
 use crate::changes::describe_changes;
@@ -29,12 +29,16 @@ impl MarginService {
 }
 
 /// Refuses a payload of release 0.1, which is only ever executed under that release's rules.
-fn decode_authorized(caller: Caller, payload: &[u8]) -> Result<Operation, MarginError> {
+fn decode_authorized(
+    caller: Caller,
+    payload: &[u8],
+    revision: Revision,
+) -> Result<Operation, MarginError> {
     if is_legacy_payload(payload) {
         return Err(MarginError::UnsupportedVersion { format: "payload", actual: 1, supported: 2 });
     }
     let operation = Operation::decode(payload)?;
-    check_roles(caller, &operation).map(|()| operation)
+    check_roles(caller, &operation, revision).map(|()| operation)
 }
 
 impl Service for MarginService {
@@ -56,14 +60,17 @@ impl Service for MarginService {
         if context.logic_version == LogicVersion::UNVERSIONED {
             return legacy::execute_request(&self.settings, context, payload, objects);
         }
-        let reply = decode_authorized(context.caller, payload).and_then(|operation| {
-            execute_operation(&self.settings, context, payload, &operation, objects)
-        });
+        let reply =
+            decode_authorized(context.caller, payload, context.revision).and_then(|operation| {
+                execute_operation(&self.settings, context, payload, &operation, objects)
+            });
         Ok(selex_types::encode(&reply.map_err(|error| error.to_string())?).into())
     }
 
     fn authorize(&self, caller: Caller, payload: &[u8]) -> Result<(), String> {
-        decode_authorized(caller, payload).map(|_| ()).map_err(|error| error.to_string())
+        decode_authorized(caller, payload, Revision::CURRENT)
+            .map(|_| ())
+            .map_err(|error| error.to_string())
     }
 
     fn name_shared_update(&self, _payload: &[u8], reply: &[u8]) -> Option<&'static str> {

@@ -10,7 +10,7 @@ use selex_service::{
 
 use crate::limits::TRADE_RETENTION;
 use crate::varint::{read_varint, write_varint};
-use crate::{Decimal, Lot, MarginError, MarketView, Name};
+use crate::{Decimal, Lot, LotKind, MarginError, MarketView, Name};
 
 const TABLE_COUNT: u8 = 16;
 /// The bytes of a key that a table stores.
@@ -72,7 +72,12 @@ impl TradeRecord {
     }
 
     pub fn from_lot(lot: &Lot) -> Self {
-        Self::new(lot.instrument, lot.quantity, lot.price, TradeState::Booked)
+        let state = match lot.kind {
+            LotKind::Unknown | LotKind::Booked | LotKind::Migrated => TradeState::Booked,
+            LotKind::Cleared(_) => TradeState::Cleared,
+            LotKind::Cancelled => TradeState::Cancelled,
+        };
+        Self::new(lot.instrument, lot.quantity, lot.price, state)
     }
 
     pub fn has_terms(&self, instrument: u32, quantity: i64, price: Decimal) -> bool {
@@ -121,7 +126,7 @@ impl RetainedTrade {
             return Err(MarginError::InvalidTradeTable(self.table));
         }
         let Self { instrument, quantity, price, .. } = *self;
-        Lot { instrument, quantity, price, trade_id: None }.validate(market)
+        Lot::new(instrument, quantity, price, None).validate(market)
     }
 }
 

@@ -14,7 +14,7 @@ use crate::table::{Cell, Number};
 pub(super) fn create_lot(
     (instrument, quantity, price, trade_id): (u32, i64, Decimal, Option<Name>),
 ) -> Lot {
-    Lot { instrument, quantity, price, trade_id }
+    Lot::new(instrument, quantity, price, trade_id)
 }
 
 pub(super) struct PositionParser<'a> {
@@ -59,7 +59,7 @@ impl<'a> PositionParser<'a> {
         self.check_repeated_fields(index, multiplier, expiry)?;
         let market_price = || self.market.data.instruments[index as usize].price;
         let price = price?.map_or_else(market_price, |(_, price)| price);
-        let lot = Lot { instrument: index, quantity: signed_quantity?, price, trade_id: trade_id? };
+        let lot = Lot::new(index, signed_quantity?, price, trade_id?);
         instrument.check_row_result(lot.validate(self.view?)).and(is_supported)?;
         run.add_row(portfolio?.into(), &(lot.instrument, lot.quantity, lot.price, lot.trade_id));
         Some(Number { mantissa: written_quantity?.into(), scale: 0 })

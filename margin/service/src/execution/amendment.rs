@@ -1,11 +1,18 @@
 //! Cancellations and corrections. They state what really happened, so no margin is checked.
 
+use super::trading::Order;
 use super::{Account, Execution};
 use crate::trade_table::TradeRecord;
-use crate::{Decimal, Margin, MarginError, Name, ReplyBody, Status, TradeState};
+use crate::{Decimal, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState};
 
-/// The corrected quantity of the first portfolio, and the price. `None` cancels the trade.
-type Correction = Option<(i64, Decimal)>;
+/// The new terms of a trade.
+#[derive(Clone, Copy)]
+struct Correction {
+    /// That of the first portfolio.
+    quantity: i64,
+    price: Decimal,
+    is_confirmed: bool,
+}
 
 impl Execution<'_> {
     pub(super) fn cancel_trade(
@@ -23,74 +30,166 @@ impl Execution<'_> {
         trade_id: &Name,
         quantity: i64,
         price: Decimal,
+        is_confirmed: bool,
     ) -> Result<ReplyBody, MarginError> {
+        let correction = Correction { quantity, price, is_confirmed };
         let (status, margin, counterparty_margin) =
-            self.amend_trade(accounts, trade_id, Some((quantity, price)))?;
+            self.amend_trade(accounts, trade_id, Some(correction))?;
         Ok(ReplyBody::CorrectTrade { status, margin, counterparty_margin })
     }
 
-    /// `accounts` are the portfolio and its counterparty, if the request names one.
+    /// `accounts` are the portfolio and its counterparty, if the request names one. Without a
+    /// `correction`, the trade is cancelled.
     fn amend_trade(
         &self,
         accounts: &mut [Account],
         trade_id: &Name,
-        correction: Correction,
+        correction: Option<Correction>,
     ) -> Result<(Status, Margin, Option<Margin>), MarginError> {
         let records = accounts.iter().map(|account| self.find_trade(account, trade_id));
         let records: Option<Vec<TradeRecord>> = records.collect::<Result<_, _>>()?;
         let status = match &records {
-            Some(records) => decide_amendment(accounts, records, correction)?,
+            Some(records) => self.amend_sides(accounts, trade_id, records, correction)?,
             None => Status::UnknownTrade,
         };
-        if let Some(records) = records.filter(|_| status == Status::Applied) {
-            let state = if accounts.len() == 2 { TradeState::Cleared } else { TradeState::Booked };
-            for ((account, record), sign) in accounts.iter_mut().zip(records).zip([1, -1]) {
-                let correction = correction.map(|(quantity, price)| (quantity * sign, price));
-                self.replace_trade(account, trade_id, record, correction, state)?;
-            }
-        }
         let margin = self.compute_current_margin(&accounts[0])?;
         let counterparty_margin = accounts.get(1).map(|other| self.compute_current_margin(other));
         Ok((status, margin, counterparty_margin.transpose()?))
     }
 
-    /// Appends a lot that reverses `record`, and one with the corrected terms.
+    /// `records` has the trade in each of `accounts`.
+    fn amend_sides(
+        &self,
+        accounts: &mut [Account],
+        trade_id: &Name,
+        records: &[TradeRecord],
+        correction: Option<Correction>,
+    ) -> Result<Status, MarginError> {
+        if let Some(status) = check_records(records, correction)? {
+            return Ok(status);
+        }
+        let Some(kinds) = self.match_sides(accounts, trade_id)? else {
+            return Ok(Status::Conflict);
+        };
+        let create_order = |Correction { quantity, price, is_confirmed }| {
+            let order = self.create_order_at_index(records[0].instrument, quantity, Some(price));
+            order.map(|order| order.confirm_if(is_confirmed))
+        };
+        let corrected = correction.map(create_order);
+        if matches!(corrected, Some(Ok(order)) if self.is_outside_band(order)) {
+            return Ok(Status::OutsideBand);
+        }
+        if !accounts.iter().all(|account| self.has_space(account, 2)) {
+            return Ok(Status::PortfolioFull);
+        }
+        let mut corrected = corrected.transpose()?;
+        for ((account, &record), kind) in accounts.iter_mut().zip(records).zip(kinds) {
+            self.replace_trade(account, trade_id, record, corrected, kind)?;
+            corrected = corrected.map(Order::reverse);
+        }
+        Ok(Status::Applied)
+    }
+
+    /// Checks that `accounts` have all sides of the trade that are in the book. Returns the kind of
+    /// a corrected lot in each, or `None` if their lots belong to different trades.
+    fn match_sides(
+        &self,
+        accounts: &[Account],
+        trade_id: &Name,
+    ) -> Result<Option<[LotKind; 2]>, MarginError> {
+        let booked = [LotKind::Booked; 2];
+        let [first, second] = accounts else {
+            if self.is_balanced() && self.find_lot_kind(&accounts[0], trade_id)? != LotKind::Booked
+            {
+                return Err(MarginError::UnknownCounterparty(trade_id.clone()));
+            }
+            return Ok(Some(booked));
+        };
+        let cleared = [second, first].map(|other| LotKind::Cleared(other.portfolio.get_id()));
+        if !self.is_balanced() {
+            return Ok(Some(cleared));
+        }
+        Ok(match [self.find_lot_kind(first, trade_id)?, self.find_lot_kind(second, trade_id)?] {
+            [LotKind::Unknown, LotKind::Unknown] => Some(cleared),
+            kinds => [booked, cleared].contains(&kinds).then_some(kinds),
+        })
+    }
+
+    /// Fails unless the portfolio still has the trade's position and the profit from its price.
+    fn find_lot_kind(&self, account: &Account, trade_id: &Name) -> Result<LotKind, MarginError> {
+        let portfolio = &account.portfolio;
+        let open_lot =
+            portfolio.find_lot(trade_id).filter(|&(index, _)| !portfolio.is_closed(index));
+        let Some((index, lot)) = open_lot else {
+            let (trade_id, portfolio) = (trade_id.clone(), portfolio.summary.name.clone());
+            return Err(MarginError::ClosedLot { trade_id, portfolio });
+        };
+        if lot.kind == LotKind::Migrated
+            || index < portfolio.get_migrated_record_count(&self.market)
+        {
+            return Err(MarginError::MigratedLot(trade_id.clone()));
+        }
+        Ok(lot.kind)
+    }
+
+    /// Appends a lot that reverses `record`, and one of `kind` with the `corrected` terms.
     fn replace_trade(
         &self,
         account: &mut Account,
         trade_id: &Name,
         record: TradeRecord,
-        correction: Correction,
-        state: TradeState,
+        corrected: Option<Order>,
+        kind: LotKind,
     ) -> Result<(), MarginError> {
-        let create_order =
-            |quantity, price| self.create_order_at_index(record.instrument, quantity, Some(price));
-        let original = create_order(record.quantity, record.price)?;
+        let original =
+            self.create_order_at_index(record.instrument, record.quantity, Some(record.price))?;
         let is_pending = record.settlement_count == account.portfolio.summary.settlement_count;
-        let contract_credit = if is_pending { record.contract_credit } else { 0 };
-        let credit = i128::from(contract_credit) * i128::from(record.quantity.abs());
+        let original_credit = if is_pending { record.contract_credit } else { 0 };
+        let credit = original.compute_total_credit(original_credit);
         let mut balance = self.compute_balance(account);
         balance.remove_trade(original.quote, original.quantity, original.value, credit);
-        let mut lots = vec![original.reverse().to_lot(None)];
-        if let Some((quantity, price)) = correction {
-            let order = create_order(quantity, price)?;
-            balance.add_trade(order.quote, order.quantity, order.value);
-            lots.push(order.to_lot(Some(trade_id)));
-            self.retain_trade(account, trade_id, order, state)?;
+        let mut lots = vec![self.create_lot(original.reverse(), None, LotKind::Unknown)];
+        if let Some(order) = corrected {
+            let contract_credit = self.compute_corrected_credit(original, original_credit, order);
+            let credit = order.compute_total_credit(contract_credit);
+            balance.add_trade(order.quote, order.quantity, order.value, credit);
+            lots.push(self.create_lot(order, Some(trade_id), kind));
+            let state =
+                if kind == LotKind::Booked { TradeState::Booked } else { TradeState::Cleared };
+            self.retain_trade(account, trade_id, order, contract_credit, state)?;
         } else {
-            self.retain_trade(account, trade_id, original, TradeState::Cancelled)?;
+            self.retain_trade(account, trade_id, original, 0, TradeState::Cancelled)?;
         }
-        account.portfolio.remove_trade_id(trade_id);
+        if corrected.is_none() && self.is_balanced() {
+            account.portfolio.mark_cancelled(trade_id);
+        } else {
+            account.portfolio.remove_trade_id(trade_id);
+        }
         self.write_changes(account, balance, &lots);
         Ok(())
     }
+
+    /// Returns the pending credit per contract of `corrected`. What the market has moved since the
+    /// `original` trade is profit, not credit, so the credit grows at most by the price's improvement.
+    fn compute_corrected_credit(
+        &self,
+        original: Order,
+        original_credit: i64,
+        corrected: Order,
+    ) -> i64 {
+        let (credit, sign) = (corrected.compute_contract_credit(), corrected.quantity.signum());
+        if !self.is_balanced() || sign != original.quantity.signum() {
+            return credit;
+        }
+        (original_credit + (original.value - corrected.value) * sign).clamp(0, credit)
+    }
 }
 
-fn decide_amendment(
-    accounts: &[Account],
+/// Returns the status of an amendment if `records` alone show that it changes nothing.
+fn check_records(
     records: &[TradeRecord],
-    correction: Correction,
-) -> Result<Status, MarginError> {
+    correction: Option<Correction>,
+) -> Result<Option<Status>, MarginError> {
     let first = records[0];
     let is_cancelled = first.state == TradeState::Cancelled;
     let is_other_side = |other: &TradeRecord| {
@@ -101,13 +200,11 @@ fn decide_amendment(
         return Err(MarginError::MissingCounterparty);
     }
     Ok(match correction {
-        _ if !records[1..].iter().all(is_other_side) => Status::Conflict,
-        None if is_cancelled => Status::Unchanged,
-        Some(_) if is_cancelled => Status::CancelledTrade,
-        Some((quantity, price)) if first.has_terms(first.instrument, quantity, price) => {
-            Status::Unchanged
+        _ if !records[1..].iter().all(is_other_side) => Some(Status::Conflict),
+        None => is_cancelled.then_some(Status::Unchanged),
+        Some(_) if is_cancelled => Some(Status::CancelledTrade),
+        Some(Correction { quantity, price, .. }) => {
+            first.has_terms(first.instrument, quantity, price).then_some(Status::Unchanged)
         }
-        _ if !accounts.iter().all(|account| account.has_space(2)) => Status::PortfolioFull,
-        _ => Status::Applied,
     })
 }

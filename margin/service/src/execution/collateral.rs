@@ -4,7 +4,7 @@ use super::{Account, Execution};
 use crate::authorization::is_reduce_only;
 use crate::limits::{MAX_COLLATERAL, MAX_RECORD_COUNT};
 use crate::risk::Balance;
-use crate::{Decimal, MarginError, ReplyBody, Status};
+use crate::{Decimal, Margin, MarginError, ReplyBody, Status};
 
 impl Execution<'_> {
     pub(super) fn adjust_collateral(
@@ -50,40 +50,70 @@ impl Execution<'_> {
         Ok(ReplyBody::SettlePortfolio { status, portfolio, amount, margin })
     }
 
-    pub(super) fn close_out(&self, account: &mut Account) -> Result<ReplyBody, MarginError> {
+    /// The close-out of revision 1, after which nobody has the positions.
+    pub(super) fn close_out_one_side(
+        &self,
+        account: &mut Account,
+    ) -> Result<ReplyBody, MarginError> {
+        if self.is_balanced() {
+            return Err(MarginError::MissingDestination);
+        }
         let mut balance = self.compute_balance(account);
-        balance.close_positions();
+        balance.take_positions();
         let margin = self.compute_margin(&balance)?;
         account.portfolio.close_lots();
         self.write_changes(account, balance, &[]);
-        Ok(ReplyBody::CloseOut { status: Status::Applied, margin })
+        Ok(ReplyBody::CloseOut { status: Status::Applied, margin, destination_margin: None })
     }
 
-    /// An empty destination has space for any source.
+    pub(super) fn close_out(
+        &self,
+        source: &mut Account,
+        destination: &mut Account,
+    ) -> Result<ReplyBody, MarginError> {
+        let (status, [margin, destination_margin]) =
+            self.move_positions(source, destination, |_, balance| balance.take_positions())?;
+        Ok(ReplyBody::CloseOut { status, margin, destination_margin: Some(destination_margin) })
+    }
+
     pub(super) fn port_portfolio(
         &self,
         source: &mut Account,
         destination: &mut Account,
     ) -> Result<ReplyBody, MarginError> {
+        let (status, [source_margin, destination_margin]) =
+            self.move_positions(source, destination, |source, balance| {
+                source.end_pending_credits();
+                balance.funds.reservations.clear();
+                std::mem::take(balance)
+            })?;
+        Ok(ReplyBody::PortPortfolio { status, source_margin, destination_margin })
+    }
+
+    /// Moves all positions, with the funds that `take_balance` removes from the balance of `source`.
+    /// An empty destination has space for any source.
+    fn move_positions(
+        &self,
+        source: &mut Account,
+        destination: &mut Account,
+        take_balance: impl FnOnce(&mut Account, &mut Balance) -> Balance,
+    ) -> Result<(Status, [Margin; 2]), MarginError> {
         let lots = source.portfolio.list_netted_lots(&self.market);
         let mut source_balance = self.compute_balance(source);
         let mut destination_balance = self.compute_balance(destination);
         let has_space = destination.portfolio.get_record_count() + lots.len() <= MAX_RECORD_COUNT;
         if has_space {
-            source_balance.funds.reservations.clear();
-            destination_balance.add_balance(&source_balance);
-            source_balance = Balance::default();
+            destination_balance.add_balance(&take_balance(source, &mut source_balance));
         }
-        let source_margin = self.compute_margin(&source_balance)?;
-        let destination_margin = self.compute_margin(&destination_balance)?;
-        if has_space {
-            source.end_pending_credits();
-            source.portfolio.close_lots();
-            self.write_changes(source, source_balance, &[]);
-            self.write_changes(destination, destination_balance, &lots);
+        let margins =
+            [self.compute_margin(&source_balance)?, self.compute_margin(&destination_balance)?];
+        if !has_space {
+            return Ok((Status::PortfolioFull, margins));
         }
-        let status = if has_space { Status::Applied } else { Status::PortfolioFull };
-        Ok(ReplyBody::PortPortfolio { status, source_margin, destination_margin })
+        source.portfolio.close_lots();
+        self.write_changes(source, source_balance, &[]);
+        self.write_changes(destination, destination_balance, &lots);
+        Ok((Status::Applied, margins))
     }
 }
 

@@ -5,7 +5,6 @@ use selex_service::{ObjectView, Timestamp};
 use crate::limits::{MAX_LISTED_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::market::{Quote, StoredMarket};
 use crate::operation::create_risk_class;
-use crate::risk::BASIS_POINTS_PER_UNIT;
 use crate::{
     Instrument, MarginError, MarketView, Name, Operation, PriceUpdate, ReplyBody, RiskClass, Status,
 };
@@ -92,9 +91,7 @@ fn update_prices(
             MarginError::InvalidUpdate { instrument: instrument.clone(), cause: Box::new(cause) }
         })?;
         let quote = market.get_quote(index);
-        let band = i128::from(bands[usize::from(quote.risk_class)]);
-        let change = i128::from(value.abs_diff(quote.value)) * BASIS_POINTS_PER_UNIT;
-        if !is_confirmed && band != 0 && change > band * i128::from(quote.get_base()) {
+        if !is_confirmed && quote.is_outside_band(value, bands[usize::from(quote.risk_class)]) {
             outside_band.push(instrument);
         }
         quotes.push((index, Quote { value, ..quote }));

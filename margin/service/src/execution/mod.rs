@@ -7,7 +7,7 @@ mod reading;
 mod reservation;
 mod trading;
 
-use selex_service::{Caller, Context, ObjectView, Timestamp};
+use selex_service::{Caller, Context, ObjectView, Revision, Timestamp};
 
 use crate::authorization::may_access;
 use crate::cost::Filler;
@@ -35,6 +35,7 @@ pub(crate) fn execute_operation(
         work_result,
         owners,
         body,
+        running_time: (context.revision >= Revision::R2).then_some(context.running_time.0),
     };
     if others.is_empty() {
         let body = market::execute_operation(operation, market, context.time)?;
@@ -44,6 +45,8 @@ pub(crate) fn execute_operation(
     let execution = Execution {
         caller: context.caller,
         now: context.time,
+        running_time: context.running_time,
+        revision: context.revision,
         logic_version: context.logic_version.0,
         market: MarketView::from_view(market)?,
     };
@@ -60,7 +63,11 @@ pub(crate) fn execute_operation(
 /// One request's execution on portfolios, at one price version.
 struct Execution<'a> {
     caller: Caller,
+    /// The block time, by which reservations expire.
     now: Timestamp,
+    /// The time by which trade identifiers expire.
+    running_time: Timestamp,
+    revision: Revision,
     logic_version: u32,
     market: MarketView<'a>,
 }
@@ -73,6 +80,12 @@ struct Account<'a> {
 }
 
 impl Execution<'_> {
+    /// Returns whether the rules that balance the book apply. Requests of earlier releases keep the
+    /// outcomes that they had without them.
+    fn is_balanced(&self) -> bool {
+        self.revision >= Revision::R2
+    }
+
     fn open_accounts<'a>(
         &self,
         operation: &Operation,
@@ -139,9 +152,12 @@ impl Execution<'_> {
             (CheckOrder { instrument, quantity, price, .. }, [account]) => {
                 self.check_order(account, self.create_order(instrument, *quantity, *price)?)
             }
-            (BookTrade { trade_id, instrument, quantity, price, order_id, .. }, [account]) => {
+            (
+                BookTrade { trade_id, instrument, quantity, price, order_id, confirm, .. },
+                [account],
+            ) => {
                 let order = self.create_order(instrument, *quantity, Some(*price))?;
-                self.book_trade(account, trade_id, order, order_id.as_ref())
+                self.book_trade(account, trade_id, order.confirm_if(*confirm), order_id.as_ref())
             }
             (
                 ClearTrade {
@@ -151,21 +167,22 @@ impl Execution<'_> {
                     price,
                     buyer_order_id,
                     seller_order_id,
+                    confirm,
                     ..
                 },
                 [buyer, seller],
             ) => {
                 let order = self.create_order(instrument, *quantity, Some(*price))?;
                 let order_ids = [buyer_order_id.as_ref(), seller_order_id.as_ref()];
-                self.clear_trade([buyer, seller], trade_id, order, order_ids)
+                self.clear_trade([buyer, seller], trade_id, order.confirm_if(*confirm), order_ids)
             }
             (TransferPosition { instrument, quantity, .. }, [source, destination]) => {
                 let order = self.create_order(instrument, *quantity, None)?;
                 self.transfer_position(source, destination, order)
             }
             (CancelTrade { trade_id, .. }, accounts) => self.cancel_trade(accounts, trade_id),
-            (CorrectTrade { trade_id, quantity, price, .. }, accounts) => {
-                self.correct_trade(accounts, trade_id, *quantity, *price)
+            (CorrectTrade { trade_id, quantity, price, confirm, .. }, accounts) => {
+                self.correct_trade(accounts, trade_id, *quantity, *price, *confirm)
             }
             (
                 ReserveMargin { order_id, instrument, quantity, price, duration_ms, .. },
@@ -179,7 +196,8 @@ impl Execution<'_> {
                 self.adjust_collateral(account, *amount)
             }
             (SettlePortfolio { .. }, [account]) => self.settle_portfolio(account),
-            (CloseOut { .. }, [account]) => self.close_out(account),
+            (CloseOut { .. }, [account]) => self.close_out_one_side(account),
+            (CloseOut { .. }, [source, destination]) => self.close_out(source, destination),
             (PortPortfolio { .. }, [source, destination]) => {
                 self.port_portfolio(source, destination)
             }
@@ -206,6 +224,6 @@ impl Execution<'_> {
     }
 
     fn write_changes(&self, account: &mut Account, balance: Balance, lots: &[Lot]) {
-        account.portfolio.write_changes(balance.funds, lots, &self.market, self.now);
+        account.portfolio.write_changes(balance.funds, lots, &self.market, self.running_time);
     }
 }

@@ -3,7 +3,7 @@
 use super::{Account, Execution};
 use crate::reply::MAX_LISTING_BYTES;
 use crate::risk::Balance;
-use crate::{ListedLot, MarginError, Name, ReplyBody, Trade, TradeState};
+use crate::{ListedLot, LotKind, MarginError, Name, ReplyBody, Trade, TradeState};
 
 impl Execution<'_> {
     pub(super) fn get_margin(&self, account: &Account) -> Result<ReplyBody, MarginError> {
@@ -25,7 +25,7 @@ impl Execution<'_> {
             instrument: self.market.get_instrument_name(lot.instrument),
             quantity: lot.quantity,
             price: unit.format_number(lot.price),
-            trade_id: lot.trade_id,
+            trade_id: lot.trade_id.filter(|_| lot.kind != LotKind::Cancelled),
         });
         let mut byte_count = 0;
         let lots = lots.take_while(|lot| {

@@ -1,6 +1,5 @@
 //! Orders, trades and transfers. One function decides them all, so a check and a booking agree.
 
-use super::reservation::consume_reservation;
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
 use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT};
@@ -8,7 +7,7 @@ use crate::market::Quote;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
 use crate::risk::Balance;
 use crate::trade_table::{TradeKey, TradeRecord};
-use crate::{Decimal, Lot, Margin, MarginError, Name, ReplyBody, Status, TradeState};
+use crate::{Decimal, Lot, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState};
 
 /// A quantity of a listed instrument at a valid price.
 #[derive(Clone, Copy)]
@@ -19,6 +18,8 @@ pub(super) struct Order {
     /// The value of one contract at `price`.
     pub value: i64,
     pub quote: Quote,
+    /// Whether `price` may be outside the band.
+    pub is_confirmed: bool,
 }
 
 impl Order {
@@ -27,9 +28,18 @@ impl Order {
         Self { quantity: -self.quantity, ..self }
     }
 
-    pub fn to_lot(self, trade_id: Option<&Name>) -> Lot {
-        let Self { instrument, quantity, price, .. } = self;
-        Lot { instrument, quantity, price, trade_id: trade_id.cloned() }
+    pub fn confirm_if(self, is_confirmed: bool) -> Self {
+        Self { is_confirmed, ..self }
+    }
+
+    /// Returns the gain per contract against the market price. It is pending until settlement,
+    /// whereas a loss counts at once, so a trade never raises the equity.
+    pub fn compute_contract_credit(self) -> i64 {
+        ((self.quote.value - self.value) * self.quantity.signum()).max(0)
+    }
+
+    pub fn compute_total_credit(self, contract_credit: i64) -> i128 {
+        i128::from(contract_credit) * i128::from(self.quantity.abs())
     }
 }
 
@@ -43,11 +53,6 @@ struct Decision {
 impl Account<'_> {
     pub(super) fn is_full(&self) -> bool {
         self.portfolio.get_record_count() >= FULL_RECORD_COUNT
-    }
-
-    /// Returns whether the object can take `lot_count` more lots of any size, even if it is full.
-    pub(super) fn has_space(&self, lot_count: usize) -> bool {
-        self.portfolio.get_record_count() + lot_count * MAX_LOT_RECORD_COUNT <= MAX_RECORD_COUNT
     }
 }
 
@@ -73,7 +78,27 @@ impl Execution<'_> {
             Some(price) => (price, self.market.convert_price(instrument, price)?),
             None => (self.market.compute_price(instrument), quote.value),
         };
-        Ok(Order { instrument, quantity, price, value, quote })
+        Ok(Order { instrument, quantity, price, value, quote, is_confirmed: false })
+    }
+
+    /// Returns the lot of a trade. Revision 1 stores no `kind`.
+    pub(super) fn create_lot(&self, order: Order, trade_id: Option<&Name>, kind: LotKind) -> Lot {
+        let Order { instrument, quantity, price, .. } = order;
+        let kind = if self.is_balanced() { kind } else { LotKind::Unknown };
+        Lot { instrument, quantity, price, trade_id: trade_id.cloned(), kind }
+    }
+
+    /// Returns whether the object can take `lot_count` more lots of any size, even if it is full.
+    pub(super) fn has_space(&self, account: &Account, lot_count: usize) -> bool {
+        let lot_record_count = MAX_LOT_RECORD_COUNT + usize::from(self.is_balanced());
+        account.portfolio.get_record_count() + lot_count * lot_record_count <= MAX_RECORD_COUNT
+    }
+
+    pub(super) fn is_outside_band(&self, order: Order) -> bool {
+        let band_bp = self.market.get_class(order.quote.risk_class.into()).price_band_bp;
+        self.is_balanced()
+            && !order.is_confirmed
+            && order.quote.is_outside_band(order.value, band_bp)
     }
 
     pub(super) fn check_order(
@@ -101,8 +126,15 @@ impl Execution<'_> {
         }
         let Decision { status, balance, margin } = self.decide_order(account, order, order_id)?;
         if status == Status::Applied {
-            self.retain_trade(account, trade_id, order, TradeState::Booked)?;
-            self.write_changes(account, balance, &[order.to_lot(Some(trade_id))]);
+            self.retain_trade(
+                account,
+                trade_id,
+                order,
+                order.compute_contract_credit(),
+                TradeState::Booked,
+            )?;
+            let lot = self.create_lot(order, Some(trade_id), LotKind::Booked);
+            self.write_changes(account, balance, &[lot]);
         }
         Ok(ReplyBody::BookTrade { status, margin })
     }
@@ -120,7 +152,11 @@ impl Execution<'_> {
             self.check_repetition(seller, trade_id, order.reverse())?,
         );
         if repetitions != (None, None) {
-            let common = repetitions.0.filter(|_| repetitions.0 == repetitions.1);
+            let kind = buyer.portfolio.find_lot(trade_id).map(|(_, lot)| lot.kind);
+            let has_other_seller =
+                matches!(kind, Some(LotKind::Cleared(id)) if id != seller.portfolio.get_id());
+            let common =
+                repetitions.0.filter(|_| repetitions.0 == repetitions.1 && !has_other_seller);
             return Ok(ReplyBody::ClearTrade {
                 status: common.unwrap_or(Status::Conflict),
                 buyer_margin: self.compute_current_margin(buyer)?,
@@ -168,11 +204,17 @@ impl Execution<'_> {
         if let Some(status) = statuses.find(|&status| status != Status::Applied) {
             return Ok((status, margins));
         }
-        for ((account, order, _), decision) in sides.into_iter().zip(decisions) {
+        let kinds = [1, 0].map(|other| LotKind::Cleared(sides[other].0.portfolio.get_id()));
+        for (((account, order, _), decision), kind) in sides.into_iter().zip(decisions).zip(kinds) {
             if let Some(trade_id) = trade_id {
-                self.retain_trade(account, trade_id, order, TradeState::Cleared)?;
+                let credit = order.compute_contract_credit();
+                self.retain_trade(account, trade_id, order, credit, TradeState::Cleared)?;
             }
-            self.write_changes(account, decision.balance, &[order.to_lot(trade_id)]);
+            self.write_changes(
+                account,
+                decision.balance,
+                &[self.create_lot(order, trade_id, kind)],
+            );
         }
         Ok((Status::Applied, margins))
     }
@@ -185,12 +227,16 @@ impl Execution<'_> {
     ) -> Result<Decision, MarginError> {
         let previous = self.compute_balance(account);
         let mut balance = previous.clone();
-        let is_reserved = order_id.is_some_and(|id| consume_reservation(&mut balance, id, order));
-        balance.add_trade(order.quote, order.quantity, order.value);
+        let is_reserved =
+            order_id.is_some_and(|id| self.consume_reservation(&mut balance, id, order));
+        let credit = order.compute_total_credit(order.compute_contract_credit());
+        balance.add_trade(order.quote, order.quantity, order.value, credit);
         let valuation = self.compute_valuation(&balance)?;
         let is_reducing = || account.portfolio.is_reduced_by(order.instrument, order.quantity);
 
-        let status = if !account.has_space(1) {
+        let status = if self.is_outside_band(order) {
+            Status::OutsideBand
+        } else if !self.has_space(account, 1) {
             Status::PortfolioFull
         } else if is_reserved {
             Status::Applied
@@ -242,7 +288,7 @@ impl Execution<'_> {
         let table = account.trade_table.as_ref().expect("the plan names the trade's table");
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
         let find_lot = || account.portfolio.find_lot(trade_id);
-        let record = TradeRecord::find(table, key, self.now)?;
+        let record = TradeRecord::find(table, key, self.running_time)?;
         Ok(record.or_else(|| find_lot().map(|(_, lot)| TradeRecord::from_lot(&lot))))
     }
 
@@ -252,18 +298,18 @@ impl Execution<'_> {
         account: &mut Account,
         trade_id: &Name,
         order: Order,
+        contract_credit: i64,
         state: TradeState,
     ) -> Result<(), MarginError> {
         let summary = &account.portfolio.summary;
         let mut record = TradeRecord::new(order.instrument, order.quantity, order.price, state);
-        let contract_credit = (order.quote.value - order.value) * order.quantity.signum();
-        if contract_credit > 0 && state != TradeState::Cancelled {
+        if contract_credit > 0 {
             record.contract_credit = contract_credit;
             record.settlement_count = summary.settlement_count;
         }
         let table = account.trade_table.as_mut().expect("the plan names the trade's table");
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
-        let result = record.insert(table, key, self.now);
+        let result = record.insert(table, key, self.running_time);
         result.map_err(|_| MarginError::RetentionFull(summary.name.clone()))
     }
 }

@@ -12,7 +12,8 @@ use crate::limits::{MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::portfolio::{RECORD_BYTES, encode_settled_portfolio};
 use crate::{
     Decimal, FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError, MarketData,
-    MarketView, Name, RiskClass, get_firm_client,
+    MarketView, Name, ROLE_TRADE_SOURCE, RiskClass, StandardClient, get_firm_client,
+    list_standard_clients,
 };
 
 const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
@@ -48,6 +49,14 @@ impl StateDescription {
         check_range("instrument_count", self.instrument_count, 1..=MAX_INSTRUMENT_COUNT)?;
         check_range("portfolio_bytes_mean", self.portfolio_bytes_mean, 1..=MAX_PORTFOLIO_BYTES)?;
         check_range("portfolio_bytes_sigma", self.portfolio_bytes_sigma, 0.0..=10.0)
+    }
+
+    /// Returns the standard clients. The firms are trade sources, since they send `book_trade`.
+    pub fn list_clients(&self) -> Vec<StandardClient> {
+        let mut clients = list_standard_clients(self.firm_count);
+        let firms = clients.iter_mut().filter(|client| client.id >= FIRST_FIRM_CLIENT);
+        firms.for_each(|firm| firm.roles |= ROLE_TRADE_SOURCE);
+        clients
     }
 
     /// Returns the firm that owns generated `portfolio`.
@@ -140,12 +149,7 @@ impl StateGenerator {
         let instrument = self.draw_instrument(&mut random);
         let sign = lots_random.derive_child(!u64::from(instrument)).draw_sign();
         let quantity = sign * random.draw_in(1_000..=10_000);
-        Lot {
-            instrument,
-            quantity,
-            price: self.draw_price(&mut random, instrument),
-            trade_id: None,
-        }
+        Lot::new(instrument, quantity, self.draw_price(&mut random, instrument), None)
     }
 
     pub(super) fn create_random(&self, stream: Stream, index: u64) -> Random {

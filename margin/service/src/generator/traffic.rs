@@ -68,6 +68,7 @@ impl StateGenerator {
                 quantity,
                 price: self.draw_price(random, index),
                 order_id: None,
+                confirm: false,
             },
             TrafficKind::AdjustCollateral(portfolio) => {
                 let amount = random.draw_in(-500_000..=1_000_000);

@@ -142,7 +142,15 @@ pub(crate) fn convert_operation(payload: &[u8]) -> Result<crate::Operation, Marg
         Operation::BookTrade { portfolio, trade_id, instrument, quantity, price } => {
             let (portfolio, trade_id) = (portfolio.into(), trade_id.into());
             let (instrument, price) = (convert_index(instrument), price.into());
-            Current::BookTrade { portfolio, trade_id, instrument, quantity, price, order_id: None }
+            Current::BookTrade {
+                portfolio,
+                trade_id,
+                instrument,
+                quantity,
+                price,
+                order_id: None,
+                confirm: false,
+            }
         }
         Operation::AdjustCollateral { portfolio, amount } => {
             Current::AdjustCollateral { portfolio: portfolio.into(), amount: amount.into() }
@@ -209,7 +217,16 @@ pub(crate) fn convert_reply(bytes: &[u8]) -> Result<crate::Reply, MarginError> {
         }
     };
     let (time, logic_version, owners) = (0, 0, Vec::new());
-    Ok(crate::Reply { sequence, time, logic_version, price_version, work_result, owners, body })
+    Ok(crate::Reply {
+        sequence,
+        time,
+        logic_version,
+        price_version,
+        work_result,
+        owners,
+        body,
+        running_time: None,
+    })
 }
 
 impl From<Margin> for crate::Margin {

@@ -22,6 +22,7 @@ use selex_types::append_encoded;
 
 use super::compact::CompactWord;
 use crate::limits::{MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT};
+use crate::risk::BASIS_POINTS_PER_UNIT;
 use crate::unit::Unit;
 use crate::{Currency, Decimal, Instrument, MarginError, Name, RiskClass};
 
@@ -145,6 +146,13 @@ impl Quote {
     #[inline]
     pub fn get_base(self) -> i64 {
         self.value.wrapping_abs().max(self.floor)
+    }
+
+    /// Returns whether `value` differs by more than `band_bp` of the base. 0 is no band.
+    #[inline]
+    pub fn is_outside_band(self, value: i64, band_bp: u32) -> bool {
+        let change = i128::from(value.abs_diff(self.value)) * BASIS_POINTS_PER_UNIT;
+        band_bp != 0 && change > i128::from(band_bp) * i128::from(self.get_base())
     }
 
     /// The value takes the top 61 bits, the floor the next 61, and the class the last 6.

@@ -30,9 +30,33 @@ pub struct Lot {
     /// The trade's price, or the market price at the time of a transfer or of netting.
     pub price: Decimal,
     pub trade_id: Option<Name>,
+    /// A lot without a `trade_id` is stored as [`LotKind::Unknown`].
+    pub kind: LotKind,
+}
+
+/// What a lot knows of its trade, which decides how the trade may be cancelled or corrected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LotKind {
+    /// Imported, or booked under logic version 1 or 2. The other side may be in the book.
+    #[default]
+    Unknown,
+    /// From `book_trade`. The other side is outside the book.
+    Booked,
+    /// From `clear_trade`. The other side is in the portfolio that has this object.
+    Cleared(ObjectId),
+    /// A later lot reverses it.
+    Cancelled,
+    /// From release 0.1, which counted no profit from the lot's price.
+    Migrated,
 }
 
 impl Lot {
+    /// Returns a lot of [`LotKind::Unknown`].
+    #[inline]
+    pub fn new(instrument: u32, quantity: i64, price: Decimal, trade_id: Option<Name>) -> Self {
+        Self { instrument, quantity, price, trade_id, kind: LotKind::Unknown }
+    }
+
     pub fn validate(&self, market: &MarketView) -> Result<(), MarginError> {
         self.compute_cost(market).map(|_| ())
     }
@@ -107,6 +131,8 @@ impl Portfolio {
         let unit = market.get_unit();
         let mut lots = Vec::with_capacity(view.get_record_count());
         lots.extend(view.iter_lots(0));
+        let migrated = lots.iter_mut().take(view.count_migrated_lots(market));
+        migrated.filter(|lot| lot.trade_id.is_some()).for_each(|lot| lot.kind = LotKind::Migrated);
         let cost = sum_costs(&lots, market)?;
         lots.iter_mut().for_each(|lot| lot.price = unit.format_number(lot.price));
         let Summary { name, owner, funds, .. } = view.summary;

@@ -24,7 +24,7 @@ pub(super) fn create_netted_lots(
         while remaining != 0 {
             let quantity = remaining.clamp(-MAX_QUANTITY, MAX_QUANTITY);
             let price = market.compute_price(instrument);
-            lots.push(Lot { instrument, quantity, price, trade_id: None });
+            lots.push(Lot::new(instrument, quantity, price, None));
             remaining -= quantity;
         }
     }

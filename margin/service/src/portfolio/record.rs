@@ -6,23 +6,38 @@
 //! | 4 | the kind: without a trade identifier, with a number, with a text, or a continuation |
 //! | 5 | the price's scale |
 //! | 6 | the length of a text |
+//! | 7 | the [`LotKind`] |
 //! | 8..16 | the quantity |
 //! | 16..24 | the price's mantissa |
 //! | 24..32 | the number, or the start of the text |
 //!
 //! A continuation has more of the text in every byte but the kind. The lots of format 1 are valid
 //! records, so converting a portfolio of release 0.1 rewrites only its summary.
+//!
+//! A cleared lot has its counterparty in bytes 24..32 of its last continuation, which is an
+//! additional one unless the text leaves those bytes free.
 
-use crate::{Decimal, Lot, Name};
+use std::iter::Peekable;
+
+use selex_service::ObjectId;
+
+use crate::{Decimal, Lot, LotKind, Name};
 
 pub(crate) const RECORD_BYTES: usize = 32;
-/// The most records of one lot.
+/// The most records of one lot, without the one that its counterparty may add.
 pub(crate) const MAX_LOT_RECORD_COUNT: usize = 3;
 pub(super) const KIND_OFFSET: usize = 4;
 pub(super) const KIND_WITHOUT_ID: u8 = 0;
 const KIND_NUMBER: u8 = 1;
 const KIND_TEXT: u8 = 2;
 const KIND_CONTINUATION: u8 = 3;
+pub(super) const LOT_KIND_OFFSET: usize = 7;
+const LOT_UNKNOWN: u8 = 0;
+const LOT_BOOKED: u8 = 1;
+const LOT_CLEARED: u8 = 2;
+pub(super) const LOT_CANCELLED: u8 = 3;
+const LOT_MIGRATED: u8 = 4;
+const COUNTERPARTY_OFFSET: usize = 24;
 const ID_OFFSET: usize = 24;
 const INLINE_TEXT_BYTES: usize = RECORD_BYTES - ID_OFFSET;
 
@@ -50,6 +65,27 @@ pub(super) fn has_same_id_prefix(left: &Record, right: &Record) -> bool {
     left[ID_OFFSET..] == right[ID_OFFSET..] && left[KIND_OFFSET] == right[KIND_OFFSET]
 }
 
+/// Returns whether `record` has the text of `expected`, a continuation without a counterparty.
+#[inline]
+pub(super) fn has_same_text(record: &Record, expected: &Record) -> bool {
+    record[..COUNTERPARTY_OFFSET] == expected[..COUNTERPARTY_OFFSET]
+        && (has_counterparty_space(expected) || record == expected)
+}
+
+/// A text has no byte of 0.
+#[inline]
+fn has_counterparty_space(record: &Record) -> bool {
+    !is_lot(record) && record[COUNTERPARTY_OFFSET] == 0
+}
+
+fn create_continuation(text: &[u8]) -> Record {
+    let mut record = Record::default();
+    record[0] = KIND_CONTINUATION;
+    record[1..=text.len()].copy_from_slice(text);
+    record.swap(0, KIND_OFFSET);
+    record
+}
+
 /// Appends the records of a valid `lot`.
 #[inline(always)]
 pub(super) fn append_lot(records: &mut Vec<Record>, lot: &Lot) {
@@ -74,38 +110,60 @@ pub(super) fn append_lot(records: &mut Vec<Record>, lot: &Lot) {
             remaining_text = remainder;
         }
     }
+    let kind = if lot.trade_id.is_some() { lot.kind } else { LotKind::Unknown };
+    record[LOT_KIND_OFFSET] = match kind {
+        LotKind::Unknown => LOT_UNKNOWN,
+        LotKind::Booked => LOT_BOOKED,
+        LotKind::Cleared(_) => LOT_CLEARED,
+        LotKind::Cancelled => LOT_CANCELLED,
+        LotKind::Migrated => LOT_MIGRATED,
+    };
     records.push(record);
     for part in remaining_text.chunks(RECORD_BYTES - 1) {
-        let mut record = Record::default();
-        record[0] = KIND_CONTINUATION;
-        record[1..=part.len()].copy_from_slice(part);
-        record.swap(0, KIND_OFFSET);
-        records.push(record);
+        records.push(create_continuation(part));
+    }
+    if let LotKind::Cleared(counterparty) = kind {
+        let last = records.pop_if(|last| has_counterparty_space(last));
+        let mut last = last.unwrap_or_else(|| create_continuation(&[]));
+        last[COUNTERPARTY_OFFSET..].copy_from_slice(&counterparty.0.to_le_bytes());
+        records.push(last);
     }
 }
 
 /// Decodes the lot of `record`, taking its continuations from `following`.
 #[inline]
-pub(super) fn decode_lot<'a>(record: &Record, following: impl Iterator<Item = &'a Record>) -> Lot {
+pub(super) fn decode_lot<'a>(
+    record: &Record,
+    following: &mut Peekable<impl Iterator<Item = &'a Record>>,
+) -> Lot {
     let (instrument, quantity) = get_position(record);
     let words = record.as_chunks().0;
-    let trade_id = match record[KIND_OFFSET] {
-        KIND_NUMBER => Some(Name::Number(u64::from_le_bytes(words[3]))),
-        KIND_TEXT => {
-            let byte_count = usize::from(record[6]);
-            let part_count =
-                byte_count.saturating_sub(INLINE_TEXT_BYTES).div_ceil(RECORD_BYTES - 1);
-            let mut bytes = Vec::with_capacity(INLINE_TEXT_BYTES + part_count * RECORD_BYTES);
-            bytes.extend_from_slice(&words[3]);
-            for mut part in following.take(part_count).copied() {
-                part.swap(0, KIND_OFFSET);
-                bytes.extend_from_slice(&part[1..]);
-            }
-            bytes.truncate(byte_count);
-            Some(Name::Text(String::from_utf8_lossy(&bytes).into()))
-        }
-        _ => None,
-    };
     let price = Decimal::new(i64::from_le_bytes(words[2]).into(), record[5]);
-    Lot { instrument, quantity, price, trade_id }
+    if !has_trade_id(record) {
+        return Lot::new(instrument, quantity, price, None);
+    }
+    let mut text = [0; MAX_LOT_RECORD_COUNT * RECORD_BYTES + INLINE_TEXT_BYTES];
+    let (inline_text, remaining_text) = text.split_at_mut(INLINE_TEXT_BYTES);
+    inline_text.copy_from_slice(&words[3]);
+    let mut last_word = [0; 8];
+    let continuations = std::iter::from_fn(|| following.next_if(|next| !is_lot(next)).copied());
+    for (part, mut continuation) in
+        remaining_text.chunks_exact_mut(RECORD_BYTES - 1).zip(continuations)
+    {
+        continuation.swap(0, KIND_OFFSET);
+        part.copy_from_slice(&continuation[1..]);
+        last_word.copy_from_slice(&continuation[COUNTERPARTY_OFFSET..]);
+    }
+    let trade_id = Some(match record[KIND_OFFSET] {
+        KIND_NUMBER => Name::Number(u64::from_le_bytes(words[3])),
+        _ => Name::Text(String::from_utf8_lossy(&text[..record[6].into()]).into()),
+    });
+    let kind = match record[LOT_KIND_OFFSET] {
+        LOT_BOOKED => LotKind::Booked,
+        LOT_CLEARED => LotKind::Cleared(ObjectId(u64::from_le_bytes(last_word))),
+        LOT_CANCELLED => LotKind::Cancelled,
+        LOT_MIGRATED => LotKind::Migrated,
+        _ => LotKind::Unknown,
+    };
+    Lot { instrument, quantity, price, trade_id, kind }
 }

@@ -2,7 +2,8 @@
 //! the last pages.
 //!
 //! The encoded summary is padded to whole records, and ends with the format version and its padded
-//! length, of 4 bytes each.
+//! length, of 4 bytes each. Format 3 has an extension before the padding. A summary whose extension
+//! is empty has format 2, so requests of revision 1 write the bytes that they always did.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{ClientId, ObjectView, Timestamp};
@@ -10,11 +11,12 @@ use selex_service::{ClientId, ObjectView, Timestamp};
 use super::record::{RECORD_BYTES, Record};
 use crate::error::check_version;
 use crate::limits::NETTING_RECORD_COUNT;
-use crate::risk::Funds;
+use crate::risk::{Funds, ReservationOrigin};
 use crate::{MarginError, Name};
 
 const FORMAT: &str = "portfolio";
-const FORMAT_VERSION: u32 = 2;
+const BASE_FORMAT_VERSION: u32 = 2;
+const EXTENDED_FORMAT_VERSION: u32 = 3;
 const FOOTER_BYTES: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -33,6 +35,13 @@ pub(crate) struct Summary {
     /// The number of records at which a write nets them.
     pub netting_record_count: u32,
     pub funds: Funds,
+}
+
+/// The `#[borsh(skip)]` fields of a summary.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Extension {
+    /// Those of the newest reservations. Older ones have none.
+    reservation_origins: Vec<ReservationOrigin>,
 }
 
 /// A summary as it was found in an object.
@@ -60,10 +69,27 @@ impl Summary {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(4 * RECORD_BYTES);
         selex_types::append_encoded(&mut bytes, self);
+        let (extension, mut version) = (self.get_extension(), BASE_FORMAT_VERSION);
+        if extension != Extension::default() {
+            selex_types::append_encoded(&mut bytes, &extension);
+            version = EXTENDED_FORMAT_VERSION;
+        }
         let byte_count = (bytes.len() + FOOTER_BYTES).next_multiple_of(RECORD_BYTES);
         bytes.resize(byte_count - FOOTER_BYTES, 0);
-        selex_types::append_encoded(&mut bytes, &(FORMAT_VERSION, byte_count as u32));
+        selex_types::append_encoded(&mut bytes, &(version, byte_count as u32));
         bytes
+    }
+
+    fn get_extension(&self) -> Extension {
+        let origins = self.funds.reservations.iter().filter_map(|reservation| reservation.origin);
+        Extension { reservation_origins: origins.collect() }
+    }
+
+    fn set_extension(&mut self, extension: Extension) {
+        let origins = extension.reservation_origins.into_iter().rev();
+        for (reservation, origin) in self.funds.reservations.iter_mut().rev().zip(origins) {
+            reservation.origin = Some(origin);
+        }
     }
 
     pub(super) fn read(object: &ObjectView) -> Result<StoredSummary, MarginError> {
@@ -85,11 +111,18 @@ impl Summary {
             let summary = Self::new(name, owner, funds, record_count);
             return Ok(StoredSummary { summary, record_count, has_format_1: true });
         }
-        check_version(FORMAT, version, FORMAT_VERSION)?;
+        let is_extended = version != BASE_FORMAT_VERSION;
+        if is_extended {
+            check_version(FORMAT, version, EXTENDED_FORMAT_VERSION)?;
+        }
         let offset = object.len().checked_sub(byte_count as usize).ok_or_else(invalid)?;
         let mut bytes = vec![0; byte_count as usize];
         object.read_at(offset, &mut bytes);
-        let summary = Self::deserialize(&mut &bytes[..]).map_err(|_| invalid())?;
+        let mut remaining = &bytes[..];
+        let mut summary = Self::deserialize(&mut remaining).map_err(|_| invalid())?;
+        if is_extended {
+            summary.set_extension(Extension::deserialize(&mut remaining).map_err(|_| invalid())?);
+        }
         Ok(StoredSummary { summary, record_count: offset / RECORD_BYTES, has_format_1: false })
     }
 }

@@ -4,7 +4,9 @@ use selex_service::limits::PAGE_BYTES;
 use selex_service::{ObjectId, ObjectView, Timestamp};
 
 use super::netting::{create_netted_lots, net_records};
-use super::record::{self, KIND_OFFSET, KIND_WITHOUT_ID, RECORD_BYTES, Record};
+use super::record::{
+    self, KIND_OFFSET, KIND_WITHOUT_ID, LOT_CANCELLED, LOT_KIND_OFFSET, RECORD_BYTES, Record,
+};
 use super::summary::{StoredSummary, Summary};
 use crate::limits::{NETTING_RECORD_COUNT, TRADE_RETENTION};
 use crate::risk::{Exposure, Funds};
@@ -64,7 +66,7 @@ impl<'a> PortfolioView<'a> {
 
     /// Iterates over the lots after the first `offset`.
     pub fn iter_lots(&self, mut offset: usize) -> impl Iterator<Item = Lot> {
-        let mut records = self.iter_open_records();
+        let mut records = self.iter_open_records().peekable();
         std::iter::from_fn(move || {
             let mut lots = records.by_ref().filter(|record| record::is_lot(record));
             let first = lots.nth(std::mem::take(&mut offset))?;
@@ -93,14 +95,13 @@ impl<'a> PortfolioView<'a> {
     /// Returns the lot that has `trade_id`, also if it is closed, and the index of its record.
     pub fn find_lot(&self, trade_id: &Name) -> Option<(usize, Lot)> {
         let trade_id = Some(trade_id.clone());
-        let (probe, mut expected) =
-            (Lot { instrument: 0, quantity: 0, price: Decimal::ZERO, trade_id }, Vec::new());
+        let (probe, mut expected) = (Lot::new(0, 0, Decimal::ZERO, trade_id), Vec::new());
         record::append_lot(&mut expected, &probe);
         // Identifiers tend to differ at their end, which is in a lot's last record.
         let (last, distance) = (expected[expected.len() - 1], expected.len() - 1);
         let is_candidate = |record: &Record| match distance {
             0 => record::has_same_id_prefix(record, &last),
-            _ => *record == last,
+            _ => record::has_same_text(record, &last),
         };
         let mut start = 0;
         self.iter_pages(0).find_map(|records| {
@@ -108,16 +109,39 @@ impl<'a> PortfolioView<'a> {
             start += records.len();
             indexed.filter(|(_, record)| is_candidate(record)).find_map(|(index, _)| {
                 let first = index.checked_sub(distance)?;
-                let mut records = self.iter_pages(first).flatten();
+                let mut records = self.iter_pages(first).flatten().peekable();
                 let head = records.next().filter(|head| record::has_trade_id(head))?;
-                let lot = record::decode_lot(head, records);
+                let lot = record::decode_lot(head, &mut records);
                 (lot.trade_id == probe.trade_id).then_some((first, lot))
             })
         })
     }
 
-    /// Makes the lot of `trade_id` anonymous, so that a lot with an identifier is always a trade
-    /// that stands as it was booked.
+    /// Returns whether the lot at `record_index` was closed out or ported.
+    pub fn is_closed(&self, record_index: usize) -> bool {
+        record_index < self.summary.closed_record_count as usize
+    }
+
+    /// Returns the number of first records that release 0.1 wrote. Only its books have marks.
+    pub fn get_migrated_record_count(&self, market: &MarketView) -> usize {
+        if market.header.mark_count > 0 { self.summary.imported_record_count as usize } else { 0 }
+    }
+
+    /// Returns how many of the first lots of [`Self::iter_lots`] release 0.1 wrote.
+    pub fn count_migrated_lots(&self, market: &MarketView) -> usize {
+        let indexes =
+            self.summary.closed_record_count as usize..self.get_migrated_record_count(market);
+        self.iter_open_records().take(indexes.len()).filter(|record| record::is_lot(record)).count()
+    }
+
+    /// Marks the lot of `trade_id` as cancelled. It keeps its identifier.
+    pub fn mark_cancelled(&mut self, trade_id: &Name) {
+        if let Some((index, _)) = self.find_lot(trade_id) {
+            self.object.write_at(index * RECORD_BYTES + LOT_KIND_OFFSET, &[LOT_CANCELLED]);
+        }
+    }
+
+    /// Makes the lot of `trade_id` anonymous, so that another lot can have its identifier.
     pub fn remove_trade_id(&mut self, trade_id: &Name) {
         if let Some((index, _)) = self.find_lot(trade_id) {
             self.object.write_at(index * RECORD_BYTES + KIND_OFFSET, &[KIND_WITHOUT_ID]);

@@ -1,7 +1,5 @@
 //! Trade identifiers: repetitions, two-sided clearing, cancellations and corrections.
 
-use std::time::Duration;
-
 use selex_margin::limits::TRADE_RETENTION;
 use selex_margin::*;
 use serde_json::{Value, json};
@@ -84,15 +82,18 @@ fn cancellation_undoes_a_trade_before_and_after_settlement() {
 #[test]
 fn cancelled_trade_is_neither_booked_nor_cancelled_again() {
     let mut fixture = Fixture::with_empty_portfolios();
-    fixture.set_lots(1_000, vec![create_lot(0, 10, 100, Some(5.into()))]);
+    fixture.set_lots(
+        1_000,
+        vec![Lot { kind: LotKind::Booked, ..create_lot(0, 10, 100, Some(5.into())) }],
+    );
     assert_eq!(cancel_trade(&mut fixture, 6), "unknown_trade");
     assert_eq!(cancel_trade(&mut fixture, 5), "applied");
-    fixture.advance_time(TRADE_RETENTION);
-    assert_eq!(cancel_trade(&mut fixture, 5), "unchanged");
-    assert_eq!(fixture.book_with_id(5, 10, 100), "cancelled_trade");
-    assert_eq!(get_trade(&mut fixture, 5)["is_cancelled"], true);
-    fixture.advance_time(Duration::from_secs(60));
-    assert_eq!(cancel_trade(&mut fixture, 5), "unknown_trade");
+    for _ in 0..2 {
+        fixture.advance_time(TRADE_RETENTION);
+        assert_eq!(cancel_trade(&mut fixture, 5), "unchanged");
+        assert_eq!(fixture.book_with_id(5, 10, 100), "cancelled_trade");
+        assert_eq!(get_trade(&mut fixture, 5)["is_cancelled"], true);
+    }
 }
 
 #[test]

@@ -24,7 +24,9 @@ fn write_changes_at_most_two_pages_of_a_portfolio() {
     let mut fixture = Fixture::with_empty_portfolios();
     fixture.set_lots(
         MAX_COLLATERAL,
-        (0..100_000).map(|id| create_lot(0, 1, 5, Some(id.into()))).collect(),
+        (0..100_000)
+            .map(|id| Lot { kind: LotKind::Booked, ..create_lot(0, 1, 5, Some(id.into())) })
+            .collect(),
     );
     let trade =
         json!({"portfolio": 1, "trade_id": "A", "instrument": 0, "quantity": 1, "price": 1});
@@ -33,7 +35,7 @@ fn write_changes_at_most_two_pages_of_a_portfolio() {
         ("settle_portfolio", json!({"portfolio": 1})),
         ("cancel_trade", json!({"portfolio": 1, "trade_id": 7})),
         ("port_portfolio", json!({"source": 1, "destination": 2})),
-        ("close_out", json!({"portfolio": 1})),
+        ("close_out", json!({"portfolio": 1, "destination": 2})),
     ] {
         let mut fixture = fixture.clone();
         let base = fixture.objects[&ObjectId(1)].get_page_digests();
@@ -61,7 +63,7 @@ fn portfolio_whose_lots_do_not_net_can_be_reduced_ported_and_closed() {
                 fixture.clone().call(HOUSE, "port_portfolio", port)["destination_margin"],
                 margin
             );
-            let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1}));
+            let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1, "destination": 2}));
             assert_eq!(reply["margin"]["requirement"], 0);
             assert_eq!(fixture.get_portfolio(1).lots, []);
         }
@@ -162,6 +164,7 @@ fn largest_values_give_an_error_and_can_still_be_closed_out() {
     fixture.objects.extend((0..16).map(|id| (ObjectId(id), full.clone())));
     let group = json!({"portfolios": (0..16).collect::<Vec<_>>()});
     fixture.assert_error(FIRM, "get_group_margin", group, "risk class A is too large to margin");
-    let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1}));
+    fixture.set_portfolio(&Portfolio::new(16.into(), HOUSE.client, 0.into()));
+    let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1, "destination": 16}));
     assert_eq!(reply["margin"]["unrealized_profit"], format!("491520{}", "0".repeat(24)));
 }

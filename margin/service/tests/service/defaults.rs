@@ -43,7 +43,8 @@ fn clearing_house_closes_or_moves_a_leg_even_if_that_raises_the_requirement() {
 #[test]
 fn close_out_fixes_the_loss_and_keeps_the_trade_identifiers() {
     let mut fixture = create_defaulter();
-    let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1}));
+    let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1, "destination": 3}));
+    assert_fields(&reply["destination_margin"], json!({"requirement": 700, "equity": 1_000}));
     assert_fields(&reply["margin"], json!({"requirement": 0, "equity": -2_000}));
     fixture.set_price(0, 500);
     assert_eq!(fixture.get_margin(1), reply["margin"]);
@@ -72,7 +73,7 @@ fn porting_moves_positions_collateral_and_unsettled_amounts() {
 fn reduce_only_firm_lowers_its_risk_and_nothing_else() {
     let mut fixture = Fixture::with_empty_portfolios();
     assert_eq!(fixture.book_trade(FIRM, 1, (0, 50, 100)), "applied");
-    let firm = Caller { roles: ROLE_FIRM | ROLE_REDUCE_ONLY, ..FIRM };
+    let firm = Caller { roles: FIRM.roles | ROLE_REDUCE_ONLY, ..FIRM };
     assert_eq!(fixture.book_trade(firm, 1, (0, 1, 100)), "reduce_only");
     assert_eq!(fixture.book_trade(firm, 1, (0, -100, 100)), "reduce_only");
     assert_eq!(fixture.adjust_collateral(firm, 1, -1), "reduce_only");

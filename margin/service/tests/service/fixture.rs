@@ -10,8 +10,9 @@ use selex_service::{
 };
 use serde_json::{Value, json};
 
-pub const FIRM: Caller = Caller { client: ClientId(100), roles: ROLE_FIRM };
-pub const OTHER_FIRM: Caller = Caller { client: ClientId(101), roles: ROLE_FIRM };
+/// Both firms are trade sources, so that a test can give one portfolio a position.
+pub const FIRM: Caller = Caller { client: ClientId(100), roles: ROLE_FIRM | ROLE_TRADE_SOURCE };
+pub const OTHER_FIRM: Caller = Caller { client: ClientId(101), ..FIRM };
 pub const HOUSE: Caller = Caller { client: ClientId(2), roles: ROLE_CLEARING_HOUSE };
 pub const PUBLISHER: Caller = Caller { client: ClientId(1), roles: ROLE_PRICES };
 
@@ -44,7 +45,7 @@ pub fn create_market(risk_classes: Vec<RiskClass>, instruments: &[(i64, u8)]) ->
 }
 
 pub fn create_lot(instrument: u32, quantity: i64, price: i64, trade_id: Option<Name>) -> Lot {
-    Lot { instrument, quantity, price: price.into(), trade_id }
+    Lot::new(instrument, quantity, price.into(), trade_id)
 }
 
 impl Fixture {
@@ -97,6 +98,7 @@ impl Fixture {
             quantity,
             price: parse(price),
             trade_id: Some(parse(trade_id)),
+            kind: LotKind::Unknown,
         });
         let portfolio = Portfolio::new(parse("GSI-HOUSE-01"), FIRM.client, parse("25000000.00"));
         fixture.set_portfolio(&Portfolio { lots: lots.into(), ..portfolio });

@@ -48,7 +48,7 @@ fn generated_state_never_changes() {
 #[test]
 fn most_generated_writes_succeed_and_some_fail() {
     let generator = create_generator(1_000, 0.8);
-    let clients = list_standard_clients(30);
+    let clients = generator.description().list_clients();
     let mut fixture = Fixture::new(generator.market());
     let objects =
         generator.iter_object_ids().map(|id| (id, generator.generate_object(id).unwrap()));

@@ -43,7 +43,9 @@ fn firm_reaches_only_its_own_portfolios() {
             fields.clone(),
             "client 100 may not access portfolio 3",
         );
-        fixture.assert_error(PUBLISHER, operation, fields.clone(), "the firm role");
+        let role =
+            if operation == "book_trade" { "the trade_source role" } else { "the firm role" };
+        fixture.assert_error(PUBLISHER, operation, fields.clone(), role);
         fixture.call(HOUSE, operation, fields);
     }
 }
@@ -68,7 +70,7 @@ fn privileged_operations_are_refused_before_ordering_and_in_execution() {
         ("set_price_floor", json!({"instrument": 0, "price_floor": 1})),
         ("set_scenarios", json!({"risk_class": "C", "shocks_bp": [1, -1]})),
         ("port_portfolio", json!({"source": 1, "destination": 2})),
-        ("close_out", json!({"portfolio": 1})),
+        ("close_out", json!({"portfolio": 1, "destination": 2})),
         ("settle_portfolio", json!({"portfolio": 1})),
         ("update_prices", json!({"prices": [{"instrument": 0, "price": 1}]})),
     ] {

@@ -47,7 +47,10 @@ fn conversion_of_the_market_data_changes_nothing_that_it_says() {
     let mut fixture = create_migrated();
     let (before, portfolio) =
         (MarketData::decode(&fixture.objects[&MARKET_OBJECT]).unwrap(), fixture.get_portfolio(1));
-    assert_eq!(portfolio.lots[0], create_lot(0, 50, 1, Some(7.into())));
+    assert_eq!(
+        portfolio.lots[0],
+        Lot { kind: LotKind::Migrated, ..create_lot(0, 50, 1, Some(7.into())) }
+    );
     assert_eq!(portfolio.settled_profit, Decimal::from(50 * 99 + 30 * 400));
     fixture.set_price(0, 100);
     let expected = MarketData { price_version: 1, price_time: fixture.time, ..before };

@@ -180,7 +180,7 @@ proptest! {
             if is_price_moved {
                 fixture.set_price(instrument, price);
             }
-            let reduce_only = selex_service::Caller { roles: ROLE_FIRM | ROLE_REDUCE_ONLY, ..FIRM };
+            let reduce_only = selex_service::Caller { roles: FIRM.roles | ROLE_REDUCE_ONLY, ..FIRM };
             fixture.book_trade([FIRM, HOUSE, reduce_only][caller as usize], 1, (instrument, quantity, price));
         }
     }

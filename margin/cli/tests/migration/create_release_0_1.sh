@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Writes release-0.1.tar.gz with the binary of release 0.1 (commit 62c9c6a).
-# Usage: create_fixture.sh SELEX_BINARY
+# Usage: create_release_0_1.sh SELEX_BINARY
 #
 # The fixture has a killed cluster whose replicas are at different checkpoints and have requests past
 # them, a backup, an archive, an export, a gateway's keys, and the replies that the release gave.

@@ -1,0 +1,155 @@
+//! The data that `create_release_0_1.sh` wrote.
+
+use selex_types::{Object, ObjectVersion, ReplicaId, Sequence};
+use serde_json::Value;
+
+use crate::common::Workspace;
+use crate::common::gateway::Gateway;
+use crate::{lock_addresses, read_old_reply, unpack_fixture, unpack_without_cluster};
+
+const RELEASE: &str = "0.1";
+
+fn assert_same_positions(workspace: &Workspace) {
+    for portfolio in 1..=3 {
+        let expected = read_old_reply(workspace, &format!("positions_{portfolio}"));
+        let actual = workspace.call_operation(&format!("get_positions {portfolio}"));
+        for field in ["owner", "collateral", "lot_count", "lots"] {
+            assert_eq!(actual[field], expected[field], "{field} of portfolio {portfolio}");
+        }
+    }
+}
+
+#[test]
+fn stopped_cluster_continues_with_everything_that_it_accepted() {
+    let (workspace, _lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
+    let last_sequence = read_old_reply(&workspace, "positions_3")["sequence"].as_u64().unwrap();
+    let output = workspace.run_command("migrate");
+    assert_eq!(workspace.run_command("migrate"), output);
+    let get_sequence = |line: &str| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap();
+    let sequences: Vec<_> = output.lines().map(get_sequence).collect();
+    let last_deposit = read_old_reply(&workspace, "last_deposit")["sequence"].as_u64().unwrap();
+    assert!(sequences[3] < sequences[0] && sequences[0] < last_deposit, "{output}");
+
+    let mut cluster = workspace.start_cluster();
+    workspace.assert_error("migrate", "locked by another process");
+    assert_eq!(workspace.call_operation("get_margin 1")["sequence"], last_sequence + 1);
+    assert_same_positions(&workspace);
+    workspace.assert_error("call --key-file firm-500.key open_portfolio 9", "unauthorized");
+
+    // The old lots are marked at the prices in force now, and the new rules apply to what follows.
+    let margin = &workspace.call_operation("get_margin 1")["margin"];
+    let old_margin = &read_old_reply(&workspace, "margin_1")["margin"];
+    assert_eq!(
+        [&margin["excess"], &margin["unrealized_profit"]],
+        [&old_margin["excess"], &0.into()]
+    );
+    workspace.assert_error("call --as firm-100 adjust_collateral 1 --amount 1", "clearing_house");
+    let old_trade = "book_trade 1 --trade-id 9100 --instrument 0 --quantity 10 --price 9000";
+    assert_eq!(workspace.call_operation(old_trade)["status"], "duplicate_trade");
+    workspace.call_operation("update_prices 0=9802");
+    assert_eq!(
+        workspace.call_operation("get_margin 1")["margin"]["unrealized_profit"],
+        -100 * 1210
+    );
+
+    // The replica with the oldest checkpoint is needed for a checkpoint in the new format.
+    workspace.wait_until_healthy();
+    cluster.kill(ReplicaId(0)).unwrap();
+    let sequence = workspace.call_operation("get_margin 2")["sequence"].as_u64();
+    workspace
+        .wait_for_status("a checkpoint", |status| status["stable_sequence"].as_u64() >= sequence);
+    drop(cluster);
+    let _cluster = workspace.start_cluster();
+    assert_same_positions(&workspace);
+}
+
+#[test]
+fn key_that_the_old_gateway_stored_has_no_second_effect() {
+    let (workspace, _lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
+    workspace.run_command("migrate");
+    let _cluster = workspace.start_cluster();
+    let arguments = "--timeout 60 --state-directory gateway --stored-key-retention 3000000000";
+    let gateway = Gateway::start(&workspace, "clearing-house-1", arguments);
+    let post_deposit = |amount: i64| {
+        let deposit =
+            serde_json::json!({"operation": "adjust_collateral", "portfolio": 3, "amount": amount});
+        gateway.post_operation(&deposit, &[("Idempotency-Key", "deposit-17")])
+    };
+    let expected = read_old_reply(&workspace, "keyed_deposit");
+    // The old gateway may have been killed before it stored the response.
+    let (status, reply) = post_deposit(1000);
+    assert_eq!((status, &reply["sequence"]), (200, &expected["sequence"]));
+    assert_eq!(post_deposit(1001).0, 409);
+    assert_eq!(
+        workspace.call_operation("get_margin 3")["margin"]["collateral"],
+        expected["margin"]["collateral"]
+    );
+}
+
+#[test]
+fn archive_is_audited_and_executed_again() {
+    let workspace = unpack_fixture(RELEASE);
+    let output =
+        workspace.run_command("audit --archive archive --backup backup --source-cluster cluster");
+    assert!(output.contains("Verified 7 requests"), "{output}");
+    assert!(output.contains("Executed 5 requests"), "{output}");
+}
+
+#[test]
+fn backup_is_restored() {
+    let workspace = unpack_without_cluster(RELEASE);
+    workspace.run_command("restore --backup backup --source-cluster old --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let reply = workspace.call_operation("--as firm-100 get_margin 1");
+    assert_eq!(reply["sequence"], 2);
+    assert_eq!(
+        reply["margin"]["collateral"],
+        read_old_reply(&workspace, "first")["margin"]["collateral"]
+    );
+}
+
+#[test]
+fn backup_is_restored_with_the_archive() {
+    let workspace = unpack_without_cluster(RELEASE);
+    let history = workspace.run_command("history --archive archive");
+    assert_eq!(history.lines().count(), 7);
+    let last: Value = history.lines().last().unwrap().parse().unwrap();
+    workspace
+        .run_command("restore --backup backup --archive archive --source-cluster old --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let reply = workspace.call_operation("get_margin 1");
+    assert_eq!(reply["sequence"], last["sequence"].as_u64().unwrap() + 1);
+    workspace.assert_error("call --key-file firm-500.key open_portfolio 9", "unauthorized");
+}
+
+#[test]
+fn export_is_imported() {
+    let workspace = unpack_without_cluster(RELEASE);
+    workspace.run_command("init --import export --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let reply = workspace.call_operation("--as firm-100 get_positions 2");
+    let expected = read_old_reply(&workspace, "positions_2");
+    assert_eq!(
+        [&reply["collateral"], &reply["lots"]],
+        [&expected["collateral"], &expected["lots"]]
+    );
+}
+
+#[test]
+fn only_market_data_that_cannot_be_converted_is_refused() {
+    let workspace = unpack_fixture(RELEASE);
+    let store_market = |version: u64, price: i64| {
+        // Format 1: its version, the price version and the shocks, then a word per instrument.
+        let mut bytes = 1_u64.to_le_bytes().to_vec();
+        bytes.resize(16 + 64 * 32, 0);
+        bytes.extend((price << 8).to_le_bytes().repeat(1_000_000));
+        let key = ObjectVersion { object: selex_margin::MARKET_OBJECT, version: Sequence(version) };
+        let store = workspace.open_object_store(0);
+        store.write_version(key, &Object::from_bytes(bytes.into()).unwrap()).unwrap();
+        store.sync().unwrap();
+    };
+    store_market(1_000_000, (1 << 28) - 1);
+    workspace.run_command("migrate");
+    store_market(1_000_001, 1 << 28);
+    workspace.assert_error("migrate", "keep running release 0.1: 1000000 instruments take");
+}

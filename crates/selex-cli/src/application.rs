@@ -76,7 +76,7 @@ impl Import for NoImport {
         anyhow::bail!("this service has no import")
     }
 
-    fn load_objects(self, _: &StateLoader, _: &Path) -> anyhow::Result<()> {
+    fn load_objects(self, _: &mut StateLoader, _: &Path) -> anyhow::Result<()> {
         anyhow::bail!("this service has no import")
     }
 }
@@ -92,6 +92,10 @@ pub trait Import: clap::Args {
         execution: ExecutionMode,
     ) -> anyhow::Result<String>;
 
-    /// Gives `loader` the objects that it needs, on one machine of a host list.
-    fn load_objects(self, loader: &StateLoader, temporary_directory: &Path) -> anyhow::Result<()>;
+    /// Gives `loader` the rules and the objects that it needs, on one machine of a host list.
+    fn load_objects(
+        self,
+        loader: &mut StateLoader,
+        temporary_directory: &Path,
+    ) -> anyhow::Result<()>;
 }

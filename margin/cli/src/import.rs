@@ -35,6 +35,7 @@ impl selex_cli::Import for ImportArguments {
         let settings = Settings::without_filler(import.instrument_count());
         let parameters = Parameters::new(execution, portfolio_count, settings.encode());
         let mut builder = ClusterBuilder::create(path, topology, parameters)?;
+        builder.set_rules(import.get_rules());
         let clients = std::mem::take(&mut import.clients);
         let (directory, loader) = (builder.directory(), builder.loader());
         // Creating thousands of key files takes as long as importing hundreds of megabytes.
@@ -50,8 +51,14 @@ impl selex_cli::Import for ImportArguments {
         Ok(format!("{firm_count} firms, {portfolio_count} portfolios"))
     }
 
-    fn load_objects(self, loader: &StateLoader, temporary_directory: &Path) -> anyhow::Result<()> {
-        println!("{}", write_objects(read_import(&self.import, temporary_directory)?, loader)?);
+    fn load_objects(
+        self,
+        loader: &mut StateLoader,
+        temporary_directory: &Path,
+    ) -> anyhow::Result<()> {
+        let import = read_import(&self.import, temporary_directory)?;
+        loader.set_rules(import.get_rules());
+        println!("{}", write_objects(import, loader)?);
         Ok(())
     }
 }

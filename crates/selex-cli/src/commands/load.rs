@@ -66,9 +66,9 @@ pub fn run_command<A: Application>(
             genesis.sequence == Sequence(0) && recovery.archive.is_none(),
             "a restored cluster is loaded from its backup; pass --backup"
         );
-        let loader = open_loader()?;
+        let mut loader = open_loader()?;
         match import {
-            Some(import) => import.load_objects(&loader, directory.path())?,
+            Some(import) => import.load_objects(&mut loader, directory.path())?,
             None => {
                 let parameters = load_state_parameters(&directory)
                     .context("if the cluster was created with --import, pass the same --import")?;

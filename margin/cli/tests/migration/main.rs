@@ -14,7 +14,8 @@ use serde_json::Value;
 fn unpack_fixture(release: &str) -> Workspace {
     let workspace = Workspace::new();
     let path = format!("{}/tests/migration/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-    let status = Command::new("tar").args(["-xzf", &path, "-C"]).arg(workspace.get_path("")).status();
+    let status =
+        Command::new("tar").args(["-xzf", &path, "-C"]).arg(workspace.get_path("")).status();
     assert!(status.unwrap().success());
     workspace
 }
@@ -28,7 +29,8 @@ fn unpack_without_cluster(release: &str) -> Workspace {
 
 /// The members' addresses are replicated state, so only one copy of the cluster can run at a time.
 fn lock_addresses(release: &str) -> File {
-    let file = File::create(std::env::temp_dir().join(format!("selex-migration-{release}.lock"))).unwrap();
+    let file =
+        File::create(std::env::temp_dir().join(format!("selex-migration-{release}.lock"))).unwrap();
     file.lock().unwrap();
     file
 }

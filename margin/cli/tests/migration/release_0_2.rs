@@ -60,8 +60,13 @@ fn assert_repeats_have_no_effect(workspace: &Workspace, round: u32) {
         ("opening", format!("--as NTC open_portfolio E{round}")),
     ] {
         let output = call_with_key(key, &arguments);
-        let actual = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
-        assert_has_fields(&actual, &read_old_reply(workspace, &format!("keyed_{key}_{round}")), key);
+        let actual =
+            serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+        assert_has_fields(
+            &actual,
+            &read_old_reply(workspace, &format!("keyed_{key}_{round}")),
+            key,
+        );
     }
     let other_payload = format!("adjust_collateral A{round} --amount 501.00");
     assert!(!call_with_key("deposit", &other_payload).status.success());
@@ -117,7 +122,11 @@ fn archive_is_audited_and_executed_again() {
     assert!(output.contains("Verified 90 requests"), "{output}");
     assert!(output.contains("Executed 86 requests"), "{output}");
     let history = workspace.run_command("history --archive archive");
-    assert_eq!(history.lines().filter(|line| line.contains("\"operation\":")).count(), 86, "{history}");
+    assert_eq!(
+        history.lines().filter(|line| line.contains("\"operation\":")).count(),
+        86,
+        "{history}"
+    );
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use foldhash::{HashSet, HashSetExt};
 use selex_margin::limits::MAX_IMPORTED_RECORD_COUNT;
 use selex_margin::{Margin, MarketView, Portfolio, get_portfolio_object};
-use selex_types::{LogicVersion, Object, ObjectId};
+use selex_types::{Object, ObjectId};
 
 use super::sort::Group;
 use super::source::Source;
@@ -75,7 +75,7 @@ impl<'a> Encoder<'a> {
             portfolio.mark_to_market(self.market)?;
         }
         let object = Object::from_bytes(portfolio.encode(self.market)?)?;
-        Ok((object, portfolio.compute_margin(self.market, LogicVersion::INITIAL.0)?))
+        Ok((object, portfolio.compute_margin(self.market, self.source.get_logic_version().0)?))
     }
 
     /// Returns `None` after recording an error.

@@ -24,7 +24,7 @@ use positions::PositionParser;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use selex_margin::{MARKET_OBJECT, MarketView, Portfolio, ROLE_FIRM};
-use selex_types::{ClientId, Object, ObjectId};
+use selex_types::{ClientId, Object, ObjectId, Rules};
 use sort::SortedRows;
 use source::Source;
 pub use totals::ControlTotals;
@@ -121,6 +121,11 @@ impl Import {
     /// The number of instruments.
     pub fn instrument_count(&self) -> u32 {
         self.totals.instrument_count as u32
+    }
+
+    /// Returns the rules of the new cluster, which keeps the logic version of an export.
+    pub fn get_rules(&self) -> Rules {
+        Rules { logic_version: self.source.get_logic_version(), ..Rules::default() }
     }
 
     /// Counts the clients that have the role of a firm.

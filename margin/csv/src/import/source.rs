@@ -3,6 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use selex_margin::MAX_LOGIC_VERSION;
+use selex_types::LogicVersion;
+
 use crate::CsvError;
 use crate::report::ErrorReport;
 use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, Schema};
@@ -43,6 +46,12 @@ impl Source {
     /// Whether release 0.1 exported the files.
     pub fn is_export_format_1(&self) -> bool {
         self.manifest.as_ref().is_some_and(|manifest| manifest.format_version == 1)
+    }
+
+    /// Returns the version that computed an export's margins, or the first one that can be in force.
+    pub fn get_logic_version(&self) -> LogicVersion {
+        let exported = self.manifest.iter().filter_map(|manifest| manifest.logic_version);
+        exported.fold(LogicVersion::INITIAL, Ord::max)
     }
 
     /// File names ignore case.
@@ -113,6 +122,12 @@ impl Source {
 fn read_manifest(path: &Path) -> Result<ExportManifest, String> {
     let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
     let manifest: ExportManifest = toml::from_str(&text).map_err(|error| error.to_string())?;
+    if let Some(version) = manifest.logic_version.filter(|it| it.0 > MAX_LOGIC_VERSION) {
+        return Err(format!("logic_version is {version}; expected at most {MAX_LOGIC_VERSION}"));
+    }
+    if manifest.format_version > 1 && manifest.logic_version.is_none() {
+        return Err("logic_version is missing".into());
+    }
     match manifest.format_version {
         1..=FORMAT_VERSION => Ok(manifest),
         version => Err(format!("format_version is {version}; expected 1 to {FORMAT_VERSION}")),

@@ -34,6 +34,7 @@ assert_output 0 'ends at request 0' archive --output archive --until-sequence 0
 echo "# Trade: a firm reserves an order's margin, and the house clears the trade once"
 order=(--instrument ESH7 --quantity 10 --price 6012.25)
 trade=(clear_trade GSI-HOUSE-01 NTC-HOUSE-01 --trade-id T20270108-000010 "${order[@]}" --buyer-order-id O-1)
+assert_output 3 'trade_source role' call --as GSI book_trade GSI-HOUSE-01 --trade-id T20270108-000010 "${order[@]}"
 assert_output 0 'reserved +240490.00' call --as GSI reserve_margin GSI-HOUSE-01 --order-id O-1 "${order[@]}"
 assert_output 0 'buyer_margin.excess +18923280.00' call "${trade[@]}"
 assert_output 0 'status +duplicate_trade' call "${trade[@]}"
@@ -63,7 +64,7 @@ assert_output 3 suspended call --as MRX get_margin MRX-HOUSE-01
 assert_output 0 'owner +102' call open_portfolio NTC-CLIENT-07 --owner NTC
 assert_output 0 'destination_margin.excess +105312.50' call port_portfolio MRX-CLIENT-07 NTC-CLIENT-07
 assert_output 0 applied call transfer_position MRX-HOUSE-01 NTC-HOUSE-01 --instrument ESH7 --quantity 150
-assert_output 0 applied call transfer_position MRX-HOUSE-01 NTC-CLIENT-OMNI --instrument 6JH7 --quantity -80
+assert_output 0 applied call close_out MRX-HOUSE-01 NTC-CLIENT-OMNI
 assert_output 0 'excess +0.00' call adjust_collateral MRX-HOUSE-01 --amount 3566500.00
 
 echo "# Roll out a model: restart each replica, as for a new build, and then put version 2 in force"

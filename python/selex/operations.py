@@ -40,9 +40,11 @@ class CheckOrder(Operation[replies.OrderReply]):
 
 @dataclass(frozen=True, kw_only=True)
 class BookTrade(Operation[replies.WriteReply]):
-    """Books a trade once per `trade_id`, if the portfolio stays covered or its excess improves.
+    """For a trade source or the clearing house: books a trade with a party outside the book.
 
-    `order_id` names the reservation that the trade fills.
+    It passes once per `trade_id`, if the portfolio stays covered or its excess improves. `order_id`
+    names the reservation that it fills. With `confirm`, the clearing house accepts a price outside
+    the band.
     """
 
     portfolio: Name
@@ -51,6 +53,7 @@ class BookTrade(Operation[replies.WriteReply]):
     quantity: int
     price: Number
     order_id: Name | None = None
+    confirm: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -157,7 +160,10 @@ class GetMarket(Operation[replies.MarketReply]):
 
 @dataclass(frozen=True, kw_only=True)
 class ClearTrade(Operation[replies.ClearingReply]):
-    """For the clearing house: books a trade in both portfolios or in neither."""
+    """For the clearing house: books a trade in both portfolios or in neither.
+
+    `confirm` accepts a price outside the band.
+    """
 
     buyer: Name
     seller: Name
@@ -167,6 +173,7 @@ class ClearTrade(Operation[replies.ClearingReply]):
     price: Number
     buyer_order_id: Name | None = None
     seller_order_id: Name | None = None
+    confirm: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -180,13 +187,17 @@ class CancelTrade(Operation[replies.AmendmentReply]):
 
 @dataclass(frozen=True, kw_only=True)
 class CorrectTrade(Operation[replies.AmendmentReply]):
-    """For the clearing house: replaces a trade's price and `portfolio`'s quantity."""
+    """For the clearing house: replaces a trade's price and `portfolio`'s quantity.
+
+    `confirm` accepts a price outside the band.
+    """
 
     portfolio: Name
     trade_id: Name
     quantity: int
     price: Number
     counterparty: Name | None = None
+    confirm: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -229,10 +240,11 @@ class PortPortfolio(Operation[replies.TransferReply]):
 
 
 @dataclass(frozen=True, kw_only=True)
-class CloseOut(Operation[replies.WriteReply]):
-    """For the clearing house: closes all positions at market prices."""
+class CloseOut(Operation[replies.CloseOutReply]):
+    """For the clearing house: moves all positions to `destination` at market prices."""
 
     portfolio: Name
+    destination: Name
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -122,6 +122,11 @@ class ReservationReply(WriteReply):
 
 
 @dataclass(frozen=True, slots=True)
+class CloseOutReply(WriteReply):
+    destination_margin: Margin
+
+
+@dataclass(frozen=True, slots=True)
 class AmendmentReply(WriteReply):
     counterparty_margin: Margin | None
 

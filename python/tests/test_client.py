@@ -73,7 +73,9 @@ def test_every_operation_has_a_typed_reply(cluster: Cluster, client: selex.Clien
         client.call(selex.PortPortfolio(source="B", destination="A")).destination_margin.collateral
         == 2005
     )
-    assert client.call(selex.CloseOut(portfolio="A")).margin.requirement == 0
+    requirement = client.call(selex.GetMargin(portfolio="A")).margin.requirement
+    closed = client.call(selex.CloseOut(portfolio="A", destination="B"))
+    assert (closed.margin.requirement, closed.destination_margin.requirement) == (0, requirement)
 
 
 def test_rejections_have_a_sequence_only_if_ordered(client: selex.Client) -> None:

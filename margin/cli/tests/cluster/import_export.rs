@@ -59,8 +59,10 @@ fn firm_checks_and_books_a_trade_by_symbol_in_the_example_book() {
     let order = "GSI-HOUSE-01 --instrument ESH7 --quantity 10";
     let reply = call_as_firm(&format!("check_order {order}"));
     assert_eq!((&reply["would_pass"], &get_amounts(&reply)), (&json!(true), &expected));
-    let reply =
-        call_as_firm(&format!("book_trade {order} --trade-id T20270108-000010 --price 6012.25"));
+    let terms = "--trade-id T20270108-000010 --price 6012.25";
+    workspace.assert_error(&format!("call --as GSI book_trade {order} {terms}"), "trade_source");
+    let mut reply = workspace.call_operation(&format!("clear_trade {order} NTC-HOUSE-01 {terms}"));
+    reply["margin"] = reply["buyer_margin"].take();
     assert_eq!((&reply["status"], &get_amounts(&reply)), (&json!("applied"), &expected));
 }
 
@@ -79,8 +81,8 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
         "settle_portfolio GSI-HOUSE-01",
         "update_prices ZNH7=110.0078125",
         "open_portfolio Total",
-        &format!("--as NTC {trade} 1,200"),
-        &format!("--as NTC {trade} T-2"),
+        &format!("{trade} 1,200"),
+        &format!("{trade} T-2"),
         "cancel_trade NTC-HOUSE-01 --trade-id T-2",
     ] {
         first.call_operation(arguments);

@@ -128,15 +128,24 @@ fn decoded_objects_encode_to_the_same_margins_and_trades() {
     assert_eq!(fixture.book_with_id("LAST", 1, 50), "applied");
     fixture.set_price(0, 107);
 
-    let mut copy = Fixture::new(&MarketData::decode(&fixture.objects[&MARKET_OBJECT]).unwrap());
-    copy.set_portfolio(&fixture.get_portfolio(1));
-    let tables = fixture.objects.iter().filter(|(id, _)| id.is_companion());
-    let trades: Vec<RetainedTrade> = tables
-        .flat_map(|(&id, object)| decode_retained_trades(id, object, fixture.time).unwrap())
-        .collect();
-    assert_eq!(trades.len(), 41);
-    copy.objects.extend(encode_retained_trades(&trades).unwrap());
+    let mut copy = fixture.export_and_import();
+    let tables = copy.objects.iter().filter(|(id, _)| id.is_companion());
+    let trades = tables
+        .flat_map(|(&id, object)| decode_retained_trades(id, object, copy.running_time).unwrap());
+    assert_eq!(trades.count(), 41);
     assert_eq!(copy.get_margin(1), fixture.get_margin(1));
     copy.advance_time(TRADE_RETENTION);
     assert_eq!(copy.book_with_id(3, 1, 83), "cancelled_trade");
+}
+
+#[test]
+fn retention_counts_running_time_and_reservations_count_block_time() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    assert_eq!(fixture.book_with_id(1, 10, 100), "applied");
+    fixture.set_lots(1_000, Vec::new());
+    let order = json!({"portfolio": 1, "order_id": 1, "instrument": 0, "quantity": 5});
+    assert_eq!(fixture.call(FIRM, "reserve_margin", order)["margin"]["reserved"], 50);
+    fixture.time = fixture.time + 3 * TRADE_RETENTION;
+    assert_eq!(fixture.get_margin(1)["reserved"], 0);
+    assert_eq!(fixture.book_with_id(1, 10, 100), "duplicate_trade");
 }

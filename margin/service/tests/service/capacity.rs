@@ -155,7 +155,7 @@ fn listing_is_paged_and_stops_at_the_size_of_a_reply() {
 }
 
 #[test]
-fn largest_values_give_an_error_and_can_still_be_closed_out() {
+fn largest_values_give_an_error_until_the_price_falls() {
     let classes = vec![create_class("A", i16::MAX)];
     let mut fixture = Fixture::new(&create_market(classes, &[(MAX_CONTRACT_AMOUNT, 0)]));
     let lot = create_lot(0, MAX_QUANTITY, -MAX_CONTRACT_AMOUNT, None);
@@ -165,6 +165,10 @@ fn largest_values_give_an_error_and_can_still_be_closed_out() {
     let group = json!({"portfolios": (0..16).collect::<Vec<_>>()});
     fixture.assert_error(FIRM, "get_group_margin", group, "risk class A is too large to margin");
     fixture.set_portfolio(&Portfolio::new(16.into(), HOUSE.client, 0.into()));
-    let reply = fixture.call(HOUSE, "close_out", json!({"portfolio": 1, "destination": 16}));
-    assert_eq!(reply["margin"]["unrealized_profit"], format!("491520{}", "0".repeat(24)));
+    let close_out = json!({"portfolio": 1, "destination": 16});
+    fixture.assert_error(HOUSE, "close_out", close_out.clone(), "too large to margin");
+    fixture.set_price(0, 0);
+    fixture.call(HOUSE, "set_price_floor", json!({"instrument": 0, "price_floor": 1}));
+    let reply = fixture.call(HOUSE, "close_out", close_out);
+    assert_eq!(reply["margin"]["unrealized_profit"], format!("245760{}", "0".repeat(24)));
 }

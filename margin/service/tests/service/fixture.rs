@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use selex_margin::*;
 use selex_service::{
-    Caller, ClientId, Context, LogicVersion, Object, ObjectId, Sequence, Timestamp, plan_request,
-    run_request,
+    Caller, ClientId, Context, LogicVersion, Object, ObjectId, Revision, Sequence, Timestamp,
+    plan_request, run_request,
 };
 use serde_json::{Value, json};
 
@@ -21,6 +21,8 @@ pub struct Fixture {
     pub service: MarginService,
     pub objects: BTreeMap<ObjectId, Object>,
     pub time: Timestamp,
+    pub running_time: Timestamp,
+    pub revision: Revision,
     pub logic_version: LogicVersion,
     trade_count: u64,
 }
@@ -53,7 +55,15 @@ impl Fixture {
         let service =
             MarginService::new(Settings::without_filler(instrument_count as u32)).unwrap();
         let time = Timestamp(1_800_000_000_000_000);
-        Self { service, objects, time, logic_version: LogicVersion::INITIAL, trade_count: 0 }
+        Self {
+            service,
+            objects,
+            time,
+            running_time: time,
+            revision: Revision::CURRENT,
+            logic_version: LogicVersion::INITIAL,
+            trade_count: 0,
+        }
     }
 
     pub fn new(market: &MarketData) -> Self {
@@ -125,21 +135,47 @@ impl Fixture {
         Portfolio::decode(id, &self.objects[&id], &self.view_market()).unwrap()
     }
 
+    pub fn list_portfolios(&self) -> Vec<Portfolio> {
+        let ids = self.objects.keys().filter(|&&id| is_portfolio_object(id));
+        ids.map(|id| self.get_portfolio(id.0)).collect()
+    }
+
+    /// Returns a copy whose objects are decoded and encoded again, as by an export and an import.
+    pub fn export_and_import(&self) -> Self {
+        let market = MarketData::decode(&self.objects[&MARKET_OBJECT]).unwrap();
+        let mut copy = Self { objects: Self::new(&market).objects, ..self.clone() };
+        self.list_portfolios().iter().for_each(|portfolio| copy.set_portfolio(portfolio));
+        let tables = self.objects.iter().filter(|(id, _)| id.is_companion());
+        let trades: Vec<RetainedTrade> = tables
+            .flat_map(|(&id, object)| {
+                decode_retained_trades(id, object, self.running_time).unwrap()
+            })
+            .collect();
+        copy.objects.extend(encode_retained_trades(&trades).unwrap());
+        copy
+    }
+
     pub fn advance_time(&mut self, duration: Duration) {
         self.time = self.time + duration;
+        self.running_time = self.running_time + duration;
     }
 
     pub fn execute_payload(&mut self, caller: Caller, payload: &[u8]) -> Result<Reply, String> {
+        Ok(Reply::decode_for_payload(payload, &self.run_payload(caller, payload)?).unwrap())
+    }
+
+    /// Returns the encoded reply.
+    pub fn run_payload(&mut self, caller: Caller, payload: &[u8]) -> Result<Vec<u8>, String> {
         let plan = plan_request(&self.service, payload)?;
         let inputs = plan.accesses.iter().map(|access| self.objects.get(&access.object).cloned());
         let inputs: Vec<Object> = inputs.map(Option::unwrap_or_default).collect();
         let context = Context::new(Sequence(7), self.time, caller);
-        let context = Context { logic_version: self.logic_version, ..context };
+        let Self { logic_version, revision, running_time, .. } = *self;
+        let context = Context { logic_version, revision, running_time, ..context };
         let (outcome, outputs) = run_request(&self.service, &context, payload, &plan, &inputs);
         let outputs = plan.iter_writes().zip(outputs);
         self.objects.extend(outputs.filter(|(_, object)| !object.is_empty()));
-        let reply = outcome.result.map_err(|failure| failure.to_string())?;
-        Ok(Reply::decode_for_payload(payload, &reply).unwrap())
+        outcome.result.map(Vec::from).map_err(|failure| failure.to_string())
     }
 
     /// Also checks that a request changes no object unless its status is `applied`.

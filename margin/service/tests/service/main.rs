@@ -1,7 +1,9 @@
 //! Tests of the margin service through its public interface.
 
 mod amendments;
+mod balance;
 mod capacity;
+mod conservation;
 mod defaults;
 mod fixture;
 mod generator;
@@ -11,4 +13,6 @@ mod market;
 mod migration;
 mod model;
 mod release_1;
+mod release_2;
+mod requests;
 mod reservations;

@@ -166,3 +166,19 @@ fn conversion_check_refuses_only_market_data_that_does_not_fit() {
         assert_eq!(result.is_ok(), is_convertible, "{result:?}");
     }
 }
+
+#[test]
+fn old_trade_is_not_reversed_at_a_price_that_never_counted() {
+    let mut fixture = create_migrated();
+    fixture.objects.insert(ObjectId(2), encode_portfolio(100, 1_000, &[(0, -50, 1, Some(7))]));
+    fixture.call(HOUSE, "set_scenarios", json!({"risk_class": 2, "shocks_bp": [500, -500]}));
+    for mut fixture in [fixture.export_and_import(), fixture] {
+        for counterparty in [None, Some(2)] {
+            let fields = json!({"portfolio": 1, "trade_id": 7, "counterparty": counterparty});
+            fixture.assert_error(HOUSE, "cancel_trade", fields, "trade 7 is from release 0.1");
+        }
+        assert_eq!(fixture.book_with_id(8, 1, 100), "applied");
+        let reply = fixture.call(HOUSE, "cancel_trade", json!({"portfolio": 1, "trade_id": 8}));
+        assert_eq!(reply["status"], "applied");
+    }
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use selex_margin::limits::MAX_RESERVATION_COUNT;
+use selex_service::Revision;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -93,4 +94,35 @@ fn expired_reservations_free_their_slots() {
     fixture.assert_error(FIRM, "reserve_margin", order.clone(), "has 256 reservations");
     fixture.advance_time(Duration::from_secs(5));
     assert_eq!(fixture.call(FIRM, "reserve_margin", order)["expiry"], fixture.time.0 + 60_000_000);
+}
+
+#[test]
+fn repeated_reservation_reserves_nothing_after_a_partial_or_the_last_fill() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    assert_eq!(reserve_margin(&mut fixture, 1, 20, 100), "applied");
+    for (trade_id, reserved) in [(1, 100), (2, 0)] {
+        assert_eq!(fill_order(&mut fixture, trade_id, 10, 100), "applied");
+        assert_eq!(reserve_margin(&mut fixture, 1, 20, 100), "unchanged");
+        assert_eq!(reserve_margin(&mut fixture, 1, 10, 100), "conflict");
+        assert_eq!(fixture.get_margin(1)["reserved"], reserved);
+    }
+    // The filled order does not count against the limit.
+    fixture.adjust_collateral(HOUSE, 1, 1_000_000);
+    for index in 0..MAX_RESERVATION_COUNT as u64 {
+        assert_eq!(reserve_margin(&mut fixture, 2 + index, 1, 100), "applied");
+    }
+}
+
+#[test]
+fn reservation_of_revision_1_stays_the_firms_beside_a_new_one_of_the_clearing_house() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.revision = Revision::R1;
+    assert_eq!(reserve_margin(&mut fixture, 1, 20, 100), "applied");
+    fixture.revision = Revision::CURRENT;
+    let order = json!({"portfolio": 1, "order_id": 2, "instrument": 0, "quantity": 5});
+    assert_eq!(fixture.call(HOUSE, "reserve_margin", order)["margin"]["reserved"], 250);
+    assert_eq!(fill_order(&mut fixture, 1, 20, 100), "applied");
+    assert_eq!(fixture.get_margin(1)["reserved"], 50);
+    let release = json!({"portfolio": 1, "order_id": 2});
+    fixture.assert_error(FIRM, "release_margin", release, "reserved by the clearing house");
 }

@@ -176,3 +176,17 @@ impl Default for Rules {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_time_is_not_faster_than_real_time_under_a_slewing_block_clock() {
+        let (mut rules, interval) = (Rules::default(), Duration::from_millis(200));
+        rules.advance_running_time(interval + interval / BLOCK_CLOCK_SLEW_DIVISOR);
+        assert_eq!(rules.running_time, Timestamp(0) + interval);
+        rules.advance_running_time(Duration::from_hours(72));
+        assert!(rules.running_time <= Timestamp(0) + interval + MAX_RUNNING_TIME_STEP);
+    }
+}

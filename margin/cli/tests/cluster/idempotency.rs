@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::process::Command;
 use std::time::Duration;
 
 use selex_replica::LocalCluster;
@@ -71,12 +70,7 @@ fn key_has_one_effect_through_two_gateways_the_command_line_and_a_restore() {
 fn key_has_one_effect_after_the_clock_of_the_gateway_steps_past_its_retention() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();
-    let (source, library) = (
-        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/clock_step.c"),
-        workspace.get_path("clock_step.so"),
-    );
-    let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-    assert!(status.unwrap().success());
+    let library = crate::clocks::build_clock_library(&workspace);
     let arguments =
         format!("gateway --key-file cluster/clients/{HOUSE}.key --listen 127.0.0.1:0 --timeout 60");
     let mut command = workspace.create_command(&arguments);

@@ -3,6 +3,7 @@
 mod administration;
 mod backup;
 mod bad_input;
+mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;

@@ -36,9 +36,10 @@ echo "numbers: $((lot_count * 32 / 1000000)) MB of state, $(du -sm numbers | cut
 # The same book with names and decimals. A lot then takes two records, so half the lots remain.
 rm -r cluster && mkdir names && cp numbers/{clients,scenarios}.csv names
 awk -F, -v OFS=, '{ print (NR > 1 ? "GSI-CLIENT-" : "") $1, $2, $3 }' numbers/portfolios.csv >names/portfolios.csv
-awk -F, -v OFS=, 'NR == 1 { print $1, $2, $3, "currency" } NR > 1 { print "ES" $1, $2 ".25", $3, "USD" }' \
+awk -F, -v OFS=, 'NR == 1 { print $1, $2, $3, $4, "currency" } NR > 1 { print "ES" $1, $2 ".25", $3, $4, "USD" }' \
     numbers/prices.csv >names/prices.csv
-awk -F, 'NR == 1; NR % 2 == 0 { printf "GSI-CLIENT-%s,ES%s,%s,%s.75,T20270108-%09d\n", $1, $2, $3, $4, NR }' \
+awk -F, 'NR == 1 { print "portfolio,instrument,quantity,price,trade_id" }
+    NR % 2 == 0 { printf "GSI-CLIENT-%s,ES%s,%s,%s.75,T20270108-%09d\n", $1, $2, $3, $4, NR }' \
     numbers/positions.csv >names/positions.csv
 rm -r numbers
 time_command "import, names" "$selex" init --cluster cluster --import names

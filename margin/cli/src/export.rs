@@ -14,6 +14,8 @@ use selex_operations::{CheckpointReader, OperationError};
 use selex_replica::StagingDirectory;
 use selex_types::{ObjectEntry, Snapshot, StableCheckpoint};
 
+use crate::import::print_warnings;
+
 /// Objects that are formatted in parallel. The reader fetches the next ones meanwhile.
 const BATCH_OBJECT_COUNT: usize = 64;
 
@@ -56,7 +58,7 @@ async fn export_state(arguments: &CheckpointArguments) -> anyhow::Result<StableC
         written_count += objects.len() as u64;
         progress.set_counts(written_count, total_count);
     }
-    exporter.finish()?;
+    print_warnings(&exporter.finish()?);
     staging.publish()?;
     Ok(reader.checkpoint().clone())
 }

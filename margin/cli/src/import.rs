@@ -8,7 +8,7 @@ use selex_bench::interrupt::{InterruptGuard, check_interrupt};
 use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
 use selex_margin::{Settings, is_portfolio_object};
-use selex_margin_csv::{ControlTotals, Import, ImportedClient};
+use selex_margin_csv::{ControlTotals, ErrorReport, Import, ImportedClient};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
 use selex_types::{ClientId, ClientRecord, ExecutionMode, Parameters, SecretKey, Sequence};
 
@@ -80,7 +80,7 @@ fn write_objects(import: Import, loader: &StateLoader) -> anyhow::Result<Control
     loader.bypass_page_cache()?;
     let portfolio_count = import.portfolio_count();
     let (progress, done_count) = (Progress::new("portfolios"), AtomicU64::new(0));
-    import.write_objects(|id, object| {
+    let totals = import.write_objects(|id, object| {
         if loader.needs_object(id) {
             loader.add_object(id, Sequence(0), object)?;
         }
@@ -88,7 +88,13 @@ fn write_objects(import: Import, loader: &StateLoader) -> anyhow::Result<Control
             progress.set_counts(done_count.fetch_add(1, Ordering::Relaxed) + 1, portfolio_count);
         }
         check_interrupt()
-    })
+    })?;
+    print_warnings(&totals.warnings);
+    Ok(totals)
+}
+
+pub fn print_warnings(warnings: &ErrorReport) {
+    warnings.format_lines().iter().for_each(|line| eprintln!("warning: {line}"));
 }
 
 /// Gives each client without a public key a new key, which is saved unless the client is revoked.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 /// Further errors of a kind are only counted, which bounds the report's size.
 const MAX_EXAMPLE_COUNT: usize = 5;
 
-/// The errors in the files of an import, in the order in which their kinds first occurred.
+/// The errors or the warnings about files, in the order in which their kinds first occurred.
 #[derive(Debug, Default)]
 pub struct ErrorReport(Vec<ErrorGroup>);
 
@@ -29,6 +29,18 @@ struct ErrorGroup {
 impl ErrorReport {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Returns a line for each example, and one for the remaining count of each kind.
+    pub fn format_lines(&self) -> Vec<String> {
+        let mut lines = Vec::new();
+        for ErrorGroup { path, examples, count, .. } in &self.0 {
+            lines.extend(examples.iter().map(|example| format!("{}{example}", path.display())));
+            if let omitted_count @ 1.. = count - examples.len() as u64 {
+                lines.push(format!("  and {omitted_count} more of this kind"));
+            }
+        }
+        lines
     }
 
     /// Adds an error that concerns no single row.
@@ -87,15 +99,7 @@ impl fmt::Display for ErrorReport {
             1u64 => write!(formatter, "the files have 1 error:")?,
             count => write!(formatter, "the files have {count} errors:")?,
         }
-        for ErrorGroup { path, examples, count, .. } in &self.0 {
-            for example in examples {
-                write!(formatter, "\n{}{example}", path.display())?;
-            }
-            if let omitted_count @ 1.. = count - examples.len() as u64 {
-                write!(formatter, "\n  and {omitted_count} more of this kind")?;
-            }
-        }
-        Ok(())
+        self.format_lines().iter().try_for_each(|line| write!(formatter, "\n{line}"))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The files of an import or export, and their columns.
 
-use selex_margin::TradeState;
 use selex_margin::limits::SCENARIO_COUNT;
+use selex_margin::{LotKind, TradeState};
 use selex_types::{Digest, Height, LogicVersion, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ pub(crate) static PORTFOLIOS: Schema<6> = Schema {
     ignored_columns: &MARGIN_COLUMNS,
 };
 
-pub(crate) static POSITIONS: Schema<11> = Schema {
+pub(crate) static POSITIONS: Schema<13> = Schema {
     file_name: "positions.csv",
     columns: [
         PORTFOLIO,
@@ -76,6 +76,8 @@ pub(crate) static POSITIONS: Schema<11> = Schema {
         Column::new_number("quantity", &["qty"]),
         Column::new_number("price", &["trade_price", "average_price"]),
         Column::new_text("trade_id", &[]),
+        Column::new_text("lot_kind", &[]),
+        Column::new_text("counterparty", &[]),
         Column::new_text("side", &["buy_sell", "b_s", "long_short", "direction"]),
         CURRENCY,
         MULTIPLIER,
@@ -136,11 +138,12 @@ pub(crate) static TRADES: Schema<6> = Schema {
         Column::new_number("quantity", &[]),
         Column::new_number("price", &[]),
         Column::new_text("state", &[]),
-        Column::new_number("retained_until", &[]),
+        Column::new_number("retention_seconds", &[]),
     ],
-    required_count: 6,
+    required_count: 5,
     total_column: None,
-    ignored_columns: &[],
+    // Format 2 has this time on its cluster's clock, but not the time of the export.
+    ignored_columns: &["retained_until"],
 };
 
 pub(crate) const TRADE_STATES: [(TradeState, &str); 3] = [
@@ -148,6 +151,18 @@ pub(crate) const TRADE_STATES: [(TradeState, &str); 3] = [
     (TradeState::Cleared, "cleared"),
     (TradeState::Cancelled, "cancelled"),
 ];
+
+/// Returns the value of the `lot_kind` column.
+#[inline]
+pub(crate) fn get_lot_kind_name(kind: LotKind) -> &'static str {
+    match kind {
+        LotKind::Unknown => "",
+        LotKind::Booked => "booked",
+        LotKind::Cleared(_) => "cleared",
+        LotKind::Cancelled => "cancelled",
+        LotKind::Migrated => "migrated",
+    }
+}
 
 /// An export has the clients' keys under this name, so that its import creates new keys.
 pub(crate) const EXPORTED_KEY_COLUMN: &str = "exported_public_key";
@@ -183,9 +198,10 @@ pub(crate) fn is_totals_label(field: &[u8]) -> bool {
 }
 
 pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.toml";
-pub(crate) const FORMAT_VERSION: u32 = 2;
+pub(crate) const FORMAT_VERSION: u32 = 3;
 
 /// The checkpoint that an export was made from. Format 1 ends with `price_version`.
+/// Formats 1 and 2 have shocks in basis points without that unit.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportManifest {
     pub format_version: u32,

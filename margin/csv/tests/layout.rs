@@ -61,10 +61,10 @@ fn decimal_mark_is_that_of_the_file() {
         let book = import_files(&[("prices.csv", text.as_bytes())])?;
         Ok::<_, String>(book.market.instruments[0].price.to_string())
     };
-    let header = "instrument;price (EUR)";
-    assert_eq!(import_prices(&format!("{header}\n0;1.250\n1;0,5\n")).unwrap(), "1250.00");
-    assert_eq!(import_prices(&format!("{header}\n0;1.250\n1;0.5\n")).unwrap(), "1.25");
-    let error = import_prices(&format!("{header}\n0;1.250\n1;5\n")).unwrap_err();
+    let header = "multiplier;instrument;price (EUR)";
+    assert_eq!(import_prices(&format!("{header}\n1;0;1.250\n1;1;0,5\n")).unwrap(), "1250.00");
+    assert_eq!(import_prices(&format!("{header}\n1;0;1.250\n1;1;0.5\n")).unwrap(), "1.25");
+    let error = import_prices(&format!("{header}\n1;0;1.250\n1;1;5\n")).unwrap_err();
     assert!(error.contains("row 2: price is \"1.250\"; the separator may mark"), "{error}");
 }
 

@@ -45,7 +45,7 @@ fn get_amounts(book: &Book, portfolio: &str) -> [String; 4] {
 }
 
 fn complete_real_book(name: &str, text: String) -> String {
-    let classes = [("EQ_INDEX", "8%"), ("ENERGY", "1500"), ("RATES", "2.5 %"), ("FX", "400bp")];
+    let classes = [("EQ_INDEX", "8%"), ("ENERGY", "1500bp"), ("RATES", "2.5 %"), ("FX", "400bp")];
     if name == "scenarios" { format_scenarios(&classes) } else { remove_rows(&text, "P5500") }
 }
 
@@ -91,7 +91,7 @@ fn success_has_control_totals_and_the_deficits() {
 fn one_run_reports_the_errors_of_all_files() {
     let result = import_book("real_book", |name, text| {
         let text = complete_real_book(name, text).replace("900000.00,USD", "n/a,EUR");
-        let text = text.replace("2027-03-15,FX", "2027-03-15,FOREX").replace("-000002", "-000001");
+        let text = text.replace("2127-03-15,FX", "2127-03-15,FOREX").replace("-000002", "-000001");
         if name == "positions" { text + "GSI-HOUSE-02,ESH7,1.5,,\n" } else { text }
     });
     let expected = [
@@ -121,7 +121,7 @@ fn column_that_changes_a_position_is_applied_or_refused() {
         ("price", "$6012.25", "€6012.25", "a book has one currency"),
         ("type", "Future", "CALL", "CALL"),
         ("strike", "0", "5500", "is an option"),
-        ("expiry", "2027-03-19", "2027-06-17", "no such expiry"),
+        ("expiry", "2127-03-19", "2127-06-17", "no such expiry"),
         ("haircut", "", "2%", "an unknown column"),
     ] {
         let book = import_position(column, same).unwrap();
@@ -140,6 +140,7 @@ fn decimals_need_a_currency() {
 
     let book = import_book("decimal_dollars", |name, text| match name {
         "scenarios" => format_scenarios(&[("0", "10%")]),
+        "prices" => "instrument,price,multiplier\n0,150.00,1\n".into(),
         _ => text.replace("collateral", "Collateral (USD)").replace("30061250", "150.00"),
     });
     assert_eq!(get_amounts(&book.unwrap(), "1"), ["3000000.00", "0.00", "750.00", "2999250.00"]);
@@ -147,9 +148,12 @@ fn decimals_need_a_currency() {
 
 #[test]
 fn shock_that_may_be_in_percent_needs_its_unit() {
-    let expected = ["scenarios.csv, row 2: shock_3 is \"3.00\"; without a unit"];
+    let expected = ["scenarios.csv, row 2: shock_3 is \"3.00\"; it needs a unit"];
     assert_errors(import_book("percent_shocks", |_, text| text), &expected);
-    assert_errors(import_book("percent_shocks", |_, text| text.replace(".00", "")), &["9% or 9bp"]);
+    assert_errors(
+        import_book("percent_shocks", |_, text| text.replace(".00", "")),
+        &["it needs a unit"],
+    );
     let book = import_book("percent_shocks", |_, text| text.replace(".00", ".00%")).unwrap();
     assert_eq!(book.market.risk_classes[0].shocks[14..], [900, -900]);
     for name in ["shock_16 (%)", "shock_16_pct"] {
@@ -177,10 +181,18 @@ fn side_column_gives_the_sign() {
 #[test]
 fn class_in_use_needs_scenarios() {
     let expected = ["prices.csv, row 7: risk_class is \"4\""];
-    assert_errors(import_book("export_with_new_class", |_, text| text), &expected);
-    let text = format_scenarios(&[("0", "900")]).replace("-900", "900");
+    let remove_manifest = |name: &str, text: String| match name {
+        "manifest" => String::new(),
+        "scenarios" => text
+            .replace(",shock", "_bp,shock")
+            .replace("class_bp", "class")
+            .replace("shock_16", "shock_16_bp"),
+        _ => text,
+    };
+    assert_errors(import_book("export_with_new_class", remove_manifest), &expected);
+    let text = format_scenarios(&[("0", "900bp")]).replace("-900", "900bp");
     assert!(import_files(&[("scenarios.csv", text.as_bytes())]).unwrap_err().contains("scenarios"));
-    let text = format_scenarios(&[("A", "900"), ("B", "500")]);
+    let text = format_scenarios(&[("A", "900bp"), ("B", "500bp")]);
     let error = import_files(&[("scenarios.csv", text.as_bytes())]).unwrap_err();
     assert!(error.contains("row 2: risk_class is empty; it must select a class"), "{error}");
 }
@@ -188,8 +200,11 @@ fn class_in_use_needs_scenarios() {
 #[test]
 fn misspelled_offset_group_is_rejected() {
     let import_groups = |first: &str, second: &str| {
-        let text = format_scenarios(&[(first, "900"), (second, "900")]);
-        import_files(&[("scenarios.csv", format!("offset_group,{text}").as_bytes())])
+        let text = format_scenarios(&[(first, "900bp"), (second, "900bp")]);
+        import_files(&[
+            ("scenarios.csv", format!("offset_group,{text}").as_bytes()),
+            ("prices.csv", b"instrument,price,risk_class\n0,100,A\n1,250,B\n"),
+        ])
     };
     let classes = import_groups("EQUITY,A", "EQUITY,B").unwrap().market.risk_classes;
     assert_eq!(classes[1].offset_group, "EQUITY".parse().ok());

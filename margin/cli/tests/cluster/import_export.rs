@@ -13,14 +13,18 @@ use crate::common::Workspace;
 
 const EXAMPLES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 
-/// Leaves out the clients' keys, which differ between clusters.
+/// Leaves out the clients' keys and the trades' remaining retention, which differ between clusters.
 fn read_csv_files(directory: &Path) -> BTreeMap<String, String> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "csv"));
     let read_file = |path: &Path| {
         let text = fs::read_to_string(path).unwrap();
-        let remove_key = |row: &str| format!("{},\n", row.rsplit_once(',').unwrap().0);
-        if path.ends_with("clients.csv") { text.lines().map(remove_key).collect() } else { text }
+        let remove_last_cell = |row: &str| format!("{},\n", row.rsplit_once(',').unwrap().0);
+        if path.ends_with("clients.csv") || path.ends_with("retained_trades.csv") {
+            text.lines().map(remove_last_cell).collect()
+        } else {
+            text
+        }
     };
     paths.map(|path| (path.file_name().unwrap().display().to_string(), read_file(&path))).collect()
 }
@@ -94,7 +98,7 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
     drop(cluster);
     let files = read_csv_files(&first.get_path("output"));
     assert!(
-        files["positions.csv"].contains("\nNTC-HOUSE-01,6JH7,-2,0.006433,\"'1,200\"\n"),
+        files["positions.csv"].contains("\nNTC-HOUSE-01,6JH7,-2,0.006433,\"'1,200\",booked,\n"),
         "{files:?}"
     );
     assert!(files["clients.csv"].contains("\n103,'=1+1,"), "{files:?}");
@@ -122,6 +126,74 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
         "init --cluster third --import input",
         "has 20 rows, and the export wrote 21",
     );
+}
+
+/// Exports the running cluster of `first`, and returns a workspace with a cluster of that export.
+fn copy_through_export(first: &Workspace) -> Workspace {
+    first.run_command("export --output output");
+    let second = create_workspace(first.get_path("output"));
+    second.run_command("init --replicas 4 --import input");
+    second
+}
+
+#[test]
+fn export_carries_counterparties_roles_the_logic_version_and_the_remaining_retention() {
+    let first = create_workspace("futures");
+    first.run_command("init --replicas 4 --import input");
+    let cluster = first.start_cluster();
+    first.run_command("client update 100 --roles firm,trade_source --timeout 60");
+    first.run_command("logic set 2 --timeout 60");
+    let terms = "--instrument ESH7 --quantity 1 --price 6012.25 --trade-id";
+    first.call_operation(&format!("--as GSI book_trade GSI-HOUSE-01 {terms} T-1"));
+    first.call_operation(&format!("clear_trade GSI-HOUSE-01 NTC-HOUSE-01 {terms} T-2"));
+    first.call_operation(&format!("clear_trade NTC-CLIENT-OMNI MRX-HOUSE-01 {terms} T-2"));
+    let expected = first.call_operation("get_margin GSI-HOUSE-01");
+    let second = copy_through_export(&first);
+    drop(cluster);
+
+    let _cluster = second.start_cluster();
+    let actual = second.call_operation("get_margin GSI-HOUSE-01");
+    assert_eq!((&actual["logic_version"], &actual["margin"]), (&json!(2), &expected["margin"]));
+    second.run_command("export --output output");
+    let trades = &fs::read_to_string(second.get_path("output/retained_trades.csv")).unwrap();
+    let seconds = trades.lines().filter_map(|row| row.rsplit(',').next()?.parse::<u32>().ok());
+    assert_eq!(seconds.filter(|seconds| seconds.abs_diff(86_400) < 600).count(), 5, "{trades}");
+    let cancel = "cancel_trade GSI-HOUSE-01 --trade-id";
+    second.assert_error(&format!("call {cancel} T-2 --counterparty MRX-HOUSE-01"), "rejected");
+    for arguments in [
+        format!("{cancel} T-1"),
+        format!("{cancel} T-2 --counterparty NTC-HOUSE-01"),
+        format!("--as GSI book_trade GSI-HOUSE-01 {terms} T-3"),
+    ] {
+        assert_eq!(second.call_operation(&arguments)["status"], "applied", "{arguments}");
+    }
+}
+
+#[test]
+fn state_that_a_new_book_may_not_have_is_exported_and_imported() {
+    let first = create_workspace("import");
+    let rows = (0..22).map(|index| format!("{},0,1000000000000,{index}\n", 1 + index / 21));
+    let positions = format!("portfolio,instrument,quantity,trade_id\n{}", rows.collect::<String>());
+    fs::write(first.get_path("input/positions.csv"), positions).unwrap();
+    first.run_command("init --replicas 4 --import input");
+    let cluster = first.start_cluster();
+    first.call_operation("update_prices 0=1000000000000");
+    first.assert_error("call get_margin 1", "too large to margin");
+    first.call_operation("settle_portfolio 2");
+    first.call_operation("open_portfolio 4 --owner 50");
+    let second = copy_through_export(&first);
+    drop(cluster);
+    let expected = read_csv_files(&first.get_path("output"));
+    for row in ["\n1,100,2500000,0,0,,,,\n", "\n2,100,999999989750000000400000,", "\n4,50,"] {
+        assert!(expected["portfolios.csv"].contains(row), "{}", expected["portfolios.csv"]);
+    }
+
+    let _cluster = second.start_cluster();
+    second.run_command("export --output output");
+    let actual = read_csv_files(&second.get_path("output"));
+    for name in ["portfolios.csv", "positions.csv", "prices.csv"] {
+        assert_eq!(actual[name], expected[name]);
+    }
 }
 
 #[test]

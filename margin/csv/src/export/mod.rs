@@ -10,16 +10,17 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
-    MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio, decode_retained_trades,
-    is_portfolio_object,
+    LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio,
+    decode_retained_trades, is_portfolio_object,
 };
 use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot};
 
-use crate::CsvError;
 use crate::schema::{
     CLIENTS, CURRENCY, EXPORTED_KEY_COLUMN, ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME,
     MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, PRICES, SCENARIOS, TRADE_STATES, TRADES,
+    get_lot_kind_name,
 };
+use crate::{CsvError, ErrorReport};
 
 /// More threads than these outrun the disk, and each keeps memory of its own.
 const FORMATTING_THREAD_COUNT: usize = 8;
@@ -39,15 +40,21 @@ struct ObjectFiles {
     trades: RowFile,
     /// The previous batch, which is written while the next one is formatted.
     pending: Vec<ObjectRows>,
+    warnings: ErrorReport,
 }
 
 impl ObjectFiles {
     fn write_pending(&mut self) -> Result<(), CsvError> {
-        self.pending.drain(..).try_for_each(|ObjectRows { portfolios, positions, trades }| {
-            self.portfolios.write_rows(&portfolios)?;
-            self.positions.write_rows(&positions)?;
-            self.trades.write_rows(&trades)
-        })
+        self.pending.drain(..).try_for_each(
+            |ObjectRows { portfolios, positions, trades, warning }| {
+                if let Some(message) = warning {
+                    self.warnings.add_file_error(PORTFOLIOS.file_name.as_ref(), "margin", message);
+                }
+                self.portfolios.write_rows(&portfolios)?;
+                self.positions.write_rows(&positions)?;
+                self.trades.write_rows(&trades)
+            },
+        )
     }
 }
 
@@ -72,10 +79,11 @@ impl<'a> Exporter<'a> {
                 positions: RowFile::create(
                     directory,
                     POSITIONS.file_name,
-                    &POSITIONS.list_columns(5),
+                    &POSITIONS.list_columns(7),
                 )?,
                 trades: RowFile::create(directory, TRADES.file_name, &TRADES.list_columns(6))?,
                 pending: Vec::new(),
+                warnings: ErrorReport::default(),
             },
         })
     }
@@ -104,11 +112,12 @@ impl<'a> Exporter<'a> {
     }
 
     /// Adds the market data, the clients and the manifest, once all objects have been written.
-    pub fn finish(mut self) -> Result<(), CsvError> {
+    /// Returns the warnings.
+    pub fn finish(mut self) -> Result<ErrorReport, CsvError> {
         let ObjectFormatter { snapshot, market, .. } = &self.formatter;
         let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
         self.files.write_pending()?;
-        let ObjectFiles { portfolios, positions, trades, .. } = self.files;
+        let ObjectFiles { portfolios, positions, trades, warnings, .. } = self.files;
         let mut row_counts =
             BTreeMap::from([portfolios.finish()?, positions.finish()?, trades.finish()?]);
         for (file_name, (columns, rows)) in [
@@ -134,7 +143,8 @@ impl<'a> Exporter<'a> {
         let path = self.directory.join(MANIFEST_FILE_NAME);
         let text = toml::to_string(&manifest).map_err(std::io::Error::other);
         let mut file = create_private_file(&path)?;
-        text.and_then(|text| file.write_all(text.as_bytes())).map_err(CsvError::for_io(&path))
+        text.and_then(|text| file.write_all(text.as_bytes())).map_err(CsvError::for_io(&path))?;
+        Ok(warnings)
     }
 }
 
@@ -144,6 +154,7 @@ struct ObjectRows {
     portfolios: Rows,
     positions: Rows,
     trades: Rows,
+    warning: Option<String>,
 }
 
 struct ObjectFormatter<'a> {
@@ -164,36 +175,52 @@ impl<'a> ObjectFormatter<'a> {
 
     fn format_portfolio(&self, id: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
         let portfolio = Portfolio::decode(id, object, &self.view)?;
-        let Margin { unrealized_profit, equity, requirement, excess, .. } =
-            portfolio.compute_margin(&self.view, self.snapshot.control().rules.logic_version.0)?;
+        let margin =
+            portfolio.compute_margin(&self.view, self.snapshot.control().rules.logic_version.0);
         let Portfolio { name, owner, collateral, settled_profit, pending_credit, lots } = portfolio;
+        let warning =
+            margin.as_ref().err().map(|it| format!("portfolio {name} has no margin: {it}"));
         let (name, mut summary) = (NameCell::new(&name), Rows::default());
         summary.add_cell(&name).add_integer(owner.0).add_decimal(collateral);
         for amount in [settled_profit, pending_credit] {
             summary.add_decimal(amount.normalize());
         }
-        for amount in [unrealized_profit, equity, requirement, excess] {
-            summary.add_decimal(amount);
+        if let Ok(Margin { unrealized_profit, equity, requirement, excess, .. }) = margin {
+            for amount in [unrealized_profit, equity, requirement, excess] {
+                summary.add_decimal(amount);
+            }
+        } else {
+            for _ in MARGIN_COLUMNS {
+                summary.add_bytes(b"");
+            }
         }
         end_row_with_currency(&mut summary, &self.market);
         let mut positions = Rows::with_capacity(object.len());
         for lot in lots {
             positions.add_cell(&name).add_cell(&self.instrument_cells[lot.instrument as usize]);
             positions.add_integer(lot.quantity).add_decimal(lot.price);
-            positions.add_name(lot.trade_id.as_ref()).end_row();
+            positions.add_name(lot.trade_id.as_ref());
+            positions.add_bytes(get_lot_kind_name(lot.kind).as_bytes());
+            match lot.kind {
+                // As text, since a spreadsheet would round the number of a named portfolio.
+                LotKind::Cleared(counterparty) => positions.add_text(&counterparty.0.to_string()),
+                _ => positions.add_bytes(b""),
+            };
+            positions.end_row();
         }
-        Ok(ObjectRows { portfolios: summary, positions, ..ObjectRows::default() })
+        Ok(ObjectRows { portfolios: summary, positions, warning, ..ObjectRows::default() })
     }
 
     fn format_trades(&self, table: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
         let mut trades = Rows::default();
-        for trade in decode_retained_trades(table, object, self.snapshot.position().time)? {
+        let now = self.snapshot.control().rules.get_running_time(self.snapshot.position().time);
+        for trade in decode_retained_trades(table, object, now)? {
             let states = TRADE_STATES.iter().filter(|(state, _)| *state == trade.state);
             trades.add_text(&hex::encode([&table.0.to_be_bytes()[..], &trade.key].concat()));
             trades.add_cell(&self.instrument_cells[trade.instrument as usize]);
             trades.add_integer(trade.quantity).add_decimal(trade.price);
             states.for_each(|(_, name)| _ = trades.add_bytes(name.as_bytes()));
-            trades.add_integer(trade.expiry.0).end_row();
+            trades.add_integer(trade.expiry.duration_since(now).as_secs() + 1).end_row();
         }
         Ok(ObjectRows { trades, ..ObjectRows::default() })
     }
@@ -227,7 +254,7 @@ fn format_scenarios(market: &MarketData) -> (Vec<&'static str>, Rows) {
     let mut rows = Rows::default();
     for class in &market.risk_classes {
         let row = rows.add_name(Some(&class.name));
-        class.shocks.iter().fold(row, |row, &shock| row.add_integer(shock));
+        class.shocks.iter().fold(row, |row, &shock| row.add_bytes(format!("{shock}bp").as_bytes()));
         let band = class.price_band_bp.map(|band| format!("{band}bp")).unwrap_or_default();
         rows.add_name(class.offset_group.as_ref()).add_bytes(band.as_bytes()).end_row();
     }

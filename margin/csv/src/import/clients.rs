@@ -48,11 +48,14 @@ pub(super) struct Registry {
     folded_names: HashSet<String>,
     /// Whether the clients have a valid file, which must then have each owner that is a name.
     has_file: bool,
+    /// An export lists the standard clients too, and a portfolio's owner may be any identifier.
+    is_export: bool,
 }
 
 impl Registry {
     pub fn read_clients(source: &mut Source) -> Self {
-        let (mut registry, mut keys) = (Self::default(), HashSet::new());
+        let mut registry = Self { is_export: source.is_export(), ..Self::default() };
+        let mut keys = HashSet::new();
         let Some(mut table) = source.open_optional_table(&CLIENTS) else { return registry };
         let row_count = table.read_rows(&mut source.errors, |cells| {
             let [name, id, .., public_key] = cells;
@@ -78,8 +81,9 @@ impl Registry {
         client: ImportedClient,
     ) -> Option<usize> {
         let (index, name) = (self.clients.len(), &client.registration.name);
-        if index >= MAX_IMPORTED_CLIENT_COUNT {
-            return cell.reject_with("the limit on clients is ", MAX_IMPORTED_CLIENT_COUNT);
+        let limit = if self.is_export { MAX_CLIENT_COUNT } else { MAX_IMPORTED_CLIENT_COUNT };
+        if index >= limit {
+            return cell.reject_with("the limit on clients is ", limit);
         }
         if id.is_some_and(|id| *self.indexes_by_id.entry(id).or_insert(index) != index) {
             return cell.reject("an earlier row has it too");
@@ -104,7 +108,7 @@ impl Registry {
         if let Some(&index) = self.indexes_by_id.get(&id) {
             return Some(index);
         }
-        if id < FIRST_FIRM_CLIENT {
+        if id < FIRST_FIRM_CLIENT && !self.is_export {
             let cause = "the clearing house's clients have the lowest identifiers, so name the \
                          firms or number them from ";
             return cell.reject_with(cause, FIRST_FIRM_CLIENT);

@@ -4,18 +4,39 @@ use std::fmt::Display;
 use std::sync::Mutex;
 
 use foldhash::{HashSet, HashSetExt};
-use selex_margin::limits::MAX_IMPORTED_RECORD_COUNT;
-use selex_margin::{Margin, MarketView, Portfolio, get_portfolio_object};
+use selex_margin::limits::MAX_RECORD_COUNT;
+use selex_margin::{Lot, LotKind, Margin, MarketView, Name, Portfolio, get_portfolio_object};
 use selex_types::{Object, ObjectId};
 
 use super::sort::Group;
 use super::source::Source;
 use super::totals::{ControlTotals, PortfolioTotals};
-use super::{positions, trades};
+use super::trades;
 use crate::ErrorReport;
 use crate::schema::{PORTFOLIOS, POSITIONS, TRADES};
 
-pub(super) const MAX_PORTFOLIO_ROW_COUNT: u64 = MAX_IMPORTED_RECORD_COUNT as u64;
+pub(super) const MAX_PORTFOLIO_ROW_COUNT: u64 = MAX_RECORD_COUNT as u64;
+
+/// What distinguishes the lots of one portfolio.
+#[derive(PartialEq, Eq, Hash)]
+enum LotKey<'a> {
+    TradeId(&'a Name),
+    Terms { instrument: u32, quantity: i64, mantissa: i128, scale: u8 },
+}
+
+impl<'a> LotKey<'a> {
+    fn new(&Lot { instrument, quantity, price, ref trade_id, .. }: &'a Lot) -> Self {
+        trade_id.as_ref().map(Self::TradeId).unwrap_or_else(|| {
+            let price = price.normalize();
+            Self::Terms {
+                instrument,
+                quantity,
+                mantissa: price.get_mantissa(),
+                scale: price.get_scale(),
+            }
+        })
+    }
+}
 
 pub(super) struct Encoder<'a> {
     source: &'a Source,
@@ -51,13 +72,8 @@ impl<'a> Encoder<'a> {
             reject(POSITIONS.file_name, "size", &message);
             return None;
         }
-        portfolio.lots = lots.decode_rows(positions::create_lot);
-        let mut seen = HashSet::with_capacity(portfolio.lots.len());
-        let trade_ids = portfolio.lots.iter().filter_map(|lot| lot.trade_id.as_ref());
-        for trade_id in trade_ids.filter(move |&trade_id| !seen.insert(trade_id)) {
-            let message = format_args!("several rows have the trade_id {trade_id}");
-            reject(POSITIONS.file_name, "trade_id", &message);
-        }
+        portfolio.lots = lots.decode_rows(std::convert::identity);
+        self.check_repeated_lots(&portfolio);
         let result = self.value_portfolio(&mut portfolio);
         let (object, margin) =
             result.map_err(|error| reject(PORTFOLIOS.file_name, "value", &error)).ok()?;
@@ -66,16 +82,54 @@ impl<'a> Encoder<'a> {
         Some((get_portfolio_object(&name), object))
     }
 
+    /// Refuses rows that may be copies. A cluster can hold such lots, so an export is checked by its
+    /// row count instead. One of release 0.1 has none, and gets a warning.
+    fn check_repeated_lots(&self, Portfolio { name, lots, .. }: &Portfolio) {
+        let report = match self.source {
+            source if source.is_export_format_1() => Self::add_warning,
+            source if source.is_export() => return,
+            _ => Self::add_error,
+        };
+        let mut seen = HashSet::with_capacity(lots.len());
+        for lot in lots.iter().filter(|lot| !seen.insert(LotKey::new(lot))) {
+            let (cause, detail) = match &lot.trade_id {
+                Some(trade_id) => ("trade_id", format!("the trade_id {trade_id}")),
+                None => {
+                    let instrument = self.market.get_instrument(lot.instrument).name;
+                    let Lot { quantity, price, .. } = lot;
+                    let advice = "if they are separate lots, add them up or give each a trade_id";
+                    ("lot", format!("{quantity} of {instrument} at {price}; {advice}"))
+                }
+            };
+            let message = format!("portfolio {name}: several rows have {detail}");
+            report(self, POSITIONS.file_name, cause, message);
+        }
+    }
+
+    /// Only an exported portfolio may have no margin, as after an overflow.
     fn value_portfolio(
         &self,
         portfolio: &mut Portfolio,
-    ) -> Result<(Object, Margin), Box<dyn std::error::Error>> {
+    ) -> Result<(Object, Option<Margin>), Box<dyn std::error::Error>> {
         // Release 0.1 kept a lot's price only as a record.
         if self.source.is_export_format_1() {
             portfolio.mark_to_market(self.market)?;
+            portfolio.lots.iter_mut().for_each(|lot| lot.kind = LotKind::Migrated);
         }
-        let object = Object::from_bytes(portfolio.encode(self.market)?)?;
-        Ok((object, portfolio.compute_margin(self.market, self.source.get_logic_version().0)?))
+        let bytes = match self.source.is_export() {
+            true => portfolio.encode_exported(self.market)?,
+            false => portfolio.encode(self.market)?,
+        };
+        let margin = match portfolio.compute_margin(self.market, self.source.get_logic_version().0)
+        {
+            Err(error) if self.source.is_export() => {
+                let message = format_args!("portfolio {} has no margin: {error}", portfolio.name);
+                self.add_warning(PORTFOLIOS.file_name, "margin", message);
+                None
+            }
+            result => Some(result?),
+        };
+        Ok((Object::from_bytes(bytes)?, margin))
     }
 
     /// Returns `None` after recording an error.
@@ -87,6 +141,15 @@ impl<'a> Encoder<'a> {
     fn add_error(&self, file_name: &str, cause: &'static str, message: impl Display) {
         let path = self.source.directory.join(file_name);
         self.errors.lock().expect("no holder panics").add_file_error(&path, cause, message);
+    }
+
+    fn add_warning(&self, file_name: &str, cause: &'static str, message: impl Display) {
+        let path = self.source.directory.join(file_name);
+        self.totals
+            .lock()
+            .expect("no holder panics")
+            .warnings
+            .add_file_error(&path, cause, message);
     }
 
     pub fn finish(self) -> Result<ControlTotals, ErrorReport> {

@@ -1,5 +1,7 @@
 //! Resolves a name in one file to the row that defines it in another.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::HashMap;
 use selex_margin::Name;
 use smallvec::SmallVec;
@@ -38,10 +40,10 @@ impl NameIndex {
         value: Option<T>,
         values: &mut Vec<T>,
     ) -> Option<()> {
-        let index = value.is_some().then_some(values.len() as u32);
-        if self.indexes.insert(name.to_string().as_bytes().into(), index).is_some() {
+        let Entry::Vacant(entry) = self.indexes.entry(name.to_string().as_bytes().into()) else {
             return cell.reject("an earlier row has it too");
-        }
+        };
+        entry.insert(value.is_some().then_some(values.len() as u32));
         value.map(|value| values.push(value))
     }
 

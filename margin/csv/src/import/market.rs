@@ -1,8 +1,10 @@
 //! Reads the instruments, and checks the columns that decide whether the service can value one.
 
+use jiff::tz::Offset;
 use selex_margin::{Currency, Decimal, Instrument, MarketData, Name, check_instrument_type};
 use selex_types::Object;
 
+use super::expiry::check_expiry;
 use super::index::NameIndex;
 use super::scenarios::Scenarios;
 use super::source::Source;
@@ -38,6 +40,12 @@ impl MoneyUnit {
         }
         Some((number, cell.to_decimal(number)?))
     }
+
+    #[inline]
+    pub fn parse_price(self, cell: Cell) -> Option<(Number, Decimal)> {
+        cell.check_decimal_price()?;
+        self.parse_money(cell)
+    }
 }
 
 impl Market {
@@ -56,12 +64,16 @@ impl Market {
             None
         });
         let is_currency_valid = currency.is_some() == code.is_some();
-        let mut rows = Vec::new();
+        let (mut rows, mut lacks_multiplier, mut lacks_floor) = (Vec::new(), false, false);
+        let today = Offset::UTC.to_datetime(jiff::Timestamp::now()).date();
         let mut index = NameIndex::new(PRICES.file_name);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |cells| {
-                let [name_cell, .., expiry] = cells;
+                let [name_cell, _, _, multiplier, floor, .., expiry] = cells;
                 let name = name_cell.parse_name()?;
+                lacks_multiplier |= multiplier.is_empty();
+                lacks_floor |= floor.is_empty();
+                expiry.parse_optional(|cell| check_expiry(cell, today));
                 let parsed = parse_instrument(&name, cells, unit, &scenarios).filter(|(_, it)| {
                     is_currency_valid
                         && name_cell.check_result(it.validate(currency.as_ref())).is_some()
@@ -73,12 +85,22 @@ impl Market {
             })
         });
         index.finish_file(source, row_count);
+        if lacks_multiplier && !source.is_export() {
+            let message = "without a multiplier, a price is the value of one contract";
+            source.add_warning(PRICES.file_name, "multiplier", message);
+        }
+        if lacks_floor {
+            let message = "without a price_floor, shocks apply to at least half the imported price";
+            source.add_warning(PRICES.file_name, "price_floor", message);
+        }
         // An instrument whose number is its index takes less space.
         let get_key = |(instrument, _): &(Instrument, _)| match instrument.name {
             Name::Number(number) => number,
             Name::Text(_) => u64::MAX,
         };
-        let (instruments, expiries) = index.sort_values(rows, get_key).into_iter().unzip();
+        let (instruments, expiries): (Vec<_>, _) =
+            index.sort_values(rows, get_key).into_iter().unzip();
+        scenarios.report_omissions(&instruments, source);
         let risk_classes = scenarios.risk_classes;
         let data = MarketData { price_version, price_time, currency, risk_classes, instruments };
         Self { data, instruments: index, expiries, unit }
@@ -89,7 +111,7 @@ impl Market {
         if self.data.instruments.is_empty() && !source.errors.is_empty() {
             return None;
         }
-        let bytes = self.data.encode().map_err(|error| error.to_string());
+        let bytes = self.data.encode_with_any_shocks().map_err(|error| error.to_string());
         let object = bytes.and_then(|it| Object::from_bytes(it).map_err(|error| error.to_string()));
         let path = source.directory.join(PRICES.file_name);
         object.map_err(|cause| source.errors.add_file_error(&path, "market", cause)).ok()
@@ -99,23 +121,36 @@ impl Market {
 /// Also returns the price as written.
 fn parse_instrument(
     name: &Name,
-    [_, price, risk_class, multiplier, floor, currency, kind, strike, _]: [Cell; 9],
+    [_, price, risk_class, multiplier, floor, currency, kind, strike, expiry]: [Cell; 9],
     unit: MoneyUnit,
     scenarios: &Scenarios,
 ) -> Option<(Number, Instrument)> {
     let is_supported = check_contract(currency, kind, strike);
-    let (price, risk_class) = (unit.parse_money(price), scenarios.find_class(risk_class));
-    let multiplier = multiplier.has_column().then(|| parse_multiplier(multiplier));
-    let floor = floor.parse_optional(|cell| unit.parse_money(cell));
+    let (price, risk_class) = (unit.parse_price(price), scenarios.find_class(risk_class));
+    let multiplier = if multiplier.has_column() {
+        parse_multiplier(multiplier)
+    } else if is_priced_per_contract(name, unit, kind, expiry) {
+        Some(Decimal::ONE)
+    } else {
+        multiplier.reject("add that column, with 1 where the price is the value of one contract")
+    };
+    let floor = floor.parse_optional(|cell| unit.parse_price(cell));
     let ((written_price, price), ()) = (price?, is_supported?);
     let mut instrument = Instrument::new(name.clone(), price, risk_class?);
-    if let Some(multiplier) = multiplier {
-        instrument.multiplier = multiplier?;
-    }
+    instrument.multiplier = multiplier?;
     if let Some((_, floor)) = floor? {
         instrument.price_floor = floor;
     }
     Some((written_price, instrument))
+}
+
+/// Whether a row needs no multiplier: that of a stock or a spot price, or one in the format of
+/// release 0.1, which has only numbered instruments and each contract's value in minor units.
+fn is_priced_per_contract(name: &Name, unit: MoneyUnit, kind: Cell, expiry: Cell) -> bool {
+    const TYPES: [&[u8]; 4] = [b"stock", b"stk", b"equity", b"spot"];
+    let is_numbered = matches!(name, Name::Number(_)) && unit == MoneyUnit::MinorUnits;
+    let has_spot_type = TYPES.iter().any(|name| name.eq_ignore_ascii_case(kind.bytes()));
+    expiry.is_empty() && (has_spot_type || is_numbered && !kind.has_column())
 }
 
 /// A multiplier may state the currency, as in `$50` for each point of an index.

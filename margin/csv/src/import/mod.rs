@@ -3,6 +3,7 @@
 
 mod clients;
 mod encoder;
+mod expiry;
 mod index;
 mod market;
 mod portfolios;
@@ -69,11 +70,14 @@ impl Import {
         let positions = source.open_table(&POSITIONS);
         let market = Market::read(&mut source, prices);
         let market_object = market.encode_object(&mut source);
-        let Portfolios { portfolios, index, clients } =
-            Portfolios::read(&mut source, portfolios, market.unit);
+        let portfolios = Portfolios::read(&mut source, portfolios, market.unit);
         let view = open_market(&market_object)?;
-        let parser = PositionParser::new(&market, view.as_ref(), &index);
+        let parser = PositionParser::new(&market, view.as_ref(), &portfolios);
         let positions = positions.map(|table| {
+            if !table.layout.has_column("price") {
+                let message = "without a price, a lot starts at the market price, with no profit";
+                source.add_warning(POSITIONS.file_name, "price", message);
+            }
             let add_lot = |cells: [Cell; _], run: &mut _| parser.add_lot(cells, run);
             SortedRows::sort_table(
                 table,
@@ -96,6 +100,7 @@ impl Import {
                 &mut report_progress,
             )
         });
+        let Portfolios { portfolios, clients, .. } = portfolios;
         let import = Self {
             clients,
             unused_files: source.list_unused_files(),
@@ -140,8 +145,10 @@ impl Import {
         self,
         add_object: impl Fn(ObjectId, &Object) -> Result<(), E> + Sync,
     ) -> Result<ControlTotals, E> {
-        let Self { mut source, market, portfolios, mut positions, mut trades, totals, .. } = self;
+        let Self { mut source, market, portfolios, mut positions, mut trades, mut totals, .. } =
+            self;
         let errors = std::mem::take(&mut source.errors);
+        totals.warnings = std::mem::take(&mut source.warnings);
         let Some((market, view)) = market.as_ref().zip(open_market(&market)?) else {
             return Err(CsvError::from(errors).into());
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 use selex_margin::{Decimal, Portfolio, get_portfolio_object};
-use selex_types::ClientId;
+use selex_types::{ClientId, ObjectId};
 
 use super::clients::{ImportedClient, Registry};
 use super::index::NameIndex;
@@ -16,6 +16,7 @@ use crate::table::{Cell, Table};
 pub(super) struct Portfolios {
     pub portfolios: Vec<Portfolio>,
     pub index: NameIndex,
+    pub objects: HashSet<ObjectId>,
     pub clients: BTreeMap<ClientId, ImportedClient>,
 }
 
@@ -52,11 +53,11 @@ impl Portfolios {
         for Portfolio { owner, .. } in &mut portfolios {
             *owner = ids[owner.0 as usize];
         }
-        Self { portfolios, index, clients }
+        Self { portfolios, index, objects, clients }
     }
 }
 
 /// Profits may have fractions of a minor unit.
 fn parse_profit(cell: Cell) -> Option<Decimal> {
-    cell.to_decimal(cell.parse_optional(Cell::parse_money)?.unwrap_or_default())
+    if cell.has_column() { cell.to_decimal(cell.parse_money()?) } else { Some(Decimal::ZERO) }
 }

@@ -2,26 +2,20 @@
 
 use std::sync::OnceLock;
 
-use selex_margin::{Decimal, Lot, MarketView, Name};
+use selex_margin::{Lot, LotKind, MarketView, get_portfolio_object};
+use selex_types::ObjectId;
 
-use super::index::NameIndex;
-use super::market::{Market, MoneyUnit, check_contract, parse_multiplier};
+use super::market::{Market, check_contract, parse_multiplier};
+use super::portfolios::Portfolios;
 use super::sort::RunBuilder;
-use crate::schema::PRICES;
+use crate::schema::{PORTFOLIOS, PRICES, get_lot_kind_name};
 use crate::table::{Cell, Number};
-
-/// Converts what [`PositionParser::add_lot`] has added to a run.
-pub(super) fn create_lot(
-    (instrument, quantity, price, trade_id): (u32, i64, Decimal, Option<Name>),
-) -> Lot {
-    Lot::new(instrument, quantity, price, trade_id)
-}
 
 pub(super) struct PositionParser<'a> {
     market: &'a Market,
     /// Absent if the market has no valid instrument.
     view: Option<&'a MarketView<'a>>,
-    portfolios: &'a NameIndex,
+    portfolios: &'a Portfolios,
     /// Whether the quantities of sales have a minus sign, in a file with a `side` column.
     are_sales_signed: OnceLock<bool>,
 }
@@ -30,7 +24,7 @@ impl<'a> PositionParser<'a> {
     pub fn new(
         market: &'a Market,
         view: Option<&'a MarketView<'a>>,
-        portfolios: &'a NameIndex,
+        portfolios: &'a Portfolios,
     ) -> Self {
         Self { market, view, portfolios, are_sales_signed: OnceLock::new() }
     }
@@ -38,31 +32,53 @@ impl<'a> PositionParser<'a> {
     /// Adds the row's lot to `run`, and returns its quantity as written. A flat position has no lot,
     /// and its instrument may have expired.
     #[inline]
-    pub fn add_lot(&self, cells: [Cell; 11], run: &mut RunBuilder) -> Option<Number> {
-        let [portfolio, instrument, quantity, price, trade_id, side, contract @ ..] = cells;
-        let [currency, multiplier, kind, strike, expiry] = contract;
-        let portfolio = self.portfolios.find_index(portfolio);
+    pub fn add_lot(&self, cells: [Cell; 13], run: &mut RunBuilder) -> Option<Number> {
+        let [portfolio, instrument, quantity, price, trade_id, details @ ..] = cells;
+        let [lot_kind, counterparty, side, currency, multiplier, kind, strike, expiry] = details;
+        let portfolio = self.portfolios.index.find_index(portfolio);
         let written_quantity = quantity.parse_integer::<i64>();
         if written_quantity == Some(0) {
             return Some(Number::default());
         }
         let index = self.market.instruments.find_index(instrument);
         let signed_quantity = written_quantity.and_then(|quantity| self.apply_side(quantity, side));
-        let price = match self.market.unit {
-            // Release 0.1 allowed an empty price, and had only books in minor units.
-            unit @ MoneyUnit::Currency if price.has_column() => unit.parse_money(price).map(Some),
-            unit => price.parse_optional(|cell| unit.parse_money(cell)),
+        let price = match price.has_column() {
+            true => self.market.unit.parse_price(price).map(Some),
+            false => Some(None),
         };
+        let lot_kind = self.parse_lot_kind(lot_kind, counterparty);
         let trade_id = trade_id.parse_optional(Cell::parse_name);
         let is_supported = check_contract(currency, kind, strike);
         let index = index?;
         self.check_repeated_fields(index, multiplier, expiry)?;
         let market_price = || self.market.data.instruments[index as usize].price;
         let price = price?.map_or_else(market_price, |(_, price)| price);
-        let lot = Lot::new(index, signed_quantity?, price, trade_id?);
+        let lot = Lot { kind: lot_kind?, ..Lot::new(index, signed_quantity?, price, trade_id?) };
         instrument.check_row_result(lot.validate(self.view?)).and(is_supported)?;
-        run.add_row(portfolio?.into(), &(lot.instrument, lot.quantity, lot.price, lot.trade_id));
+        run.add_row(portfolio?.into(), &lot);
         Some(Number { mantissa: written_quantity?.into(), scale: 0 })
+    }
+
+    #[inline]
+    fn parse_lot_kind(&self, cell: Cell, counterparty: Cell) -> Option<LotKind> {
+        use LotKind::{Booked, Cancelled, Cleared, Migrated, Unknown};
+        let is_named =
+            |&kind: &LotKind| get_lot_kind_name(kind).as_bytes().eq_ignore_ascii_case(cell.bytes());
+        match [Unknown, Booked, Cleared(ObjectId(0)), Cancelled, Migrated]
+            .into_iter()
+            .find(is_named)
+        {
+            None => cell.reject("expected booked, cleared, cancelled or migrated"),
+            Some(Cleared(_)) => match get_portfolio_object(&counterparty.parse_name()?) {
+                object if self.portfolios.objects.contains(&object) => Some(Cleared(object)),
+                _ => counterparty.reject_with("it has no row in ", PORTFOLIOS.file_name),
+            },
+            Some(kind) if counterparty.is_empty() => Some(kind),
+            Some(_) => counterparty.reject(
+                "it needs the lot_kind cleared; if the column only describes the row, start its \
+                 name with #",
+            ),
+        }
     }
 
     #[inline]

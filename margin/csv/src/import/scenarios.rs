@@ -1,15 +1,13 @@
-//! Reads the risk classes. A shock is in basis points unless its cell or column says percent.
+//! Reads the risk classes. A shock's cell or column states its unit.
 
-use selex_margin::RiskClass;
 use selex_margin::limits::{RISK_CLASS_COUNT, SCENARIO_COUNT};
+use selex_margin::{Instrument, MarginError, RiskClass};
 
 use super::index::NameIndex;
 use super::source::Source;
 use crate::schema::SCENARIOS;
 use crate::table::{Cell, Number, Unit};
 
-/// Shocks without a unit that are all smaller than this are more likely percentages.
-const MIN_LARGEST_BARE_SHOCK: u16 = 50;
 const BASIS_POINT_DIGITS_PER_PERCENT: u32 = 2;
 
 pub(super) struct Scenarios {
@@ -17,18 +15,21 @@ pub(super) struct Scenarios {
     index: NameIndex,
     /// Whether `risk_classes` has every row of the file.
     is_complete: bool,
+    is_export: bool,
 }
 
 impl Scenarios {
     pub fn read(source: &mut Source) -> Self {
         let table = source.open_table(&SCENARIOS);
         let mut index = NameIndex::new(SCENARIOS.file_name);
-        let (mut risk_classes, is_export) = (Vec::new(), source.manifest.is_some());
+        let (mut risk_classes, is_export) = (Vec::new(), source.is_export());
+        let has_implicit_unit = source.manifest.as_ref().is_some_and(|it| it.format_version <= 2);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |[name_cell, shocks @ .., offset_group, band]| {
                 let offset_group = offset_group.parse_optional(Cell::parse_name);
                 let price_band_bp = band.parse_optional(parse_price_band);
-                let (shocks, name) = (parse_shocks(shocks, is_export), name_cell.parse_name()?);
+                let (shocks, name) =
+                    (parse_shocks(shocks, has_implicit_unit), name_cell.parse_name()?);
                 let class = shocks.and_then(|shocks| {
                     if risk_classes.len() == RISK_CLASS_COUNT {
                         return name_cell.reject_with("the limit on classes is ", RISK_CLASS_COUNT);
@@ -45,19 +46,39 @@ impl Scenarios {
         if is_complete && !is_export {
             check_offset_groups(&risk_classes, source);
         }
-        Self { risk_classes, index, is_complete }
+        Self { risk_classes, index, is_complete, is_export }
     }
 
     /// Returns the index of an instrument's class, which only then needs scenarios. The cell may be
-    /// empty if all classes have the same shocks.
+    /// empty if there is one class.
     pub fn find_class(&self, cell: Cell) -> Option<u8> {
         let index = match &self.risk_classes[..] {
             _ if !cell.is_empty() => self.index.find_index(cell)?,
             _ if !self.is_complete => return None,
-            [first, others @ ..] if others.iter().all(|other| other.shocks == first.shocks) => 0,
+            [_] => 0,
             _ => return cell.reject_with("it must select a class of ", SCENARIOS.file_name),
         };
-        cell.check_result(self.risk_classes[index as usize].validate()).map(|()| index as u8)
+        match self.risk_classes[index as usize].validate() {
+            // Release 0.1 accepted any shocks.
+            Err(MarginError::MissingScenarios(_)) if self.is_export => Some(index as u8),
+            result => cell.check_result(result).map(|()| index as u8),
+        }
+    }
+
+    /// Warns about what the classes of `instruments` lack.
+    pub fn report_omissions(&self, instruments: &[Instrument], source: &mut Source) {
+        let used_mask = instruments.iter().fold(0u64, |mask, it| mask | 1 << it.risk_class);
+        let classes = self.risk_classes.iter().enumerate();
+        for (_, class) in classes.filter(|(index, _)| used_mask >> index & 1 != 0) {
+            if let Err(error) = class.validate() {
+                source.add_warning(SCENARIOS.file_name, "shocks", error);
+            }
+            if class.price_band_bp.is_none() && !self.is_export {
+                let name = &class.name;
+                let message = format_args!("class {name} has no price_band, so any price passes");
+                source.add_warning(SCENARIOS.file_name, "price_band", message);
+            }
+        }
     }
 }
 
@@ -77,46 +98,38 @@ fn check_offset_groups(classes: &[RiskClass], source: &mut Source) {
     }
 }
 
-/// An export's shocks are known to be in basis points, however small they are.
-fn parse_shocks(cells: [Cell; SCENARIO_COUNT], is_export: bool) -> Option<[i16; SCENARIO_COUNT]> {
-    let (mut shocks, mut has_unit) = ([0i16; SCENARIO_COUNT], is_export);
-    for (shock, cell) in shocks.iter_mut().zip(cells) {
-        let (value, is_unit_stated) = parse_basis_points(cell)?;
-        has_unit |= is_unit_stated;
-        let in_range = i16::try_from(value).ok();
+/// With `has_implicit_unit`, a row in which no cell has a unit is in basis points.
+fn parse_shocks(
+    cells: [Cell; SCENARIO_COUNT],
+    has_implicit_unit: bool,
+) -> Option<[i16; SCENARIO_COUNT]> {
+    let measurements: Vec<_> =
+        cells.iter().map(|cell| cell.parse_measurement()).collect::<Option<_>>()?;
+    let is_bare = measurements.iter().all(|(number, unit)| unit.is_none() && number.scale == 0);
+    let row_unit = (has_implicit_unit && is_bare).then_some(Unit::BasisPoints);
+    let mut shocks = [0; SCENARIO_COUNT];
+    for ((shock, cell), (number, unit)) in shocks.iter_mut().zip(cells).zip(measurements) {
+        let in_range = convert_to_basis_points(cell, number, unit.or(row_unit))?.try_into().ok();
         *shock = in_range.or_else(|| cell.reject("the range is -327.68% to 327.67%"))?;
     }
-    let sizes = shocks.iter().map(|shock| shock.unsigned_abs()).zip(cells);
-    match sizes.max_by_key(|&(size, _)| size)? {
-        (size @ 1..MIN_LARGEST_BARE_SHOCK, cell) if !has_unit => cell.reject_with(
-            "it is the row's largest shock, and may be in percent or basis points; write ",
-            format_args!("{size}% or {size}bp"),
-        ),
-        _ => Some(shocks),
-    }
+    Some(shocks)
 }
 
 fn parse_price_band(cell: Cell) -> Option<u32> {
-    match parse_basis_points(cell)? {
-        (_, false) => cell.reject("it needs a unit, as in 10% or 1000bp"),
-        (value, true) => value.try_into().ok().or_else(|| cell.reject("it is out of range")),
-    }
+    let (number, unit) = cell.parse_measurement()?;
+    let in_range = convert_to_basis_points(cell, number, unit)?.try_into().ok();
+    in_range.or_else(|| cell.reject("it is out of range"))
 }
 
-/// Returns the value, and whether its unit is stated.
-fn parse_basis_points(cell: Cell) -> Option<(i128, bool)> {
-    let (number, unit) = cell.parse_measurement()?;
+fn convert_to_basis_points(cell: Cell, number: Number, unit: Option<Unit>) -> Option<i128> {
     let value = match unit {
         Some(Unit::Percent) => number.rescale(BASIS_POINT_DIGITS_PER_PERCENT),
         Some(Unit::BasisPoints) => number.rescale(0),
-        None if number.scale == 0 || number.mantissa == 0 => Some(number.mantissa),
-        None => {
-            let cause = "without a unit, it must be an integer in basis points (900 is 9%); for \
-                         percent, put % after it or after the column's name";
-            return cell.reject(cause);
-        }
         Some(_) => return cell.reject("expected percent or basis points"),
+        None if number.mantissa == 0 => Some(0),
+        None => {
+            return cell.reject("it needs a unit, as in 9% or 900bp, or the column's name does");
+        }
     };
-    let value = value.or_else(|| cell.reject("it must be a whole number of basis points (0.01%)"));
-    Some((value?, unit.is_some()))
+    value.or_else(|| cell.reject("it must be a whole number of basis points (0.01%)"))
 }

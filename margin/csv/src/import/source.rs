@@ -1,5 +1,6 @@
 //! The directory of an import: its files, its manifest, and the errors that they have shown so far.
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use selex_types::LogicVersion;
 
 use crate::CsvError;
 use crate::report::ErrorReport;
-use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, Schema};
+use crate::schema::{ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME, POSITIONS, Schema};
 use crate::table::{BookCurrency, Table};
 
 pub(super) struct Source {
@@ -17,6 +18,8 @@ pub(super) struct Source {
     pub manifest: Option<ExportManifest>,
     pub currency: Arc<BookCurrency>,
     pub errors: ErrorReport,
+    /// What the import has assumed, and what it has accepted only because it was exported.
+    pub warnings: ErrorReport,
     unopened_paths: Vec<PathBuf>,
 }
 
@@ -33,7 +36,14 @@ impl Source {
             paths.collect::<Result<_, _>>().map_err(CsvError::for_io(directory))?;
         unopened_paths.sort();
         let (directory, currency) = (directory.into(), Arc::default());
-        let mut source = Self { directory, manifest: None, currency, errors, unopened_paths };
+        let mut source = Self {
+            directory,
+            manifest: None,
+            currency,
+            errors,
+            warnings: ErrorReport::default(),
+            unopened_paths,
+        };
         if let Some(path) = source.find_file(MANIFEST_FILE_NAME) {
             match read_manifest(&path) {
                 Ok(manifest) => source.manifest = Some(manifest),
@@ -41,6 +51,15 @@ impl Source {
             }
         }
         Ok(source)
+    }
+
+    /// Whether the files are a cluster's state, which is imported even where a new book is refused.
+    pub fn is_export(&self) -> bool {
+        self.manifest.is_some()
+    }
+
+    pub fn add_warning(&mut self, file_name: &str, cause: &'static str, message: impl Display) {
+        self.warnings.add_file_error(&self.directory.join(file_name), cause, message);
     }
 
     /// Whether release 0.1 exported the files.
@@ -91,21 +110,23 @@ impl Source {
         let name = schema.file_name;
         let mut names = self.unopened_paths.iter().filter_map(|path| path.file_name());
         let is_present = names.any(|actual| actual.eq_ignore_ascii_case(name));
-        (is_present || self.get_exported_row_count(name) > 0).then(|| self.open_table(schema))?
+        (is_present || self.get_exported_row_count(name) > Some(0))
+            .then(|| self.open_table(schema))?
     }
 
-    fn get_exported_row_count(&self, file_name: &str) -> u64 {
-        let row_counts = self.manifest.as_ref().map(|manifest| &manifest.row_counts);
-        row_counts.and_then(|counts| counts.get(file_name).copied()).unwrap_or(0)
+    fn get_exported_row_count(&self, file_name: &str) -> Option<u64> {
+        self.manifest.as_ref()?.row_counts.get(file_name).copied()
     }
 
-    /// Detects an exported file that has lost whole rows. `row_count` is `None` for an unread file.
+    /// Detects an exported file that has lost whole rows, and repeated rows of positions, which have
+    /// no unique key. `row_count` is `None` for an unread file.
     pub fn check_row_count(&mut self, file_name: &str, row_count: Option<u64>) {
-        let expected = self.get_exported_row_count(file_name);
-        if let Some(row_count) = row_count.filter(|&count| count < expected) {
+        if let Some((row_count, expected)) = row_count.zip(self.get_exported_row_count(file_name))
+            && (row_count < expected || row_count > expected && file_name == POSITIONS.file_name)
+        {
             let message = format_args!(
-                "it has {row_count} rows, and the export wrote {expected}; if rows were removed on \
-                 purpose, lower its count in {MANIFEST_FILE_NAME}"
+                "it has {row_count} rows, and the export wrote {expected}; if rows were removed or \
+                 added on purpose, change its count in {MANIFEST_FILE_NAME}"
             );
             self.errors.add_file_error(&self.directory.join(file_name), "row count", message);
         }

@@ -5,6 +5,7 @@ use std::fmt;
 
 use selex_margin::{Decimal, Margin, MarketData, Name, Portfolio};
 
+use crate::ErrorReport;
 use crate::table::Number;
 
 const MAX_LISTED_DEFICIT_COUNT: usize = 100;
@@ -12,6 +13,8 @@ const MAX_LISTED_DEFICIT_COUNT: usize = 100;
 /// The sums of an imported book, and its portfolios in deficit.
 #[derive(Debug, Default)]
 pub struct ControlTotals {
+    /// What the user should be shown beside the totals.
+    pub warnings: ErrorReport,
     currency: Option<String>,
     pub(super) instrument_count: usize,
     /// Including those of flat positions, which become no lots.
@@ -58,15 +61,26 @@ pub(super) struct PortfolioTotals {
     lot_count: u64,
     long_quantity: i128,
     short_quantity: i128,
-    margin: Margin,
+    collateral: Decimal,
+    margin: Option<Margin>,
 }
 
 impl PortfolioTotals {
-    pub fn new(Portfolio { name, lots, .. }: Portfolio, margin: Margin) -> Self {
+    pub fn new(
+        Portfolio { name, collateral, lots, .. }: Portfolio,
+        margin: Option<Margin>,
+    ) -> Self {
         let quantities = lots.iter().map(|lot| i128::from(lot.quantity));
         let long_quantity = quantities.clone().map(|quantity| quantity.max(0)).sum();
         let short_quantity = quantities.map(|quantity| -quantity.min(0)).sum();
-        Self { name, lot_count: lots.len() as u64, long_quantity, short_quantity, margin }
+        Self {
+            name,
+            lot_count: lots.len() as u64,
+            long_quantity,
+            short_quantity,
+            collateral,
+            margin,
+        }
     }
 }
 
@@ -78,11 +92,15 @@ impl ControlTotals {
     }
 
     pub(super) fn add_portfolio(&mut self, portfolio: PortfolioTotals) {
-        let Margin { collateral, unrealized_profit, requirement, excess, .. } = portfolio.margin;
         self.portfolio_count += 1;
         self.lot_count += portfolio.lot_count;
         self.long_quantity += portfolio.long_quantity;
         self.short_quantity += portfolio.short_quantity;
+        let Some(Margin { collateral, unrealized_profit, requirement, excess, .. }) =
+            portfolio.margin
+        else {
+            return self.collateral.add_amount(portfolio.collateral);
+        };
         self.collateral.add_amount(collateral);
         self.unrealized_profit.add_amount(unrealized_profit);
         self.requirement.add_amount(requirement);

@@ -1,5 +1,8 @@
 //! Reads an export's retained trades, whose identifiers must not be booked again.
 
+use std::time::Duration;
+
+use selex_margin::limits::TRADE_RETENTION;
 use selex_margin::{
     Decimal, MarginError, MarketView, RetainedTrade, TRADE_KEY_BYTES, TradeState,
     encode_retained_trades,
@@ -18,7 +21,7 @@ type SortedTrade = ([u8; TRADE_KEY_BYTES], Timestamp, u32, i64, Decimal, TradeSt
 
 /// Adds the row's trade to `run`, under its table. `view` is absent if no instrument is valid.
 pub(super) fn add_trade(
-    [key, instrument, quantity, price, state, expiry]: [Cell; 6],
+    [key, instrument, quantity, price, state, retention]: [Cell; 6],
     market: &Market,
     view: Option<&MarketView>,
     run: &mut RunBuilder,
@@ -31,13 +34,15 @@ pub(super) fn add_trade(
     let Some(&(state, _)) = TRADE_STATES.iter().find(is_named) else {
         return state.reject("expected booked, cleared or cancelled");
     };
+    let seconds = retention.parse_optional(Cell::parse_integer::<u32>)?;
+    // The running time of a new cluster starts at 0.
     let trade = RetainedTrade {
         table: ObjectId(u64::from_be_bytes(*bytes.first_chunk()?)),
         key: *bytes.last_chunk()?,
-        expiry: Timestamp(expiry.parse_integer()?),
+        expiry: Timestamp(0) + seconds.map_or(TRADE_RETENTION, |it| Duration::from_secs(it.into())),
         instrument: market.instruments.find_index(instrument)?,
         quantity: quantity.parse_integer()?,
-        price: market.unit.parse_money(price)?.1,
+        price: market.unit.parse_price(price)?.1,
         state,
     };
     key.check_row_result(trade.validate(view?))?;

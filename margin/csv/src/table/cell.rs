@@ -8,7 +8,9 @@ use csv::ByteRecord;
 use selex_margin::{Decimal, Name};
 
 use super::header::Field;
-use super::number::{DecimalMark, Number, parse_formatted_number, parse_plain_number};
+use super::number::{
+    DecimalMark, Number, is_fractional_quote, parse_formatted_number, parse_plain_number,
+};
 use super::unit::{BookCurrency, Unit};
 use crate::report::ErrorKind;
 use crate::schema::TEXT_PREFIX;
@@ -153,6 +155,19 @@ impl<'a> Cell<'a> {
             Some((_, Err(currency))) => self.reject_currency(currency),
             _ => Some(number),
         }
+    }
+
+    /// Refuses a price whose apostrophe may separate a fraction.
+    #[inline]
+    pub fn check_decimal_price(self) -> Option<()> {
+        let has_apostrophe = self.bytes().iter().any(|&byte| byte == b'\'' || !byte.is_ascii());
+        if has_apostrophe && is_fractional_quote(self.bytes()) {
+            return self.reject(
+                "the apostrophe may mark thousands or a fraction such as 32nds; write a decimal \
+                 number without it",
+            );
+        }
+        Some(())
     }
 
     #[inline]

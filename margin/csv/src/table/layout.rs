@@ -110,6 +110,10 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         self.schema.file_name
     }
 
+    pub fn has_column(&self, name: &str) -> bool {
+        self.formats.iter().any(|format| format.name == name && format.field.is_some())
+    }
+
     pub fn delimiter(&self) -> u8 {
         self.header.delimiter
     }

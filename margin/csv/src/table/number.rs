@@ -4,8 +4,8 @@ use super::unit::Unit;
 
 const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\'', '\u{2019}', '\u{a0}', '\u{202f}'];
 const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
-/// It keeps every rescaled mantissa within 128 bits.
-const MAX_DIGIT_COUNT: usize = 24;
+/// The most digits that always fit in 128 bits. An exported profit may have 37.
+const MAX_DIGIT_COUNT: usize = 38;
 const MAX_PLAIN_LENGTH: usize = 18;
 
 const NOT_A_NUMBER: &str = "expected a number";
@@ -133,6 +133,16 @@ pub(crate) fn parse_formatted_number(
         }
     };
     Ok((number, unit))
+}
+
+/// Whether `bytes` may be a price in points and fractions, such as `110'165` for 110 and 16.5/32.
+/// The same characters are a whole number with a thousands separator.
+#[cold]
+pub(crate) fn is_fractional_quote(bytes: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(bytes);
+    let digits = text.trim_matches(|character: char| !character.is_ascii_digit());
+    let Some((_, fraction)) = digits.split_once(['\'', '\u{2019}']) else { return false };
+    fraction.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// Returns whether the text around the digits makes them negative, and its unit.

@@ -19,6 +19,7 @@ pub struct Book {
     pub margins: BTreeMap<String, Margin>,
     pub clients: BTreeMap<ClientId, ImportedClient>,
     pub totals: String,
+    pub warnings: String,
 }
 
 /// Returns `scenarios.csv` with a class for each name, whose shocks are `size` up and down.
@@ -31,7 +32,7 @@ pub fn format_scenarios(classes: &[(&str, &str)]) -> String {
 
 /// Imports a small valid book in minor units, in which `files` replace or add files.
 pub fn import_files(files: &[(&str, &[u8])]) -> Result<Book, String> {
-    let scenarios = format_scenarios(&[("0", "1600")]);
+    let scenarios = format_scenarios(&[("0", "16%")]);
     let defaults: [(&str, &[u8]); 4] = [
         ("prices.csv", b"instrument,price\n1,250\n0,100\n"),
         ("portfolios.csv", b"portfolio,owner,collateral\n9,100,0\n7,4711,5000\n8,100,1\n"),
@@ -50,23 +51,26 @@ pub fn import_directory(directory: &Path) -> Result<Book, String> {
     let objects = Mutex::new(BTreeMap::new());
     let result = Import::read(directory, &std::env::temp_dir(), |_, _| Ok::<_, CsvError>(()));
     let result = result.and_then(|import| {
-        let clients = import.clients.clone();
+        let (clients, rules) = (import.clients.clone(), import.get_rules());
         let totals = import.write_objects(|id, object| {
             objects.lock().unwrap().insert(id, object.clone());
             Ok::<_, CsvError>(())
         })?;
-        Ok((clients, totals.to_string()))
+        Ok((clients, rules, totals))
     });
     let prefix = format!("{}/", directory.display());
-    let (clients, totals) = result.map_err(|error| error.to_string().replace(&prefix, ""))?;
+    let (clients, rules, totals) =
+        result.map_err(|error| error.to_string().replace(&prefix, ""))?;
     let objects = objects.into_inner().unwrap();
     let view = MarketView::new(&objects[&MARKET_OBJECT]).unwrap();
     let (mut portfolios, mut margins) = (BTreeMap::new(), BTreeMap::new());
     for (&id, object) in objects.iter().filter(|(id, _)| is_portfolio_object(**id)) {
         let portfolio = Portfolio::decode(id, object, &view).unwrap();
-        margins.insert(portfolio.name.to_string(), portfolio.compute_margin(&view, 1).unwrap());
+        let margin = portfolio.compute_margin(&view, rules.logic_version.0);
+        margins.extend(margin.map(|margin| (portfolio.name.to_string(), margin)));
         portfolios.insert(portfolio.name.to_string(), portfolio);
     }
     let market = MarketData::decode(&objects[&MARKET_OBJECT]).unwrap();
-    Ok(Book { market, portfolios, margins, clients, totals })
+    let warnings = totals.warnings.format_lines().join("\n").replace(&prefix, "");
+    Ok(Book { market, portfolios, margins, clients, totals: totals.to_string(), warnings })
 }

@@ -213,10 +213,15 @@ struct CompactSections {
 impl StoredMarket {
     /// Validates and appends `instrument`, whose name is new.
     pub fn add_instrument(&mut self, instrument: &Instrument) -> Result<(), MarginError> {
+        self.add_with_any_shocks(instrument)?;
+        self.risk_classes[usize::from(instrument.risk_class)].validate()
+    }
+
+    /// As [`Self::add_instrument`], but the instrument's class only has to exist.
+    pub fn add_with_any_shocks(&mut self, instrument: &Instrument) -> Result<(), MarginError> {
         let quote = instrument.compute_quote(self.header.get_unit())?;
-        match self.risk_classes.get(usize::from(quote.risk_class)) {
-            Some(class) => class.validate()?,
-            None => return Err(MarginError::MissingScenarios(u64::from(quote.risk_class).into())),
+        if usize::from(quote.risk_class) >= self.risk_classes.len() {
+            return Err(MarginError::MissingScenarios(u64::from(quote.risk_class).into()));
         }
         let is_numbered = self.details.is_empty()
             && instrument.name == Name::Number(self.quotes.len() as u64)

@@ -133,6 +133,13 @@ pub struct MarketData {
 impl MarketData {
     /// Validates and encodes the market data. A risk class needs scenarios only if it is in use.
     pub fn encode(&self) -> Result<Bytes, MarginError> {
+        let bytes = self.encode_with_any_shocks()?;
+        let mut classes = self.instruments.iter().map(|it| usize::from(it.risk_class));
+        classes.try_for_each(|class| self.risk_classes[class].validate()).map(|()| bytes)
+    }
+
+    /// As [`Self::encode`], but a class in use may lack a rise or a fall, as in release 0.1.
+    pub fn encode_with_any_shocks(&self) -> Result<Bytes, MarginError> {
         let limit = MAX_INSTRUMENT_COUNT as usize;
         check_range("the number of instruments", self.instruments.len(), 1..=limit)?;
         check_range("the number of risk classes", self.risk_classes.len(), 1..=RISK_CLASS_COUNT)?;
@@ -147,7 +154,9 @@ impl MarketData {
             marks: Vec::new(),
             details: Vec::new(),
         };
-        self.instruments.iter().try_for_each(|instrument| market.add_instrument(instrument))?;
+        self.instruments
+            .iter()
+            .try_for_each(|instrument| market.add_with_any_shocks(instrument))?;
         market.encode().map(Bytes::from)
     }
 

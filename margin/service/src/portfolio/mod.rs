@@ -17,7 +17,9 @@ pub(crate) use view::PortfolioView;
 
 use self::record::Record;
 use crate::error::check_range;
-use crate::limits::{MAX_IMPORTED_RECORD_COUNT, MAX_NAME_BYTES, MAX_PORTFOLIO_ID, MAX_QUANTITY};
+use crate::limits::{
+    MAX_IMPORTED_RECORD_COUNT, MAX_NAME_BYTES, MAX_PORTFOLIO_ID, MAX_QUANTITY, MAX_RECORD_COUNT,
+};
 use crate::risk::{Balance, Exposure, Funds};
 use crate::{Decimal, Margin, MarginError, MarketView, Name};
 
@@ -115,11 +117,25 @@ impl Portfolio {
 
     /// Validates and encodes the portfolio, whose object is [`crate::get_portfolio_object`].
     pub fn encode(&self, market: &MarketView) -> Result<Bytes, MarginError> {
+        market.get_unit().convert_amount("collateral", self.collateral)?;
+        self.encode_within(market, MAX_IMPORTED_RECORD_COUNT)
+    }
+
+    /// As [`Self::encode`], but with all the collateral and lots that requests can lead to.
+    pub fn encode_exported(&self, market: &MarketView) -> Result<Bytes, MarginError> {
+        self.encode_within(market, MAX_RECORD_COUNT)
+    }
+
+    fn encode_within(
+        &self,
+        market: &MarketView,
+        max_record_count: usize,
+    ) -> Result<Bytes, MarginError> {
         check_portfolio_name(&self.name)?;
         let funds = self.compute_funds(market)?;
         let mut records = create_records(self.lots.len());
         self.lots.iter().for_each(|lot| record::append_lot(&mut records, lot));
-        encode_records(self.name.clone(), self.owner, funds, records)
+        encode_records(self.name.clone(), self.owner, funds, records, max_record_count)
     }
 
     /// Decodes object `id`, which must not be empty. The lots of release 0.1 keep their prices, and
@@ -179,7 +195,7 @@ impl Portfolio {
             return Err(MarginError::NegativeCredit(self.pending_credit));
         }
         Ok(Funds {
-            collateral: unit.convert_amount("collateral", self.collateral)?,
+            collateral: unit.convert_collateral(self.collateral)?,
             cost_basis: sum_costs(&self.lots, market)? + settled_profit + pending_credit,
             pending_credit,
             reservations: Vec::new(),
@@ -205,7 +221,7 @@ pub(crate) fn encode_settled_portfolio(
     let valuation = balance.compute_valuation(market, LogicVersion::INITIAL.0)?;
     let requirement = valuation.format_margin(market.get_unit()).requirement;
     balance.funds.collateral = choose_collateral(requirement.get_mantissa());
-    encode_records(name, owner, balance.funds, records)
+    encode_records(name, owner, balance.funds, records, MAX_IMPORTED_RECORD_COUNT)
 }
 
 /// Leaves space for the summary too.
@@ -218,9 +234,10 @@ fn encode_records(
     owner: ClientId,
     funds: Funds,
     records: Vec<Record>,
+    max_record_count: usize,
 ) -> Result<Bytes, MarginError> {
     let record_count = records.len();
-    if record_count > MAX_IMPORTED_RECORD_COUNT {
+    if record_count > max_record_count {
         return Err(MarginError::TooManyLots { portfolio: name, record_count });
     }
     let mut bytes = records.into_flattened();

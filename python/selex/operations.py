@@ -223,7 +223,10 @@ class SetPriceFloor(Operation[replies.StatusReply]):
 
 @dataclass(frozen=True, kw_only=True)
 class SetScenarios(Operation[replies.StatusReply]):
-    """For the clearing house: adds a risk class, or replaces all its parameters."""
+    """For the clearing house: adds a risk class, or replaces all its parameters.
+
+    `offset_group` and `price_band_bp` are required if the class has one. A band of 0 removes it.
+    """
 
     risk_class: Name
     shocks_bp: Sequence[int]
@@ -252,3 +255,28 @@ class SettlePortfolio(Operation[replies.SettlementReply]):
     """For the clearing house: moves the profit or loss into the collateral."""
 
     portfolio: Name
+
+
+@dataclass(frozen=True, kw_only=True)
+class StartSettlement(Operation[replies.SettlementStatusReply]):
+    """For the clearing house: settles all portfolios at the current prices.
+
+    `settlement_id` defaults to the open settlement, or else to the next.
+    """
+
+    settlement_id: int | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReportSettlement(Operation[replies.SettlementReportReply]):
+    """For the clearing house: returns a portfolio's amount in the latest settlement."""
+
+    portfolio: Name
+    settlement_id: int
+
+
+@dataclass(frozen=True, kw_only=True)
+class FinishSettlement(Operation[replies.SettlementStatusReply]):
+    """For the clearing house: ends a settlement, after all portfolios are reported."""
+
+    settlement_id: int

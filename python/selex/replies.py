@@ -140,6 +140,22 @@ class SettlementReply(WriteReply):
 
 
 @dataclass(frozen=True, slots=True)
+class SettlementStatusReply(StatusReply):
+    """`price_version` is that of the settlement's start."""
+
+    settlement_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class SettlementReportReply(SettlementStatusReply):
+    """`amount` is what the collateral gained. `margin` is `None` if `GetMargin` would fail."""
+
+    portfolio: Name
+    amount: Amount
+    margin: Margin | None
+
+
+@dataclass(frozen=True, slots=True)
 class TransferReply(StatusReply):
     source_margin: Margin
     destination_margin: Margin

@@ -69,6 +69,10 @@ def test_every_operation_has_a_typed_reply(cluster: Cluster, client: selex.Clien
         update = selex.UpdatePrices(prices=[selex.PriceUpdate(instrument="ZN", price=101)])
         assert publisher.call(update).status == "applied"
     assert client.call(selex.SettlePortfolio(portfolio="B")).amount == 5
+    settlement_id = client.call(selex.StartSettlement()).settlement_id
+    report = client.call(selex.ReportSettlement(portfolio="B", settlement_id=settlement_id))
+    assert report.margin is not None and (report.amount, report.margin.collateral) == (0, 1005)
+    assert client.call(selex.FinishSettlement(settlement_id=settlement_id)).status == "applied"
     assert (
         client.call(selex.PortPortfolio(source="B", destination="A")).destination_margin.collateral
         == 2005

@@ -174,10 +174,10 @@ pub enum OperationArguments {
             allow_hyphen_values = true
         )]
         shocks_bp: Vec<i16>,
-        /// The classes of one group offset each other [default: none]
+        /// The classes of one group offset each other; required if the class has a group
         #[arg(long = "offset-group")]
         offset_group: Option<Name>,
-        /// A larger change of a price needs --confirm [default: no band]
+        /// A larger change of a price needs --confirm; required if the class has a band, which 0 removes
         #[arg(long = "price-band-bp")]
         price_band_bp: Option<u32>,
     },
@@ -187,6 +187,23 @@ pub enum OperationArguments {
     CloseOut { portfolio: Name, destination: Name },
     /// Move the profit or loss into the collateral (clearing house)
     SettlePortfolio { portfolio: Name },
+    /// Settle all portfolios at the current prices; `selex settle` also reports them (clearing house)
+    StartSettlement {
+        /// [default: the open settlement, or else the next]
+        #[arg(long = "settlement-id")]
+        settlement_id: Option<u32>,
+    },
+    /// Print a portfolio's amount in the latest settlement (clearing house)
+    ReportSettlement {
+        portfolio: Name,
+        #[arg(long = "settlement-id")]
+        settlement_id: u32,
+    },
+    /// End a settlement after all portfolios are reported (clearing house)
+    FinishSettlement {
+        #[arg(long = "settlement-id")]
+        settlement_id: u32,
+    },
 }
 
 #[derive(clap::Args)]
@@ -325,6 +342,11 @@ impl From<OperationArguments> for Operation {
                 Self::CloseOut { portfolio, destination: Some(destination) }
             }
             SettlePortfolio { portfolio } => Self::SettlePortfolio { portfolio },
+            StartSettlement { settlement_id } => Self::StartSettlement { settlement_id },
+            ReportSettlement { portfolio, settlement_id } => {
+                Self::ReportSettlement { portfolio, settlement_id }
+            }
+            FinishSettlement { settlement_id } => Self::FinishSettlement { settlement_id },
         }
     }
 }

@@ -26,8 +26,8 @@ enum Command {
     Export(CheckpointArguments),
     /// List all portfolios in deficit, with the capacity that live traffic leaves
     Deficits(sweep::Arguments),
-    /// Settle all portfolios, with the capacity that live traffic leaves
-    Settle(sweep::Arguments),
+    /// Settle all portfolios at one version of the prices, and print the amounts
+    Settle(sweep::settlement::SettlementArguments),
 }
 
 impl Application for Margin {
@@ -65,8 +65,8 @@ impl Application for Margin {
     fn run_command(command: Command) -> anyhow::Result<()> {
         match command {
             Command::Export(arguments) => export::run_command(arguments),
-            Command::Deficits(arguments) => sweep::find_deficits(&arguments),
-            Command::Settle(arguments) => sweep::settle_portfolios(&arguments),
+            Command::Deficits(arguments) => sweep::deficits::run_command(&arguments),
+            Command::Settle(arguments) => sweep::settlement::run_command(&arguments),
         }
     }
 }

@@ -38,7 +38,10 @@ pub(crate) fn check_roles(
         | Operation::SetScenarios { .. }
         | Operation::PortPortfolio { .. }
         | Operation::CloseOut { .. }
-        | Operation::SettlePortfolio { .. } => clearing_house,
+        | Operation::SettlePortfolio { .. }
+        | Operation::ReportSettlement { .. }
+        | Operation::StartSettlement { .. }
+        | Operation::FinishSettlement { .. } => clearing_house,
         Operation::GetMargin { .. }
         | Operation::CheckOrder { .. }
         | Operation::BookTrade { .. }

@@ -59,7 +59,8 @@ pub(crate) fn describe_changes(operation: &Operation, reply: &Reply) -> Vec<(Cli
     {
         // `selex settle` names portfolios by their objects' numbers, and the reply has the name.
         let (portfolio, amount) = match &reply.body {
-            ReplyBody::SettlePortfolio { portfolio, amount, .. } => (portfolio, Some(*amount)),
+            ReplyBody::SettlePortfolio { portfolio, amount, .. }
+            | ReplyBody::ReportSettlement { portfolio, amount, .. } => (portfolio, Some(*amount)),
             _ => (portfolio, side.amount),
         };
         owner_sides.entry(owner).or_default().push(Side {
@@ -127,7 +128,9 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
         Operation::CancelTrade { .. } => without_terms("cancel_trade"),
         Operation::PortPortfolio { .. } => without_terms("port_portfolio"),
         Operation::CloseOut { .. } => without_terms("close_out"),
-        Operation::SettlePortfolio { .. } => without_terms("settle_portfolio"),
+        Operation::SettlePortfolio { .. } | Operation::ReportSettlement { .. } => {
+            without_terms("settle_portfolio")
+        }
         Operation::GetMargin { .. }
         | Operation::CheckOrder { .. }
         | Operation::GetGroupMargin { .. }
@@ -138,7 +141,9 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
         | Operation::UpdatePrices { .. }
         | Operation::ListInstrument { .. }
         | Operation::SetPriceFloor { .. }
-        | Operation::SetScenarios { .. } => return None,
+        | Operation::SetScenarios { .. }
+        | Operation::StartSettlement { .. }
+        | Operation::FinishSettlement { .. } => return None,
     })
 }
 
@@ -150,6 +155,7 @@ fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
         | ReplyBody::ReserveMargin { margin, .. }
         | ReplyBody::ReleaseMargin { margin, .. }
         | ReplyBody::SettlePortfolio { margin, .. } => [Some(margin), None],
+        ReplyBody::ReportSettlement { margin, .. } => [margin.as_ref(), None],
         ReplyBody::TransferPosition {
             source_margin: first, destination_margin: second, ..
         }

@@ -35,7 +35,10 @@ pub(crate) fn estimate_cost_us(operation: &Operation, settings: &Settings, paylo
             let page_count = price_count.min(u64::from(instrument_count).div_ceil(QUOTES_PER_PAGE));
             PORTFOLIO_COST_NS + price_count * PRICE_COST_NS + (page_count + 1) * QUOTE_PAGE_COST_NS
         }
-        Operation::ListInstrument { .. } | Operation::SetScenarios { .. } => {
+        Operation::ListInstrument { .. }
+        | Operation::SetScenarios { .. }
+        | Operation::StartSettlement { .. }
+        | Operation::FinishSettlement { .. } => {
             5 * QUOTE_PAGE_COST_NS + u64::from(instrument_count) * INSTRUMENT_COST_NS
         }
         _ if portfolios.is_empty() => 5 * QUOTE_PAGE_COST_NS,

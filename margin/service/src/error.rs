@@ -91,6 +91,37 @@ pub enum MarginError {
     )]
     MarketFull { instrument_count: usize, byte_count: usize },
 
+    #[error("prices has two different prices for instrument {0}")]
+    ConflictingPrices(Name),
+    #[error(
+        "price_band_bp is missing, but risk class {risk_class} has a band of {price_band_bp}; \
+         repeat it, or pass 0 to remove it"
+    )]
+    MissingPriceBand { risk_class: Name, price_band_bp: u32 },
+    #[error(
+        "offset_group is missing, but risk class {risk_class} is in group {offset_group}; repeat \
+         it, or pass a group that no other class has"
+    )]
+    MissingOffsetGroup { risk_class: Name, offset_group: Name },
+    #[error(
+        "shocks_bp has {shock_count} shocks, but offset group {offset_group} has {scenario_count} \
+         scenarios; pass one shock for each, or move all its classes to a new group"
+    )]
+    ScenarioMismatch { offset_group: Name, scenario_count: usize, shock_count: usize },
+
+    #[error(
+        "settlement_id is {settlement_id}, but the number of settlements so far is {count}; only \
+         the latest can be reported, finished or repeated, and only the next can be started"
+    )]
+    UnknownSettlement { settlement_id: u32, count: u32 },
+    #[error("settlement {0} is open; complete it before starting the next")]
+    OpenSettlement(u32),
+    #[error(
+        "the market data has no space for this change beside the prices of settlement {0}; \
+         complete the settlement first"
+    )]
+    SettlementPricesFull(u32),
+
     #[error("the request names portfolio {0} twice")]
     RepeatedPortfolio(Name),
     #[error("portfolio {0} does not exist")]

@@ -35,9 +35,10 @@ pub use clients::*;
 pub use cost::calibrate_iterations_per_ms;
 pub use decimal::Decimal;
 pub use error::MarginError;
+pub use execution::SettlementPreview;
 pub use generator::{StateDescription, StateGenerator, TrafficKind};
 pub use market::{
-    Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass, check_instrument_type,
+    Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass, Settlement, check_instrument_type,
 };
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use operation::{DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Operation, PriceUpdate};

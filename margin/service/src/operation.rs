@@ -151,11 +151,14 @@ pub enum Operation {
     /// Adds a risk class, or replaces all its parameters. It needs the clearing-house role.
     SetScenarios {
         risk_class: Name,
-        /// 2 to 16 price changes in basis points, with a rise and a fall. The remaining ones are 0.
+        /// 2 to 16 price changes in basis points, with a rise and a fall. In an offset group, one
+        /// for each scenario of the group.
         shocks_bp: Vec<i16>,
         /// The classes of one group offset each other. Without one, the class offsets no other.
+        /// It is required if the class has one.
         offset_group: Option<Name>,
-        /// A larger change of a price, in basis points, needs confirmation.
+        /// A larger change of a price, in basis points, needs confirmation. It is required if the
+        /// class has a band, which 0 removes.
         price_band_bp: Option<u32>,
     },
     /// Moves all positions, collateral and unsettled profit, whatever the margin. It needs the
@@ -173,6 +176,15 @@ pub enum Operation {
     },
     /// Moves the profit or loss into the collateral. It needs the clearing-house role.
     SettlePortfolio { portfolio: Name },
+    /// Settles all portfolios at the current prices. It needs the clearing-house role.
+    StartSettlement {
+        /// Counts from 1. Defaults to the open settlement, or else to the next.
+        settlement_id: Option<u32>,
+    },
+    /// Returns a portfolio's amount in the latest settlement. It needs the clearing-house role.
+    ReportSettlement { portfolio: Name, settlement_id: u32 },
+    /// Ends a settlement, after all portfolios are reported. It needs the clearing-house role.
+    FinishSettlement { settlement_id: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -204,6 +216,7 @@ impl Operation {
             | Self::GetTrade { portfolio, .. }
             | Self::ReserveMargin { portfolio, .. }
             | Self::ReleaseMargin { portfolio, .. }
+            | Self::ReportSettlement { portfolio, .. }
             | Self::SettlePortfolio { portfolio } => vec![portfolio],
             Self::TransferPosition { source, destination, .. }
             | Self::PortPortfolio { source, destination } => vec![source, destination],
@@ -219,7 +232,9 @@ impl Operation {
             | Self::GetMarket {}
             | Self::ListInstrument { .. }
             | Self::SetPriceFloor { .. }
-            | Self::SetScenarios { .. } => Vec::new(),
+            | Self::SetScenarios { .. }
+            | Self::StartSettlement { .. }
+            | Self::FinishSettlement { .. } => Vec::new(),
         }
     }
 
@@ -316,7 +331,8 @@ impl Operation {
             Self::OpenPortfolio { owner: Some(owner), .. } => convert_owner(owner).map(|_| ()),
             Self::ListInstrument { instrument_type, .. } => check_instrument_type(instrument_type),
             Self::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp } => {
-                create_risk_class(risk_class, shocks_bp, offset_group, *price_band_bp).map(|_| ())
+                let band = price_band_bp.filter(|&band| band != 0);
+                create_risk_class(risk_class, shocks_bp, offset_group, band).map(|_| ())
             }
             _ => Ok(()),
         }

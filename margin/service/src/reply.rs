@@ -29,7 +29,8 @@ pub struct Reply {
     pub time: u64,
     /// The version of the margin model that answered.
     pub logic_version: u32,
-    /// The version of the market data that the request used, or that it created.
+    /// The version of the market data that the request used, or that it created. For the
+    /// operations of a settlement, that at its start.
     pub price_version: u64,
     /// The result of the simulated CPU work, seeded by the request and the state that it read.
     pub work_result: u64,
@@ -169,6 +170,24 @@ pub enum ReplyBody {
         amount: Decimal,
         margin: Margin,
     },
+    StartSettlement {
+        status: Status,
+        settlement_id: u32,
+    },
+    ReportSettlement {
+        status: Status,
+        settlement_id: u32,
+        /// Its name, also if the request gave its object's number.
+        portfolio: Name,
+        /// What the collateral gained. Negative for a loss.
+        amount: Decimal,
+        /// At the current prices. Absent if `get_margin` would fail.
+        margin: Option<Margin>,
+    },
+    FinishSettlement {
+        status: Status,
+        settlement_id: u32,
+    },
 }
 
 /// A portfolio is covered if `excess` is not negative, and in deficit otherwise.
@@ -277,7 +296,10 @@ impl ReplyBody {
             | Self::SetScenarios { status }
             | Self::PortPortfolio { status, .. }
             | Self::CloseOut { status, .. }
-            | Self::SettlePortfolio { status, .. } => Some(status),
+            | Self::SettlePortfolio { status, .. }
+            | Self::StartSettlement { status, .. }
+            | Self::ReportSettlement { status, .. }
+            | Self::FinishSettlement { status, .. } => Some(status),
             Self::OpenPortfolio { .. } => Some(Status::Applied),
             Self::GetMargin { .. }
             | Self::CheckOrder { .. }
@@ -325,6 +347,9 @@ impl Reply {
                 RISK_CLASS_COUNT * (2 * SYMBOL_BYTES + 2 * SCENARIO_COUNT + 6)
             }
             Operation::SettlePortfolio { .. } => NAME_BYTES + DECIMAL_BYTES + MARGIN_BYTES,
+            Operation::ReportSettlement { .. } => {
+                size_of::<u32>() + NAME_BYTES + DECIMAL_BYTES + 1 + MARGIN_BYTES
+            }
             _ => portfolio_count * MARGIN_BYTES,
         };
         (COMMON_BYTES + portfolio_count * 4 + body_bytes) as u32

@@ -88,6 +88,18 @@ pub(crate) struct Funds {
     pub reservations: Vec<Reservation>,
 }
 
+impl Funds {
+    /// Moves the profit at `market_value` and the pending credit into the collateral, and returns
+    /// that amount. A fraction of the minor unit stays unrealized, so no rounding is ever lost.
+    pub fn settle_profit(&mut self, market_value: i128) -> i128 {
+        self.cost_basis -= std::mem::take(&mut self.pending_credit);
+        let amount = round_down(market_value - self.cost_basis);
+        self.cost_basis += amount * i128::from(VALUE_PER_AMOUNT);
+        self.collateral += amount;
+        amount
+    }
+}
+
 /// All that a portfolio's margin depends on, besides the market.
 #[derive(Clone, Default)]
 pub(crate) struct Balance {
@@ -131,16 +143,6 @@ impl Balance {
         self.funds.cost_basis -= exposure.market_value;
         self.funds.reservations.clear();
         Self { funds: Funds { cost_basis: exposure.market_value, ..Funds::default() }, exposure }
-    }
-
-    /// Moves the unrealized profit and the pending credit into the collateral, and returns that
-    /// amount. A fraction of the minor unit stays unrealized, so no rounding is ever lost.
-    pub fn settle_profit(&mut self) -> i128 {
-        self.funds.cost_basis -= std::mem::take(&mut self.funds.pending_credit);
-        let amount = round_down(self.get_unrealized_profit());
-        self.funds.cost_basis += amount * i128::from(VALUE_PER_AMOUNT);
-        self.funds.collateral += amount;
-        amount
     }
 
     pub fn compute_valuation(

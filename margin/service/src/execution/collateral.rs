@@ -1,4 +1,4 @@
-//! The operations that move money: deposits, withdrawals, settlement, close-out and porting.
+//! The operations that move money: deposits, withdrawals, close-out and porting.
 
 use super::{Account, Execution};
 use crate::authorization::is_reduce_only;
@@ -29,25 +29,6 @@ impl Execution<'_> {
             Status::Applied
         };
         Ok(ReplyBody::AdjustCollateral { status, margin: self.format_margin(&valuation) })
-    }
-
-    pub(super) fn settle_portfolio(&self, account: &mut Account) -> Result<ReplyBody, MarginError> {
-        let mut balance = self.compute_balance(account);
-        let had_credit = balance.funds.pending_credit != 0;
-        let amount = balance.settle_profit();
-        let margin = self.compute_margin(&balance)?;
-        // Settlement also gives a full portfolio the space of the lots that have become nettable.
-        let status = if amount != 0 || had_credit || account.is_full() {
-            account.end_pending_credits();
-            account.portfolio.request_netting();
-            self.write_changes(account, balance, &[]);
-            Status::Applied
-        } else {
-            Status::Unchanged
-        };
-        let amount = self.market.get_unit().format_amount(amount);
-        let portfolio = account.portfolio.summary.name.clone();
-        Ok(ReplyBody::SettlePortfolio { status, portfolio, amount, margin })
     }
 
     /// The close-out of revision 1, after which nobody has the positions.

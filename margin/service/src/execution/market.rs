@@ -1,19 +1,25 @@
-//! The operations on the market data. Every change increments the price version.
+//! The operations on the market data. Every change of a price, an instrument or a risk class
+//! increments the price version.
 
-use selex_service::{ObjectView, Timestamp};
+use std::collections::BTreeMap;
 
+use selex_service::limits::MAX_OBJECT_BYTES;
+use selex_service::{Context, ObjectView, Revision, Timestamp};
+
+use super::scenarios::{check_omissions, set_risk_class};
+use super::settlement::{finish_settlement, start_settlement};
 use crate::limits::{MAX_LISTED_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
-use crate::market::{Quote, StoredMarket};
+use crate::market::{Quote, StoredMarket, encode_saved_values};
 use crate::operation::create_risk_class;
-use crate::{
-    Instrument, MarginError, MarketView, Name, Operation, PriceUpdate, ReplyBody, RiskClass, Status,
-};
+use crate::{Instrument, MarginError, MarketView, Name, Operation, PriceUpdate, ReplyBody, Status};
 
 pub(super) fn execute_operation(
     operation: &Operation,
     object: &mut ObjectView,
-    now: Timestamp,
+    context: &Context,
 ) -> Result<ReplyBody, MarginError> {
+    // Requests of revision 1 keep the defaults that they got.
+    let is_strict = context.revision >= Revision::R2;
     let market = MarketView::from_view(object)?;
     match operation {
         Operation::GetInstrument { instrument } => {
@@ -38,7 +44,12 @@ pub(super) fn execute_operation(
                 risk_classes,
             })
         }
-        Operation::UpdatePrices { prices, confirm } => update_prices(object, prices, *confirm, now),
+        Operation::UpdatePrices { prices, confirm } => {
+            if is_strict {
+                check_distinct_instruments(prices)?;
+            }
+            update_prices(object, prices, *confirm, context.time)
+        }
         Operation::ListInstrument {
             instrument,
             currency,
@@ -54,9 +65,11 @@ pub(super) fn execute_operation(
             let class_index =
                 class_index.ok_or_else(|| MarginError::MissingScenarios(risk_class.clone()))?;
             let defaults = Instrument::new(instrument.clone(), *price, class_index as u8);
+            let compares_floor = is_strict && price_floor.is_some();
             let price_floor = price_floor.unwrap_or(defaults.price_floor);
             let instrument = Instrument { multiplier: *multiplier, price_floor, ..defaults };
-            Ok(ReplyBody::ListInstrument { status: list_instrument(object, &instrument)? })
+            let status = list_instrument(object, &instrument, compares_floor)?;
+            Ok(ReplyBody::ListInstrument { status })
         }
         Operation::SetPriceFloor { instrument, price_floor } => {
             let index = market.find_instrument(instrument)?;
@@ -67,12 +80,30 @@ pub(super) fn execute_operation(
             Ok(ReplyBody::SetPriceFloor { status: Status::Applied })
         }
         Operation::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp } => {
-            let class = create_risk_class(risk_class, shocks_bp, offset_group, *price_band_bp)?;
+            let band = price_band_bp.filter(|&band| band != 0 || !is_strict);
+            let class = create_risk_class(risk_class, shocks_bp, offset_group, band)?;
+            if is_strict {
+                let classes = market.list_risk_classes()?;
+                check_omissions(&classes, &class, shocks_bp.len(), price_band_bp.is_some())?;
+            }
             change_sections(object, |sections| set_risk_class(sections, class))?;
             Ok(ReplyBody::SetScenarios { status: Status::Applied })
         }
+        Operation::StartSettlement { settlement_id } => start_settlement(object, *settlement_id),
+        Operation::FinishSettlement { settlement_id } => finish_settlement(object, *settlement_id),
         _ => unreachable!("every other operation names a portfolio"),
     }
+}
+
+/// An instrument may be repeated only with the same price.
+fn check_distinct_instruments(prices: &[PriceUpdate]) -> Result<(), MarginError> {
+    let mut first_prices = BTreeMap::new();
+    for PriceUpdate { instrument, price } in prices {
+        if *first_prices.entry(instrument).or_insert(price.normalize()) != price.normalize() {
+            return Err(MarginError::ConflictingPrices(instrument.clone()));
+        }
+    }
+    Ok(())
 }
 
 fn update_prices(
@@ -115,11 +146,24 @@ fn write_quotes(
     let market = MarketView::from_view(object)?;
     let mut header = market.header;
     header.price_time = price_time.unwrap_or(header.price_time);
+    let mut saved_values = market.load_saved_values();
+    if header.settlement.is_open {
+        for &(index, quote) in quotes {
+            let previous_value = market.get_quote(index).value;
+            if quote.value != previous_value {
+                saved_values.entry(index).or_insert(previous_value);
+            }
+        }
+    }
+    let has_new_saved_values = saved_values.len() > header.saved_value_count as usize;
+    header.saved_value_count = saved_values.len() as u32;
+    let is_patchable = !market.has_format_1() && header.get_object_bytes() <= MAX_OBJECT_BYTES;
     let patches: Option<Vec<_>> =
         quotes.iter().map(|&(index, quote)| market.encode_quote_patch(index, quote)).collect();
-    let Some(patches) = patches.filter(|_| !market.has_format_1()) else {
+    let Some(patches) = patches.filter(|_| is_patchable) else {
         return change_sections(object, |sections| {
             sections.header = header;
+            sections.saved_values = saved_values;
             quotes.iter().for_each(|&(index, quote)| sections.quotes[index as usize] = quote);
             Ok(())
         });
@@ -127,6 +171,10 @@ fn write_quotes(
     header.price_version = header.price_version.wrapping_add(1);
     object.write_at(0, &selex_types::encode(&header));
     patches.iter().for_each(|(offset, bytes)| object.write_at(*offset, bytes));
+    if has_new_saved_values {
+        object.resize(header.get_saved_values_offset());
+        object.append(&encode_saved_values(&saved_values));
+    }
     Ok(())
 }
 
@@ -137,7 +185,12 @@ fn change_sections(
     let mut sections = MarketView::from_view(object)?.load_sections()?;
     change(&mut sections)?;
     sections.header.price_version = sections.header.price_version.wrapping_add(1);
-    sections.write_object(object)
+    sections.write_object(object).map_err(|error| match error {
+        MarginError::MarketFull { .. } if !sections.saved_values.is_empty() => {
+            MarginError::SettlementPricesFull(sections.header.settlement.id)
+        }
+        error => error,
+    })
 }
 
 fn check_currency(market: &MarketView, actual: Option<&str>) -> Result<(), MarginError> {
@@ -154,34 +207,18 @@ fn check_currency(market: &MarketView, actual: Option<&str>) -> Result<(), Margi
 fn list_instrument(
     object: &mut ObjectView,
     instrument: &Instrument,
+    compares_floor: bool,
 ) -> Result<Status, MarginError> {
     let market = MarketView::from_view(object)?;
     if let Ok(index) = market.find_instrument(&instrument.name) {
         // The price may have changed since the first attempt.
         let listed = market.get_instrument(index);
         let is_same = (listed.multiplier, listed.risk_class)
-            == (instrument.multiplier, instrument.risk_class);
+            == (instrument.multiplier, instrument.risk_class)
+            && (!compares_floor
+                || listed.price_floor.normalize() == instrument.price_floor.normalize());
         return Ok(if is_same { Status::Unchanged } else { Status::Conflict });
     }
     change_sections(object, |sections| sections.add_instrument(instrument))?;
     Ok(Status::Applied)
-}
-
-/// A book of release 0.1 has all classes, named by their indexes. A new class replaces the last of
-/// those that has no instrument.
-fn set_risk_class(sections: &mut StoredMarket, class: RiskClass) -> Result<(), MarginError> {
-    let classes = &mut sections.risk_classes;
-    if let Some(existing) = classes.iter_mut().find(|existing| existing.name == class.name) {
-        *existing = class;
-    } else if classes.len() < RISK_CLASS_COUNT {
-        classes.push(class);
-    } else {
-        let used_mask =
-            sections.quotes.iter().fold(0u64, |mask, quote| mask | 1 << quote.risk_class);
-        let is_unused = |index: usize| used_mask >> index & 1 == 0;
-        let index = (0..RISK_CLASS_COUNT)
-            .rfind(|&index| is_unused(index) && classes[index].name == Name::Number(index as u64));
-        classes[index.ok_or(MarginError::TooManyRiskClasses)?] = class;
-    }
-    Ok(())
 }

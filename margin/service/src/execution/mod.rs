@@ -5,9 +5,12 @@ mod collateral;
 mod market;
 mod reading;
 mod reservation;
+mod scenarios;
+mod settlement;
 mod trading;
 
 use selex_service::{Caller, Context, ObjectView, Revision, Timestamp};
+pub use settlement::SettlementPreview;
 
 use crate::authorization::may_access;
 use crate::cost::Filler;
@@ -38,8 +41,8 @@ pub(crate) fn execute_operation(
         running_time: (context.revision >= Revision::R2).then_some(context.running_time.0),
     };
     if others.is_empty() {
-        let body = market::execute_operation(operation, market, context.time)?;
-        let price_version = MarketView::from_view(market)?.header.price_version;
+        let body = market::execute_operation(operation, market, context)?;
+        let price_version = get_price_version(operation, &MarketView::from_view(market)?);
         return Ok(create_reply(price_version, 0, Vec::new(), body));
     }
     let execution = Execution {
@@ -50,7 +53,7 @@ pub(crate) fn execute_operation(
         logic_version: context.logic_version.0,
         market: MarketView::from_view(market)?,
     };
-    let price_version = execution.market.header.price_version;
+    let price_version = get_price_version(operation, &execution.market);
     let mut accounts = execution.open_accounts(operation, others)?;
     let body = execution.dispatch_operation(operation, &mut accounts)?;
     let owners = accounts.iter().map(|account| account.portfolio.summary.owner.0).collect();
@@ -58,6 +61,15 @@ pub(crate) fn execute_operation(
     let spent_ns = cost::estimate_execution_ns(operation, record_counts);
     let work_result = Filler::new(settings, payload).run_remaining_work(objects, spent_ns);
     Ok(create_reply(price_version, work_result, owners, body))
+}
+
+fn get_price_version(operation: &Operation, market: &MarketView) -> u64 {
+    match operation {
+        Operation::StartSettlement { .. }
+        | Operation::ReportSettlement { .. }
+        | Operation::FinishSettlement { .. } => market.header.settlement.price_version,
+        _ => market.header.price_version,
+    }
 }
 
 /// One request's execution on portfolios, at one price version.
@@ -196,6 +208,9 @@ impl Execution<'_> {
                 self.adjust_collateral(account, *amount)
             }
             (SettlePortfolio { .. }, [account]) => self.settle_portfolio(account),
+            (ReportSettlement { settlement_id, .. }, [account]) => {
+                self.report_settlement(account, *settlement_id)
+            }
             (CloseOut { .. }, [account]) => self.close_out_one_side(account),
             (CloseOut { .. }, [source, destination]) => self.close_out(source, destination),
             (PortPortfolio { .. }, [source, destination]) => {

@@ -8,6 +8,7 @@
 //! | words | in format 3, a [`CompactWord`] per instrument |
 //! | details | the [`Details`] of each instrument after the numbered ones |
 //! | index | a hash table from those instruments' names to their indexes, with linear probing |
+//! | saved values | the [`SavedValues`] of an open settlement |
 //!
 //! The numbered instruments are the first ones, as long as each is named by its index and has a
 //! multiplier of 1.
@@ -21,6 +22,7 @@ use selex_service::{ObjectView, Timestamp};
 use selex_types::append_encoded;
 
 use super::compact::CompactWord;
+use super::settlement::{SAVED_VALUE_BYTES, SavedValues, Settlement, encode_saved_values};
 use crate::limits::{MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::risk::BASIS_POINTS_PER_UNIT;
 use crate::unit::Unit;
@@ -52,6 +54,8 @@ pub(crate) struct Header {
     pub currency: Option<([u8; 3], u8)>,
     /// 0 except in format 3.
     pub wide_count: u32,
+    pub settlement: Settlement,
+    pub saved_value_count: u32,
 }
 
 impl Header {
@@ -69,6 +73,8 @@ impl Header {
             mark_count: 0,
             currency: currency.map(encode_currency),
             wide_count: 0,
+            settlement: Settlement::default(),
+            saved_value_count: 0,
         }
     }
 
@@ -105,8 +111,12 @@ impl Header {
         self.get_details_offset() + self.get_named_count() * DETAILS_BYTES
     }
 
-    pub(super) fn get_object_bytes(&self) -> usize {
+    pub fn get_saved_values_offset(&self) -> usize {
         self.get_index_offset() + self.get_named_count() * SLOTS_PER_NAME * SLOT_BYTES
+    }
+
+    pub fn get_object_bytes(&self) -> usize {
+        self.get_saved_values_offset() + self.saved_value_count as usize * SAVED_VALUE_BYTES
     }
 
     fn get_named_count(&self) -> usize {
@@ -200,6 +210,7 @@ pub(crate) struct StoredMarket {
     pub quotes: Vec<Quote>,
     pub marks: Vec<i64>,
     pub details: Vec<Details>,
+    pub saved_values: SavedValues,
 }
 
 /// The sections in which format 3 differs.
@@ -240,6 +251,7 @@ impl StoredMarket {
             numbered_count: (self.quotes.len() - self.details.len()) as u32,
             mark_count: self.marks.len() as u32,
             wide_count: 0,
+            saved_value_count: self.saved_values.len() as u32,
             ..self.header
         };
         let compact = (header.get_object_bytes() > MAX_OBJECT_BYTES).then(|| self.compact_quotes());
@@ -273,6 +285,7 @@ impl StoredMarket {
             slots[free.expect("half of the slots stay free")] = (index + 1).to_le_bytes();
         }
         bytes.extend_from_slice(slots.as_flattened());
+        bytes.extend(encode_saved_values(&self.saved_values));
         Ok(bytes)
     }
 

@@ -2,6 +2,7 @@
 
 mod compact;
 mod layout;
+mod settlement;
 mod view;
 
 use std::collections::HashSet;
@@ -11,6 +12,8 @@ use bytes::Bytes;
 pub(crate) use layout::{Details, Header, Quote, StoredMarket};
 use selex_service::{Object, ObjectId, Timestamp};
 use serde::{Deserialize, Serialize};
+pub use settlement::Settlement;
+pub(crate) use settlement::{SavedValues, encode_saved_values};
 pub use view::MarketView;
 
 use crate::error::check_range;
@@ -153,6 +156,7 @@ impl MarketData {
             quotes: Vec::with_capacity(self.instruments.len()),
             marks: Vec::new(),
             details: Vec::new(),
+            saved_values: SavedValues::new(),
         };
         self.instruments
             .iter()

@@ -286,6 +286,7 @@ impl<'a> MarketView<'a> {
             quotes: indexes.clone().map(|index| self.get_quote(index)).collect(),
             marks: (0..self.header.mark_count).map(|index| self.get_mark(index)).collect(),
             details: indexes.filter_map(|index| self.get_details(index)).collect(),
+            saved_values: self.load_saved_values(),
         })
     }
 
@@ -303,7 +304,7 @@ impl<'a> MarketView<'a> {
 
     /// Reads bytes that are all in one page.
     #[inline]
-    fn read_aligned<const BYTE_COUNT: usize>(&self, offset: usize) -> [u8; BYTE_COUNT] {
+    pub(super) fn read_aligned<const BYTE_COUNT: usize>(&self, offset: usize) -> [u8; BYTE_COUNT] {
         let bytes = &self.pages[offset / PAGE_BYTES][offset % PAGE_BYTES..];
         *bytes.first_chunk().expect("a field does not cross pages")
     }

@@ -5,6 +5,7 @@
 
 mod netting;
 mod record;
+mod settlement;
 mod summary;
 mod view;
 

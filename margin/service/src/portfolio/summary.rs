@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{ClientId, ObjectView, Timestamp};
 
 use super::record::{RECORD_BYTES, Record};
+use super::settlement::SettlementRecord;
 use crate::error::check_version;
 use crate::limits::NETTING_RECORD_COUNT;
 use crate::risk::{Funds, ReservationOrigin};
@@ -35,6 +36,8 @@ pub(crate) struct Summary {
     /// The number of records at which a write nets them.
     pub netting_record_count: u32,
     pub funds: Funds,
+    #[borsh(skip)]
+    pub settlement: SettlementRecord,
 }
 
 /// The `#[borsh(skip)]` fields of a summary.
@@ -42,6 +45,7 @@ pub(crate) struct Summary {
 struct Extension {
     /// Those of the newest reservations. Older ones have none.
     reservation_origins: Vec<ReservationOrigin>,
+    settlement: SettlementRecord,
 }
 
 /// A summary as it was found in an object.
@@ -63,6 +67,7 @@ impl Summary {
             imported_expiry: Timestamp(0),
             netting_record_count: NETTING_RECORD_COUNT as u32,
             funds,
+            settlement: SettlementRecord::default(),
         }
     }
 
@@ -82,10 +87,11 @@ impl Summary {
 
     fn get_extension(&self) -> Extension {
         let origins = self.funds.reservations.iter().filter_map(|reservation| reservation.origin);
-        Extension { reservation_origins: origins.collect() }
+        Extension { reservation_origins: origins.collect(), settlement: self.settlement }
     }
 
     fn set_extension(&mut self, extension: Extension) {
+        self.settlement = extension.settlement;
         let origins = extension.reservation_origins.into_iter().rev();
         for (reservation, origin) in self.funds.reservations.iter_mut().rev().zip(origins) {
             reservation.origin = Some(origin);

@@ -16,21 +16,30 @@ use crate::{Decimal, Lot, MarginError, MarketView, Name};
 pub(crate) struct PortfolioView<'a> {
     object: &'a mut ObjectView,
     pub summary: Summary,
+    /// The open settlement has paid a credit that the object still stores as pending.
+    pub has_newly_settled_credit: bool,
     record_count: usize,
 }
 
 impl<'a> PortfolioView<'a> {
+    /// Applies the open settlement, if there is one.
+    ///
     /// The lots of release 0.1 had no profit or loss, so their cost is their value at the marks.
     pub fn open(object: &'a mut ObjectView, market: &MarketView) -> Result<Self, MarginError> {
         let StoredSummary { summary, record_count, has_format_1 } = Summary::read(object)?;
-        let mut portfolio = Self { object, summary, record_count };
+        let mut portfolio = Self { object, summary, has_newly_settled_credit: false, record_count };
         if has_format_1 {
-            let values = portfolio.iter_positions().map(|(instrument, quantity)| {
-                i128::from(quantity) * i128::from(market.get_mark(instrument))
-            });
-            portfolio.summary.funds.cost_basis = values.sum();
+            portfolio.summary.funds.cost_basis =
+                portfolio.sum_values(|index| market.get_mark(index));
         }
+        portfolio.apply_open_settlement(market);
         Ok(portfolio)
+    }
+
+    /// Values all lots. `get_value` maps an instrument's index to the value of one contract.
+    pub(super) fn sum_values(&self, get_value: impl Fn(u32) -> i64) -> i128 {
+        let positions = self.iter_positions();
+        positions.map(|(index, quantity)| i128::from(quantity) * i128::from(get_value(index))).sum()
     }
 
     pub fn get_id(&self) -> ObjectId {

@@ -1,0 +1,68 @@
+//! The latest settlement, and its prices.
+//!
+//! The prices are copied on write. While a settlement is open, the object's last section has the
+//! previous value of each instrument whose price has changed, sorted by the instrument's index.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::MarketView;
+use crate::MarginError;
+
+/// An instrument's index and its value, of 8 bytes each.
+pub(super) const SAVED_VALUE_BYTES: usize = 16;
+
+/// The value of one contract at the start of the open settlement, by the instrument's index.
+pub(crate) type SavedValues = BTreeMap<u32, i64>;
+
+/// All bytes are 0 before the first settlement, as in the objects of releases that had none.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Settlement {
+    /// Counts from 1.
+    pub id: u32,
+    /// The price version at the start.
+    pub price_version: u64,
+    pub is_open: bool,
+}
+
+impl Settlement {
+    pub(crate) fn check_id(self, settlement_id: u32) -> Result<(), MarginError> {
+        if settlement_id != self.id || settlement_id == 0 {
+            return Err(MarginError::UnknownSettlement { settlement_id, count: self.id });
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn encode_saved_values(values: &SavedValues) -> Vec<u8> {
+    let words = values.iter().flat_map(|(&index, &value)| [index.into(), value]);
+    words.flat_map(i64::to_le_bytes).collect()
+}
+
+impl MarketView<'_> {
+    /// Returns the value of one contract of instrument `index` at the start of the open settlement.
+    pub(crate) fn get_settlement_value(&self, index: u32) -> i64 {
+        let (mut start, mut end) = (0, self.header.saved_value_count);
+        while start < end {
+            let middle = start.midpoint(end);
+            match self.read_saved_value(middle) {
+                (saved_index, value) if saved_index == index => return value,
+                (saved_index, _) if saved_index < index => start = middle + 1,
+                _ => end = middle,
+            }
+        }
+        self.get_quote(index).value
+    }
+
+    pub(crate) fn load_saved_values(&self) -> SavedValues {
+        (0..self.header.saved_value_count).map(|entry| self.read_saved_value(entry)).collect()
+    }
+
+    fn read_saved_value(&self, entry_index: u32) -> (u32, i64) {
+        let offset =
+            self.header.get_saved_values_offset() + entry_index as usize * SAVED_VALUE_BYTES;
+        let index = u32::from_le_bytes(self.read_aligned(offset));
+        (index, i64::from_le_bytes(self.read_aligned(offset + 8)))
+    }
+}

@@ -1,0 +1,184 @@
+//! Settlements of the whole book, beside price updates and trades.
+
+use selex_margin::*;
+use selex_service::Service;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+/// Portfolio 1 has bought 10 of instrument 0 from 3, and the price has risen by 5.
+fn create_book() -> Fixture {
+    let mut fixture = Fixture::with_empty_portfolios();
+    clear_trade(&mut fixture, "first", [1, 3], 100);
+    fixture.set_price(0, 105);
+    fixture
+}
+
+fn clear_trade(fixture: &mut Fixture, trade_id: &str, [buyer, seller]: [u64; 2], price: i64) {
+    let trade = json!({
+        "buyer": buyer, "seller": seller, "trade_id": trade_id, "instrument": 0, "quantity": 10,
+        "price": price
+    });
+    assert_eq!(fixture.call(HOUSE, "clear_trade", trade)["status"], "applied");
+}
+
+fn start_settlement(fixture: &mut Fixture) -> Value {
+    fixture.call(HOUSE, "start_settlement", json!({}))
+}
+
+fn report_settlement(fixture: &mut Fixture, portfolio: u64, id: u32) -> Value {
+    fixture.call(HOUSE, "report_settlement", json!({"portfolio": portfolio, "settlement_id": id}))
+}
+
+fn report_amounts(fixture: &mut Fixture, id: u32) -> [Value; 3] {
+    [1, 2, 3].map(|portfolio| report_settlement(fixture, portfolio, id)["amount"].take())
+}
+
+fn finish_settlement(fixture: &mut Fixture, id: u32) -> Value {
+    fixture.call(HOUSE, "finish_settlement", json!({"settlement_id": id}))["status"].take()
+}
+
+#[test]
+fn prices_and_trades_after_the_start_belong_to_the_next_settlement() {
+    let mut fixture = create_book();
+    assert_fields(&start_settlement(&mut fixture), json!({"settlement_id": 1, "price_version": 1}));
+    assert_eq!(report_settlement(&mut fixture, 1, 1)["amount"], 50);
+    for (instrument, price) in [(2, 90), (0, 107), (1, 99), (0, 110)] {
+        fixture.set_price(instrument, price);
+    }
+    fixture.call(HOUSE, "set_scenarios", json!({"risk_class": "C", "shocks_bp": [1, -1]}));
+    clear_trade(&mut fixture, "second", [2, 3], 108);
+    let reply = report_settlement(&mut fixture, 3, 1);
+    assert_fields(&reply, json!({"status": "applied", "amount": -50, "price_version": 1}));
+    assert_fields(&reply["margin"], json!({"collateral": 950, "unrealized_profit": -70}));
+    assert_eq!(report_amounts(&mut fixture, 1), [50, 0, -50]);
+    assert_eq!(finish_settlement(&mut fixture, 1), "applied");
+
+    assert_fields(&start_settlement(&mut fixture), json!({"settlement_id": 2, "price_version": 6}));
+    assert_eq!(report_amounts(&mut fixture, 2), [50, 20, -70]);
+}
+
+#[test]
+fn repeat_reports_the_same_amounts_and_changes_nothing() {
+    let mut fixture = create_book();
+    start_settlement(&mut fixture);
+    assert_eq!(report_amounts(&mut fixture, 1), [50, 0, -50]);
+    let repeat = json!({"status": "unchanged", "settlement_id": 1, "price_version": 1});
+    assert_fields(&start_settlement(&mut fixture), repeat.clone());
+    for (price, finish_status) in [(120, "applied"), (90, "unchanged")] {
+        fixture.set_price(0, price);
+        let objects = fixture.objects.clone();
+        let reply = fixture.call(HOUSE, "start_settlement", json!({"settlement_id": 1}));
+        assert_fields(&reply, repeat.clone());
+        assert_eq!(report_amounts(&mut fixture, 1), [50, 0, -50]);
+        assert_eq!(fixture.objects, objects);
+        assert_eq!(finish_settlement(&mut fixture, 1), finish_status);
+    }
+}
+
+#[test]
+fn porting_and_cancellation_after_the_start_change_no_amount() {
+    let mut fixture = create_book();
+    clear_trade(&mut fixture, "second", [2, 3], 103);
+    start_settlement(&mut fixture);
+    let trade = json!({"portfolio": 2, "counterparty": 3, "trade_id": "second"});
+    assert_eq!(fixture.call(HOUSE, "cancel_trade", trade)["margin"]["equity"], 1_000);
+    let reply = fixture.call(HOUSE, "port_portfolio", json!({"source": 1, "destination": 2}));
+    assert_eq!(reply["destination_margin"]["collateral"], 2_070);
+    assert_eq!(report_amounts(&mut fixture, 1), [50, 20, -70]);
+    finish_settlement(&mut fixture, 1);
+    start_settlement(&mut fixture);
+    assert_eq!(report_amounts(&mut fixture, 2), [0, -20, 20]);
+}
+
+#[test]
+fn export_and_watch_show_the_settlement() {
+    let mut fixture = create_book();
+    start_settlement(&mut fixture);
+    fixture.set_price(0, 120);
+    assert_eq!([1, 3].map(|id| fixture.get_portfolio(id).collateral), [1_050.into(), 950.into()]);
+
+    let payload = Operation::ReportSettlement { portfolio: 3.into(), settlement_id: 1 }.encode();
+    let reply = selex_types::encode(&fixture.execute_payload(HOUSE, &payload).unwrap());
+    let (owner, description) = fixture.service.describe_changes(&payload, &reply).remove(0);
+    let description: Value = description.parse().unwrap();
+    assert_eq!(owner, OTHER_FIRM.client);
+    assert_eq!(description["operation"], "settle_portfolio");
+    assert_fields(&description["portfolios"][0], json!({"portfolio": 3, "amount": -50}));
+}
+
+#[test]
+fn early_finish_leaves_the_amounts_to_the_next_settlement() {
+    let mut fixture = create_book();
+    start_settlement(&mut fixture);
+    assert_eq!(fixture.adjust_collateral(HOUSE, 1, 1), "applied");
+    finish_settlement(&mut fixture, 1);
+    fixture.set_price(0, 106);
+    start_settlement(&mut fixture);
+    assert_eq!(report_amounts(&mut fixture, 2), [60, 0, -60]);
+}
+
+#[test]
+fn credit_that_equals_the_loss_is_settled() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    clear_trade(&mut fixture, "first", [1, 3], 98);
+    fixture.set_price(0, 98);
+    start_settlement(&mut fixture);
+    assert_eq!(report_amounts(&mut fixture, 1), [0, 0, 0]);
+    finish_settlement(&mut fixture, 1);
+    assert_fields(&fixture.get_margin(1), json!({"pending_credit": 0, "equity": 1_000}));
+}
+
+#[test]
+fn portfolio_whose_requirement_overflows_is_reported() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.set_lots(0, vec![create_lot(0, limits::MAX_QUANTITY, 100, None); 30]);
+    fixture.set_price(0, limits::MAX_CONTRACT_AMOUNT);
+    fixture.assert_error(HOUSE, "get_margin", json!({"portfolio": 1}), "too large to margin");
+    start_settlement(&mut fixture);
+    let expected =
+        json!({"status": "applied", "amount": "29999999997000000000000000", "margin": null});
+    assert_fields(&report_settlement(&mut fixture, 1, 1), expected);
+}
+
+#[test]
+fn other_identifiers_and_roles_are_refused() {
+    let mut fixture = create_book();
+    let create_requests = |id: u32| {
+        [
+            ("start_settlement", json!({"settlement_id": id})),
+            ("report_settlement", json!({"settlement_id": id, "portfolio": 1})),
+            ("finish_settlement", json!({"settlement_id": id})),
+        ]
+    };
+    for (name, fields) in [1, 2].into_iter().flat_map(create_requests) {
+        fixture.assert_error(FIRM, name, fields.clone(), "clearing_house role");
+        fixture.call(HOUSE, name, fields);
+    }
+    for (name, fields) in [0, 1, 4].into_iter().flat_map(create_requests) {
+        fixture.assert_error(HOUSE, name, fields, "the number of settlements so far is 2");
+    }
+    start_settlement(&mut fixture);
+    let next = json!({"settlement_id": 4});
+    fixture.assert_error(HOUSE, "start_settlement", next, "settlement 3 is open");
+}
+
+#[test]
+fn largest_market_is_settled_and_refuses_only_prices_that_it_cannot_save() {
+    let instruments = vec![(100, 0); limits::MAX_INSTRUMENT_COUNT as usize];
+    let mut fixture = Fixture::new(&create_market(vec![create_class("A", 1_000)], &instruments));
+    fixture.set_lots(1_000, vec![create_lot(12_345, 10, 95, None)]);
+    start_settlement(&mut fixture);
+    let create_update = |batch_index: u32| {
+        let indexes = batch_index * 5_000..(batch_index + 1) * 5_000;
+        let prices = indexes.map(|index| json!({"instrument": index, "price": 101}));
+        json!({"prices": prices.collect::<Value>()})
+    };
+    for batch_index in 0..4 {
+        fixture.call(PUBLISHER, "update_prices", create_update(batch_index));
+    }
+    fixture.assert_error(PUBLISHER, "update_prices", create_update(4), "prices of settlement 1");
+    assert_eq!(report_settlement(&mut fixture, 1, 1)["amount"], 50);
+    finish_settlement(&mut fixture, 1);
+    assert_eq!(fixture.call(PUBLISHER, "update_prices", create_update(4))["status"], "applied");
+}

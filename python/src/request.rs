@@ -1,5 +1,6 @@
 //! A prepared request, and the JSON form of its outcome.
 
+use selex_types::{Failure};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,11 @@ impl Request {
         let CallError::Rejected(Rejection::Failed { sequence, failure }) = error else {
             return encode_error(&error);
         };
+        if failure == Failure::IdempotencyKeyQuotaExceeded {
+            // The key has no outcome yet, so a later call with it may take effect.
+            let message = failure.to_string();
+            return json!({"error": "overloaded", "message": message, "sequence": null}).to_string();
+        }
         let message = format!("rejected: {}", self.codec.describe_failure(&self.payload, &failure));
         json!({"error": "rejected", "message": message, "sequence": sequence}).to_string()
     }

@@ -1,6 +1,7 @@
 """The Python package against a running cluster."""
 
 import asyncio
+import contextlib
 import os
 import re
 import signal
@@ -175,6 +176,27 @@ def test_key_has_one_effect_across_clients(cluster: Cluster, client: selex.Clien
     with pytest.raises(selex.RejectedError, match="another operation"):
         client.call(selex.GetMargin(portfolio=0), idempotency_key="a")
     assert get_collateral(client) == collateral + 1
+
+
+def test_key_keeps_its_rejection_in_any_notation(client: selex.Client) -> None:
+    deposit = {"operation": "adjust_collateral", "portfolio": "late", "amount": 1}
+    with pytest.raises(selex.RejectedError, match="does not exist"):
+        client.call(deposit, idempotency_key="late")
+    client.call(selex.OpenPortfolio(portfolio="late"))
+    with pytest.raises(selex.RejectedError, match="does not exist"):
+        client.call({**deposit, "amount": "1.0"}, idempotency_key='"late"')
+
+
+def test_key_past_the_quota_is_not_reported_as_rejected(cluster: Cluster) -> None:
+    update = {"operation": "update_prices", "prices": [{"instrument": "absent", "price": 1}]}
+    key_path = cluster.get_key_path("prices")
+    with (
+        selex.Client(cluster.directory, key_path) as client,
+        pytest.raises(selex.OverloadedError, match="quota of idempotency keys"),
+    ):
+        for number in range(1000):
+            with contextlib.suppress(selex.RejectedError):
+                client.call(update, idempotency_key=str(number))
 
 
 def test_program_converts_the_operations_of_any_service(

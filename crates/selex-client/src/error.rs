@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use selex_types::{ClientId, Failure, ReplicaId, Sequence};
+use selex_types::{ClientId, Failure, ObjectId, ReplicaId, Sequence};
 
 /// Why a call has no reply.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -114,6 +114,15 @@ pub enum Uncertainty {
     KeyNotLookedUp {
         /// The `cause` of [`CallError::Expired`].
         cause: String,
+    },
+    /// The request changed nothing, but the cluster cannot look up its idempotency key.
+    #[error(
+        "every copy of object {table} is lost, so an earlier request with the idempotency key may \
+         have taken effect; restore the cluster from a backup and its archive"
+    )]
+    KeyTableLost {
+        /// The object that retains the key.
+        table: ObjectId,
     },
     /// The Tokio runtime of the [`Client`](crate::Client) shut down during the call.
     #[error("the client's runtime has shut down")]

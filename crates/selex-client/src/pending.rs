@@ -206,6 +206,11 @@ impl<S: ResultSender> Pending<S> {
             | Answer::Ordered { result: Err(Failure::Repeated { sequence, reply }), .. } => {
                 Ok(Accepted { sequence, reply, was_refused: self.was_refused(quorums) })
             }
+            Answer::Ordered { result: Err(Failure::ObjectLost(table)), .. }
+                if table.is_key_table() =>
+            {
+                Err(Uncertainty::KeyTableLost { table }.into())
+            }
             Answer::Ordered { sequence, result: Err(failure) } => {
                 Err(Rejection::Failed { sequence, failure }.into())
             }

@@ -210,17 +210,21 @@ impl Executor {
     }
 
     fn execute_task(&self, task: &ReplayTask, record: &HistoryRecord) -> Result<()> {
-        let (ReplayTask { context, payload, plan, inputs }, sequence) = (task, record.sequence);
+        let (ReplayTask { context, payload, plan, rejection, inputs }, sequence) =
+            (task, record.sequence);
         let inputs = plan.accesses.iter().zip(inputs).map(|(access, version)| match *version {
             Some(version) => self.load_input(ObjectVersion { object: access.object, version }),
             None => Ok(Object::default()),
         });
         let inputs: Vec<Object> = inputs.collect::<Result<_>>()?;
-        let (outcome, outputs) = match &record.outcome.result {
-            Err(failure @ (Failure::Aborted | Failure::ObjectLost(_))) => {
-                abort_request(plan, &inputs, failure.clone())
-            }
-            _ => run_request(&*self.service, context, payload, plan, &inputs),
+        let failure = match &record.outcome.result {
+            Err(failure @ (Failure::Aborted | Failure::ObjectLost(_))) => Some(failure),
+            _ => rejection.as_deref(),
+        };
+        let service = &*self.service;
+        let (outcome, outputs) = match failure.cloned() {
+            Some(failure) => abort_request(service, context, payload, plan, &inputs, failure),
+            None => run_request(service, context, payload, plan, &inputs),
         };
         check_outcome(Some(&outcome), record)
             .map_err(|cause| OperationError::OutcomeMismatch { sequence, cause })?;

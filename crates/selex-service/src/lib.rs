@@ -9,9 +9,11 @@ mod view;
 
 use std::sync::Arc;
 
-pub use idempotency::add_key_table;
+pub use idempotency::add_key_tables;
 pub use retention_table::{RetentionTable, TableFull};
-pub use run::{abort_request, call_service, describe_changes, plan_request, run_request};
+pub use run::{
+    abort_request, call_service, describe_changes, find_loss_failure, plan_request, run_request,
+};
 use selex_types::Task;
 pub use selex_types::limits;
 pub use selex_types::{
@@ -43,6 +45,13 @@ pub trait Service: Send + Sync + 'static {
     /// execution. This only saves work: a faulty leader can skip it, so `execute` must check too.
     fn authorize(&self, _caller: Caller, _payload: &[u8]) -> Result<(), String> {
         Ok(())
+    }
+
+    /// Returns bytes that are equal for all payloads that mean the same request, if a request has
+    /// several encodings. A repeat of an idempotency key is compared with its first use by them.
+    /// Like a plan, they are the same in every build, and computing them must not crash or hang.
+    fn canonicalize_payload(&self, _payload: &[u8]) -> Option<Vec<u8>> {
+        None
     }
 
     /// Returns a name for the shared data that a request updated, such as `prices`, if it did. Metrics

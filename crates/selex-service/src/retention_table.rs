@@ -13,11 +13,12 @@
 
 use std::time::Duration;
 
+use selex_types::IdempotencyKey;
 use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
 
 use crate::{Digest, ObjectView, Timestamp};
 
-const KEY_BYTES: usize = 12;
+const KEY_BYTES: usize = IdempotencyKey::IDENTITY_BYTES;
 const HEADER_BYTES: usize = KEY_BYTES + 4 + 2;
 /// A root entry is a big-endian word: 48 bits of key prefix, then a page index, which is never 0.
 const PAGE_INDEX_MASK: u64 = 0xFFFF;

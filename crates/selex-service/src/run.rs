@@ -6,7 +6,8 @@ use selex_types::limits::{
     MAX_ACCESS_COUNT, MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_COST_US, MAX_TEXT_BYTES,
 };
 use selex_types::{
-    Access, ClientId, Command, Failure, HistoryRecord, Object, Outcome, Plan, RequestResult,
+    Access, ClientId, Command, Failure, HistoryRecord, Object, ObjectId, Outcome, Plan,
+    RequestResult, Revision,
 };
 
 use crate::idempotency::execute_once;
@@ -43,7 +44,7 @@ pub fn plan_request(service: &dyn Service, payload: &[u8]) -> Result<Plan, Strin
 /// Executes `payload` on `inputs`, one per access of `plan`. Returns the outcome, and the new
 /// version of each declared write in the order of the accesses.
 ///
-/// If `context` has an idempotency key, `plan` has been through [`crate::add_key_table`].
+/// If `context` has an idempotency key, `plan` has been through [`crate::add_key_tables`].
 pub fn run_request(
     service: &dyn Service,
     context: &Context,
@@ -52,32 +53,57 @@ pub fn run_request(
     inputs: &[Object],
 ) -> (Outcome, Vec<Object>) {
     let mut views = create_views(plan, inputs);
-    let mut key_table = views.pop_if(|view| view.id().is_key_table());
-    let service_accesses = &plan.accesses[..views.len()];
-    let execute = || {
-        let reply = call_service(|| service.execute(context, payload, &mut views))?;
+    let service_count = count_service_accesses(context, plan);
+    let (objects, tables) = views.split_at_mut(service_count);
+    let mut execute = || {
+        let reply = call_service(|| service.execute(context, payload, objects))?;
         check_limit("reply size in bytes", reply.len(), plan.max_reply_bytes as usize)?;
-        if !views.iter().map(ObjectView::id).eq(service_accesses.iter().map(|access| access.object))
-        {
+        if objects.iter().zip(&plan.accesses).any(|(view, access)| view.id() != access.object) {
             return Err("the service reordered or replaced its object views".into());
         }
-        Ok(reply)
+        Ok(reply.into())
     };
-    let result = match context.idempotency_key.zip(key_table.as_mut()) {
-        Some((key, table)) => execute_once(table, key, context, payload, execute),
-        None => convert_result({ execute }()),
-    };
+    let result =
+        execute_once(service, context, payload, tables, || execute().map_err(Failure::Service));
     if result.is_err() {
-        views = create_views(plan, &inputs[..service_accesses.len()]);
+        views.splice(..service_count, create_views(plan, &inputs[..service_count]));
     }
-    views.extend(key_table);
     create_outcome(result, plan, views)
 }
 
-/// Returns what [`run_request`] does for a request that fails with `failure`, without a call of the
-/// service.
-pub fn abort_request(plan: &Plan, inputs: &[Object], failure: Failure) -> (Outcome, Vec<Object>) {
-    create_outcome(Err(failure), plan, create_views(plan, inputs))
+/// Returns what [`run_request`] does if the request fails with `failure`, without executing it. So
+/// a repeat of an idempotency key gets the key's result, and a new key retains `failure`.
+pub fn abort_request(
+    service: &dyn Service,
+    context: &Context,
+    payload: &[u8],
+    plan: &Plan,
+    inputs: &[Object],
+    failure: Failure,
+) -> (Outcome, Vec<Object>) {
+    let mut views = create_views(plan, inputs);
+    let is_table_lost = matches!(failure, Failure::ObjectLost(object) if object.is_key_table());
+    if is_table_lost || context.revision < Revision::R2 {
+        return create_outcome(Err(failure), plan, views);
+    }
+    let tables = &mut views[count_service_accesses(context, plan)..];
+    let result = match execute_once(service, context, payload, tables, || Err(failure.clone())) {
+        // Only the result tells a replay that it must not execute the request.
+        Err(Failure::IdempotencyKeyQuotaExceeded) if failure.is_from_execution() => Err(failure),
+        result => result,
+    };
+    create_outcome(result, plan, views)
+}
+
+/// Returns the failure of a request whose `lost_objects`, in the plan's order, no replica has.
+pub fn find_loss_failure(
+    context: &Context,
+    lost_objects: impl Iterator<Item = ObjectId>,
+) -> Option<Failure> {
+    // A lost key table takes precedence, because it also makes the key's outcome unknown.
+    let is_preferred =
+        |object: &ObjectId| object.is_key_table() && context.revision >= Revision::R2;
+    lost_objects.min_by_key(|object| !is_preferred(object)).map(Failure::ObjectLost)
 }
 
 /// Returns [`Service::describe_changes`] for a record of a successful write, one per client.
@@ -98,8 +124,10 @@ pub fn describe_changes(service: &dyn Service, record: &HistoryRecord) -> Vec<(C
     changes
 }
 
-pub(crate) fn convert_result(result: Result<Vec<u8>, String>) -> RequestResult {
-    result.map(Into::into).map_err(Failure::Service)
+/// Returns the number of accesses that precede the key tables.
+fn count_service_accesses(context: &Context, plan: &Plan) -> usize {
+    let find_table = |_| plan.accesses.iter().position(|access| access.object.is_key_table());
+    context.idempotency_key.and_then(find_table).unwrap_or(plan.accesses.len())
 }
 
 fn create_views(plan: &Plan, inputs: &[Object]) -> Vec<ObjectView> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use selex_service::limits::{IDEMPOTENCY_KEY_RETENTION, MAX_KEYED_REPLY_BYTES, PAGE_BYTES};
 use selex_service::*;
-use selex_types::{Failure, RequestResult};
+use selex_types::{Failure, IdempotencyKey, RequestResult};
 
 /// Appends the payload to one object and returns the new length, but fails for the payload `fail`.
 struct AppendService {
@@ -16,6 +16,10 @@ struct AppendService {
 impl Service for AppendService {
     fn plan(&self, _: &[u8]) -> Result<Plan, String> {
         Ok(Plan { accesses: vec![self.access], cost_us: 1, max_reply_bytes: self.max_reply_bytes })
+    }
+
+    fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {
+        Some(payload.to_ascii_lowercase())
     }
 
     fn execute(
@@ -37,6 +41,8 @@ struct Server {
     service: AppendService,
     objects: BTreeMap<ObjectId, Object>,
     context: Context,
+    /// Requests are aborted with this failure.
+    failure: Option<Failure>,
 }
 
 impl Server {
@@ -48,6 +54,7 @@ impl Server {
             service: AppendService { access, max_reply_bytes },
             objects: BTreeMap::new(),
             context,
+            failure: None,
         }
     }
 
@@ -55,11 +62,17 @@ impl Server {
         self.context.sequence = self.context.sequence.next();
         self.context.idempotency_key = Some(key);
         let mut plan = plan_request(&self.service, payload).unwrap();
-        add_key_table(&mut plan, self.context.caller.client, key).unwrap();
+        let Context { caller, revision, .. } = self.context;
+        add_key_tables(&mut plan, caller.client, IdempotencyKey(key), revision).unwrap();
         let get_input =
             |access: &Access| self.objects.get(&access.object).cloned().unwrap_or_default();
         let inputs: Vec<_> = plan.accesses.iter().map(get_input).collect();
-        let (outcome, outputs) = run_request(&self.service, &self.context, payload, &plan, &inputs);
+        let (outcome, outputs) = match self.failure.clone() {
+            Some(failure) => {
+                abort_request(&self.service, &self.context, payload, &plan, &inputs, failure)
+            }
+            None => run_request(&self.service, &self.context, payload, &plan, &inputs),
+        };
         self.objects.extend(plan.iter_writes().zip(outputs));
         outcome.result
     }
@@ -125,7 +138,81 @@ fn large_reply_is_refused_for_a_write_and_not_retained_for_a_read() {
     for (mode, expected_count) in [(AccessMode::Write, None), (AccessMode::Read, Some(1))] {
         let accesses = vec![Access { object: ObjectId(1), mode }];
         let mut plan = Plan { accesses, cost_us: 1, max_reply_bytes: 4096 };
-        let result = add_key_table(&mut plan, ClientId(1), create_key(1));
+        let result = add_key_tables(
+            &mut plan,
+            ClientId(1),
+            IdempotencyKey(create_key(1)),
+            Revision::CURRENT,
+        );
         assert_eq!(result.ok().map(|()| plan.accesses.len()), expected_count);
+    }
+}
+
+#[test]
+fn failure_of_a_shared_write_is_retained_or_its_key_is_refused() {
+    let mut server = Server::new(ObjectId::shared(1), 1);
+    let mut call_twice = |number| {
+        let result = server.call(create_key(number), b"fail");
+        assert_eq!(server.call(create_key(number), b"fail"), result);
+        result
+    };
+    let results: Vec<_> = (0..1000).map(&mut call_twice).collect();
+    assert_eq!(results[999], Err(Failure::IdempotencyKeyQuotaExceeded));
+}
+
+#[test]
+fn failure_of_a_shared_write_is_retained_after_many_successes() {
+    let mut server = Server::new(ObjectId::shared(1), 1);
+    (0..1000).for_each(|number| drop(server.call(create_key(number), b"a").unwrap()));
+    let expected = Err(Failure::Service("failed at 1001".into()));
+    assert_eq!(server.call(create_key(1000), b"fail"), expected);
+    assert_eq!(server.call(create_key(1000), b"fail"), expected);
+}
+
+#[test]
+fn abort_is_retained_under_a_new_key_and_changes_no_earlier_result() {
+    let object = ObjectId(1);
+    for failure in
+        [Failure::Aborted, Failure::ObjectLost(object), Failure::ObjectIdConflict(object)]
+    {
+        let mut server = Server::new(object, 1);
+        let reply = server.call(create_key(1), b"a").unwrap();
+        server.failure = Some(failure.clone());
+        let repeated = Failure::Repeated { sequence: Sequence(1), reply };
+        assert_eq!(server.call(create_key(1), b"A"), Err(repeated));
+        assert_eq!(server.call(create_key(2), b"a"), Err(failure.clone()));
+        server.failure = None;
+        assert_eq!(server.call(create_key(2), b"a"), Err(failure));
+    }
+}
+
+#[test]
+fn requests_of_the_previous_revision_keep_their_outcomes() {
+    let mut server = Server::new(ObjectId::shared(1), 1);
+    server.context.revision = Revision::R1;
+    server.failure = Some(Failure::Aborted);
+    assert_eq!(server.call(create_key(0), b"A"), Err(Failure::Aborted));
+    server.failure = None;
+    server.call(create_key(0), b"A").unwrap();
+    let conflict = Failure::IdempotencyKeyConflict { sequence: Sequence(2) };
+    assert_eq!(server.call(create_key(0), b"a"), Err(conflict));
+    for number in 1..1000 {
+        assert!(matches!(server.call(create_key(number), b"fail"), Err(Failure::Service(_))));
+    }
+    server.service.access.object = ObjectId(1);
+    server.call(create_key(0), b"b").unwrap();
+}
+
+#[test]
+fn keys_of_the_previous_revision_keep_their_results() {
+    let mut server = Server::new(ObjectId(1), 1);
+    let texts = ["a", "\"a\"", "\"b\""];
+    server.context.revision = Revision::R1;
+    let replies = texts
+        .map(|text| server.call(Digest::of_value("selex idempotency key", &text), b"A").unwrap());
+    server.context.revision = Revision::R2;
+    for (number, (text, reply)) in (1..).zip(texts.into_iter().zip(replies)) {
+        let repeated = Failure::Repeated { sequence: Sequence(number), reply };
+        assert_eq!(server.call(IdempotencyKey::from_text(text).0, b"A"), Err(repeated), "{text}");
     }
 }

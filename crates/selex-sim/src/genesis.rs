@@ -54,6 +54,8 @@ pub struct Options {
     pub queue_length: usize,
     /// The weight of each client, from [`ADMINISTRATOR`] on.
     pub client_weights: Vec<u16>,
+    /// The share of the random workload that has an idempotency key.
+    pub keyed_share: f64,
     /// The most that a replica's clock is ahead.
     pub max_clock_skew_ms: u64,
     pub agreement: AgreementKind,
@@ -77,6 +79,7 @@ impl Options {
             cache_bytes: 1 << 20,
             queue_length: 2000,
             client_weights: vec![1; 4],
+            keyed_share: 0.0,
             max_clock_skew_ms: 0,
             agreement: AgreementKind::Model,
             history_retention: HistoryRetention::default(),

@@ -106,6 +106,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         worker_count: random.random_range(1..=3),
         thread_count: random.random_range(1..=3),
         cache_bytes: if random.random() { 1 << 20 } else { 1 << 10 },
+        keyed_share: 0.2,
         max_clock_skew_ms: if random.random() { 0 } else { 100 },
         // These states are so small that substitutes would otherwise never wait.
         tuning: Tuning {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{Context, ObjectView, Service};
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Access, AccessMode, Caller, Digest, ObjectId, Plan, Task, decode};
+use selex_types::{Access, AccessMode, Caller, Digest, ObjectId, Plan, Task, decode, encode};
 
 use crate::genesis::TAIL_BYTES;
 
@@ -68,6 +68,10 @@ impl Service for DigestService {
     fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
         let Operation { accesses, cost_us, max_reply_bytes, .. } = decode_operation(payload)?;
         Ok(Plan { accesses, cost_us, max_reply_bytes })
+    }
+
+    fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {
+        Some(encode(&decode_operation(payload).ok()?).into())
     }
 
     fn authorize(&self, _: Caller, payload: &[u8]) -> Result<(), String> {

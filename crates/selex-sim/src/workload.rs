@@ -18,10 +18,30 @@ impl Cluster {
         while self.now() < end {
             let client = self.draw_client();
             let operation = self.draw_operation();
-            self.submit_operation(client, operation);
+            let keyed_share = self.options.keyed_share;
+            if keyed_share > 0.0 && self.random.random_bool(keyed_share) {
+                self.send_keyed_requests(client, operation);
+            } else {
+                self.submit_operation(client, operation);
+            }
             let gap = self.draw_delay(Duration::from_secs(2) / requests_per_second);
             self.run_for(gap.min(end.duration_since(self.now())));
         }
+    }
+
+    /// Sends `operation` with a new key, and repeats a key, whose first call may still be pending.
+    fn send_keyed_requests(&mut self, client: ClientId, operation: Operation) {
+        let new_index = self.clients.keyed_calls.len();
+        self.submit_with_key(client, operation.clone(), &new_index.to_string());
+        self.clients.keyed_calls.push((client, operation));
+        let min_index = if self.random.random() { 0 } else { new_index };
+        let index = self.random.random_range(min_index..=new_index);
+        let (client, mut operation) = self.clients.keyed_calls[index].clone();
+        if self.random.random_bool(0.2) {
+            operation = self.draw_operation();
+        }
+        let quote = if self.random.random() { "\"" } else { "" };
+        self.submit_with_key(client, operation, &format!("{quote}{index}{quote}"));
     }
 
     /// Does one thing that a client rarely does, or that only a faulty client does.

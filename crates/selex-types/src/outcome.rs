@@ -44,7 +44,8 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Returns whether executors produced the failure. The order alone decides all others.
+    /// Returns whether executors produced the failure. The order decides all others, and executors
+    /// return those only for a request with an idempotency key.
     pub fn is_from_execution(&self) -> bool {
         !matches!(
             self,

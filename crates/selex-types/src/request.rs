@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    ClientId, ClientProfile, Digest, LogicVersion, Member, ObjectId, PublicKey, ReplicaId,
-    RequestNumber, Revision, SessionId, Signable, Signed, Timestamp,
+    ClientId, ClientProfile, Digest, IdempotencyKey, LogicVersion, Member, ObjectId, PublicKey,
+    ReplicaId, RequestNumber, Revision, SessionId, Signable, Signed, Timestamp,
 };
 
 /// A request with its client's signature.
@@ -60,28 +60,6 @@ pub struct RequestOptions {
     /// All of a client's requests with this key have one effect, and get the first one's reply.
     pub idempotency_key: Option<IdempotencyKey>,
     pub priority: RequestPriority,
-}
-
-/// The digest of the text with which a caller names one intended effect.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct IdempotencyKey(pub Digest);
-
-impl IdempotencyKey {
-    pub fn from_text(text: &str) -> Self {
-        Self(Digest::of_value("selex idempotency key", &text))
-    }
-
-    /// Converts a key from a user. An empty one is an error, since it is usually an unset variable.
-    pub fn parse(text: &str) -> Result<Self, String> {
-        match text.chars().count() {
-            1..=255 => Ok(Self::from_text(text)),
-            length => {
-                Err(format!("the idempotency key has {length} characters; expected 1 to 255"))
-            }
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    BucketId, Caller, ClusterId, Digest, LogicVersion, Membership, ObjectDelta, ObjectEntry,
-    ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey, ReplicaId, ReplicaSet, Revision,
-    SecretKey, Sequence, Signable, Signature, Signed, Timestamp, WorkerAddress, WorkerCounters,
-    WorkerId,
+    BucketId, Caller, ClusterId, Digest, Failure, LogicVersion, Membership, ObjectDelta,
+    ObjectEntry, ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey, ReplicaId,
+    ReplicaSet, Revision, SecretKey, Sequence, Signable, Signature, Signed, Timestamp,
+    WorkerAddress, WorkerCounters, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -142,6 +142,9 @@ pub struct Task {
     pub idempotency_key: Option<Digest>,
     /// The outcome is [`crate::Failure::Aborted`], without a call of the service.
     pub is_aborted: bool,
+    /// The failure that the order decided for a request with an idempotency key. The task only
+    /// retains it under that key, so `plan` has no other objects than the key tables.
+    pub rejection: Option<Box<Failure>>,
     pub payload: Bytes,
     pub plan: Plan,
     /// One per access of `plan`.

@@ -5,6 +5,7 @@
 //! payload of a request and decodes a [`Reply`] from its result.
 
 mod authorization;
+mod canonical;
 mod changes;
 mod clients;
 mod cost;

@@ -73,6 +73,10 @@ impl Service for MarginService {
             .map_err(|error| error.to_string())
     }
 
+    fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {
+        Some(Operation::decode(payload).ok()?.canonicalize().encode().into())
+    }
+
     fn name_shared_update(&self, _payload: &[u8], reply: &[u8]) -> Option<&'static str> {
         let body = crate::Reply::decode(reply).ok()?.body;
         let is_applied =

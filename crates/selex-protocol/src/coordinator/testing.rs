@@ -77,6 +77,7 @@ pub(super) fn create_planned_request(
         request,
         plan: Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 },
         byte_count: 0,
+        rejection: None,
         received_at: None,
         required_logic_version: LogicVersion::INITIAL,
     }

@@ -1,6 +1,6 @@
 //! What a driver gives the worker, and what it does for it.
 
-use selex_service::{Context, Service, abort_request, run_request};
+use selex_service::{Context, Service, abort_request, find_loss_failure, run_request};
 use selex_types::{
     BucketId, Digest, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectVersion, Outcome,
     Sequence, Task, WorkerAddress, WorkerCommand, WorkerEvent,
@@ -145,24 +145,25 @@ impl Execution {
 
     pub fn run(&self, service: &dyn Service) -> ExecutionOutput {
         let Task { sequence, ref payload, ref plan, .. } = self.task;
-        if !self.lost_inputs.is_empty() {
-            return self.fail_for_lost_inputs();
-        }
         let context = Context::from_task(&self.task);
-        let (outcome, outputs) = if self.task.is_aborted {
-            abort_request(plan, &self.inputs, Failure::Aborted)
-        } else {
-            run_request(service, &context, payload, plan, &self.inputs)
+        let lost_objects = self.lost_inputs.iter().map(|&(object, _)| object);
+        let failure = find_loss_failure(&context, lost_objects)
+            .or_else(|| self.task.rejection.as_deref().cloned())
+            .or_else(|| self.task.is_aborted.then_some(Failure::Aborted));
+        let (outcome, outputs) = match failure {
+            Some(failure) => abort_request(service, &context, payload, plan, &self.inputs, failure),
+            None => run_request(service, &context, payload, plan, &self.inputs),
         };
+        if !self.lost_inputs.is_empty() {
+            return self.omit_lost_outputs(outcome, outputs);
+        }
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
         ExecutionOutput { sequence, outcome, versions: keys.zip(outputs).collect() }
     }
 
-    /// Leaves every object unchanged. A lost one keeps its digest, and has no output.
-    fn fail_for_lost_inputs(&self) -> ExecutionOutput {
+    /// A lost object keeps its digest, and has no output.
+    fn omit_lost_outputs(&self, mut outcome: Outcome, outputs: Vec<Object>) -> ExecutionOutput {
         let Task { sequence, ref plan, .. } = self.task;
-        let failure = Failure::ObjectLost(self.lost_inputs[0].0);
-        let (mut outcome, outputs) = abort_request(plan, &self.inputs, failure);
         let mut versions = Vec::new();
         for ((object, output), digest) in
             plan.iter_writes().zip(outputs).zip(&mut outcome.write_digests)

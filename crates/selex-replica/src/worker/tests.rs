@@ -74,6 +74,7 @@ impl TestWorker {
             running_time: selex_types::Timestamp(0),
             revision: selex_types::Revision::CURRENT,
             idempotency_key: None,
+            rejection: None,
             is_aborted: false,
             payload: Bytes::new(),
             plan: Plan {

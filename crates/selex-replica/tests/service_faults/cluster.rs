@@ -7,7 +7,7 @@ use selex_config::{ADMINISTRATOR_NAME, ProcessId};
 use selex_replica::{ClusterBuilder, LocalCluster, LocalClusterOptions, Topology};
 use selex_types::{
     AdminCommand, ClientId, ClientProfile, ClientRecord, ExecutionMode, LogicVersion, Parameters,
-    ReplicaId, SecretKey, Sequence,
+    ReplicaId, RequestOptions, SecretKey, Sequence,
 };
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -67,8 +67,19 @@ impl TestCluster {
 
     /// Sends a request, and meanwhile restarts each process that crashes, as a supervisor does.
     pub fn call(&mut self, payload: [u8; 2], timeout: Duration) -> Result<u64, CallError> {
-        let (client, request) =
-            (self.client.clone(), self.identity.prepare_request(payload.to_vec().into()));
+        self.call_with(payload, RequestOptions::default(), timeout)
+    }
+
+    pub fn call_with(
+        &mut self,
+        payload: [u8; 2],
+        options: RequestOptions,
+        timeout: Duration,
+    ) -> Result<u64, CallError> {
+        let (client, request) = (
+            self.client.clone(),
+            self.identity.prepare_request_with(payload.to_vec().into(), options),
+        );
         let call = self.runtime.spawn(async move { client.send_request(&request, timeout).await });
         while !call.is_finished() {
             self.restart_count += self.processes.restart_crashed_processes().unwrap().len();

@@ -1,7 +1,7 @@
 //! Requests that crash or hang the service.
 
 use selex_client::{CallError, Rejection};
-use selex_types::{Failure, ReplicaId};
+use selex_types::{Failure, IdempotencyKey, ReplicaId, RequestOptions};
 
 use crate::cluster::{REPLICAS, TIMEOUT, TestCluster};
 use crate::service::{BROKEN_BUILD, EXIT, HANG, INCREMENT, OVERFLOW_STACK, SEGFAULT};
@@ -46,4 +46,21 @@ pub fn crash_on_one_replica_aborts_nothing() {
         assert_eq!(cluster.call([INCREMENT, counter], TIMEOUT).unwrap(), request_count / 16 + 1);
         request_count += 1;
     }
+}
+
+pub fn idempotency_key_retains_an_abort() {
+    let mut cluster = TestCluster::start(1000);
+    let idempotency_key = Some(IdempotencyKey::from_text("a"));
+    let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+    let [first, repeat, other] = [EXIT, EXIT, INCREMENT].map(|operation| {
+        match cluster.call_with([operation, 0], options, TIMEOUT) {
+            Err(CallError::Rejected(Rejection::Failed { sequence, failure })) => {
+                (sequence, failure)
+            }
+            result => panic!("operation {operation} ended with {result:?}"),
+        }
+    });
+    let conflict = Failure::IdempotencyKeyConflict { sequence: first.0 };
+    assert_eq!([first.1, repeat.1, other.1], [Failure::Aborted, Failure::Aborted, conflict]);
+    assert!(cluster.restart_count <= REPLICAS.len(), "{} restarts", cluster.restart_count);
 }

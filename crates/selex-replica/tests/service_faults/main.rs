@@ -37,6 +37,7 @@ fn main() {
         crashes::request_that_crashes_the_service_ends_each_replica_at_most_once,
         crashes::request_that_hangs_the_service_is_aborted,
         crashes::crash_on_one_replica_aborts_nothing,
+        crashes::idempotency_key_retains_an_abort,
         versions::rolling_upgrade_changes_the_logic_at_one_position,
         versions::build_without_the_version_in_force_refuses_to_run,
         versions::unversioned_change_stops_the_replicas_instead_of_changing_a_result,

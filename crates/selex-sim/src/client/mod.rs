@@ -14,8 +14,9 @@ use selex_client::{
     CallError, CallResult, Identity, PreparedRequest, ResultSender, Tracker, Waiter,
 };
 use selex_types::{
-    AdminCommand, Answer, ClientId, Command, Digest, Quorums, Refusal, ReplicaId, ReplicaSet,
-    Request, RequestBody, RequestOptions, RequestResult, SecretKey, Sequence, Timestamp, encode,
+    AdminCommand, Answer, ClientId, Command, Digest, IdempotencyKey, Quorums, Refusal, ReplicaId,
+    ReplicaSet, Request, RequestBody, RequestOptions, RequestResult, SecretKey, Sequence,
+    Timestamp, encode,
 };
 
 pub(crate) use self::links::{ClientEvent, Submitted};
@@ -104,6 +105,8 @@ pub(crate) struct Clients {
     result_sender: mpsc::Sender<(RequestHandle, CallResult)>,
     results: mpsc::Receiver<(RequestHandle, CallResult)>,
     payload_count: u64,
+    /// The first call with each key of the random workload. A key's text is its index.
+    pub keyed_calls: Vec<(ClientId, Operation)>,
     highest_accepted: Sequence,
 }
 
@@ -122,6 +125,7 @@ impl Clients {
             result_sender,
             results,
             payload_count: 0,
+            keyed_calls: Vec::new(),
             highest_accepted: Sequence(0),
         }
     }
@@ -131,6 +135,19 @@ impl Cluster {
     /// Sends the next request of the client's session, and retries it until it has an answer.
     pub fn submit_operation(&mut self, client: ClientId, operation: Operation) -> RequestHandle {
         let request = self.prepare_operation(client, operation, RequestOptions::default());
+        self.send_request(&request, Duration::MAX)
+    }
+
+    /// Does what [`Self::submit_operation`] does, with the idempotency key `key`.
+    pub fn submit_with_key(
+        &mut self,
+        client: ClientId,
+        operation: Operation,
+        key: &str,
+    ) -> RequestHandle {
+        let idempotency_key = Some(IdempotencyKey::from_text(key));
+        let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+        let request = self.prepare_operation(client, operation, options);
         self.send_request(&request, Duration::MAX)
     }
 

@@ -5,6 +5,7 @@
 //! may have two of them. No request may be ordered after its attempt's deadline or its caller's
 //! timeout, before the time up to which a replica called it expired, or after a final refusal.
 
+mod keys;
 mod model;
 
 use std::collections::BTreeMap;
@@ -46,7 +47,7 @@ pub(crate) struct Oracle {
     modeled_sequence: Sequence,
     records: BTreeMap<Sequence, Record>,
     final_requests: BTreeMap<Digest, FinalRequest>,
-    digests_by_payload: BTreeMap<Bytes, Digest>,
+    digests_by_payload: BTreeMap<(Timestamp, Bytes), Digest>,
     latest_block_time: Timestamp,
     sequences: BTreeMap<RequestId, Option<Sequence>>,
     /// For each request with a negative answer, the last block time at which it may take effect.
@@ -107,7 +108,7 @@ impl Oracle {
         for (index, request) in requests.into_iter().enumerate() {
             let digest = request.compute_digest();
             if let Command::Service(payload) = &request.body.command {
-                self.digests_by_payload.insert(payload.clone(), digest);
+                self.digests_by_payload.insert((block.time, payload.clone()), digest);
             }
             let is_in_time = request.body.get_deadline().is_some_and(|time| block.time <= time);
             let entry = self.final_requests.entry(digest);
@@ -131,7 +132,7 @@ impl Oracle {
                 *location = None;
             }
         }
-        let digest = self.digests_by_payload.get(&task.payload).copied();
+        let digest = self.digests_by_payload.get(&(task.time, task.payload.clone())).copied();
         self.record_request(sequence, digest.expect("a task's payload is in a final block"));
         let record = self.records.entry(sequence).or_default();
         let is_late = record.task.is_none() && sequence <= self.modeled_sequence;
@@ -236,6 +237,7 @@ impl Oracle {
         while self.modeled_sequence < last_answered {
             self.advance_model();
         }
+        self.check_idempotency_keys();
         let mut previous = None;
         for (&sequence, record) in &self.records {
             let Some(digest) = record.request_digest else { continue };

@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use selex_service::{Context, abort_request, add_key_table, plan_request, run_request};
+use selex_service::{
+    Context, abort_request, add_key_tables, find_loss_failure, plan_request, run_request,
+};
 use selex_types::{
-    AccessMode, Digest, Failure, Object, ObjectEntry, ObjectId, Outcome, Sequence, Task, TaskInput,
+    AccessMode, Digest, IdempotencyKey, Object, ObjectEntry, ObjectId, Outcome, Sequence, Task,
+    TaskInput,
 };
 
 use crate::service::DigestService;
@@ -28,8 +31,19 @@ impl Model {
         let mut plan =
             plan_request(&DigestService, &task.payload).expect("an ordered payload is valid");
         if let Some(key) = context.idempotency_key {
-            add_key_table(&mut plan, context.caller.client, key).expect("an ordered key is valid");
+            let (client, key) = (context.caller.client, IdempotencyKey(key));
+            // The model has no quotas, so any read may lack the quota for a new table.
+            let is_key_optional = plan.iter_writes().next().is_none()
+                && !self.objects.contains_key(&ObjectId::key_table(client, key.get_shard()));
+            if !is_key_optional || plan != task.plan {
+                add_key_tables(&mut plan, client, key, context.revision)
+                    .expect("an ordered key is valid");
+            }
         }
+        if task.rejection.is_some() {
+            plan.accesses.retain(|access| access.object.is_key_table());
+        }
+        assert_eq!(task.plan, plan, "plan of task {sequence}");
         let mut inputs = Vec::new();
         for (access, input) in plan.accesses.iter().zip(&task.inputs) {
             let latest = self.objects.get(&access.object).and_then(|versions| versions.last());
@@ -47,9 +61,15 @@ impl Model {
                 }
             });
         }
-        let lost = plan.accesses.iter().find(|access| self.lost_objects.contains(&access.object));
-        let (outcome, outputs) = match lost {
-            Some(access) => abort_request(&plan, &inputs, Failure::ObjectLost(access.object)),
+        let objects = plan.accesses.iter().map(|access| access.object);
+        let failure = find_loss_failure(
+            &context,
+            objects.filter(|object| self.lost_objects.contains(object)),
+        );
+        let (outcome, outputs) = match failure.or(task.rejection.as_deref().cloned()) {
+            Some(failure) => {
+                abort_request(&DigestService, &context, &task.payload, &plan, &inputs, failure)
+            }
             None => run_request(&DigestService, &context, &task.payload, &plan, &inputs),
         };
         for (object, output) in plan.iter_writes().zip(outputs) {

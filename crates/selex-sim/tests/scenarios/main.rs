@@ -10,6 +10,7 @@ mod demotion;
 mod escalation;
 mod execution;
 mod history;
+mod idempotency;
 mod late_certificates;
 mod overload;
 mod repair;

@@ -41,7 +41,7 @@ fn start_archiver(workspace: &Workspace) -> ChildGuard {
 }
 
 /// Archives up to a new request.
-fn complete_archive(workspace: &Workspace) {
+pub fn complete_archive(workspace: &Workspace) {
     let sequence = &make_deposit(workspace)["sequence"];
     workspace.run_command(&format!("archive --output archive --until-sequence {sequence}"));
 }

@@ -8,6 +8,7 @@ use selex_replica::LocalCluster;
 use selex_types::ReplicaId;
 use serde_json::{Value, json};
 
+use crate::backup::complete_archive;
 use crate::common::gateway::Gateway;
 use crate::common::{Workspace, wait_until};
 
@@ -64,6 +65,58 @@ fn key_has_one_effect_through_two_gateways_the_command_line_and_a_restore() {
     let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
     assert_eq!(gateway.post_operation(&create_deposit(7), &KEY), first);
     assert_eq!(get_collateral(&workspace), collateral + 7);
+}
+
+#[test]
+fn key_keeps_a_rejection_for_an_absent_portfolio_and_passes_an_audit() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("backup --output backup");
+    let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
+    let deposit = json!({"operation": "adjust_collateral", "portfolio": "new", "amount": 7});
+    let (status, first) = gateway.post_operation(&deposit, &KEY);
+    assert_eq!(status, 422, "{first}");
+    workspace.call_operation("open_portfolio new");
+    let (status, second) = gateway.post_operation(&deposit, &KEY);
+    assert_eq!((status, &second["message"]), (422, &first["message"]));
+    let arguments = "adjust_collateral new --amount 7 --idempotency-key deposit-17 --timeout 60";
+    assert_eq!(get_exit_status(&workspace, arguments), 3);
+    assert_eq!(workspace.call_operation("get_margin new")["margin"]["collateral"], 0);
+    complete_archive(&workspace);
+    workspace.run_command("audit --archive archive --backup backup");
+}
+
+#[test]
+fn key_is_the_same_with_and_without_quotes() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let collateral = get_collateral(&workspace);
+    let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
+    for keys in [[r#""a""#, "a"], [r"b\c", r#""b\\c""#]] {
+        let [first, second] =
+            keys.map(|key| gateway.post_operation(&create_deposit(7), &[("Idempotency-Key", key)]));
+        assert_eq!((first.0, &first), (200, &second));
+        for key in keys {
+            assert_eq!(
+                workspace.call_operation(&format!("{DEPOSIT} --idempotency-key {key}")),
+                first.1
+            );
+        }
+    }
+    assert_eq!(get_collateral(&workspace), collateral + 14);
+}
+
+#[test]
+fn repeat_may_write_its_amount_in_another_notation() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
+    let first = workspace.call_operation(&format!("{DEPOSIT} --idempotency-key deposit-17"));
+    for amount in [json!("7"), json!(7.0), json!("7.00")] {
+        let deposit =
+            json!({"operation": "adjust_collateral", "portfolio": "50", "amount": amount});
+        assert_eq!(gateway.post_operation(&deposit, &KEY), (200, first.clone()), "{amount}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod amendments;
 mod balance;
+mod canonical;
 mod capacity;
 mod conservation;
 mod defaults;

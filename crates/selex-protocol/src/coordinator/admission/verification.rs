@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use selex_service::{Service, add_key_table, call_service, plan_request};
+use selex_service::{Service, add_key_tables, call_service, plan_request};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
-    Answer, ClusterId, Command, Digest, LocalTime, LogicVersion, Plan, Request, ServerMessage,
-    Timestamp, compute_cost_us, get_encoded_length, verify_batch,
+    Answer, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, Plan, Request, Revision,
+    ServerMessage, Timestamp, compute_cost_us, get_encoded_length, verify_batch,
 };
 
 /// What a request is charged at least, for the work of ordering it.
@@ -22,6 +22,8 @@ pub(crate) struct PlannedRequest {
     pub request: Request,
     pub digest: Digest,
     pub plan: Plan,
+    /// See [`selex_types::Task::rejection`]. Applying the request sets it, and shortens `plan`.
+    pub rejection: Option<Box<Failure>>,
     pub byte_count: usize,
     pub required_logic_version: LogicVersion,
     /// When it reached this coordinator from a client. It then waits for its signature check.
@@ -47,7 +49,8 @@ impl PlannedRequest {
             ),
             Command::Service(payload) => plan_request(service, payload).and_then(|mut plan| {
                 if let Some(key) = request.body.get_idempotency_key() {
-                    add_key_table(&mut plan, request.body.id.client, key.0)?;
+                    let (client, revision) = (request.body.id.client, request.body.get_revision());
+                    add_key_tables(&mut plan, client, key, revision)?;
                 }
                 required_logic_version =
                     call_service(|| Ok(service.get_required_logic_version(payload)))?;
@@ -56,6 +59,12 @@ impl PlannedRequest {
             Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(
                 "the request has {byte_count} bytes; the limit is {MAX_CLIENT_MESSAGE_BYTES}"
             )),
+            Command::Admin(_)
+                if request.body.get_idempotency_key().is_some()
+                    && request.body.get_revision() >= Revision::R2 =>
+            {
+                Err("an administrative command cannot have an idempotency key".into())
+            }
             Command::Acknowledge if !request.body.is_legacy_format() => {
                 Err("only the legacy format has separate acknowledgements".into())
             }
@@ -68,6 +77,7 @@ impl PlannedRequest {
                 request,
                 digest,
                 plan,
+                rejection: None,
                 byte_count,
                 required_logic_version,
                 received_at: None,

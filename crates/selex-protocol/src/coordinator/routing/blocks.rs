@@ -139,9 +139,9 @@ impl Coordinator {
         self.tracker.apply_early_receipts(&self.context, &mut self.outbox);
     }
 
-    fn apply_request(&mut self, request: Arc<PlannedRequest>, is_late: bool) {
+    fn apply_request(&mut self, mut request: Arc<PlannedRequest>, is_late: bool) {
         let Self { context, outbox, admission, tracker, .. } = self;
-        match context.state.apply_request(&request) {
+        match context.state.apply_request(&mut request) {
             Ok(ordered) => {
                 let subscribers =
                     admission.handle_ordered_request(context, outbox, &request, &ordered);

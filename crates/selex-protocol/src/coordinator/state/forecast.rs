@@ -1,7 +1,8 @@
 //! Predicts what applying proposed blocks will give, without changing the state.
 //!
-//! It ignores what is rare: reports, the effects of administrative commands, quotas, and a request
-//! that appears twice. A wrong prediction wastes an execution, and has no other effect.
+//! It ignores what is rare: reports, the effects of administrative commands, quotas, the key table
+//! of a rejected request, and a request that appears twice. A wrong prediction wastes an execution,
+//! and has no other effect.
 
 use selex_types::{AccessMode, Caller, Command, ControlState, ObjectId, Sequence, Timestamp};
 

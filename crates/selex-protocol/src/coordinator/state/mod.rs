@@ -6,6 +6,7 @@
 mod administration;
 pub(super) mod demotion;
 mod forecast;
+mod keys;
 mod registry;
 mod replay;
 mod selector;
@@ -110,10 +111,11 @@ impl ReplicatedState {
         self.balancer = Balancer::new(&mut self.control, corrections_us, cost_us);
     }
 
-    /// Gives `request` the next sequence number, or returns why it has no effect.
+    /// Gives `request` the next sequence number, or returns why it has no effect. The plan of a
+    /// request with an idempotency key may change.
     pub fn apply_request(
         &mut self,
-        request: &PlannedRequest,
+        request: &mut Arc<PlannedRequest>,
     ) -> Result<OrderedRequest, Disposition> {
         let (sequence, time) = (self.position.sequence.next(), self.position.time);
         let client = request.request.body.id.client;
@@ -140,9 +142,15 @@ impl ReplicatedState {
     fn decide_request(
         &mut self,
         caller: Caller,
-        request: &PlannedRequest,
+        request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, RequestResult> {
-        match &request.request.body.command {
+        let body = &request.request.body;
+        match &body.command {
+            Command::Service(_)
+                if body.get_idempotency_key().is_some() && body.get_revision() >= Revision::R2 =>
+            {
+                self.assign_keyed_request(caller, request).map_err(Err)
+            }
             Command::Service(_) => self.assign_request(caller, request).map_err(Err),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {

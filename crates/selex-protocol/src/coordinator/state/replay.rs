@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_service::{Context, Service};
 use selex_types::{
-    AdminCommand, Caller, ClientId, ClientRecord, Command, DecodeError, HistoryRecord, ObjectId,
-    Outcome, Plan, Revision, Rules, Sequence, Snapshot,
+    AdminCommand, Caller, ClientId, ClientRecord, Command, DecodeError, Failure, HistoryRecord,
+    ObjectId, Outcome, Plan, Revision, Rules, Sequence, Snapshot,
 };
 
 use super::ReplicatedState;
@@ -25,6 +25,8 @@ pub struct ReplayTask {
     pub context: Context,
     pub payload: Bytes,
     pub plan: Plan,
+    /// See [`selex_types::Task::rejection`].
+    pub rejection: Option<Box<Failure>>,
     /// The version of each access, or `None` for an object that starts empty.
     pub inputs: Vec<Option<Sequence>>,
 }
@@ -48,12 +50,13 @@ impl RecordReplayer {
         if caller != Some(record.caller) || body.command == Command::Acknowledge {
             return Err(format!("the caller is {caller:?}; expected {:?}", record.caller));
         }
-        let planned = PlannedRequest::new(service, record.request.clone())
+        let mut planned = PlannedRequest::new(service, record.request.clone())
+            .map(Arc::new)
             .map_err(|invalid| format!("the service rejects it: {}", invalid.reason))?;
         (state.position.sequence, state.position.time) = (record.sequence, record.time);
         state.upgrade_rules(body.get_revision());
         state.control.rules.running_time = record.running_time;
-        let decision = state.decide_request(record.caller, &planned);
+        let decision = state.decide_request(record.caller, &mut planned);
         let logic_version = state.control.rules.logic_version;
         if logic_version > service.get_max_logic_version() {
             return Err(format!(
@@ -70,7 +73,8 @@ impl RecordReplayer {
                     ..Context::new(record.sequence, record.time, record.caller)
                 };
                 let (payload, inputs) = (payload.clone(), assignment.inputs.to_vec());
-                Ok(Some(ReplayTask { context, payload, plan: planned.plan, inputs }))
+                let PlannedRequest { plan, rejection, .. } = Arc::unwrap_or_clone(planned);
+                Ok(Some(ReplayTask { context, payload, plan, rejection, inputs }))
             }
             (_, Command::Admin(command)) if is_replacement(command) => Ok(None),
             (decision, _) => {

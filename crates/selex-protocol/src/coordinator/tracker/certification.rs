@@ -1,6 +1,6 @@
 //! Receipts: trusting an outcome and certifying it.
 
-use selex_types::limits::MAX_TEXT_BYTES;
+use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_TEXT_BYTES};
 use selex_types::{
     Answer, Failure, FaultKind, Outcome, Plan, Receipt, ReplicaId, ReplicaSet, Sequence,
     ServerMessage, Stage, WorkerId,
@@ -187,12 +187,16 @@ impl RequestTracker {
 
 /// Returns whether an execution of `plan` can have `outcome`. This bounds what a peer can store.
 fn is_outcome_possible(plan: &Plan, outcome: &Outcome) -> bool {
+    let has_key = || plan.iter_writes().any(|object| object.is_key_table());
     outcome.write_digests.len() == plan.iter_writes().count()
         && match &outcome.result {
-            Ok(reply) | Err(Failure::Repeated { reply, .. }) => {
-                reply.len() <= plan.max_reply_bytes as usize
+            Ok(reply) => reply.len() <= plan.max_reply_bytes as usize,
+            // The key's first use may have had another encoding, and so another plan.
+            Err(Failure::Repeated { reply, .. }) if has_key() => {
+                reply.len() <= MAX_KEYED_REPLY_BYTES
             }
+            Err(Failure::Repeated { .. } | Failure::Admin(_)) => false,
             Err(Failure::Service(message)) => message.len() <= MAX_TEXT_BYTES,
-            Err(failure) => failure.is_from_execution(),
+            Err(failure) => failure.is_from_execution() || has_key(),
         }
 }

@@ -335,6 +335,7 @@ pub(super) fn create_task(
         logic_version,
         idempotency_key: body.get_idempotency_key().map(|key| key.0),
         is_aborted: false,
+        rejection: request.rejection.clone(),
         payload: payload.clone(),
         plan: request.plan.clone(),
         inputs: inputs.iter().map(create_input).collect(),

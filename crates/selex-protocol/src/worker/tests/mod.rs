@@ -70,6 +70,7 @@ fn create_task(sequence: u64, object: ObjectId, input: TaskInput) -> WorkerComma
         running_time: selex_types::Timestamp(0),
         revision: selex_types::Revision::CURRENT,
         idempotency_key: None,
+        rejection: None,
         is_aborted: false,
         payload: Bytes::new(),
         plan: Plan { accesses, cost_us: 4000, max_reply_bytes: 0 },

@@ -1,0 +1,84 @@
+//! Checks that an idempotency key has one outcome, without the code that enforces it.
+
+use std::collections::BTreeMap;
+
+use selex_service::Service;
+use selex_types::{Command, Failure, ObjectId, RequestResult, Sequence};
+
+use super::Oracle;
+use crate::service::DigestService;
+
+struct FirstUse<'a> {
+    sequence: Sequence,
+    operation: Vec<u8>,
+    result: &'a RequestResult,
+}
+
+impl FirstUse<'_> {
+    fn predict_repeat(&self, operation: &[u8]) -> Failure {
+        let sequence = self.sequence;
+        match self.result.clone() {
+            _ if operation != self.operation => Failure::IdempotencyKeyConflict { sequence },
+            Ok(reply) => Failure::Repeated { sequence, reply },
+            Err(failure) => failure,
+        }
+    }
+}
+
+impl Oracle {
+    /// No simulation runs long enough for a key to expire.
+    pub(super) fn check_idempotency_keys(&self) {
+        let mut first_uses = BTreeMap::<_, FirstUse>::new();
+        for (&sequence, record) in &self.records {
+            let (Some(digest), Some(result)) = (record.request_digest, &record.result) else {
+                continue;
+            };
+            let request = &self.final_requests[&digest].request;
+            let (Command::Service(payload), Some(key)) =
+                (&request.body.command, request.body.get_idempotency_key())
+            else {
+                continue;
+            };
+            if let Some(rejection) = record.task.as_ref().and_then(|task| task.rejection.as_deref())
+            {
+                let is_justified =
+                    self.is_result_of_order(sequence, request, &Err(rejection.clone()));
+                assert!(is_justified, "task {sequence} has the rejection {rejection:?}");
+            }
+            let client = request.body.id.client;
+            let plan = DigestService.plan(payload).expect("an ordered payload is valid");
+            let table = ObjectId::key_table(client, key.0.0[31]);
+            let is_read_past_quota = plan.iter_writes().next().is_none()
+                && self.model.find_version(table, sequence).is_none();
+            if is_read_past_quota
+                || matches!(result, Err(Failure::ObjectLost(object)) if object.is_key_table())
+            {
+                continue;
+            }
+            let operation =
+                DigestService.canonicalize_payload(payload).expect("an ordered payload is valid");
+            let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
+            let get_scope = |is_shared| (client, key.0.0[..12].to_vec(), is_shared);
+            // A shared write does not see the keys of other operations.
+            let mut scopes = [is_shared_write, true].into_iter().map(get_scope);
+            if let Some(first_use) = scopes.find_map(|scope| first_uses.get(&scope)) {
+                assert_eq!(
+                    *result,
+                    Err(first_use.predict_repeat(&operation)),
+                    "request {sequence} has the idempotency key of request {}",
+                    first_use.sequence
+                );
+            } else if *result != Err(Failure::IdempotencyKeyQuotaExceeded) {
+                assert!(
+                    !matches!(
+                        result,
+                        Err(Failure::Repeated { .. } | Failure::IdempotencyKeyConflict { .. })
+                    ),
+                    "request {sequence} has {result:?}, but its idempotency key is new"
+                );
+                first_uses
+                    .insert(get_scope(is_shared_write), FirstUse { sequence, operation, result });
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! An idempotency key has one outcome.
+
+use std::time::Duration;
+
+use selex_client::CallError;
+use selex_sim::{ADMINISTRATOR, Cluster, Operation, Options, SHARED_OBJECT};
+use selex_types::{
+    AccessMode, AdminCommand, Answer, Command, Failure, IdempotencyKey, ObjectId, RequestOptions,
+    RequestResult,
+};
+
+use crate::{CLIENT, OBJECT, SECOND, cut_power, start_cluster};
+
+const ABSENT_OBJECT: ObjectId = ObjectId(1000);
+const RAISE_QUOTA: AdminCommand = AdminCommand::UpdateClient {
+    client: CLIENT,
+    roles: None,
+    weight: None,
+    object_quota: Some(100),
+};
+
+fn call_with_key(cluster: &mut Cluster, operation: Operation, key: &str) -> RequestResult {
+    let handle = cluster.submit_with_key(CLIENT, operation, key);
+    cluster.wait_for_answer(handle).get_result().clone()
+}
+
+fn list_key_tables(cluster: &mut Cluster) -> Vec<ObjectId> {
+    cluster.wait_until_settled();
+    let objects = cluster.get_stable_snapshot().iter_objects().map(|entry| entry.object);
+    objects.filter(|object| object.is_key_table()).collect()
+}
+
+#[test]
+fn key_keeps_the_rejection_for_an_object_that_was_absent() {
+    let mut cluster = start_cluster(1);
+    let expected = Err(Failure::UnknownObject(ABSENT_OBJECT));
+    assert_eq!(call_with_key(&mut cluster, Operation::write(ABSENT_OBJECT), "a"), expected);
+    cluster.call_operation(CLIENT, Operation::new(AccessMode::Create, [ABSENT_OBJECT])).unwrap();
+    cut_power(&mut cluster);
+    assert_eq!(call_with_key(&mut cluster, Operation::write(ABSENT_OBJECT), "a"), expected);
+    call_with_key(&mut cluster, Operation::write(ABSENT_OBJECT), "b").unwrap();
+}
+
+#[test]
+fn key_keeps_the_rejection_for_the_object_quota_and_creates_nothing() {
+    let mut cluster = start_cluster(1);
+    let creation = Operation::new(AccessMode::Create, (1000..1005).map(ObjectId));
+    let expected = Err(Failure::ObjectQuotaExceeded { quota: 4 });
+    assert_eq!(call_with_key(&mut cluster, creation.clone(), "a"), expected);
+    let result = cluster.call_operation(CLIENT, Operation::read(ABSENT_OBJECT));
+    assert_eq!(result, Err(Failure::UnknownObject(ABSENT_OBJECT)));
+    let handle = cluster.submit_admin(ADMINISTRATOR, RAISE_QUOTA);
+    assert!(cluster.wait_for_answer(handle).get_result().is_ok());
+    assert_eq!(call_with_key(&mut cluster, creation.clone(), "a"), expected);
+    call_with_key(&mut cluster, creation, "b").unwrap();
+}
+
+#[test]
+fn used_key_conflicts_with_an_operation_that_the_order_rejects() {
+    let mut cluster = start_cluster(1);
+    call_with_key(&mut cluster, Operation::write(OBJECT), "a").unwrap();
+    let result = call_with_key(&mut cluster, Operation::write(ABSENT_OBJECT), "a");
+    assert!(matches!(result, Err(Failure::IdempotencyKeyConflict { .. })), "{result:?}");
+}
+
+#[test]
+fn key_of_a_shared_write_conflicts_with_an_ordinary_operation() {
+    let mut cluster = start_cluster(1);
+    call_with_key(&mut cluster, Operation::write(SHARED_OBJECT), "a").unwrap();
+    for operation in [Operation::write(OBJECT), Operation::read(OBJECT)] {
+        let result = call_with_key(&mut cluster, operation, "a");
+        assert!(matches!(result, Err(Failure::IdempotencyKeyConflict { .. })), "{result:?}");
+    }
+}
+
+#[test]
+fn key_keeps_its_reply_after_the_loss_of_the_object() {
+    let mut cluster = start_cluster(1);
+    let reply = call_with_key(&mut cluster, Operation::write(OBJECT), "a").unwrap();
+    cluster.wait_until_settled();
+    cluster.lose_object(OBJECT);
+    cut_power(&mut cluster);
+    let result = call_with_key(&mut cluster, Operation::write(OBJECT), "b");
+    assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+    let result = call_with_key(&mut cluster, Operation::write(OBJECT), "a");
+    assert!(
+        matches!(&result, Err(Failure::Repeated { reply: actual, .. }) if *actual == reply),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn outcome_of_a_key_is_unknown_after_the_loss_of_its_table() {
+    let mut cluster = start_cluster(1);
+    call_with_key(&mut cluster, Operation::write(OBJECT), "a").unwrap();
+    let table = list_key_tables(&mut cluster)[0];
+    cluster.lose_object(OBJECT);
+    cluster.lose_object(table);
+    cut_power(&mut cluster);
+    let handle = cluster.submit_with_key(CLIENT, Operation::write(OBJECT), "a");
+    let error = cluster.wait_for_answer(handle).get_error();
+    assert!(matches!(error, Some(CallError::OutcomeUnknown(_))), "{error:?}");
+}
+
+#[test]
+fn key_tables_that_reads_create_count_against_the_object_quota() {
+    let mut cluster = start_cluster(1);
+    for index in 0..200 {
+        cluster.submit_with_key(CLIENT, Operation::read(OBJECT), &index.to_string());
+    }
+    cluster.wait_for_all_answers();
+    assert!(cluster.get_submissions().iter().all(|submission| submission.get_result().is_ok()));
+    assert_eq!(list_key_tables(&mut cluster).len(), 4);
+    call_with_key(&mut cluster, Operation::write(OBJECT), "a").unwrap();
+    let result = call_with_key(&mut cluster, Operation::write(OBJECT), "a");
+    assert!(matches!(result, Err(Failure::Repeated { .. })), "{result:?}");
+}
+
+#[test]
+fn administrative_command_with_a_key_is_invalid() {
+    let mut cluster = start_cluster(1);
+    let idempotency_key = Some(IdempotencyKey::from_text("a"));
+    let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+    let request =
+        cluster.prepare_command(ADMINISTRATOR, Command::Admin(RAISE_QUOTA.into()), options);
+    let handle = cluster.send_request(&request, Duration::MAX);
+    assert!(matches!(cluster.wait_for_answer(handle).get_answer(), Some(Answer::Invalid(_))));
+}
+
+#[test]
+fn keys_have_one_outcome_under_load_and_power_losses() {
+    let mut cluster =
+        Cluster::start(Options { keyed_share: 1.0, worker_count: 2, ..Options::new(1) });
+    for _ in 0..3 {
+        cluster.run_workload(2 * SECOND, 100);
+        cut_power(&mut cluster);
+    }
+    cluster.wait_for_all_answers();
+    cluster.wait_until_settled();
+    let results = cluster.get_submissions().iter().map(|submission| submission.get_result());
+    let repeat_count =
+        results.filter(|result| matches!(result, Err(Failure::Repeated { .. }))).count();
+    assert!(repeat_count > 100, "{repeat_count} repeats");
+}

@@ -1,0 +1,49 @@
+//! Which payloads count as the same request when an idempotency key is repeated.
+
+use selex_margin::Operation;
+use selex_service::Service;
+use serde_json::{Value, json};
+
+use crate::fixture::Fixture;
+
+/// Returns the canonical payload of each operation that has a decimal, with `number` for each.
+fn canonicalize_with_number(number: Value) -> Vec<Vec<u8>> {
+    let operations = [
+        json!({"operation": "check_order", "portfolio": 1, "instrument": 0, "quantity": 1, "price": number}),
+        json!({"operation": "book_trade", "portfolio": 1, "trade_id": 1, "instrument": 0, "quantity": 1, "price": number}),
+        json!({"operation": "adjust_collateral", "portfolio": 1, "amount": number}),
+        json!({"operation": "update_prices", "prices": [{"instrument": 0, "price": number}]}),
+        json!({"operation": "reserve_margin", "portfolio": 1, "order_id": 1, "instrument": 0, "quantity": 1, "price": number}),
+        json!({"operation": "clear_trade", "buyer": 1, "seller": 2, "trade_id": 1, "instrument": 0, "quantity": 1, "price": number}),
+        json!({"operation": "correct_trade", "portfolio": 1, "trade_id": 1, "quantity": 1, "price": number}),
+        json!({"operation": "list_instrument", "instrument": 0, "type": "future", "risk_class": 0,
+            "price": number, "multiplier": number, "price_floor": number}),
+        json!({"operation": "set_price_floor", "instrument": 0, "price_floor": number}),
+    ];
+    operations.into_iter().map(canonicalize_operation).collect()
+}
+
+fn canonicalize_operation(operation: Value) -> Vec<u8> {
+    let payload = serde_json::from_value::<Operation>(operation).unwrap().encode();
+    Fixture::with_empty_portfolios().service.canonicalize_payload(&payload).unwrap()
+}
+
+#[test]
+fn decimals_are_compared_by_value() {
+    let expected = canonicalize_with_number(json!("250.50"));
+    assert_eq!(canonicalize_with_number(json!(250.5)), expected);
+    assert!(
+        canonicalize_with_number(json!("25.050")).iter().all(|other| !expected.contains(other))
+    );
+}
+
+#[test]
+fn order_of_prices_matters_only_within_one_instrument() {
+    let canonicalize_prices = |prices: [(u32, u32); 2]| {
+        let prices =
+            prices.map(|(instrument, price)| json!({"instrument": instrument, "price": price}));
+        canonicalize_operation(json!({"operation": "update_prices", "prices": prices}))
+    };
+    assert_eq!(canonicalize_prices([(0, 5), (1, 6)]), canonicalize_prices([(1, 6), (0, 5)]));
+    assert_ne!(canonicalize_prices([(0, 5), (0, 6)]), canonicalize_prices([(0, 6), (0, 5)]));
+}

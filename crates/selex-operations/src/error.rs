@@ -47,6 +47,12 @@ pub enum OperationError {
          that they have discarded it"
     )]
     HistoryUnavailable { first_missing: Sequence, discarded_count: usize },
+    #[error(
+        "no replica offered a certificate after request {after} that the members of epoch {epoch}, \
+         the archive's last, have signed; if this lasts while all replicas are healthy, start a new \
+         archive in another directory, then take a new backup"
+    )]
+    CertificateUnavailable { after: Sequence, epoch: u64 },
     #[error("{path} is locked by another archiver; stop that one or use another directory")]
     ArchiveLocked { path: PathBuf },
     #[error("GAP IN THE ARCHIVE: requests {first} to {last} are missing before {path}")]

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::worker::WorkerConfig;
+
 /// The timers, limits and budgets of one replica. The simulator varies them.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -57,6 +59,8 @@ pub struct Tuning {
     /// checkpoint covers, or when those requests take `max_stored_request_bytes` of memory.
     pub max_replay_time: Duration,
     pub max_stored_request_bytes: usize,
+    /// The highest rate at which the coordinator fetches missing history.
+    pub history_repair_bytes_per_second: u64,
 
     // Workers
     /// How long after its start a replica waits for its expected workers before it assigns buckets.
@@ -90,6 +94,7 @@ impl Default for Tuning {
             max_prompt_copy_count: 256,
             max_replay_time: Duration::from_secs(60),
             max_stored_request_bytes: 3 << 30,
+            history_repair_bytes_per_second: WorkerConfig::DEFAULT_REPAIR_BYTES_PER_SECOND,
 
             // Workers
             worker_grace: Duration::from_secs(5),

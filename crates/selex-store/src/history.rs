@@ -35,8 +35,8 @@ struct Writer {
     directory: Arc<Directory>,
     fingerprint_log: FingerprintLog,
     next_segment: u32,
-    /// For [`HistoryWrite::items`] and [`HistoryWrite::fetched_items`].
-    active_segments: [Option<ActiveSegment>; 2],
+    /// One for each list of items in a [`HistoryWrite`].
+    active_segments: [Option<ActiveSegment>; 3],
 }
 
 struct ActiveSegment {
@@ -68,7 +68,7 @@ impl HistoryStore {
             fingerprint_log,
             directory: directory.clone(),
             next_segment: segments.last().map_or(0, |(number, _)| number + 1),
-            active_segments: [None, None],
+            active_segments: [None, None, None],
         };
         Ok((Self { directory, writer: Mutex::new(FailStop::new(writer)) }, stored))
     }
@@ -108,7 +108,8 @@ impl Writer {
         self.fingerprint_log.append(&write.fingerprints, write.restart_sequence)?;
         let segment_bytes = write.segment_bytes.min(MAX_SEGMENT_BYTES).into();
         let mut entries = Vec::new();
-        for (index, items) in [&write.items, &write.fetched_items].into_iter().enumerate() {
+        let item_lists = [&write.items, &write.fetched_items, &write.permanent_items];
+        for (index, items) in item_lists.into_iter().enumerate() {
             let mut active = self.active_segments[index].take();
             for item in items {
                 let mut segment = active.take().map_or_else(|| self.create_segment(), Ok)?;

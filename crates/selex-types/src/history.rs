@@ -1,5 +1,6 @@
 //! The ordered requests with their outcomes, in the units that replicas store and send.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -188,6 +189,8 @@ pub enum HistoryItem {
     Checkpoint(Box<CheckpointHeader>),
     /// An archiver has the records up to this one. `None` means that there is no archiver anymore.
     Archived(Option<Sequence>),
+    /// Proves a membership to an archiver that trusts the previous one. It is never released.
+    EpochCheckpoint(Box<CheckpointHeader>),
 }
 
 impl HistoryItem {
@@ -197,6 +200,10 @@ impl HistoryItem {
             Self::Chunk(chunk) => HistorySummary::Chunk(chunk.range),
             Self::Checkpoint(header) => HistorySummary::Checkpoint(header.sequence()),
             Self::Archived(sequence) => HistorySummary::Archived(*sequence),
+            Self::EpochCheckpoint(header) => HistorySummary::EpochCheckpoint {
+                epoch: header.membership().epoch,
+                sequence: header.sequence(),
+            },
         }
     }
 }
@@ -207,6 +214,7 @@ pub enum HistorySummary {
     Chunk(ChunkRange),
     Checkpoint(Sequence),
     Archived(Option<Sequence>),
+    EpochCheckpoint { epoch: u64, sequence: Sequence },
 }
 
 /// Where a store has an item. Space is freed a segment at a time.
@@ -248,6 +256,8 @@ pub struct HistoryWrite {
     pub items: Vec<HistoryItem>,
     /// Older chunks from peers. They expire before `items`, so they get segments of their own.
     pub fetched_items: Vec<HistoryItem>,
+    /// These never expire, so they get segments of their own too.
+    pub permanent_items: Vec<HistoryItem>,
     /// These need no sync.
     pub fingerprints: Vec<OutcomeFingerprint>,
     /// The fingerprints up to this request may be removed.
@@ -262,12 +272,18 @@ impl HistoryWrite {
         self.removed_segments.is_empty()
             && self.items.is_empty()
             && self.fetched_items.is_empty()
+            && self.permanent_items.is_empty()
             && self.fingerprints.is_empty()
     }
 
     /// Returns about how many bytes the write adds to the disk.
     pub fn get_byte_count(&self) -> usize {
-        get_encoded_length(&(&self.items, &self.fetched_items, &self.fingerprints))
+        get_encoded_length(&(
+            &self.items,
+            &self.fetched_items,
+            &self.permanent_items,
+            &self.fingerprints,
+        ))
     }
 }
 
@@ -278,6 +294,37 @@ pub struct HistoryWritten {
     pub entries: Vec<HistoryEntry>,
     /// The space that is left on the store's file system.
     pub free_bytes: u64,
+}
+
+/// A replica's unverified claim to its peers about what its history store has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryInventory {
+    /// The replica lacks the records from this one until before `first`.
+    pub first_missing: Sequence,
+    /// It has the records from `first` through `last`.
+    pub first: Sequence,
+    pub last: Sequence,
+    /// The epochs of its [`HistoryItem::EpochCheckpoint`] items.
+    pub epochs: BTreeSet<u64>,
+    /// The last record that an archiver has, if one is attached.
+    pub archived_sequence: Option<Sequence>,
+}
+
+impl HistoryInventory {
+    /// Returns whether the replica has passed the record `sequence`, and does not have it.
+    pub fn lacks_record(&self, sequence: Sequence) -> bool {
+        (self.first_missing..self.first).contains(&sequence)
+    }
+
+    /// Returns whether it is worth asking the replica for the record `sequence`.
+    pub fn may_have_record(&self, sequence: Sequence) -> bool {
+        sequence <= self.last && !self.lacks_record(sequence)
+    }
+
+    /// Returns whether the replica has passed `epoch`, and has no checkpoint of it.
+    pub fn lacks_epoch(&self, epoch: u64) -> bool {
+        self.epochs.range(epoch..).next().is_some_and(|&stored| stored > epoch)
+    }
 }
 
 /// A replica's report on its history.
@@ -296,8 +343,8 @@ pub struct HistoryStatus {
     pub max_bytes: u64,
     /// The last record that an archiver has, if one is attached.
     pub archived_sequence: Option<Sequence>,
-    /// How much of the retention, in time or in size, the archiver's lag has used. At 100 it loses
-    /// records.
+    /// How much of the retention, in time or in size, the archiver's lag has used. Only the size
+    /// limit loses records.
     pub archive_lag_percent: u8,
     /// Clients whose requests are refused until the archiver has fetched their records.
     pub over_share_client_count: u32,

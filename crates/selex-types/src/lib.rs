@@ -37,6 +37,7 @@ mod sorted_map;
 mod stage;
 mod status;
 mod time;
+mod trust;
 mod worker_message;
 
 pub use backoff::*;
@@ -73,4 +74,5 @@ pub use sorted_map::*;
 pub use stage::*;
 pub use status::*;
 pub use time::*;
+pub use trust::*;
 pub use worker_message::*;

@@ -5,8 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Certificate, CheckpointVote, ClientId, Digest, Height, HistoryChunk, Manifest, Membership,
-    ObjectId, Outcome, Report, Sequence, Signed, WorkerId, WorkerInfo,
+    Certificate, CheckpointHeader, CheckpointVote, ClientId, Digest, Height, HistoryChunk,
+    HistoryInventory, Manifest, Membership, ObjectId, Outcome, Report, Sequence, Signed, WorkerId,
+    WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,9 +27,17 @@ pub enum PeerMessage {
     },
     SyncRequest(SyncRequest),
     SyncResponse(SyncResponse),
-    /// Asks for the history up to the record `last`.
+    HistoryInventory(HistoryInventory),
+    /// Asks for a certified checkpoint of this membership epoch.
+    EpochCheckpointRequest {
+        epoch: u64,
+    },
+    /// Answers that request, or follows a [`Self::HistoryResponse`] whose records it certifies.
+    HistoryCheckpoint(Box<CheckpointHeader>),
+    /// Asks for the history up to the record `last`: one chunk, or as many as fit in `max_bytes`.
     HistoryRequest {
         last: Sequence,
+        max_bytes: u32,
     },
     /// Consecutive chunks, newest first, from the one that has `last`. Empty if the sender lacks it.
     HistoryResponse {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use selex_operations::{Archiver, ArchiverMonitor, OperationError};
+use selex_operations::{Archive, Archiver, ArchiverMonitor, OperationError};
 use selex_types::Sequence;
 
 use crate::connection::AdministratorArguments;
@@ -19,7 +19,7 @@ pub struct Arguments {
     /// The archive's directory; an existing archive is continued
     #[arg(long, value_name = "DIR", required_unless_present = "detach")]
     output: Option<PathBuf>,
-    /// Exit once the request with this sequence number is archived [default: run until Ctrl-C]
+    /// Exit once the request with this sequence number is archived; 0 only starts the archive [default: run until Ctrl-C]
     #[arg(long, value_name = "SEQUENCE")]
     until_sequence: Option<Sequence>,
     /// Serve /metrics, /livez and /readyz at this address, without authentication
@@ -36,7 +36,8 @@ pub fn run_command(
     let Some(output) = output else { return block_on(detach_archiver(&administrator)) };
     let mut archiver = None;
     block_on_until_signal(async {
-        let archiver = archiver.insert(Archiver::open(&administrator.connect()?, &output).await?);
+        let cluster = administrator.connect()?;
+        let archiver = archiver.insert(Archiver::open(&cluster, &output).await?);
         let monitor = ArchiverMonitor::new(archiver.sequence());
         monitor.serve_endpoints(&metrics_address).await?;
         println!(
@@ -44,11 +45,28 @@ pub fn run_command(
             archiver.sequence().next(),
             output.display()
         );
-        follow_history(archiver, &monitor, until_sequence.unwrap_or(Sequence(u64::MAX))).await
+        follow_history(archiver, &monitor, until_sequence.unwrap_or(Sequence(u64::MAX))).await?;
+        if !cluster.acknowledge_archive(Some(archiver.sequence())).await {
+            eprintln!(
+                "warning: fewer than 2f + 1 replicas confirmed that they keep the later records"
+            );
+        }
+        Ok(())
     })?;
-    if let Some(archiver) = archiver {
-        println!("The archive ends at request {}.", archiver.sequence());
+    let last_sequence = archiver.as_ref().map(Archiver::sequence);
+    if let Some(sequence) = last_sequence {
+        println!("The archive ends at request {sequence}.");
     }
+    let Some(until_sequence) = until_sequence else { return Ok(()) };
+    anyhow::ensure!(
+        last_sequence >= Some(until_sequence),
+        "interrupted before request {until_sequence} was archived"
+    );
+    let base_sequence = Archive::open(&output, None)?.base_sequence();
+    anyhow::ensure!(
+        until_sequence == Sequence(0) || until_sequence > base_sequence,
+        "request {until_sequence} is not in the archive, which starts after request {base_sequence}"
+    );
     Ok(())
 }
 
@@ -73,7 +91,10 @@ async fn follow_history(
         match result {
             Ok(true) => continue,
             Ok(false) => {}
-            Err(error @ OperationError::HistoryUnavailable { .. }) => {
+            Err(
+                error @ (OperationError::HistoryUnavailable { .. }
+                | OperationError::CertificateUnavailable { .. }),
+            ) => {
                 eprintln!("warning: {error}; trying again");
             }
             Err(error) => return Err(error.into()),

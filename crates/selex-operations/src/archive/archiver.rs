@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use selex_config::ClusterDirectory;
 use selex_filesystem::lock_directory;
-use selex_types::{HistoryPosition, Sequence};
+use selex_types::{CheckpointHeader, HistoryPosition, Sequence};
 use tempfile::TempPath;
 
 use super::history_file::{
@@ -14,8 +14,8 @@ use super::history_file::{
 use crate::RemoteCluster;
 use crate::error::{OperationError, Result};
 use crate::file::ValueWriter;
-use crate::remote::{HistoryDownloader, RecordSink};
-use crate::trust::{create_cluster_config, verify_trust};
+use crate::remote::{HistoryDownloader, NextCheckpoints, RecordSink};
+use crate::trust::{TrustAnchor, create_cluster_config, verify_trust};
 
 const TEMPORARY_EXTENSION: &str = "partial";
 
@@ -38,6 +38,8 @@ pub struct Archiver {
     /// The locked directory.
     handle: File,
     position: HistoryPosition,
+    /// That of the last file. The cluster file may have a much later membership.
+    anchor: TrustAnchor,
     downloader: HistoryDownloader,
 }
 
@@ -51,12 +53,14 @@ impl Archiver {
         for path in list_files(directory, TEMPORARY_EXTENSION)? {
             fs::remove_file(&path).map_err(OperationError::from_io("remove", &path))?;
         }
-        let position = match list_history_files(directory)?.last() {
+        let checkpoint = match list_history_files(directory)?.last() {
             Some(path) => resume_archive(cluster, path)?,
             None => start_archive(cluster, directory, &handle).await?,
         };
+        let position = HistoryPosition::from_manifest(&checkpoint.manifest);
+        let anchor = TrustAnchor::from_checkpoint(cluster.id(), &checkpoint);
         let (cluster, downloader) = (cluster.clone(), HistoryDownloader::new(cluster));
-        Ok(Self { cluster, directory: directory.into(), handle, position, downloader })
+        Ok(Self { cluster, directory: directory.into(), handle, position, anchor, downloader })
     }
 
     /// The last request that is durably archived.
@@ -67,15 +71,17 @@ impl Archiver {
     /// Archives the requests up to a later certified checkpoint, and returns whether there was one.
     /// It may be cancelled at any point.
     ///
-    /// After [`OperationError::HistoryUnavailable`] a later call may succeed.
+    /// After [`OperationError::HistoryUnavailable`] or [`OperationError::CertificateUnavailable`] a
+    /// later call may succeed.
     /// [`OperationError::HistoryDiscarded`] is a permanent gap.
     pub async fn archive_records(&mut self) -> Result<bool> {
         let base = self.position;
-        let (_, checkpoint) = tokio::join!(
+        let (_, offers) = tokio::join!(
             self.cluster.acknowledge_archive(Some(base.sequence)),
-            self.downloader.fetch_next_checkpoint(base.sequence),
+            self.downloader.collect_next_checkpoints(base.sequence),
         );
-        let Some(checkpoint) = checkpoint? else { return Ok(false) };
+        let Some(checkpoint) = self.select_checkpoint(offers?)? else { return Ok(false) };
+        self.cluster.adopt_membership(checkpoint.membership());
         let header = HistoryHeader { base, checkpoint };
         let create_sink = || create_file(&self.directory, &header);
         let download =
@@ -85,8 +91,24 @@ impl Archiver {
             let cause = format!("the cluster has another history up to request {}", base.sequence);
             return Err(OperationError::invalid_file(&self.directory, cause));
         }
-        self.position = publish_file(file, &header, &self.directory, &self.handle)?;
+        publish_file(file, &header, &self.directory, &self.handle)?;
+        self.position = header.get_end();
+        self.anchor = TrustAnchor::from_checkpoint(self.cluster.id(), &header.checkpoint);
         Ok(true)
+    }
+
+    /// Returns the checkpoint of the next file, or `None` if the archive is up to date.
+    fn select_checkpoint(&self, offers: NextCheckpoints) -> Result<Option<CheckpointHeader>> {
+        let (after, epoch) = (self.sequence(), self.anchor.epoch());
+        let has_correct_offer = offers.headers.len() >= self.cluster.get_quorums().weak();
+        let mut headers = offers.headers.into_iter();
+        match headers.find(|header| self.anchor.verify_checkpoint(header).is_ok()) {
+            None if has_correct_offer => {
+                Err(OperationError::CertificateUnavailable { after, epoch })
+            }
+            None if !offers.is_up_to_date => Err(OperationError::history_unavailable(after, 0)),
+            header => Ok(header),
+        }
     }
 }
 
@@ -95,7 +117,7 @@ async fn start_archive(
     cluster: &RemoteCluster,
     directory: &Path,
     handle: &File,
-) -> Result<HistoryPosition> {
+) -> Result<CheckpointHeader> {
     let checkpoint = cluster.use_checkpoint(Sequence(0), |header, _| async { Ok(header) }).await?;
     let (own, config) =
         (ClusterDirectory::new(directory), create_cluster_config(&checkpoint, cluster.id()));
@@ -106,17 +128,20 @@ async fn start_archive(
     own.save_cluster(&config)?;
     let base = HistoryPosition::from_manifest(&checkpoint.manifest);
     let header = HistoryHeader { base, checkpoint };
-    publish_file(create_file(directory, &header)?, &header, directory, handle)
+    publish_file(create_file(directory, &header)?, &header, directory, handle)?;
+    Ok(header.checkpoint)
 }
 
 /// The last file was verified when it was written, so its membership is trusted.
-fn resume_archive(cluster: &RemoteCluster, last_path: &Path) -> Result<HistoryPosition> {
-    let header = HistoryReader::open(last_path)?.header;
+fn resume_archive(cluster: &RemoteCluster, last_path: &Path) -> Result<CheckpointHeader> {
+    let mut reader = HistoryReader::open(last_path)?;
+    while reader.read_record()?.is_some() {}
+    let header = reader.header;
     let membership = header.checkpoint.membership();
     let result = verify_trust(&header.checkpoint, cluster.id(), membership);
     result.map_err(|error| OperationError::invalid_file(last_path, error))?;
     cluster.adopt_membership(membership);
-    Ok(header.get_end())
+    Ok(header.checkpoint)
 }
 
 fn create_file(directory: &Path, header: &HistoryHeader) -> Result<PartialFile> {
@@ -129,16 +154,15 @@ fn create_file(directory: &Path, header: &HistoryHeader) -> Result<PartialFile> 
     Ok(PartialFile { path, writer })
 }
 
-/// Durably gives a complete file its name, and returns the archive's new end.
+/// Durably gives a complete file its name.
 fn publish_file(
     file: PartialFile,
     header: &HistoryHeader,
     directory: &Path,
     handle: &File,
-) -> Result<HistoryPosition> {
+) -> Result<()> {
     file.writer.finish()?;
     let path = get_file_path(directory, header.get_end().sequence);
     let result = file.path.persist(&path).map_err(Into::into).and_then(|()| handle.sync_all());
-    result.map_err(OperationError::from_io("create", &path))?;
-    Ok(header.get_end())
+    result.map_err(OperationError::from_io("create", &path))
 }

@@ -3,13 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use selex_config::ClusterConfig;
-use selex_types::{
-    ClusterId, Digest, HistoryPosition, HistoryRecord, Membership, Parameters, Sequence,
-};
+use selex_types::{ClusterId, Digest, HistoryPosition, HistoryRecord, Parameters, Sequence};
 
 use super::history_file::{HistoryReader, get_last_sequence, list_history_files};
 use crate::error::{OperationError, Result};
-use crate::trust::{select_trusted_cluster, verify_trust};
+use crate::trust::{TrustAnchor, select_trusted_cluster};
 
 /// An archive's files, which are verified as they are read.
 ///
@@ -37,7 +35,7 @@ pub struct AuditSummary {
 
 /// The end of the files that have been verified so far.
 struct Cursor {
-    membership: Membership,
+    anchor: TrustAnchor,
     position: Option<HistoryPosition>,
 }
 
@@ -78,7 +76,7 @@ impl Archive {
     /// Verifies every certificate and record, and that each file continues the one before it.
     /// `report_progress` receives the files done and their total.
     pub fn audit_files(&self, mut report_progress: impl FnMut(u64, u64)) -> Result<AuditSummary> {
-        let mut cursor = Cursor { membership: self.trusted.membership.clone(), position: None };
+        let mut cursor = Cursor { anchor: TrustAnchor::from_config(&self.trusted), position: None };
         for (done_count, (_, path)) in (1..).zip(&self.files) {
             self.verify_file(path, &mut cursor)?;
             report_progress(done_count, self.files.len() as u64);
@@ -90,7 +88,7 @@ impl Archive {
             last_sequence: end.sequence,
             history_digest: end.digest,
             file_count: self.files.len(),
-            last_epoch: cursor.membership.epoch,
+            last_epoch: cursor.anchor.epoch(),
         })
     }
 
@@ -106,7 +104,7 @@ impl Archive {
         if first_index == self.files.len() || after >= through {
             return Ok(());
         }
-        let mut cursor = Cursor { membership: self.find_membership(first_index)?, position: None };
+        let mut cursor = Cursor { anchor: self.find_anchor(first_index)?, position: None };
         for (last, path) in &self.files[first_index..] {
             let is_first = cursor.position.is_none();
             let (base, end) = self.verify_file(path, &mut cursor)?;
@@ -141,7 +139,7 @@ impl Archive {
         cursor: &mut Cursor,
     ) -> Result<(HistoryPosition, HistoryPosition)> {
         let mut reader = HistoryReader::open(path)?;
-        let result = verify_trust(&reader.header.checkpoint, self.trusted.id, &cursor.membership);
+        let result = cursor.anchor.verify_checkpoint(&reader.header.checkpoint);
         result.map_err(|error| OperationError::invalid_file(path, error))?;
         while reader.read_record()?.is_some() {}
         let (base, end) = (reader.header.base, reader.position());
@@ -156,27 +154,25 @@ impl Archive {
             }
             _ => {}
         }
-        cursor.membership = reader.header.checkpoint.membership().clone();
+        cursor.anchor = TrustAnchor::from_checkpoint(self.trusted.id, &reader.header.checkpoint);
         Ok((base, end))
     }
 
-    /// Returns a membership with which to verify the file at `index`. Earlier files are needed only
+    /// Returns an anchor with which to verify the file at `index`. Earlier files are needed only
     /// if it is more than f replacements away from the trusted one.
-    fn find_membership(&self, index: usize) -> Result<Membership> {
-        let mut membership = self.trusted.membership.clone();
+    fn find_anchor(&self, index: usize) -> Result<TrustAnchor> {
+        let mut anchor = TrustAnchor::from_config(&self.trusted);
         let target = HistoryReader::open(&self.files[index].1)?.header.checkpoint;
-        if verify_trust(&target, self.trusted.id, &membership).is_ok() {
-            return Ok(membership);
+        if anchor.verify_checkpoint(&target).is_ok() {
+            return Ok(anchor);
         }
         for reader in self.files[..index].iter().flat_map(|(_, path)| HistoryReader::open(path)) {
             let checkpoint = reader.header.checkpoint;
-            if checkpoint.membership().epoch > membership.epoch
-                && verify_trust(&checkpoint, self.trusted.id, &membership).is_ok()
-            {
-                membership = checkpoint.membership().clone();
+            if anchor.is_older_than(&checkpoint) && anchor.verify_checkpoint(&checkpoint).is_ok() {
+                anchor = TrustAnchor::from_checkpoint(self.trusted.id, &checkpoint);
             }
         }
-        Ok(membership)
+        Ok(anchor)
     }
 }
 

@@ -43,6 +43,14 @@ enum DownloadError {
     Local(OperationError),
 }
 
+/// The checkpoints that the replicas offer after some record.
+pub(crate) struct NextCheckpoints {
+    /// Unverified, in the order of preference.
+    pub headers: Vec<CheckpointHeader>,
+    /// Of 2f + 1 replicas, at most f offer one.
+    pub is_up_to_date: bool,
+}
+
 /// Remembers which replicas deliver.
 pub(crate) struct HistoryDownloader {
     cluster: RemoteCluster,
@@ -62,9 +70,14 @@ impl RemoteCluster {
         let mut deadline = Instant::now() + self.timeout;
         while after < through {
             let download = async {
-                let unavailable = OperationError::history_unavailable(after, 0);
-                let checkpoint =
-                    downloader.fetch_next_checkpoint(after).await?.ok_or(unavailable)?;
+                let offers = downloader.collect_next_checkpoints(after).await?;
+                // The nearest checkpoints may be more than f replacements older than the members.
+                let checkpoint = match self.select_trusted(offers.headers.into_iter()) {
+                    None if !offers.is_up_to_date => self.collect_offers().await?.latest,
+                    nearest => nearest,
+                };
+                let checkpoint = checkpoint.filter(|header| header.sequence() > after);
+                let checkpoint = checkpoint.ok_or(OperationError::history_unavailable(after, 0))?;
                 let end = HistoryPosition::from_manifest(&checkpoint.manifest);
                 Ok((downloader.download_records(after, end, || Ok(Vec::new())).await?.1, end))
             };
@@ -109,9 +122,8 @@ impl HistoryDownloader {
         Self { cluster: cluster.clone(), hedger: Hedger::new(HEDGE_DELAY) }
     }
 
-    /// Returns a verified checkpoint that covers a record after `after`, or `None` if 2f + 1
-    /// replicas offer none.
-    pub async fn fetch_next_checkpoint(&self, after: Sequence) -> Result<Option<CheckpointHeader>> {
+    /// Asks the replicas for checkpoints that cover a record after `after`.
+    pub async fn collect_next_checkpoints(&self, after: Sequence) -> Result<NextCheckpoints> {
         let query = Query::HistoryCheckpoint { after };
         let (mut headers, response_count) = self.cluster.collect_headers(query).await?;
         headers.retain(|header| header.sequence() > after);
@@ -120,10 +132,7 @@ impl HistoryDownloader {
         // Starting at the median keeps faulty replicas from making the steps tiny or huge.
         let median_index = headers.len() / 2;
         headers.rotate_left(median_index);
-        match self.cluster.select_trusted(headers.into_iter()) {
-            None if !is_up_to_date => Err(OperationError::history_unavailable(after, 0)),
-            header => Ok(header),
-        }
+        Ok(NextCheckpoints { headers, is_up_to_date })
     }
 
     /// Downloads the records after `after` up to the trusted position `end` from any replica, into a

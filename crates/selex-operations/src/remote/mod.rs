@@ -11,7 +11,7 @@ mod reader;
 use std::time::Duration;
 
 pub use cluster::RemoteCluster;
-pub(crate) use history::{HistoryDownloader, RecordSink};
+pub(crate) use history::{HistoryDownloader, NextCheckpoints, RecordSink};
 pub use reader::CheckpointReader;
 
 /// How long a partition or an object may take before another replica is asked too.

@@ -69,6 +69,59 @@ async fn archive_and_audit_follow_the_replacement_of_every_replica() {
 }
 
 #[tokio::test]
+async fn archiver_writes_no_file_that_its_last_file_does_not_verify() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    archive_requests(&cluster, directory.path(), 10).await;
+    for index in 0..4 {
+        cluster.replace_replica(index).await;
+    }
+    cluster.execute_requests(5);
+    let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();
+    let result = archiver.archive_records().await;
+    assert_eq!(get_audited_range(&directory).unwrap(), (50, 60));
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("after request 60 that the members of epoch 0"), "{message}");
+}
+
+#[tokio::test]
+async fn archive_continues_from_a_replacement_that_its_last_file_has_ordered() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();
+    let (first_membership, first_keys) =
+        (cluster.get_config().membership, cluster.lock_state().ledger.keys.clone());
+    cluster.replace_replica(0).await;
+    let next_keys = {
+        let ledger = &mut cluster.lock_state().ledger;
+        let next_membership = std::mem::replace(&mut ledger.control.membership, first_membership);
+        ledger.control.next_membership = Some(next_membership);
+        std::mem::replace(&mut ledger.keys, first_keys)
+    };
+    cluster.execute_requests(1);
+    assert!(archiver.archive_records().await.unwrap());
+    drop(archiver);
+
+    {
+        let ledger = &mut cluster.lock_state().ledger;
+        ledger.control.membership = ledger.control.next_membership.take().unwrap();
+        ledger.keys = next_keys;
+    }
+    for index in 1..4 {
+        cluster.replace_replica(index).await;
+    }
+    archive_requests(&cluster, directory.path(), 3).await;
+    assert_eq!(get_audited_range(&directory).unwrap(), (50, 54));
+}
+
+#[tokio::test]
+async fn archiver_does_not_resume_after_a_damaged_file() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    archive_requests(&cluster, directory.path(), 10).await;
+    flip_bit(&get_file_path(&directory, 60), 20);
+    let result = Archiver::open(&cluster.connect(), directory.path()).await;
+    assert!(matches!(result, Err(OperationError::InvalidFile { .. })));
+}
+
+#[tokio::test]
 async fn archiver_reports_a_gap_a_second_archiver_and_another_cluster() {
     let (cluster, directory) = (MockCluster::start(Behavior::Corrupting).await, tempdir().unwrap());
     let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();

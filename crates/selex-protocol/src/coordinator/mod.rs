@@ -130,7 +130,7 @@ impl Coordinator {
             checkpointer: Checkpointer::new(stable),
             history: History::new(
                 service.clone(),
-                context.config.history_retention,
+                &context.config,
                 history.entries,
                 history.free_bytes,
             ),

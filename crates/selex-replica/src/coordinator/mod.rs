@@ -128,6 +128,11 @@ fn create_coordinator_config(process: &Process, settings: &ReplicaSettings) -> C
         expected_workers: settings.list_worker_ids(),
         tuning: Tuning {
             min_receipt_timeout: Duration::from_millis(settings.receipt_timeout_ms.into()),
+            history_repair_bytes_per_second: settings
+                .embedded_worker
+                .clone()
+                .unwrap_or_default()
+                .repair_bytes_per_second,
             ..Tuning::default()
         },
     }

@@ -41,7 +41,9 @@ impl PeerLinks {
 
     pub fn send_message(&self, recipients: ReplicaSet, message: PeerMessage, is_urgent: bool) {
         let priority = match message {
-            PeerMessage::SyncResponse(_) | PeerMessage::HistoryResponse { .. } => Priority::Bulk,
+            PeerMessage::SyncResponse(_)
+            | PeerMessage::HistoryResponse { .. }
+            | PeerMessage::HistoryCheckpoint(_) => Priority::Bulk,
             _ if is_urgent => Priority::Immediate,
             _ => Priority::Deferred,
         };

@@ -45,7 +45,7 @@ impl HistoryDisk {
         self.fingerprints.drain(..self.fingerprints.iter().take_while(|e| is_obsolete(e)).count());
         self.fingerprints.extend(write.fingerprints);
         let mut entries = Vec::new();
-        for items in [write.items, write.fetched_items] {
+        for items in [write.items, write.fetched_items, write.permanent_items] {
             self.next_segment += 1;
             for (offset, item) in (0..).zip(items) {
                 let byte_count = get_encoded_length(&item) as u32;

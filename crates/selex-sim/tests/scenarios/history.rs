@@ -37,6 +37,14 @@ fn assert_history_is_complete(cluster: &mut Cluster, replica: ReplicaId) {
     assert_eq!(read_history(cluster, replica), expected, "replica {replica}");
 }
 
+fn wait_until_history_is_complete(cluster: &mut Cluster, replica: ReplicaId) {
+    cluster.wait_until_repaired();
+    cluster.run_until(60 * SECOND, |cluster| {
+        let status = cluster.get_status(replica).history;
+        if status.is_complete { Ok(()) } else { Err(format!("{status:?}")) }
+    });
+}
+
 fn acknowledge_archive(cluster: &mut Cluster, archived: Option<Sequence>) {
     for replica in cluster.get_replicas().iter() {
         query_as_administrator(cluster, replica, Query::AcknowledgeArchive(archived));
@@ -122,7 +130,7 @@ fn damaged_records_are_fetched_again() {
 }
 
 #[test]
-fn old_records_are_released_and_the_archive_lag_warns_before() {
+fn old_records_are_released_only_once_the_archiver_has_them() {
     let mut cluster = start_with_retention(10 * SECOND);
     acknowledge_archive(&mut cluster, Some(Sequence(0)));
     cluster.run_workload(8 * SECOND, 20);
@@ -131,7 +139,12 @@ fn old_records_are_released_and_the_archive_lag_warns_before() {
     assert_eq!((status.first_sequence, status.archived_sequence), (Sequence(1), Some(Sequence(0))));
     assert!((50..100).contains(&status.archive_lag_percent), "{status:?}");
 
-    cluster.run_workload(10 * SECOND, 20);
+    cluster.run_workload(8 * SECOND, 20);
+    let status = get_history_status(&cluster);
+    assert_eq!((status.first_sequence, status.archive_lag_percent), (Sequence(1), 100));
+
+    acknowledge_archive(&mut cluster, Some(Sequence(u64::MAX)));
+    cluster.run_workload(2 * SECOND, 20);
     let status = get_history_status(&cluster);
     assert!(status.first_sequence > Sequence(100) && status.retained_s <= 10, "{status:?}");
     let response =
@@ -158,4 +171,67 @@ fn one_client_cannot_displace_the_records_that_an_archiver_lacks() {
     assert!(!flood_history(&mut cluster, 8 * SECOND));
     let status = get_history_status(&cluster);
     assert!(status.first_sequence > Sequence(1) && status.byte_count <= MAX_BYTES, "{status:?}");
+}
+
+#[test]
+fn stop_does_not_use_up_the_retention() {
+    let mut cluster = start_with_retention(30 * SECOND);
+    cluster.run_workload(3 * SECOND, 20);
+    cluster.wait_until_settled();
+    let replicas = cluster.get_replicas();
+    crash_replicas(&mut cluster, replicas, DataLoss::None);
+    cluster.run_for(120 * SECOND);
+    replicas.iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.run_workload(3 * SECOND, 20);
+    cluster.wait_for_all_answers();
+    cluster.run_for(3 * SECOND);
+    assert_history_is_complete(&mut cluster, REPLICA);
+}
+
+#[test]
+fn unarchived_records_outlast_the_retention_and_a_wipe_of_each_replica() {
+    let mut cluster = start_with_retention(10 * SECOND);
+    acknowledge_archive(&mut cluster, Some(Sequence(0)));
+    cluster.run_workload(12 * SECOND, 20);
+    cluster.wait_for_all_answers();
+    for replica in cluster.get_replicas().iter() {
+        restart_replicas(&mut cluster, ReplicaSet::single(replica), DataLoss::Wipe);
+        wait_until_history_is_complete(&mut cluster, replica);
+        let status = cluster.get_status(replica).history;
+        assert_eq!(
+            (status.first_sequence, status.archived_sequence),
+            (Sequence(1), Some(Sequence(0)))
+        );
+    }
+    assert_history_is_complete(&mut cluster, REPLICA);
+}
+
+#[test]
+fn wiped_replica_becomes_complete_although_the_oldest_records_are_released() {
+    let mut cluster = start_with_retention(20 * SECOND);
+    cluster.run_workload(25 * SECOND, 20);
+    restart_replicas(&mut cluster, ReplicaSet::single(REPLICA), DataLoss::Wipe);
+    wait_until_history_is_complete(&mut cluster, REPLICA);
+    let [own, peer] = [REPLICA, ReplicaId(1)].map(|replica| cluster.get_status(replica).history);
+    assert!(own.first_sequence > Sequence(1) && own.retained_s + 1 >= peer.retained_s, "{own:?}");
+}
+
+#[test]
+fn new_members_have_the_certificate_of_each_epoch() {
+    let mut cluster = start_cluster(1);
+    for replica in cluster.get_replicas().iter() {
+        cluster.replace_replica(replica);
+        cluster.finish_replacement();
+        cluster.wait_until_ready(ReplicaSet::single(replica));
+        cluster.wait_for_checkpoint();
+        wait_until_history_is_complete(&mut cluster, replica);
+    }
+    let (mut after, mut epochs) = (Sequence(0), Vec::new());
+    while let QueryResponse::HistoryCheckpoint(Some(header)) =
+        query_as_administrator(&mut cluster, ReplicaId(3), Query::HistoryCheckpoint { after })
+    {
+        after = header.sequence();
+        epochs.push(header.membership().epoch);
+    }
+    assert_eq!(epochs, [1, 2, 3, 4]);
 }

@@ -5,65 +5,153 @@
 
 use std::time::Duration;
 
-use selex_types::{HistoryChunk, HistoryPosition, LocalTime, ReplicaId, ReplicaSet, Sequence};
+use selex_types::limits::SYNC_CHUNK_BYTES;
+use selex_types::{
+    HistoryChunk, HistoryPosition, LocalTime, PeerMessage, Quorums, RateLimiter, ReplicaId,
+    ReplicaSet, Sequence,
+};
 
-use super::index::MAX_BATCH_CHUNK_COUNT;
+use super::count_bytes;
+use super::index::Gap;
+use super::inventories::{AbsenceDetector, PeerInventories};
+use super::serving::compute_read_cost;
+use super::sources::SourceSelector;
+use crate::PeerError;
+use crate::coordinator::job::Output;
+use crate::coordinator::{Action, Job, Outbox};
 
-/// Limits the rate to 20 chunks per second. No request waits for these records.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
-/// A peer that takes longer is skipped until all others have failed too.
-const SLOW_RESPONSE_TIME: Duration = Duration::from_secs(1);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The pause after all peers were asked in vain.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The limits of one response.
+pub(super) const MAX_RESPONSE_BYTES: usize = 4 * SYNC_CHUNK_BYTES;
+pub(super) const MAX_RESPONSE_CHUNK_COUNT: usize = 512;
+/// After a slower response, the next request is for one chunk's size, so that it does not time out.
+const FAST_RESPONSE_TIME: Duration = Duration::from_millis(500);
+/// Covers the time between two ticks.
+const BURST: Duration = Duration::from_millis(20);
 
-/// Chooses when to ask which peer.
-#[derive(Default)]
+/// Chunks from a peer, after the check of their running hash.
+#[derive(Debug)]
+pub(in crate::coordinator) struct FetchedHistory {
+    sender: ReplicaId,
+    first_missing: Sequence,
+    /// `None` if they were wrong.
+    chunks: Option<Vec<HistoryChunk>>,
+}
+
 pub(super) struct Backfill {
-    /// Peers whose response is accepted, also after its timeout, so that a slow link makes progress.
-    asked: ReplicaSet,
-    /// Peers that were silent or slow, lacked the records, or sent wrong ones.
-    skipped: ReplicaSet,
-    last_peer: ReplicaId,
-    asked_at: LocalTime,
-    next_request_at: LocalTime,
+    quorums: Quorums,
+    sources: SourceSelector,
+    bytes_per_second: u64,
+    rate_limiter: RateLimiter,
+    response_bytes: usize,
+    is_verifying: bool,
+    /// What remains of the gap once the fetched chunks are written.
+    remaining_gap: Option<Gap>,
+    absence: AbsenceDetector,
+    /// The cluster does not retain this record, so no earlier one can be verified.
+    absent_sequence: Sequence,
 }
 
 impl Backfill {
-    /// Returns the peer to ask now, if any. Peers take turns, so that each has little influence.
-    pub fn select_peer(&mut self, peers: ReplicaSet, now: LocalTime) -> Option<ReplicaId> {
-        if now < self.next_request_at {
-            return None;
+    pub fn new(quorums: Quorums, peers: ReplicaSet, bytes_per_second: u64) -> Self {
+        Self {
+            quorums,
+            sources: SourceSelector::new(peers),
+            bytes_per_second,
+            rate_limiter: RateLimiter::new(BURST),
+            response_bytes: SYNC_CHUNK_BYTES,
+            is_verifying: false,
+            remaining_gap: None,
+            absence: AbsenceDetector::default(),
+            absent_sequence: Sequence(0),
         }
-        let candidates = peers.difference(self.skipped);
-        let later = candidates.iter().find(|&peer| peer > self.last_peer);
-        let Some(peer) = later.or_else(|| candidates.iter().next()) else {
-            self.skipped = ReplicaSet::EMPTY;
-            self.next_request_at = now + RETRY_DELAY;
-            return None;
+    }
+
+    pub fn get_absent_sequence(&self) -> Sequence {
+        self.absent_sequence
+    }
+
+    /// Finds out whether the cluster retains the last record of `gap`.
+    pub fn review_gap(&mut self, inventories: &PeerInventories, gap: Option<Gap>, now: LocalTime) {
+        let last = gap.map_or(Sequence(0), |gap| gap.end.sequence);
+        let lacking = inventories.find_peers(|inventory| inventory.lacks_record(last));
+        if self.absence.check_absence(self.quorums, lacking, now) || last < self.absent_sequence {
+            self.absent_sequence = last;
+        }
+    }
+
+    /// Requests the next part of `stored_gap`, the gap on the disk, if the budget allows.
+    pub fn request_chunks(
+        &mut self,
+        outbox: &mut Outbox,
+        inventories: &PeerInventories,
+        stored_gap: Gap,
+        now: LocalTime,
+    ) {
+        let Some(gap) = self.get_next_gap(stored_gap) else { return };
+        let last = gap.end.sequence;
+        let holders = inventories.find_peers(|inventory| inventory.may_have_record(last));
+        if self.rate_limiter.has_capacity(now)
+            && let Some(peer) = self.sources.select_source(holders, now)
+        {
+            let max_bytes = (self.response_bytes as u64).min(self.bytes_per_second) as u32;
+            outbox.send_to_peer(peer, PeerMessage::HistoryRequest { last, max_bytes });
+        }
+    }
+
+    /// Starts to verify a peer's response to a request for the records through `last`.
+    pub fn handle_response(
+        &mut self,
+        outbox: &mut Outbox,
+        sender: ReplicaId,
+        (last, chunks): (Sequence, Vec<HistoryChunk>),
+        stored_gap: Option<Gap>,
+    ) {
+        if self.sources.accept_response(sender)
+            && !chunks.is_empty()
+            && let Some(gap) = stored_gap.and_then(|gap| self.get_next_gap(gap))
+            && gap.end.sequence == last
+        {
+            self.is_verifying = true;
+            outbox.push(Action::RunJob(Job::new(move || {
+                let chunks = verify_chunks(&chunks, gap.end, gap.first);
+                Output::HistoryFetched(FetchedHistory { sender, first_missing: gap.first, chunks })
+            })));
+        }
+    }
+
+    /// Returns the chunks to write. [`Self::finish_writes`] follows once all of them are written.
+    pub fn handle_fetched(
+        &mut self,
+        outbox: &mut Outbox,
+        FetchedHistory { sender, first_missing, chunks }: FetchedHistory,
+        now: LocalTime,
+    ) -> Vec<HistoryChunk> {
+        self.is_verifying = false;
+        let Some(chunks) = chunks else {
+            outbox.reject_input(sender, PeerError::WrongBytes);
+            return Vec::new();
         };
-        self.asked.insert(peer);
-        self.skipped.insert(peer);
-        (self.last_peer, self.asked_at) = (peer, now);
-        self.next_request_at = now + RESPONSE_TIMEOUT;
-        Some(peer)
+        let byte_count = count_bytes(&chunks);
+        outbox.counters.fetched_history_bytes += byte_count as u64;
+        // The peer also charges for checkpoints and receipts, so a part of its limit stays unused.
+        let elapsed =
+            self.sources.record_success(sender, compute_read_cost(byte_count) * 5 / 4, now);
+        let cost = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+        self.rate_limiter.charge_cost(now - elapsed, cost);
+        self.response_bytes =
+            if elapsed <= FAST_RESPONSE_TIME { MAX_RESPONSE_BYTES } else { SYNC_CHUNK_BYTES };
+        self.remaining_gap =
+            chunks.last().map(|oldest| Gap { first: first_missing, end: oldest.range.base });
+        chunks
     }
 
-    /// Returns whether `sender` was asked.
-    pub fn accept_response(&mut self, sender: ReplicaId, now: LocalTime) -> bool {
-        let was_asked = self.asked.contains(sender);
-        self.asked.remove(sender);
-        if was_asked && sender == self.last_peer {
-            self.next_request_at = now + REQUEST_INTERVAL;
-        }
-        was_asked
+    pub fn finish_writes(&mut self) {
+        self.remaining_gap = None;
     }
 
-    /// Records that the response of `sender` had missing records.
-    pub fn record_progress(&mut self, sender: ReplicaId, now: LocalTime) {
-        if sender == self.last_peer && now <= self.asked_at + SLOW_RESPONSE_TIME {
-            self.skipped.remove(sender);
-        }
+    fn get_next_gap(&self, stored_gap: Gap) -> Option<Gap> {
+        let gap = self.remaining_gap.unwrap_or(stored_gap);
+        (!self.is_verifying && !gap.is_empty()).then_some(gap)
     }
 }
 
@@ -75,7 +163,7 @@ pub(super) fn verify_chunks(
     first_missing: Sequence,
 ) -> Option<Vec<HistoryChunk>> {
     let mut verified = Vec::new();
-    for chunk in chunks.iter().take(MAX_BATCH_CHUNK_COUNT) {
+    for chunk in chunks.iter().take(MAX_RESPONSE_CHUNK_COUNT) {
         if end.sequence < first_missing {
             break;
         }

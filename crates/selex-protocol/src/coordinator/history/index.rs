@@ -8,13 +8,26 @@ use selex_types::{
     ChunkRange, HistoryEntry, HistoryLocation, HistoryPosition, HistorySummary, Sequence,
 };
 
-/// The most chunks in one read or response.
+/// The most chunks in one read for a client.
 pub(super) const MAX_BATCH_CHUNK_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct StoredChunk {
     pub range: ChunkRange,
     pub location: HistoryLocation,
+}
+
+/// Missing records, from `first` up to the trusted position `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Gap {
+    pub first: Sequence,
+    pub end: HistoryPosition,
+}
+
+impl Gap {
+    pub fn is_empty(self) -> bool {
+        self.end.is_origin() || self.end.sequence < self.first
+    }
 }
 
 #[derive(Default)]
@@ -25,6 +38,7 @@ pub(super) struct HistoryIndex {
     /// of each, by its last sequence number. A range may be empty.
     verified_ranges: BTreeMap<Sequence, HistoryPosition>,
     checkpoints: BTreeMap<Sequence, HistoryLocation>,
+    epoch_checkpoints: BTreeMap<u64, (Sequence, HistoryEntry)>,
     /// The latest [`HistorySummary::Archived`].
     archive_mark: Option<HistoryLocation>,
     archived_sequence: Option<Sequence>,
@@ -55,6 +69,10 @@ impl HistoryIndex {
                 None
             }
             HistorySummary::Checkpoint(sequence) => self.checkpoints.insert(sequence, location),
+            HistorySummary::EpochCheckpoint { epoch, sequence } => {
+                let entry = HistoryEntry { summary, location };
+                self.epoch_checkpoints.insert(epoch, (sequence, entry)).map(|(_, old)| old.location)
+            }
             HistorySummary::Archived(_) => self.archive_mark.replace(location),
         };
         replaced.into_iter().for_each(|location| self.free_location(location));
@@ -71,6 +89,10 @@ impl HistoryIndex {
             HistorySummary::Checkpoint(sequence) => {
                 let location = self.checkpoints.remove(&sequence);
                 location.map(|location| self.free_location(location)).is_some()
+            }
+            HistorySummary::EpochCheckpoint { epoch, .. } => {
+                let removed = self.epoch_checkpoints.remove(&epoch);
+                removed.map(|(_, entry)| self.free_location(entry.location)).is_some()
             }
             HistorySummary::Archived(_) => false,
         }
@@ -102,22 +124,34 @@ impl HistoryIndex {
         }
     }
 
-    /// Returns the newest gap that the retention may still cover: its first record, and the
-    /// position after it.
-    pub fn find_gap(&self) -> Option<(Sequence, HistoryPosition)> {
-        let end = self.get_verified_base()?;
-        let previous = self.chunks.range(..end.sequence).next_back();
-        let first = previous.map_or(self.released_sequence, |(&last, _)| last).next();
-        (!end.is_origin() && end.sequence > self.released_sequence).then_some((first, end))
+    /// Returns the unreleased records that are missing before `end`, the base of a verified range.
+    pub fn find_gap_before(&self, end: HistoryPosition) -> Option<Gap> {
+        let first = self.find_chunk_end_before(end.sequence).max(self.released_sequence).next();
+        Some(Gap { first, end }).filter(|gap| !gap.is_empty())
+    }
+
+    /// Returns the first of the consecutive records up to `base` that no chunk has, verified or not.
+    /// `base` is the base of a verified range.
+    pub fn find_first_missing(&self, base: Sequence) -> Sequence {
+        if base <= self.released_sequence {
+            Sequence(1)
+        } else if self.find_chunk_after(base).is_some_and(|chunk| chunk.range.base.sequence < base)
+        {
+            base.next()
+        } else {
+            self.find_chunk_end_before(base).next()
+        }
     }
 
     pub fn has_archive_mark(&self) -> bool {
         self.archive_mark.is_some()
     }
 
-    /// Returns the position from which on the history is complete.
-    pub fn get_verified_base(&self) -> Option<HistoryPosition> {
-        self.verified_ranges.last_key_value().map(|(_, &base)| base)
+    /// Returns the base and the last record of the latest verified range whose base is at most
+    /// `sequence`, or else of the oldest one.
+    pub fn find_range_up_to(&self, sequence: Sequence) -> Option<(HistoryPosition, Sequence)> {
+        let mut ranges = self.verified_ranges.iter().map(|(&last, &base)| (base, last));
+        ranges.clone().rfind(|(base, _)| base.sequence <= sequence).or_else(|| ranges.next())
     }
 
     /// Returns the first record from `first` on that is verified or not yet certified.
@@ -150,9 +184,27 @@ impl HistoryIndex {
 
     /// Returns the first stored checkpoint that covers a record after `sequence`.
     pub fn find_checkpoint_after(&self, sequence: Sequence) -> Option<HistoryEntry> {
-        let (&sequence, &location) =
-            self.checkpoints.range((Excluded(sequence), Unbounded)).next()?;
-        Some(HistoryEntry { summary: HistorySummary::Checkpoint(sequence), location })
+        let of_epoch = self.epoch_checkpoints.values().copied().find(|&(last, _)| last > sequence);
+        let periodic = self.checkpoints.range((Excluded(sequence), Unbounded)).next();
+        let periodic = periodic.map(|(&last, &location)| {
+            (last, HistoryEntry { summary: HistorySummary::Checkpoint(last), location })
+        });
+        // Of two at one sequence number, the periodic one may belong to a later epoch.
+        of_epoch.into_iter().chain(periodic).min_by_key(|&(last, _)| last).map(|(_, entry)| entry)
+    }
+
+    /// Returns the checkpoint of `epoch`, or else that of the next later epoch that has one.
+    pub fn find_epoch_checkpoint_from(&self, epoch: u64) -> Option<HistoryEntry> {
+        self.epoch_checkpoints.range(epoch..).next().map(|(_, &(_, entry))| entry)
+    }
+
+    /// Returns whether `epoch` has its checkpoint. The first epoch needs none.
+    pub fn has_epoch(&self, epoch: u64) -> bool {
+        epoch == 0 || self.epoch_checkpoints.contains_key(&epoch)
+    }
+
+    pub fn iter_epochs(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.epoch_checkpoints.keys().copied()
     }
 
     /// Releases the oldest chunk if `is_expired` holds for it. Returns whether it did.
@@ -212,6 +264,10 @@ impl HistoryIndex {
         (base.sequence < sequence).then_some((base.sequence, last))
     }
 
+    fn find_chunk_end_before(&self, sequence: Sequence) -> Sequence {
+        self.chunks.range(..sequence).next_back().map_or(Sequence(0), |(&last, _)| last)
+    }
+
     fn remove_chunk(&mut self, chunk: StoredChunk) {
         let ChunkRange { base, end, .. } = chunk.range;
         if let Some((_, last)) = self.find_verified_range(end.sequence)
@@ -244,12 +300,20 @@ impl HistoryIndex {
 
 /// Returns the entries of as many of `chunks` as make one response, and at least one if any.
 pub(super) fn take_batch(chunks: impl Iterator<Item = StoredChunk>) -> Vec<HistoryEntry> {
+    take_bytes(chunks.take(MAX_BATCH_CHUNK_COUNT), SYNC_CHUNK_BYTES)
+}
+
+/// Returns the entries of as many of `chunks` as fit in `max_bytes`, and at least one if any.
+pub(super) fn take_bytes(
+    chunks: impl Iterator<Item = StoredChunk>,
+    max_bytes: usize,
+) -> Vec<HistoryEntry> {
     let mut byte_count = 0;
-    let batch = chunks.take(MAX_BATCH_CHUNK_COUNT).map_while(|StoredChunk { range, location }| {
+    let batch = chunks.map_while(|StoredChunk { range, location }| {
         let is_first = byte_count == 0;
         byte_count += location.byte_count as usize;
         let entry = HistoryEntry { summary: HistorySummary::Chunk(range), location };
-        (is_first || byte_count <= SYNC_CHUNK_BYTES).then_some(entry)
+        (is_first || byte_count <= max_bytes).then_some(entry)
     });
     batch.collect()
 }

@@ -2,17 +2,23 @@
 //!
 //! A replica votes for a checkpoint only once the records that it added are synced. So each certified
 //! record is on the disks of f + 1 correct replicas, also after a power loss on all of them. A replica
-//! that skipped records or lost its disk fetches them in the background.
+//! that skipped records or lost its disk fetches them in the background, and is not complete until
+//! it has all that the cluster retains.
 //!
 //! Nothing on the disk is served until the running hash links it to a certified checkpoint, so a
 //! stale or wrong chunk from before a restart is replaced, never passed on.
 
+mod archiving;
 mod backfill;
+mod certificates;
 mod feed;
 mod index;
+mod inventories;
 mod reading;
+mod refilling;
 mod serving;
 mod shares;
+mod sources;
 #[cfg(test)]
 mod tests;
 
@@ -22,18 +28,19 @@ use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
-    CheckpointHeader, Command, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition,
-    HistoryStatus, HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint,
-    PeerMessage, Refusal, ReplicaId, ReplicaSet, Sequence, ServerMessage,
+    CheckpointHeader, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition, HistoryStatus,
+    HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint, Position,
+    Sequence,
 };
 
-use super::job::Output;
-use super::{Action, ConnectionId, Job, Outbox, VerifiedRequest};
-use crate::PeerError;
-use backfill::{Backfill, verify_chunks};
+use super::{Action, CoordinatorConfig, Outbox};
+use backfill::Backfill;
+pub(super) use backfill::FetchedHistory;
+use certificates::CertificateFetcher;
 use feed::ChangeFeed;
 pub(super) use feed::ChangeQuery;
 use index::HistoryIndex;
+use inventories::PeerInventories;
 pub use reading::{HistoryRead, HistoryReadOutput};
 use serving::ReadLimits;
 use shares::ClientShares;
@@ -49,16 +56,16 @@ const MAX_SEGMENT_BYTES: u64 = 256 << 20;
 /// A checkpoint is stored after this many bytes of records. A manifest has up to 1.3 MB, so storing
 /// each would take more space than the records of a quiet cluster.
 const CHECKPOINT_INTERVAL_BYTES: usize = 32 << 20;
-/// An administrator that is over its share can still send commands of this size, to revoke a client.
-const MAX_EXEMPT_COMMAND_BYTES: usize = 2048;
 /// How long a fingerprint waits for a write.
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 /// If the disk lags by more, records that peers have synced are fetched later instead of queued.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
-/// How much history a replica keeps. Whichever limit is reached first applies.
+/// How much history a replica keeps. Whichever limit is reached first applies, but records that an
+/// archiver lacks are released only for space.
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryRetention {
+    /// In running time, so that neither a stop nor a clock uses it up.
     pub max_age: Duration,
     /// `None` derives the limit from the disk's free space.
     pub max_bytes: Option<u64>,
@@ -68,14 +75,6 @@ impl Default for HistoryRetention {
     fn default() -> Self {
         Self { max_age: Duration::from_secs(24 * 3600), max_bytes: None }
     }
-}
-
-/// Chunks from a peer, after the check of their running hash.
-#[derive(Debug)]
-pub(super) struct FetchedHistory {
-    sender: ReplicaId,
-    /// `None` if they were wrong.
-    chunks: Option<Vec<HistoryChunk>>,
 }
 
 pub(super) struct History {
@@ -95,28 +94,31 @@ pub(super) struct History {
     writing_base: Option<Sequence>,
     bytes_since_checkpoint: usize,
 
+    appended_sequence: Sequence,
+    /// The last record that this replica has passed without writing it.
+    skipped_sequence: Sequence,
+
+    inventories: PeerInventories,
+    next_inventory_at: LocalTime,
     backfill: Backfill,
-    backfill_step: BackfillStep,
+    queued_fetched_bytes: usize,
+    fetched_bytes_since_checkpoint: usize,
+    certificates: CertificateFetcher,
+    has_unwritten_epoch: bool,
+    /// An archiver has attached or detached since this replica started.
+    has_archiver_reported: bool,
+
     read_limits: ReadLimits,
     feed: ChangeFeed,
     next_tick_at: LocalTime,
     shares: ClientShares,
 }
 
-/// One response at a time is verified and written, which bounds the memory.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum BackfillStep {
-    Fetching,
-    Verifying,
-    Queued,
-    Writing,
-}
-
 impl History {
     /// `entries` are those of the store, oldest segment first.
     pub fn new(
         service: Arc<dyn Service>,
-        retention: HistoryRetention,
+        config: &CoordinatorConfig,
         entries: Vec<HistoryEntry>,
         free_bytes: u64,
     ) -> Self {
@@ -128,8 +130,10 @@ impl History {
             }
         }
         index.set_archived_sequence(archived);
+        let quorums = config.membership.quorums();
+        let peers = quorums.all().without(config.replica);
         Self {
-            retention,
+            retention: config.history_retention,
             free_bytes,
             index,
             certified: None,
@@ -139,8 +143,16 @@ impl History {
             is_writing: false,
             writing_base: None,
             bytes_since_checkpoint: 0,
-            backfill: Backfill::default(),
-            backfill_step: BackfillStep::Fetching,
+            appended_sequence: Sequence(0),
+            skipped_sequence: Sequence(0),
+            inventories: PeerInventories::new(quorums),
+            next_inventory_at: LocalTime::default(),
+            backfill: Backfill::new(quorums, peers, config.tuning.history_repair_bytes_per_second),
+            queued_fetched_bytes: 0,
+            fetched_bytes_since_checkpoint: 0,
+            certificates: CertificateFetcher::new(config.cluster, quorums, peers),
+            has_unwritten_epoch: false,
+            has_archiver_reported: false,
             read_limits: ReadLimits::default(),
             feed: ChangeFeed::new(service),
             next_tick_at: LocalTime::default(),
@@ -154,6 +166,9 @@ impl History {
         if self.index.get_archived_sequence().is_some() {
             let unarchived_bytes = self.get_unarchived_bytes() + count_bytes(&chunks) as u64;
             self.shares.add_chunks(&chunks, unarchived_bytes, self.get_max_bytes());
+        }
+        if let Some(last) = chunks.last() {
+            self.appended_sequence = last.range.end.sequence;
         }
         self.queued_chunks.extend(chunks);
         self.start_write(outbox);
@@ -172,11 +187,17 @@ impl History {
         {
             return;
         }
-        // An archiver trusts a checkpoint only within f replacements of its previous one.
-        let is_new_epoch = previous
-            .is_some_and(|previous| previous.membership().epoch < header.membership().epoch);
         let header = Box::new(header);
-        if is_new_epoch || self.bytes_since_checkpoint >= CHECKPOINT_INTERVAL_BYTES {
+        let epoch = header.membership().epoch;
+        let is_queued = self.has_unwritten_epoch
+            && previous.is_some_and(|previous| previous.membership().epoch == epoch);
+        if !self.index.has_epoch(epoch)
+            && !is_queued
+            && self.certificates.is_signed_in_own_epoch(&header)
+        {
+            self.queue_epoch_checkpoint(header.clone());
+        }
+        if self.bytes_since_checkpoint >= CHECKPOINT_INTERVAL_BYTES {
             self.bytes_since_checkpoint = 0;
             self.next_write.items.push(HistoryItem::Checkpoint(header.clone()));
         }
@@ -186,8 +207,9 @@ impl History {
         self.index.extend_verified_ranges();
         while count_bytes(&self.queued_chunks) > MAX_QUEUED_BYTES
             && self.queued_chunks[0].range.end.sequence <= position.sequence
+            && let Some(chunk) = self.queued_chunks.pop_front()
         {
-            self.queued_chunks.pop_front();
+            self.skipped_sequence = self.skipped_sequence.max(chunk.range.end.sequence);
         }
         self.release_expired_chunks();
     }
@@ -195,6 +217,9 @@ impl History {
     /// Records that the replica restarts from a checkpoint at `sequence` from now on.
     pub fn set_restart_sequence(&mut self, sequence: Sequence) {
         self.restart_sequence = sequence;
+        if sequence > self.appended_sequence {
+            self.skipped_sequence = sequence;
+        }
         self.next_write.fingerprints.retain(|fingerprint| fingerprint.sequence > sequence);
     }
 
@@ -203,111 +228,41 @@ impl History {
         self.next_write.fingerprints.append(&mut fingerprints);
     }
 
-    pub fn handle_tick(&mut self, outbox: &mut Outbox, peers: ReplicaSet, now: LocalTime) {
+    pub fn handle_tick(&mut self, outbox: &mut Outbox, now: LocalTime) {
         if now < self.next_tick_at {
             return;
         }
         self.next_tick_at = now + WRITE_INTERVAL;
-        if let Some(header) = &self.certified {
-            self.feed.handle_tick(outbox, &self.index, header.manifest.position, now);
+        if let Some(position) = self.get_certified_position() {
+            self.feed.handle_tick(outbox, &self.index, position, now);
         }
         self.start_write(outbox);
-        if let Some((_, end)) = self.find_gap()
-            && let Some(peer) = self.backfill.select_peer(peers, now)
-        {
-            outbox.send_to_peer(peer, PeerMessage::HistoryRequest { last: end.sequence });
-        }
+        self.advance_refill(outbox, now);
     }
 
     pub fn handle_written(&mut self, outbox: &mut Outbox, written: HistoryWritten) {
         (self.is_writing, self.writing_base, self.free_bytes) = (false, None, written.free_bytes);
-        if self.backfill_step == BackfillStep::Writing {
-            self.backfill_step = BackfillStep::Fetching;
+        self.has_unwritten_epoch = !self.next_write.permanent_items.is_empty();
+        if self.queued_fetched_bytes == 0 {
+            self.backfill.finish_writes();
         }
         if !written.entries.is_empty() {
             written.entries.into_iter().for_each(|entry| self.index.insert_entry(entry));
             self.index.extend_verified_ranges();
             self.release_expired_chunks();
         }
-        if !self.queued_chunks.is_empty() {
+        if !self.queued_chunks.is_empty() || self.queued_fetched_bytes > 0 {
             self.start_write(outbox);
         }
     }
 
-    /// Starts to verify a peer's response to a request for the records through `last`.
-    pub fn handle_response(
-        &mut self,
-        outbox: &mut Outbox,
-        sender: ReplicaId,
-        (last, chunks): (Sequence, Vec<HistoryChunk>),
-        now: LocalTime,
-    ) {
-        if self.backfill.accept_response(sender, now)
-            && !chunks.is_empty()
-            && let Some((first, end)) = self.find_gap().filter(|(_, end)| end.sequence == last)
-        {
-            self.backfill_step = BackfillStep::Verifying;
-            outbox.push(Action::RunJob(Job::new(move || {
-                let chunks = verify_chunks(&chunks, end, first);
-                Output::HistoryFetched(FetchedHistory { sender, chunks })
-            })));
-        }
-    }
-
-    pub fn handle_fetched(&mut self, outbox: &mut Outbox, fetched: FetchedHistory, now: LocalTime) {
-        let Some(chunks) = fetched.chunks else {
-            self.backfill_step = BackfillStep::Fetching;
-            return outbox.reject_input(fetched.sender, PeerError::WrongBytes);
-        };
-        outbox.counters.fetched_history_bytes += count_bytes(&chunks) as u64;
-        self.backfill.record_progress(fetched.sender, now);
-        self.backfill_step = BackfillStep::Queued;
-        self.next_write.fetched_items = chunks.into_iter().map(HistoryItem::Chunk).collect();
-        self.start_write(outbox);
-    }
-
-    /// Protects the records after `archived` for an archiver, or with `None` stops that.
-    pub fn acknowledge_archive(&mut self, archived: Option<Sequence>) {
-        let Some(certified) = &self.certified else { return };
-        // Of several archivers, the most advanced one shows which records are safe.
-        let known = self.index.get_archived_sequence().unwrap_or_default();
-        self.set_archived_sequence(archived.map(|last| last.min(certified.sequence()).max(known)));
-    }
-
-    /// Removes and refuses the requests of clients that have used up their share of the records
-    /// that an archiver lacks.
-    pub fn refuse_over_share(
-        &self,
-        outbox: &mut Outbox,
-        submissions: &mut Vec<(ConnectionId, VerifiedRequest)>,
-    ) {
-        let refused = submissions.extract_if(.., |(_, request)| {
-            let body = &request.0.request.body;
-            self.shares.is_over_share(&body.id.client)
-                && (matches!(body.command, Command::Service(_))
-                    || request.0.byte_count > MAX_EXEMPT_COMMAND_BYTES)
-        });
-        for (connection, request) in refused {
-            let (request_digest, reason) = (request.0.digest, Refusal::Overloaded);
-            outbox.counters.refused_request_count += 1;
-            outbox.send_to_client(connection, ServerMessage::Refusal { request_digest, reason });
-        }
-    }
-
-    /// Returns whether the disk has every retained record and certificate up to the checkpoint of
-    /// [`Self::set_restart_sequence`].
-    pub fn is_complete(&self) -> bool {
-        self.certified.is_some() && self.index.find_gap().is_none()
-    }
-
     pub fn get_status(&self) -> HistoryStatus {
-        let Some(certified) = &self.certified else { return HistoryStatus::default() };
+        let Some(position) = self.get_certified_position() else { return HistoryStatus::default() };
         let get_age = |after: Sequence| {
             let chunk = self.index.find_chunk_after(after);
-            let now = certified.manifest.position.time;
-            chunk.map_or(Duration::ZERO, |chunk| now.duration_since(chunk.range.time))
+            chunk.map_or(Duration::ZERO, |chunk| position.time.duration_since(chunk.range.time))
         };
-        let base = self.index.get_verified_base().map_or(Sequence(0), |base| base.sequence);
+        let base = self.find_latest_range().map_or(Sequence(0), |(base, _)| base.sequence);
         let archived_sequence = self.index.get_archived_sequence();
         let max_bytes = self.get_max_bytes();
         let age_ratio = archived_sequence
@@ -325,6 +280,12 @@ impl History {
         }
     }
 
+    /// Returns the position of the latest certified checkpoint, with the running time as its time.
+    fn get_certified_position(&self) -> Option<Position> {
+        let manifest = &self.certified.as_ref()?.manifest;
+        Some(Position { time: manifest.control.rules.running_time, ..manifest.position })
+    }
+
     fn get_max_bytes(&self) -> u64 {
         let usable_bytes = self.free_bytes.saturating_add(self.index.get_byte_count());
         let default_bytes = (usable_bytes / DEFAULT_SPACE_DIVISOR).max(MIN_DEFAULT_MAX_BYTES);
@@ -333,44 +294,26 @@ impl History {
         self.retention.max_bytes.map_or(default_bytes, |max_bytes| max_bytes.min(cap_bytes))
     }
 
-    fn get_unarchived_bytes(&self) -> u64 {
-        let is_attached = self.index.get_archived_sequence().is_some();
-        let queued_bytes = if is_attached { count_bytes(&self.queued_chunks) } else { 0 };
-        self.index.get_unarchived_bytes() + queued_bytes as u64
-    }
-
     /// Returns the sequence number before this replica's own records that are not yet synced.
     fn get_unsynced_base(&self) -> Option<Sequence> {
         self.writing_base.or_else(|| Some(self.queued_chunks.front()?.range.base.sequence))
     }
 
-    /// Returns the first missing record of the gap to fetch now, and the position after the gap.
-    fn find_gap(&self) -> Option<(Sequence, HistoryPosition)> {
-        self.index.find_gap().filter(|(_, end)| {
-            self.backfill_step == BackfillStep::Fetching
-                && end.sequence <= self.get_synced_sequence()
-        })
-    }
-
-    fn set_archived_sequence(&mut self, sequence: Option<Sequence>) {
-        // An archiver that lacks a released record has a gap, which no share can prevent anymore.
-        let sequence = sequence.filter(|&last| last >= self.index.get_released_sequence());
-        let was_attached = self.index.get_archived_sequence().is_some();
-        self.index.set_archived_sequence(sequence);
-        self.shares.update_shares(self.get_unarchived_bytes(), self.get_max_bytes());
-        if was_attached != sequence.is_some() {
-            self.next_write.items.push(HistoryItem::Archived(sequence));
-        }
+    fn queue_epoch_checkpoint(&mut self, header: Box<CheckpointHeader>) {
+        self.has_unwritten_epoch = true;
+        self.next_write.permanent_items.push(HistoryItem::EpochCheckpoint(header));
     }
 
     fn release_expired_chunks(&mut self) {
-        let Some(certified) = &self.certified else { return };
-        let (position, max_bytes) = (certified.manifest.position, self.get_max_bytes());
+        let Some(position) = self.get_certified_position() else { return };
+        let max_bytes = self.get_max_bytes();
+        let last_expirable = self.get_last_expirable_sequence();
         loop {
             let is_too_large = self.index.get_byte_count() > max_bytes;
             let is_released = self.index.release_oldest_chunk(|range| {
                 let is_too_old = position.time.duration_since(range.time) > self.retention.max_age;
-                range.end.sequence <= position.sequence && (is_too_large || is_too_old)
+                let is_expired = is_too_old && range.end.sequence <= last_expirable;
+                range.end.sequence <= position.sequence && (is_too_large || is_expired)
             });
             if !is_released {
                 break;
@@ -401,9 +344,7 @@ impl History {
         write.segment_bytes = segment_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES) as u32;
         write.restart_sequence = self.restart_sequence;
         self.is_writing = true;
-        if self.backfill_step == BackfillStep::Queued {
-            self.backfill_step = BackfillStep::Writing;
-        }
+        self.queued_fetched_bytes = 0;
         outbox.push(Action::WriteHistory(write));
     }
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use selex_service::Service;
 use selex_types::{
-    HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation, HistoryRecord, PeerMessage,
-    QueryResponse, Receipt, ReplicaId, Sequence, decode,
+    ClusterId, HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation, HistoryRecord, Membership,
+    PeerMessage, QueryResponse, Receipt, ReplicaId, Sequence, decode, verify_trust,
 };
 
+use super::certificates::FetchedCheckpoint;
 use super::feed::{ChangeQuery, ChunkChanges};
 use crate::coordinator::Asker;
 
@@ -18,8 +19,10 @@ pub(super) enum Reader {
     Records { asker: Asker, first: Sequence },
     /// An archiver who asked for its next checkpoint.
     Checkpoint(Asker),
-    /// A peer that fills a gap.
-    Backfill { peer: ReplicaId, last: Sequence },
+    /// A peer that asked for the records through `last`, or else for a checkpoint.
+    Backfill { peer: ReplicaId, last: Option<Sequence> },
+    /// This replica, to verify a peer's checkpoint with `trusted` or else with a stored membership.
+    Verifier { cluster: ClusterId, trusted: Option<Membership>, fetched: FetchedCheckpoint },
     /// A peer that lacks the outcomes of requests that the stable checkpoint covers.
     Receipts { peer: ReplicaId, sequences: BTreeSet<Sequence> },
     /// The change feed, for one query or else for its cache.
@@ -29,7 +32,8 @@ pub(super) enum Reader {
 #[derive(Debug)]
 pub(super) enum Response {
     Client(Asker, QueryResponse),
-    Peer(ReplicaId, PeerMessage),
+    Peer(ReplicaId, Vec<PeerMessage>),
+    Verified { fetched: FetchedCheckpoint, is_trusted: bool },
     Receipts(ReplicaId, Vec<Receipt>),
     Changes(Option<ChangeQuery>, Vec<ChunkChanges>),
 }
@@ -68,7 +72,9 @@ impl HistoryRead {
         for entry in self.entries {
             match read_item(entry.location)?.filter(|item| item.summarize() == entry.summary) {
                 Some(HistoryItem::Chunk(chunk)) => chunks.push(chunk),
-                Some(HistoryItem::Checkpoint(header)) => checkpoint = Some(header),
+                Some(HistoryItem::Checkpoint(header) | HistoryItem::EpochCheckpoint(header)) => {
+                    checkpoint = Some(header)
+                }
                 Some(HistoryItem::Archived(_)) | None => {
                     damaged_entry = Some(entry);
                     break;
@@ -83,7 +89,16 @@ impl HistoryRead {
                 Response::Client(asker, QueryResponse::HistoryCheckpoint(checkpoint))
             }
             Reader::Backfill { peer, last } => {
-                Response::Peer(peer, PeerMessage::HistoryResponse { last, chunks })
+                let records = last.map(|last| PeerMessage::HistoryResponse { last, chunks });
+                let checkpoint = checkpoint.map(PeerMessage::HistoryCheckpoint);
+                Response::Peer(peer, records.into_iter().chain(checkpoint).collect())
+            }
+            Reader::Verifier { cluster, trusted, fetched } => {
+                let trusted = trusted.or_else(|| Some(checkpoint?.manifest.control.membership));
+                let is_trusted = trusted.is_some_and(|trusted| {
+                    verify_trust(&fetched.header, cluster, &trusted).is_ok()
+                });
+                Response::Verified { fetched, is_trusted }
             }
             Reader::Changes { service, query } => {
                 let describe_chunk = |chunk| ChunkChanges::describe_chunk(&*service, chunk);

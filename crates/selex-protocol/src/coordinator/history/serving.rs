@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    HistoryEntry, LocalTime, PeerMessage, QueryResponse, RateLimiter, ReplicaId, ReplicaSet,
-    Sequence,
+    HistoryEntry, HistorySummary, LocalTime, PeerMessage, QueryResponse, RateLimiter, ReplicaId,
+    ReplicaSet, Sequence,
 };
 
-use super::index::take_batch;
+use super::backfill::{MAX_RESPONSE_BYTES, MAX_RESPONSE_CHUNK_COUNT};
+use super::index::{take_batch, take_bytes};
 use super::reading::{HistoryRead, HistoryReadOutput, Reader, Response};
 use super::{ChangeQuery, History};
 use crate::PeerError;
@@ -16,15 +17,35 @@ use crate::coordinator::{Action, Asker, Outbox};
 
 /// Administrators' reads that may run at once. A further one gets an empty response.
 const MAX_CLIENT_READ_COUNT: usize = 8;
-/// A peer may start one read in this time, of at most one chunk's size.
-const PEER_READ_COST: Duration = Duration::from_millis(20);
+/// One peer's reads that may run at once: for records, for a checkpoint and for receipts.
+const MAX_PEER_READ_COUNT: usize = 3;
+/// A peer may cause 50 reads and 100 MB per second.
+const MIN_PEER_READ_COST: Duration = Duration::from_millis(20);
+const PEER_BYTE_COST: Duration = Duration::from_nanos(10);
+const PEER_BURST: Duration = Duration::from_millis(100);
+
+/// Returns how much of a peer's rate limit a read of `byte_count` bytes takes.
+pub(super) fn compute_read_cost(byte_count: usize) -> Duration {
+    MIN_PEER_READ_COST.max(PEER_BYTE_COST * byte_count as u32)
+}
 
 /// Bounds the reads that administrators and peers cause.
 #[derive(Default)]
 pub(super) struct ReadLimits {
     client_read_count: usize,
-    reading_peers: ReplicaSet,
-    peer_limiters: BTreeMap<ReplicaId, RateLimiter>,
+    peers: BTreeMap<ReplicaId, PeerLimits>,
+}
+
+struct PeerLimits {
+    rate_limiter: RateLimiter,
+    read_count: usize,
+}
+
+impl ReadLimits {
+    fn get_peer_limits(&mut self, peer: ReplicaId) -> &mut PeerLimits {
+        let limits = PeerLimits { rate_limiter: RateLimiter::new(PEER_BURST), read_count: 0 };
+        self.peers.entry(peer).or_insert(limits)
+    }
 }
 
 impl History {
@@ -70,21 +91,42 @@ impl History {
         }
     }
 
-    /// Sends `peer` the chunks that end with the record `last`, newest first.
+    /// Sends `peer` the chunks that end with the record `last`, newest first, and a checkpoint among
+    /// them if one is stored.
     pub fn serve_backfill(
         &mut self,
         outbox: &mut Outbox,
         peer: ReplicaId,
-        last: Sequence,
+        (last, max_bytes): (Sequence, u32),
         now: LocalTime,
     ) -> Result<(), PeerError> {
-        let entries = take_batch(self.index.iter_chunks_back_from(last));
-        let result =
-            self.start_peer_read(outbox, peer, entries, Reader::Backfill { peer, last }, now);
+        let chunks = self.index.iter_chunks_back_from(last).take(MAX_RESPONSE_CHUNK_COUNT);
+        let mut entries = take_bytes(chunks, MAX_RESPONSE_BYTES.min(max_bytes as usize));
+        if let Some(&HistoryEntry { summary: HistorySummary::Chunk(oldest), .. }) = entries.last() {
+            let checkpoint = self.index.find_checkpoint_after(oldest.base.sequence);
+            entries.extend(checkpoint.filter(
+                |entry| matches!(entry.summary, HistorySummary::Checkpoint(end) if end <= last),
+            ));
+        }
+        let reader = Reader::Backfill { peer, last: Some(last) };
+        let result = self.start_peer_read(outbox, peer, entries, reader, now);
         if result != Ok(true) {
             outbox.send_to_peer(peer, PeerMessage::HistoryResponse { last, chunks: Vec::new() });
         }
         result.map(drop)
+    }
+
+    /// Sends `peer` the checkpoint of `epoch`.
+    pub fn serve_epoch_checkpoint(
+        &mut self,
+        outbox: &mut Outbox,
+        peer: ReplicaId,
+        epoch: u64,
+        now: LocalTime,
+    ) -> Result<(), PeerError> {
+        let entries = self.index.find_epoch_checkpoint_from(epoch).into_iter().collect();
+        let reader = Reader::Backfill { peer, last: None };
+        self.start_peer_read(outbox, peer, entries, reader, now).map(drop)
     }
 
     /// Sends `peer` the receipts for the oldest of `sequences`. It asks again for the others.
@@ -119,21 +161,24 @@ impl History {
             Response::Changes(query, chunks) => {
                 self.feed.handle_read(outbox, &self.index, (query, chunks), now)
             }
-            Response::Peer(peer, message) => {
-                self.read_limits.reading_peers.remove(peer);
-                outbox.send_to_peer(peer, message);
+            Response::Peer(peer, messages) => {
+                self.read_limits.get_peer_limits(peer).read_count -= 1;
+                messages.into_iter().for_each(|message| outbox.send_to_peer(peer, message));
+            }
+            Response::Verified { fetched, is_trusted } => {
+                self.store_fetched_checkpoint(outbox, fetched, is_trusted, now)
             }
             Response::Receipts(peer, receipts) => {
-                self.read_limits.reading_peers.remove(peer);
+                self.read_limits.get_peer_limits(peer).read_count -= 1;
                 outbox.send_receipts(ReplicaSet::single(peer), receipts, true);
             }
         }
     }
 
-    /// Returns the first record from `first` on that this replica has, or is about to have.
+    /// Returns the first record from `first` on that this replica has, or may still get.
     fn find_next_available(&self, first: Sequence) -> Sequence {
-        let is_unsynced = self.get_synced_sequence() < first;
-        if is_unsynced { first } else { self.index.find_next_available(first) }
+        let first_retained = first.max(self.get_discarded_sequence().next());
+        self.index.find_next_available(first).min(first_retained)
     }
 
     /// Returns whether a read has started.
@@ -160,15 +205,17 @@ impl History {
         reader: Reader,
         now: LocalTime,
     ) -> Result<bool, PeerError> {
-        let limits = &mut self.read_limits;
         if entries.is_empty() {
             return Ok(false);
         }
-        let limiter = limits.peer_limiters.entry(peer).or_insert(RateLimiter::new(PEER_READ_COST));
-        if !limiter.try_charge(now, PEER_READ_COST) || !limits.reading_peers.insert(peer) {
+        let (limits, read) =
+            (self.read_limits.get_peer_limits(peer), HistoryRead { entries, reader });
+        let cost = compute_read_cost(read.get_byte_count());
+        if limits.read_count == MAX_PEER_READ_COUNT || !limits.rate_limiter.try_charge(now, cost) {
             return Err(PeerError::OverBudget);
         }
-        outbox.push(Action::ReadHistory(HistoryRead { entries, reader }));
+        limits.read_count += 1;
+        outbox.push(Action::ReadHistory(read));
         Ok(true)
     }
 }

@@ -50,6 +50,17 @@ impl ClientShares {
         }
         let clients =
             self.client_bytes.iter().filter(|(_, bytes)| **bytes > max_bytes / SHARE_DIVISOR);
-        self.over_share_clients = clients.map(|(&client, _)| client).collect();
+        let clients: Vec<_> = clients.map(|(&client, _)| client).collect();
+        for client in clients.iter().filter(|client| !self.is_over_share(client)) {
+            tracing::warn!(
+                %client, unarchived_bytes, max_bytes,
+                "refusing a client's requests until the archiver fetches its records; \
+                 start `selex archive`, or run `selex archive --detach`"
+            );
+        }
+        for client in self.over_share_clients.iter().filter(|client| !clients.contains(client)) {
+            tracing::info!(%client, "the archiver's lag no longer blocks a client's requests");
+        }
+        self.over_share_clients = clients;
     }
 }

@@ -14,7 +14,7 @@ impl Coordinator {
 
     pub(crate) fn advance_history(&mut self) {
         self.history.append_fingerprints(self.tracker.take_fingerprints());
-        self.history.handle_tick(&mut self.outbox, self.context.get_peer_ids(), self.context.now);
+        self.history.handle_tick(&mut self.outbox, self.context.now);
     }
 
     pub(crate) fn handle_history_written(&mut self, written: HistoryWritten) {

@@ -50,11 +50,22 @@ impl Coordinator {
                     self.adopt_membership(membership);
                 }
             }
-            PeerMessage::HistoryRequest { last } => {
-                self.history.serve_backfill(outbox, sender, last, context.now)?
+            PeerMessage::HistoryInventory(inventory) => {
+                self.history.handle_inventory(sender, inventory, context.now)
+            }
+            PeerMessage::HistoryRequest { last, max_bytes } => {
+                self.history.serve_backfill(outbox, sender, (last, max_bytes), context.now)?
             }
             PeerMessage::HistoryResponse { last, chunks } => {
-                self.history.handle_response(outbox, sender, (last, chunks), context.now);
+                self.history.handle_response(outbox, sender, (last, chunks));
+            }
+            PeerMessage::EpochCheckpointRequest { epoch } => {
+                self.history.serve_epoch_checkpoint(outbox, sender, epoch, context.now)?
+            }
+            PeerMessage::HistoryCheckpoint(header) => {
+                let signature_count = context.quorums.replica_count;
+                context.peers.charge_budget(sender, signature_count * SIGNATURE_COST_BYTES)?;
+                self.history.handle_checkpoint(outbox, sender, header);
             }
             PeerMessage::CostFactors(factors) => {
                 self.admission.handle_cost_factors(sender, factors)?

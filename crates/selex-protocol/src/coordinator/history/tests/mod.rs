@@ -1,3 +1,7 @@
+mod fixture;
+mod refilling;
+mod retention;
+
 use bytes::Bytes;
 use selex_types::*;
 
@@ -7,7 +11,7 @@ use super::index::HistoryIndex;
 const ORIGIN: HistoryPosition = HistoryPosition { sequence: Sequence(0), digest: Digest::ZERO };
 
 /// Returns one chunk of `record_count` records after `base`. `reply` distinguishes histories.
-fn create_chunk(base: HistoryPosition, record_count: u64, reply: &'static str) -> HistoryChunk {
+fn create_chunk(base: HistoryPosition, record_count: u64, reply: impl Into<Bytes>) -> HistoryChunk {
     let key = SecretKey::from_seed([1; 32]);
     let id = RequestId { client: ClientId(1), session: SessionId(1), number: RequestNumber(1) };
     let (acknowledged, command) = (RequestNumber(0), Command::Service(Bytes::new()));
@@ -41,6 +45,11 @@ fn insert_chunk(index: &mut HistoryIndex, segment: u32, chunk: &HistoryChunk) {
     index.extend_verified_ranges();
 }
 
+fn find_gap(index: &HistoryIndex) -> Option<(Sequence, HistoryPosition)> {
+    let (base, _) = index.find_range_up_to(Sequence(u64::MAX))?;
+    index.find_gap_before(base).map(|gap| (gap.first, gap.end))
+}
+
 #[test]
 fn chunk_with_another_running_hash_is_never_served_and_is_replaced() {
     let (chunks, mut index) = (create_chunks(3), HistoryIndex::default());
@@ -48,12 +57,12 @@ fn chunk_with_another_running_hash_is_never_served_and_is_replaced() {
     insert_chunk(&mut index, 0, &chunks[0]);
     insert_chunk(&mut index, 1, &create_chunk(chunks[0].range.end, 10, "wrong"));
     insert_chunk(&mut index, 2, &chunks[2]);
-    assert_eq!(index.find_gap(), Some((Sequence(11), chunks[1].range.end)));
+    assert_eq!(find_gap(&index), Some((Sequence(11), chunks[1].range.end)));
     assert_eq!(index.iter_chunks_from(Sequence(15)).count(), 0);
     assert_eq!(index.iter_chunks_back_from(Sequence(30)).count(), 1);
 
     insert_chunk(&mut index, 3, &chunks[1]);
-    assert_eq!((index.find_gap(), index.iter_chunks_from(Sequence(1)).count()), (None, 3));
+    assert_eq!((find_gap(&index), index.iter_chunks_from(Sequence(1)).count()), (None, 3));
     assert_eq!((index.take_unused_segments(), index.get_byte_count()), (vec![1], 300));
 }
 
@@ -63,10 +72,10 @@ fn chunk_that_spans_a_checkpoint_joins_the_verified_ranges() {
     chunks.iter().for_each(|chunk| index.add_certified_position(chunk.range.end));
     insert_chunk(&mut index, 0, &chunks[0]);
     insert_chunk(&mut index, 1, &create_chunk(create_chunk(ORIGIN, 5, "a").range.end, 25, "a"));
-    assert_eq!(index.find_gap().map(|(first, end)| (first.0, end.sequence.0)), Some((1, 5)));
-    let (_, end) = index.find_gap().unwrap();
+    assert_eq!(find_gap(&index).map(|(first, end)| (first.0, end.sequence.0)), Some((1, 5)));
+    let (_, end) = find_gap(&index).unwrap();
     insert_chunk(&mut index, 2, &verify_chunks(&chunks[..1], end, Sequence(1)).unwrap()[0]);
-    assert_eq!((index.find_gap(), index.iter_chunks_from(Sequence(1)).count()), (None, 2));
+    assert_eq!((find_gap(&index), index.iter_chunks_from(Sequence(1)).count()), (None, 2));
 }
 
 #[test]

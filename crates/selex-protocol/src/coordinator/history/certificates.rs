@@ -1,0 +1,141 @@
+//! Fetches the certified checkpoints with which an archiver follows the history.
+//!
+//! A checkpoint can be verified only from a membership at most f replacements away. So every replica
+//! keeps one checkpoint of each epoch after the first, forever. A replica that lacks some fetches
+//! them newest first, and verifies each with the membership of the next later one that it has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use selex_types::{
+    CheckpointHeader, ClusterId, LocalTime, PeerMessage, Quorums, ReplicaId, ReplicaSet,
+};
+
+use super::index::HistoryIndex;
+use super::inventories::{AbsenceDetector, PeerInventories};
+use super::reading::{HistoryRead, Reader};
+use super::sources::SourceSelector;
+use crate::coordinator::{Action, Outbox};
+
+/// A checkpoint from a peer.
+#[derive(Debug)]
+pub(super) struct FetchedCheckpoint {
+    pub sender: ReplicaId,
+    pub header: Box<CheckpointHeader>,
+    /// It is for an epoch of which this replica has none.
+    pub is_for_epoch: bool,
+}
+
+pub(super) struct CertificateFetcher {
+    cluster: ClusterId,
+    quorums: Quorums,
+    sources: SourceSelector,
+    /// The senders of the checkpoints that are being verified.
+    verifying: ReplicaSet,
+    absences: BTreeMap<u64, AbsenceDetector>,
+    /// Epochs that ended before any checkpoint, or whose checkpoints an earlier release discarded.
+    absent_epochs: BTreeSet<u64>,
+}
+
+impl CertificateFetcher {
+    pub fn new(cluster: ClusterId, quorums: Quorums, peers: ReplicaSet) -> Self {
+        Self {
+            cluster,
+            quorums,
+            sources: SourceSelector::new(peers),
+            verifying: ReplicaSet::EMPTY,
+            absences: BTreeMap::new(),
+            absent_epochs: BTreeSet::new(),
+        }
+    }
+
+    /// Returns whether `header` can stand for its epoch: no later member's vote is among its votes.
+    pub fn is_signed_in_own_epoch(&self, header: &CheckpointHeader) -> bool {
+        header.certificate.verify_root(self.cluster, header.membership()).is_ok()
+    }
+
+    /// Returns whether `index` has a checkpoint of every epoch up to `current_epoch` that has one.
+    pub fn is_complete(&self, index: &HistoryIndex, current_epoch: u64) -> bool {
+        index.has_epoch(current_epoch) && self.find_required_epoch(index).is_none()
+    }
+
+    /// Requests the checkpoint of the newest missing epoch, or finds out that there is none.
+    pub fn request_checkpoint(
+        &mut self,
+        outbox: &mut Outbox,
+        (index, inventories): (&HistoryIndex, &PeerInventories),
+        now: LocalTime,
+    ) {
+        let find_holders = |epoch| inventories.find_peers(|peer| peer.epochs.contains(&epoch));
+        let required = self.find_required_epoch(index);
+        if let Some(epoch) = required {
+            let lacking = inventories.find_peers(|inventory| inventory.lacks_epoch(epoch));
+            if self.absences.entry(epoch).or_default().check_absence(self.quorums, lacking, now) {
+                self.absent_epochs.insert(epoch);
+            }
+        }
+        let find_offered =
+            || self.iter_missing_epochs(index).find(|&e| !find_holders(e).is_empty());
+        if let Some(epoch) = required.or_else(find_offered)
+            && let Some(peer) =
+                self.sources.select_source(find_holders(epoch).difference(self.verifying), now)
+        {
+            outbox.send_to_peer(peer, PeerMessage::EpochCheckpointRequest { epoch });
+        }
+    }
+
+    /// Starts to verify a peer's checkpoint if its epoch is missing, or else if `is_due`.
+    pub fn handle_checkpoint(
+        &mut self,
+        outbox: &mut Outbox,
+        (index, latest): (&HistoryIndex, &CheckpointHeader),
+        (sender, header): (ReplicaId, Box<CheckpointHeader>),
+        is_due: bool,
+    ) {
+        let epoch = header.membership().epoch;
+        let is_for_epoch = self.sources.accept_response(sender) && !index.has_epoch(epoch);
+        let is_verifiable = epoch <= latest.membership().epoch
+            && header.sequence() <= latest.sequence()
+            && (is_for_epoch || self.find_required_epoch(index).is_none());
+        if (is_for_epoch || is_due) && is_verifiable && self.verifying.insert(sender) {
+            let trusted_entry = index.find_epoch_checkpoint_from(epoch);
+            let reader = Reader::Verifier {
+                cluster: self.cluster,
+                trusted: trusted_entry.is_none().then(|| latest.membership().clone()),
+                fetched: FetchedCheckpoint { sender, header, is_for_epoch },
+            };
+            let entries = trusted_entry.into_iter().collect();
+            outbox.push(Action::ReadHistory(HistoryRead { entries, reader }));
+        }
+    }
+
+    /// Returns whether to store `fetched`, given whether f + 1 trusted members have signed it.
+    pub fn finish_verification(
+        &mut self,
+        fetched: &FetchedCheckpoint,
+        is_trusted: bool,
+        now: LocalTime,
+    ) -> bool {
+        self.verifying.remove(fetched.sender);
+        if !fetched.is_for_epoch {
+            return is_trusted;
+        }
+        let is_valid = is_trusted && self.is_signed_in_own_epoch(&fetched.header);
+        if is_valid {
+            self.sources.record_success(fetched.sender, Duration::ZERO, now);
+        }
+        is_valid
+    }
+
+    fn find_required_epoch(&self, index: &HistoryIndex) -> Option<u64> {
+        self.iter_missing_epochs(index).find(|epoch| !self.absent_epochs.contains(epoch))
+    }
+
+    /// Iterates over the missing epochs that a stored one can verify, newest first.
+    fn iter_missing_epochs(&self, index: &HistoryIndex) -> impl Iterator<Item = u64> {
+        let max_distance = self.quorums.weak() as u64 - 1;
+        let stored = index.iter_epochs().rev();
+        let verifiable = stored.flat_map(move |end| (end.saturating_sub(max_distance)..end).rev());
+        verifiable.filter(|&epoch| !index.has_epoch(epoch))
+    }
+}

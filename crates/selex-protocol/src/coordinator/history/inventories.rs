@@ -1,0 +1,82 @@
+//! What the peers say that they store, and what follows from it although f of them may lie.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selex_types::{HistoryInventory, LocalTime, Quorums, ReplicaId, ReplicaSet, Sequence};
+
+pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_millis(250);
+/// A peer that was refilling and then fell silent must not count as lacking records forever.
+const INVENTORY_TTL: Duration = Duration::from_secs(3);
+/// Once 2f peers lack an item, the others have this long to deliver it.
+pub(super) const ABSENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct PeerInventories {
+    quorums: Quorums,
+    /// Each with the time of its arrival.
+    inventories: BTreeMap<ReplicaId, (LocalTime, HistoryInventory)>,
+    has_reached_quorum: bool,
+}
+
+impl PeerInventories {
+    pub fn new(quorums: Quorums) -> Self {
+        Self { quorums, inventories: BTreeMap::new(), has_reached_quorum: false }
+    }
+
+    pub fn insert(&mut self, peer: ReplicaId, inventory: HistoryInventory, now: LocalTime) {
+        self.inventories.insert(peer, (now, inventory));
+        self.has_reached_quorum |= self.inventories.len() + 1 >= self.quorums.strong();
+    }
+
+    pub fn remove_expired(&mut self, now: LocalTime) {
+        self.inventories.retain(|_, (received_at, _)| now <= *received_at + INVENTORY_TTL);
+    }
+
+    /// Returns whether there have been inventories of 2f peers since this replica started.
+    pub fn has_reached_quorum(&self) -> bool {
+        self.has_reached_quorum
+    }
+
+    pub fn find_peers(&self, predicate: impl Fn(&HistoryInventory) -> bool) -> ReplicaSet {
+        let matches = self.inventories.iter().filter(|(_, (_, inventory))| predicate(inventory));
+        matches.map(|(&peer, _)| peer).collect()
+    }
+
+    /// Returns whether 2f + 1 replicas know of no archiver, given this one's `own_sequence`. Only 2f
+    /// can have missed one or deny it.
+    pub fn is_archiver_detached(&self, own_sequence: Option<Sequence>) -> bool {
+        let peers = self.find_peers(|inventory| inventory.archived_sequence.is_none());
+        peers.len() + usize::from(own_sequence.is_none()) >= self.quorums.strong()
+    }
+
+    /// Returns the highest position of an archiver that f + 1 peers confirm.
+    pub fn get_archived_sequence(&self) -> Option<Sequence> {
+        let inventories = self.inventories.values();
+        let mut sequences: Vec<_> =
+            inventories.filter_map(|(_, inventory)| inventory.archived_sequence).collect();
+        sequences.sort_unstable();
+        sequences.into_iter().nth_back(self.quorums.weak() - 1)
+    }
+}
+
+/// Decides that the cluster does not retain an item that this replica lacks.
+///
+/// 2f + 1 replicas synced each certified record. If 2f + 1 lack it, then f + 1 are in both sets, so
+/// a correct replica has released it. Liars can neither cause that conclusion nor prevent it.
+#[derive(Default)]
+pub(super) struct AbsenceDetector {
+    lacked_by_quorum_since: Option<LocalTime>,
+}
+
+impl AbsenceDetector {
+    /// Returns whether the item is absent, given the peers that lack it at `now`.
+    pub fn check_absence(&mut self, quorums: Quorums, lacking: ReplicaSet, now: LocalTime) -> bool {
+        let lacking_count = lacking.len() + 1;
+        if lacking_count < quorums.strong() {
+            self.lacked_by_quorum_since = None;
+            return false;
+        }
+        lacking_count == quorums.replica_count
+            || now >= *self.lacked_by_quorum_since.get_or_insert(now) + ABSENCE_TIMEOUT
+    }
+}

@@ -1,0 +1,211 @@
+//! The history of replica 0 of ten, with a store in memory and scripted peers.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selex_testing::IncrementService;
+use selex_types::*;
+
+use super::{ORIGIN, create_chunk};
+use crate::coordinator::history::History;
+use crate::coordinator::job::Output;
+use crate::coordinator::testing::{MILLISECOND, create_context};
+use crate::coordinator::{Action, CoordinatorConfig, Outbox};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Correct,
+    Silent,
+    /// Sends its inventory, and answers no request.
+    Withholding,
+    /// Sends wrong records, and checkpoints that other keys have signed.
+    Corrupting,
+}
+
+#[derive(Clone)]
+pub struct Peer {
+    pub behavior: Behavior,
+    pub inventory: HistoryInventory,
+}
+
+pub struct Fixture {
+    pub history: History,
+    pub outbox: Outbox,
+    /// Replicas 1 to 9.
+    pub peers: Vec<Peer>,
+    /// The cluster's history, ten records per chunk, all at running time 0.
+    pub chunks: Vec<HistoryChunk>,
+    pub stored_items: BTreeMap<HistoryLocation, HistoryItem>,
+    config: CoordinatorConfig,
+    epoch: u64,
+    now: LocalTime,
+}
+
+impl Fixture {
+    /// Starts with an empty store, at a checkpoint of `epoch` after `chunk_count` chunks whose
+    /// records have `reply_bytes` each. The peers have everything.
+    pub fn new(chunk_count: usize, reply_bytes: usize, epoch: u64) -> Self {
+        let context = create_context(1);
+        let create_next = |base| create_chunk(base, 10, vec![0; reply_bytes]);
+        let chunks = std::iter::successors(Some(create_next(ORIGIN)), |chunk| {
+            Some(create_next(chunk.range.end))
+        });
+        let inventory = HistoryInventory {
+            first_missing: Sequence(1),
+            first: Sequence(1),
+            last: Sequence(10 * chunk_count as u64),
+            epochs: (1..=epoch).collect(),
+            archived_sequence: None,
+        };
+        let service = Arc::new(IncrementService { object_bytes: 1 });
+        let mut history = History::new(service, &context.config, Vec::new(), 1 << 40);
+        history.set_restart_sequence(inventory.last);
+        let mut fixture = Self {
+            history,
+            outbox: Outbox::new(context.get_peer_ids()),
+            peers: vec![Peer { behavior: Behavior::Correct, inventory }; 9],
+            chunks: chunks.take(chunk_count).collect(),
+            stored_items: BTreeMap::new(),
+            config: context.config,
+            epoch,
+            now: context.now,
+        };
+        fixture.certify_checkpoint(Duration::ZERO, Duration::ZERO);
+        fixture
+    }
+
+    /// Certifies all of `chunks` at a later height.
+    pub fn certify_checkpoint(&mut self, block_time: Duration, running_time: Duration) {
+        self.now = self.now + MILLISECOND;
+        self.history.set_certified(self.create_header(self.epoch, 0, [block_time, running_time]));
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.run_step();
+        }
+    }
+
+    /// Returns how long it took until the history was complete.
+    #[track_caller]
+    pub fn run_until_complete(&mut self) -> Duration {
+        let start = self.now;
+        while !self.history.is_complete() {
+            assert!(self.now < start + 60 * SECOND, "{:?}", self.history.get_status());
+            self.run_step();
+        }
+        self.now.duration_since(start)
+    }
+
+    pub fn get_first_sequence(&self) -> u64 {
+        self.history.get_status().first_sequence.0
+    }
+
+    /// Each epoch replaces one more replica. `key_set` 0 has the real members' keys.
+    fn create_header(&self, epoch: u64, key_set: u8, times: [Duration; 2]) -> CheckpointHeader {
+        let [time, running_time] = times.map(|duration| Timestamp(0) + duration);
+        let create_key = |index: u8| {
+            SecretKey::from_seed(
+                [index + 10 * u8::from(u64::from(index) < epoch) + 20 * key_set; 32],
+            )
+        };
+        let mut membership = Membership { epoch, ..self.config.membership.clone() };
+        (0..)
+            .zip(&mut membership.members)
+            .for_each(|(index, member)| member.key = create_key(index).public_key());
+        let mut control = ControlState::new(self.config.parameters.clone(), membership);
+        control.rules.running_time = running_time;
+        let (end, height) = (self.chunks.last().unwrap().range.end, Height(self.now.0));
+        let position =
+            Position { height, block_digest: Digest::ZERO, time, sequence: end.sequence };
+        let manifest =
+            Manifest { position, history_digest: end.digest, control, partitions: Vec::new() };
+        let root = manifest.compute_root();
+        let votes = (0..7).map(|index| {
+            let (holds_changes, holds_all) = Default::default();
+            let vote =
+                CheckpointVote { voter: ReplicaId(index), height, root, holds_changes, holds_all };
+            create_key(index).sign(self.config.cluster, vote)
+        });
+        CheckpointHeader {
+            certificate: Certificate { height, root, votes: votes.collect() },
+            manifest,
+        }
+    }
+
+    /// Every write, job and round trip takes one step of a millisecond.
+    fn run_step(&mut self) {
+        self.now = self.now + MILLISECOND;
+        for (index, peer) in (1..).zip(&self.peers) {
+            if peer.behavior != Behavior::Silent {
+                self.history.handle_inventory(ReplicaId(index), peer.inventory.clone(), self.now);
+            }
+        }
+        self.history.handle_tick(&mut self.outbox, self.now);
+        self.outbox.drain().into_iter().for_each(|action| self.perform_action(action));
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        let Self { history, outbox, stored_items, now, .. } = self;
+        match action {
+            Action::WriteHistory(write) => {
+                let items = [write.items, write.fetched_items, write.permanent_items];
+                let entries = items.into_iter().flatten().map(|item| {
+                    let (segment, byte_count) =
+                        (stored_items.len() as u32, get_encoded_length(&item) as u32);
+                    let (summary, location) =
+                        (item.summarize(), HistoryLocation { segment, offset: 0, byte_count });
+                    stored_items.insert(location, item);
+                    HistoryEntry { summary, location }
+                });
+                history.handle_written(
+                    outbox,
+                    HistoryWritten { entries: entries.collect(), free_bytes: 1 << 40 },
+                );
+            }
+            Action::ReadHistory(read) => {
+                let Ok(output) =
+                    read.run(|location| Ok::<_, Infallible>(stored_items.get(&location).cloned()));
+                history.handle_read(outbox, *output, *now);
+            }
+            Action::RunJob(job) => {
+                let Output::HistoryFetched(fetched) = job.run().0 else { panic!("unexpected job") };
+                history.handle_fetched(outbox, fetched, *now);
+            }
+            Action::SendToPeers { recipients, message, .. } => {
+                recipients.iter().for_each(|peer| self.answer_request(peer, &message));
+            }
+            _ => {}
+        }
+    }
+
+    fn answer_request(&mut self, sender: ReplicaId, request: &PeerMessage) {
+        let Peer { behavior, inventory } = &self.peers[sender.index() - 1];
+        let is_corrupting = *behavior == Behavior::Corrupting;
+        match *request {
+            _ if matches!(behavior, Behavior::Silent | Behavior::Withholding) => {}
+            PeerMessage::HistoryRequest { last, max_bytes } => {
+                let chunk_count = (max_bytes as usize / self.chunks[0].records.len()).max(1);
+                let is_served = |chunk: &&HistoryChunk| {
+                    (inventory.first..=last).contains(&chunk.range.end.sequence)
+                };
+                let chunks = self.chunks.iter().rev().filter(is_served).take(chunk_count);
+                let chunks = chunks.map(|chunk| match is_corrupting {
+                    true => create_chunk(chunk.range.base, 10, "wrong"),
+                    false => chunk.clone(),
+                });
+                self.history.handle_response(&mut self.outbox, sender, (last, chunks.collect()));
+            }
+            PeerMessage::EpochCheckpointRequest { epoch } => {
+                let header = self.create_header(epoch, is_corrupting.into(), [Duration::ZERO; 2]);
+                self.history.handle_checkpoint(&mut self.outbox, sender, header.into());
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,105 @@
+use selex_types::{HistoryItem, QueryResponse, SecretKey, Sequence};
+
+use super::create_chunk;
+use super::fixture::{Behavior, Fixture, SECOND};
+use crate::Tuning;
+use crate::coordinator::history::count_bytes;
+use crate::coordinator::history::inventories::ABSENCE_TIMEOUT;
+use crate::coordinator::{Asker, ConnectionId};
+
+const FAULTY_BEHAVIORS: [Behavior; 3] =
+    [Behavior::Silent, Behavior::Withholding, Behavior::Corrupting];
+
+fn query_oldest_retained(fixture: &mut Fixture) -> Sequence {
+    let asker = Asker { connection: ConnectionId(0), query_id: 0, key: None };
+    match fixture.history.serve_records(&mut fixture.outbox, asker, Sequence(1)) {
+        Some(QueryResponse::History { oldest_retained, .. }) => oldest_retained,
+        response => panic!("unexpected response {response:?}"),
+    }
+}
+
+#[test]
+fn refill_runs_at_the_repair_budget() {
+    let mut fixture = Fixture::new(100, 100_000, 0);
+    let elapsed = fixture.run_until_complete();
+    let rate = count_bytes(&fixture.chunks) as f64 / elapsed.as_secs_f64();
+    let ratio = rate / Tuning::default().history_repair_bytes_per_second as f64;
+    assert!((0.8..1.15).contains(&ratio), "{rate} bytes per second");
+    assert_eq!(fixture.outbox.counters.fetched_history_bytes, count_bytes(&fixture.chunks) as u64);
+}
+
+#[test]
+fn records_and_certificates_are_refilled_among_three_faulty_peers() {
+    for behavior in FAULTY_BEHAVIORS {
+        let mut fixture = Fixture::new(5, 1, 8);
+        fixture.peers[..3].iter_mut().for_each(|peer| peer.behavior = behavior);
+        fixture.run_until_complete();
+        let epochs = fixture.stored_items.values().filter_map(|item| {
+            let HistoryItem::EpochCheckpoint(header) = item else { return None };
+            assert_eq!(
+                header.membership().members[9].key,
+                SecretKey::from_seed([9; 32]).public_key()
+            );
+            Some(header.membership().epoch)
+        });
+        assert_eq!(epochs.collect::<Vec<_>>(), [8, 7, 6, 5, 4, 3, 2, 1], "{behavior:?}");
+        assert_eq!(fixture.get_first_sequence(), 1, "{behavior:?}");
+    }
+}
+
+#[test]
+fn denials_of_fewer_than_six_peers_neither_complete_the_history_nor_discard_it() {
+    for is_denying_records in [true, false] {
+        let mut fixture = Fixture::new(5, 1, 2);
+        for peer in &mut fixture.peers[..5] {
+            match is_denying_records {
+                true => peer.inventory.first = Sequence(31),
+                false => peer.inventory.epochs = [2].into(),
+            }
+        }
+        fixture.peers[5..].iter_mut().for_each(|peer| peer.behavior = Behavior::Silent);
+        fixture.run_for(2 * ABSENCE_TIMEOUT);
+        assert!(!fixture.history.is_complete());
+        if is_denying_records {
+            assert_eq!(query_oldest_retained(&mut fixture), Sequence(1));
+        }
+
+        fixture.peers[8].behavior = Behavior::Correct;
+        fixture.run_until_complete();
+        assert!(fixture.get_first_sequence() == 1 && fixture.history.index.has_epoch(1));
+    }
+}
+
+#[test]
+fn three_peers_that_claim_absent_items_cannot_prevent_completion() {
+    for (liar_count, max_duration) in [(0, SECOND), (3, 3 * ABSENCE_TIMEOUT)] {
+        for behavior in FAULTY_BEHAVIORS {
+            let mut fixture = Fixture::new(5, 1, 3);
+            fixture.peers[..liar_count].iter_mut().for_each(|peer| peer.behavior = behavior);
+            for peer in &mut fixture.peers[liar_count..] {
+                peer.inventory.first = Sequence(21);
+                peer.inventory.epochs.remove(&2);
+            }
+            assert!(fixture.run_until_complete() < max_duration, "{behavior:?}");
+            assert!(fixture.history.index.has_epoch(1));
+            assert_eq!(fixture.get_first_sequence(), 21);
+            assert_eq!(query_oldest_retained(&mut fixture), Sequence(21));
+        }
+    }
+}
+
+#[test]
+fn history_stays_complete_during_its_own_write_but_not_after_a_state_sync() {
+    let mut fixture = Fixture::new(1, 1, 0);
+    fixture.run_until_complete();
+    for is_own in [true, false] {
+        let chunk = create_chunk(fixture.chunks.last().unwrap().range.end, 10, "a");
+        if is_own {
+            fixture.history.append_chunks(&mut fixture.outbox, vec![chunk.clone()]);
+        }
+        fixture.history.set_restart_sequence(chunk.range.end.sequence);
+        fixture.chunks.push(chunk);
+        fixture.certify_checkpoint(SECOND, SECOND);
+        assert_eq!(fixture.history.is_complete(), is_own);
+    }
+}

@@ -1,0 +1,60 @@
+use std::time::Duration;
+
+use selex_types::Sequence;
+
+use super::fixture::{Fixture, SECOND};
+
+const TWO_DAYS: Duration = Duration::from_secs(48 * 3600);
+
+fn create_complete_fixture() -> Fixture {
+    let mut fixture = Fixture::new(5, 1, 2);
+    fixture.run_until_complete();
+    fixture
+}
+
+/// Makes the peers report `sequences` as the archiver's position, and returns the replica's own.
+fn report_archiver(fixture: &mut Fixture, sequences: &[u64]) -> Option<u64> {
+    for (index, peer) in fixture.peers.iter_mut().enumerate() {
+        peer.inventory.archived_sequence = sequences.get(index).copied().map(Sequence);
+    }
+    fixture.run_for(SECOND);
+    fixture.history.get_status().archived_sequence.map(|sequence| sequence.0)
+}
+
+#[test]
+fn records_expire_by_running_time_and_epoch_certificates_never() {
+    let mut fixture = create_complete_fixture();
+    fixture.certify_checkpoint(TWO_DAYS, SECOND);
+    assert_eq!(fixture.get_first_sequence(), 1);
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    assert_eq!(fixture.get_first_sequence(), 51);
+    assert!(fixture.history.is_complete() && fixture.history.index.has_epoch(1));
+}
+
+#[test]
+fn unarchived_records_are_released_only_for_space() {
+    let mut fixture = create_complete_fixture();
+    fixture.history.acknowledge_archive(Some(Sequence(25)));
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    assert_eq!(fixture.get_first_sequence(), 21);
+
+    fixture.history.retention.max_bytes = Some(fixture.history.get_status().byte_count - 1);
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    assert_eq!(fixture.get_first_sequence(), 31);
+}
+
+#[test]
+fn archiver_position_follows_the_peers_but_not_three_liars() {
+    let mut fixture = create_complete_fixture();
+    assert_eq!(report_archiver(&mut fixture, &[50; 3]), None);
+    assert_eq!(report_archiver(&mut fixture, &[50, 50, 50, 20]), Some(20));
+    assert_eq!(report_archiver(&mut fixture, &[20; 3]), Some(20));
+    assert_eq!(report_archiver(&mut fixture, &[20; 2]), None);
+}
+
+#[test]
+fn stale_inventories_do_not_undo_a_detachment() {
+    let mut fixture = create_complete_fixture();
+    fixture.history.acknowledge_archive(None);
+    assert_eq!(report_archiver(&mut fixture, &[20; 9]), None);
+}

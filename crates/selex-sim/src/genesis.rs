@@ -21,7 +21,7 @@ pub(crate) const TAIL_BYTES: usize = 40;
 /// The spread of the logarithm of realistic sizes.
 const SIZE_SIGMA: f64 = 0.8;
 
-pub(crate) const CLUSTER: ClusterId = ClusterId([1; 16]);
+pub const CLUSTER: ClusterId = ClusterId([1; 16]);
 pub const ADMINISTRATOR: ClientId = ClientId(0);
 pub const SHARED_OBJECT: ObjectId = ObjectId::shared(0);
 

@@ -31,7 +31,8 @@ pub use client::{RequestHandle, Submission};
 pub use cluster::Cluster;
 pub use faults::{Damage, DataLoss};
 pub use genesis::{
-    ADMINISTRATOR, AgreementKind, Options, SHARED_OBJECT, create_client_key, create_profile,
+    ADMINISTRATOR, AgreementKind, CLUSTER, Options, SHARED_OBJECT, create_client_key,
+    create_profile,
 };
 pub use load::{Load, LoadReport};
 pub use network::Conditions;

@@ -1,7 +1,9 @@
 use selex_faults::Faults;
 use selex_protocol::coordinator::HistoryRetention;
 use selex_sim::Operation;
-use selex_types::{AdminCommand, ClientProfile, Digest, HistoryStatus, Refusal, Sequence};
+use selex_types::{
+    AdminCommand, ClientProfile, Digest, HistoryStatus, Refusal, Sequence, verify_trust,
+};
 
 use super::*;
 
@@ -217,21 +219,27 @@ fn wiped_replica_becomes_complete_although_the_oldest_records_are_released() {
 }
 
 #[test]
-fn new_members_have_the_certificate_of_each_epoch() {
-    let mut cluster = start_cluster(1);
+fn new_members_offer_a_checkpoint_that_each_earlier_membership_verifies() {
+    let (mut cluster, mut memberships) = (start_cluster(1), Vec::new());
     for replica in cluster.get_replicas().iter() {
+        memberships.push(cluster.get_membership().clone());
         cluster.replace_replica(replica);
         cluster.finish_replacement();
-        cluster.wait_until_ready(ReplicaSet::single(replica));
-        cluster.wait_for_checkpoint();
         wait_until_history_is_complete(&mut cluster, replica);
     }
-    let (mut after, mut epochs) = (Sequence(0), Vec::new());
-    while let QueryResponse::HistoryCheckpoint(Some(header)) =
-        query_as_administrator(&mut cluster, ReplicaId(3), Query::HistoryCheckpoint { after })
-    {
-        after = header.sequence();
-        epochs.push(header.membership().epoch);
+    // The replacements are the only requests.
+    for (after, membership) in (0..).map(Sequence).zip(&memberships) {
+        for replica in cluster.get_replicas().iter() {
+            let response =
+                query_as_administrator(&mut cluster, replica, Query::HistoryCheckpoint { after });
+            let QueryResponse::HistoryCheckpoint(Some(header)) = response else {
+                panic!("{response:?}")
+            };
+            assert_eq!(
+                verify_trust(&header, selex_sim::CLUSTER, membership),
+                Ok(()),
+                "{replica} after {after}"
+            );
+        }
     }
-    assert_eq!(epochs, [1, 2, 3, 4]);
 }

@@ -74,7 +74,7 @@ impl Model for MarginModel {
         TimeSource::Reply(|reply| {
             Reply::decode(reply).ok().map(|reply| RequestTimes {
                 block: Timestamp(reply.time),
-                running: Timestamp(reply.time),
+                running: Timestamp(reply.running_time.unwrap_or(reply.time)),
             })
         })
     }

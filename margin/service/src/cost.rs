@@ -59,7 +59,9 @@ pub(crate) fn estimate_execution_ns(
     let estimate_portfolio_ns = |record_count: usize| {
         let listed_count = match *operation {
             Operation::GetPositions { limit, .. } => record_count.min(limit as usize),
-            Operation::PortPortfolio { .. } => record_count,
+            Operation::PortPortfolio { .. } | Operation::CloseOut { destination: Some(_), .. } => {
+                record_count
+            }
             _ => 0,
         };
         let lots_ns =

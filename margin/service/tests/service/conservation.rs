@@ -132,18 +132,21 @@ impl Model {
 fn check_sequence(seeds: impl IntoIterator<Item = u64>) -> BTreeSet<&'static str> {
     let (mut fixture, mut applied_names) = (create_book(), BTreeSet::new());
     let mut model = Model { totals: Totals::compute(&fixture), one_sided_trades: BTreeMap::new() };
+    let mut settlement_id = 0;
     for seed in seeds {
         match seed % 64 {
             0 => fixture = fixture.export_and_import(),
             1 => fixture.advance_time(Duration::from_secs(25 * 3_600)),
             _ => fixture.advance_time(Duration::from_secs(1)),
         }
-        let Request { caller, name, mut fields } = generate_request(seed, Revision::CURRENT);
+        let Request { caller, name, mut fields } =
+            generate_request(seed, Revision::CURRENT, settlement_id);
         fields["operation"] = name.into();
         let step = format!("{fields} from {caller:?}");
         match fixture.try_call(caller, name, fields.clone()) {
             Ok(reply) if reply["status"] == "applied" => {
                 applied_names.insert(name);
+                settlement_id += u64::from(name == "start_settlement");
                 model.apply_operation(
                     &fixture.view_market(),
                     caller,
@@ -170,9 +173,9 @@ proptest! {
 #[test]
 fn random_sequences_apply_every_write() {
     let applied_names: BTreeSet<_> =
-        (0..4).flat_map(|index| check_sequence(index * 250..(index + 1) * 250)).collect();
+        (0..8).flat_map(|index| check_sequence(index * 500..(index + 1) * 500)).collect();
     for seed in 0..1_000 {
-        let name = generate_request(seed, Revision::CURRENT).name;
+        let name = generate_request(seed, Revision::CURRENT, 0).name;
         let has_status =
             !name.starts_with("get_") && !["check_order", "open_portfolio"].contains(&name);
         assert_eq!(applied_names.contains(name), has_status, "{name}");

@@ -23,7 +23,7 @@ fn compute_outcome_digest(logic_version: u32) -> String {
                 fixture.advance_time(Duration::from_secs(13 * 3_600));
             }
             let Request { caller, name, mut fields } =
-                generate_request(book_index * 500 + index, Revision::R1);
+                generate_request(book_index * 500 + index, Revision::R1, 0);
             fields["operation"] = name.into();
             let payload = serde_json::from_value::<Operation>(fields).unwrap().encode();
             let (plan, result) =

@@ -40,7 +40,8 @@ pub fn create_book() -> Fixture {
 }
 
 /// Returns the request of `seed`, which has only the operations and fields of `revision`.
-pub fn generate_request(seed: u64, revision: Revision) -> Request {
+/// `settlement_id` is that of the latest settlement.
+pub fn generate_request(seed: u64, revision: Revision, settlement_id: u64) -> Request {
     let mut digest = Digest::of_bytes(&seed.to_le_bytes());
     let mut draw_index = |count: u64| {
         digest = Digest::of_bytes(&digest.0);
@@ -140,6 +141,17 @@ pub fn generate_request(seed: u64, revision: Revision) -> Request {
     };
     match name {
         _ if revision < Revision::R2 => {}
+        "get_market" if draw_index(4) != 0 => {
+            let (name, fields) = match draw_index(6) {
+                0 => ("start_settlement", json!({})),
+                1 => ("finish_settlement", json!({"settlement_id": settlement_id})),
+                _ => (
+                    "report_settlement",
+                    json!({"portfolio": first, "settlement_id": settlement_id}),
+                ),
+            };
+            return Request { caller: if caller == owner { HOUSE } else { caller }, name, fields };
+        }
         "close_out" => fields["destination"] = counterparty.into(),
         "book_trade" | "clear_trade" | "correct_trade" => {
             fields["confirm"] = (draw_index(4) == 0).into();

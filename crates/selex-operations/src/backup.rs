@@ -29,8 +29,6 @@ const OBJECT_FILE_NAME: &str = "objects.bin";
 const OBJECT_FORMATS: [&str; 2] = ["selex backup objects 2", "selex backup objects 1"];
 /// The length of an object that no replica had.
 const LOST_LENGTH: u32 = u32::MAX;
-/// More absent objects suggest that the replicas have discarded the checkpoint.
-const MAX_LOST_COUNT: usize = 1000;
 
 /// A backup that has been written.
 #[derive(Debug)]
@@ -66,7 +64,7 @@ pub async fn create_backup(
                 file.write_value(&(object.len() as u32))?;
                 object.pages().iter().try_for_each(|page| file.write_bytes(page.bytes()))?;
             }
-            Err(OperationError::ObjectLost { key }) if lost_objects.len() < MAX_LOST_COUNT => {
+            Err(OperationError::ObjectLost { key }) => {
                 file.write_value(&LOST_LENGTH)?;
                 lost_objects.push(key.object);
             }

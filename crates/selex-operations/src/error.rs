@@ -18,12 +18,12 @@ pub enum OperationError {
     )]
     CheckpointUnavailable { min_sequence: Sequence, timeout: Duration, cause: String },
     #[error(
-        "no replica delivered version {} of object {} in {timeout:?}; try again once the \
-         replicas have finished repairing", key.version, key.object
+        "no replica delivered version {} of object {} in {timeout:?}; try again once all \
+         replicas run and have finished repairing", key.version, key.object
     )]
     ObjectUnavailable { key: ObjectVersion, timeout: Duration },
     #[error(
-        "object {} is lost: 2f + 1 replicas answered, and none has version {} of it",
+        "object {} is lost: all replicas searched, and none has version {} of it",
         key.object, key.version
     )]
     ObjectLost { key: ObjectVersion },

@@ -96,6 +96,9 @@ pub enum Query {
     /// Keeps the object versions of the stable checkpoint at this height on disk for a minute.
     /// Repeat it to renew the lease.
     LeaseObjects(Height),
+    /// Makes all replicas search for an object version that none has delivered. Repeat it for the
+    /// result.
+    SearchVersion(crate::ObjectVersion),
     /// Asks where the replica's objects can be fetched.
     Workers,
     /// Asks for records from `first` on, up to the latest certified checkpoint.
@@ -122,6 +125,10 @@ pub enum QueryResponse {
     Sync(SyncResponse),
     LeaseObjects {
         is_granted: bool,
+    },
+    /// `is_lost` holds once all replicas have stated that they have no copy.
+    SearchVersion {
+        is_lost: bool,
     },
     Workers(Vec<WorkerInfo>),
     /// Consecutive chunks, from the one that has the requested record. `oldest_retained` is past

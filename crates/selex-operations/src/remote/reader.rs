@@ -1,20 +1,20 @@
 //! Streams the objects of one stable checkpoint from the workers that hold them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
 use selex_transport::Purpose;
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{
-    BucketId, FetchMessage, Object, ObjectDelta, ObjectEntry, Placement, Query, QueryResponse,
-    ReplicaId, ReplicaSet, Sequence, StableCheckpoint, WorkerInfo, decode, encode,
+    BucketId, FetchMessage, Object, ObjectDelta, ObjectEntry, ObjectVersion, Placement, Query,
+    QueryResponse, ReplicaId, ReplicaSet, Sequence, StableCheckpoint, WorkerInfo, decode, encode,
     find_bucket_owner,
 };
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::channel::Channel;
@@ -25,7 +25,6 @@ use crate::error::{OperationError, Result};
 
 /// Objects that are being fetched or await their turn. It bounds the reader's memory.
 const WINDOW_OBJECT_COUNT: usize = 64;
-const LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 const WORKER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One verified checkpoint, whose object versions the replicas retain until this is dropped.
@@ -37,20 +36,12 @@ pub struct CheckpointReader {
 }
 
 struct ObjectFetcher {
+    cluster: RemoteCluster,
     placement: Placement,
     demoted: ReplicaSet,
     /// The workers of each replica, once it has announced them.
     workers: Vec<watch::Receiver<Workers>>,
     hedger: Hedger,
-    timeout: Duration,
-    has_lost_object: AtomicBool,
-}
-
-#[derive(PartialEq)]
-enum FetchError {
-    Silent,
-    /// The replica answered without the version.
-    Absent,
 }
 
 #[derive(Default)]
@@ -77,12 +68,11 @@ impl CheckpointReader {
             receiver
         };
         let fetcher = Arc::new(ObjectFetcher {
+            cluster: cluster.clone(),
             placement: control.create_placement(),
             demoted: control.get_demoted(),
             workers: control.membership.quorums().all().iter().map(start_tracker).collect(),
             hedger: Hedger::new(HEDGE_DELAY),
-            timeout: cluster.timeout,
-            has_lost_object: AtomicBool::new(false),
         });
         Ok(Self { checkpoint, fetcher, _lease: lease, _worker_trackers: trackers })
     }
@@ -112,38 +102,46 @@ impl ObjectFetcher {
     async fn fetch_object(self: Arc<Self>, entry: ObjectEntry) -> Result<Object> {
         let bucket = self.placement.get_bucket(entry.object);
         let maintainers = self.placement.get_maintainers(bucket, self.demoted);
-        let started_at = Instant::now();
-        let mut absent_count = 0;
+        let key = entry.key();
         let retry = async {
             loop {
                 // A substitute or a former maintainer may have the only reachable copy.
                 let mut replicas = self.hedger.rank_replicas(self.placement.quorums().all().iter());
                 replicas.sort_by_key(|&replica| !maintainers.contains(replica));
                 let attempt = |replica| self.fetch_from_replica(replica, bucket, entry);
-                match self.hedger.run_attempts(replicas, attempt).await {
-                    Ok(object) => return Some(object),
-                    Err(errors) => {
-                        absent_count = errors.iter().filter(|e| **e == FetchError::Absent).count()
-                    }
+                if let Ok(object) = self.hedger.run_attempts(replicas, attempt).await {
+                    return Ok(object);
                 }
-                // Only the first lost object gets the whole timeout, or many would take hours.
-                if self.has_lost_object.load(Ordering::Relaxed)
-                    && absent_count >= self.placement.quorums().strong()
-                    && started_at.elapsed() > LOSS_TIMEOUT
-                {
-                    return None;
+                if self.confirm_loss(key).await {
+                    return Err(OperationError::ObjectLost { key });
                 }
                 sleep(RETRY_DELAY).await;
             }
         };
-        let (object, key) = (timeout(self.timeout, retry).await.ok().flatten(), entry.key());
-        object.ok_or_else(|| {
-            if absent_count < self.placement.quorums().strong() {
-                return OperationError::ObjectUnavailable { key, timeout: self.timeout };
+        let result = timeout(self.cluster.timeout, retry).await;
+        result.unwrap_or(Err(OperationError::ObjectUnavailable {
+            key,
+            timeout: self.cluster.timeout,
+        }))
+    }
+
+    /// Returns whether f + 1 replicas report that the cluster's search found no copy of `key`.
+    /// Failed fetches prove nothing: a holder may be paused or busy, or may have lost the lease.
+    async fn confirm_loss(&self, key: ObjectVersion) -> bool {
+        let quorums = self.placement.quorums();
+        let send_query = |replica| self.cluster.send_query(replica, Query::SearchVersion(key));
+        let mut responses: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
+        let (mut confirmation_count, mut other_count) = (0, 0);
+        while confirmation_count < quorums.weak()
+            && other_count < quorums.strong()
+            && let Some(response) = responses.next().await
+        {
+            match response {
+                Some(QueryResponse::SearchVersion { is_lost: true }) => confirmation_count += 1,
+                _ => other_count += 1,
             }
-            self.has_lost_object.store(true, Ordering::Relaxed);
-            OperationError::ObjectLost { key }
-        })
+        }
+        confirmation_count == quorums.weak()
     }
 
     async fn fetch_from_replica(
@@ -151,13 +149,13 @@ impl ObjectFetcher {
         replica: ReplicaId,
         bucket: BucketId,
         entry: ObjectEntry,
-    ) -> Result<Object, FetchError> {
-        let channel = self.find_owner(replica, bucket).await.ok_or(FetchError::Silent)?;
+    ) -> Result<Object, ()> {
+        let channel = self.find_owner(replica, bucket).await.ok_or(())?;
         let key = entry.key();
         let request = |fetch_id| encode(&FetchMessage::Request { fetch_id, key, base: Vec::new() });
-        let delta = channel.send_request(request).await.ok_or(FetchError::Silent)?;
+        let delta = channel.send_request(request).await.ok_or(())?;
         let object = delta.and_then(|delta| Object::default().apply_delta(delta).ok());
-        object.filter(|object| object.digest() == entry.digest).ok_or(FetchError::Absent)
+        object.filter(|object| object.digest() == entry.digest).ok_or(())
     }
 
     async fn find_owner(

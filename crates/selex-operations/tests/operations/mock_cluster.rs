@@ -177,6 +177,15 @@ impl MockState {
             Query::HistoryCheckpoint { .. } => {
                 QueryResponse::HistoryCheckpoint(Some(self.offer_checkpoint(index).into()))
             }
+            Query::SearchVersion(key) => {
+                let is_unresponsive =
+                    |behavior| matches!(behavior, Behavior::Silent | Behavior::Stalling);
+                let is_lost = !self.ledger.versions.contains_key(&key)
+                    && !self.behaviors.into_iter().any(is_unresponsive);
+                QueryResponse::SearchVersion {
+                    is_lost: is_lost != (behavior == Behavior::Corrupting),
+                }
+            }
             Query::LeaseObjects(_) => {
                 QueryResponse::LeaseObjects { is_granted: behavior != Behavior::Outdated }
             }

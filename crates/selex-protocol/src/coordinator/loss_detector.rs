@@ -74,6 +74,13 @@ impl LossDetector {
         }
     }
 
+    /// Starts a search for an administrator, and returns whether `key` is known to be lost.
+    pub fn search_version(&mut self, context: &Context, key: ObjectVersion) -> bool {
+        // Beyond the limit, a repeated query opens the search.
+        _ = self.open_search(context, context.config.replica, key.object, Duration::ZERO);
+        self.lost.get(&key.object).is_some_and(|entry| entry.key() == key)
+    }
+
     /// Handles a peer's statement that it lacks `object` of the checkpoint at `stable_height`.
     pub fn handle_missing(
         &mut self,

@@ -35,6 +35,9 @@ impl Coordinator {
             Query::LeaseObjects(height) => QueryResponse::LeaseObjects {
                 is_granted: self.replicator.lease_objects(height, self.context.now),
             },
+            Query::SearchVersion(key) => QueryResponse::SearchVersion {
+                is_lost: self.loss_detector.search_version(&self.context, key),
+            },
             Query::Clock => QueryResponse::Clock(now.block),
             Query::Scrub => QueryResponse::ScrubStarted {
                 request_number: self.scrubs.request_scrub(&self.context, &mut self.outbox),

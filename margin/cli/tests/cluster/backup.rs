@@ -3,7 +3,7 @@
 use std::fs;
 
 use selex_replica::{Faults, allocate_ports, set_faults};
-use selex_types::ReplicaId;
+use selex_types::{ObjectVersion, ReplicaId, Sequence};
 use serde_json::Value;
 
 use crate::common::deposits::Deposits;
@@ -15,7 +15,7 @@ fn make_deposit(workspace: &Workspace) -> Value {
 }
 
 /// Deletes the cluster, except for its public file and its client keys, which move to `source`.
-fn destroy_replicas(workspace: &Workspace) {
+pub fn destroy_replicas(workspace: &Workspace) {
     fs::create_dir(workspace.get_path("source")).unwrap();
     for name in ["cluster.toml", "clients"] {
         let [from, to] = ["cluster", "source"].map(|parent| workspace.get_path(parent).join(name));
@@ -76,6 +76,26 @@ fn backup_and_archive_taken_among_three_faulty_replicas_restore_and_reexecute() 
     workspace.run_command("restore --backup backup --source-cluster source --replicas 4");
     let _cluster = workspace.start_cluster();
     assert_state_continues(&workspace, &deposit);
+}
+
+#[test]
+fn backup_reports_a_loss_only_after_every_replica_has_searched() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let object = selex_margin::get_portfolio_object(&"50".parse().unwrap());
+    let key = ObjectVersion { object, version: Sequence(u64::MAX) };
+    for store in (0..4).map(|replica| workspace.open_object_store(replica)) {
+        store.prune_older_versions(&[key]).unwrap();
+        store.sync().unwrap();
+    }
+    let mut cluster = workspace.start_cluster();
+    cluster.kill(ReplicaId(3)).unwrap();
+    workspace.assert_error("backup --output backup --timeout 8", "no replica delivered version");
+    assert!(!workspace.get_path("backup").exists());
+
+    cluster.restart(ReplicaId(3)).unwrap();
+    let deposits = Deposits::start(&workspace);
+    workspace.assert_error("backup --output backup", &format!("lacks the objects {object},"));
+    deposits.finish();
 }
 
 #[test]

@@ -9,6 +9,7 @@ from selex.client import AsyncClient, Client, PreparedRequest
 from selex.errors import (
     ConfigurationError,
     ExpiredError,
+    ForeignPositionError,
     HistoryDiscardedError,
     OutcomeUnknownError,
     OverloadedError,
@@ -96,6 +97,7 @@ __all__ = [
     "CorrectTrade",
     "ExpiredError",
     "FinishSettlement",
+    "ForeignPositionError",
     "GetGroupMargin",
     "GetInstrument",
     "GetMargin",

@@ -11,7 +11,7 @@ from os import PathLike
 from typing import Any, Generic, TypeVar, overload
 
 from selex import _codec, _native, errors
-from selex.changes import Change, ChangeBatch, decode_batch
+from selex.changes import Change, ChangeBatch, decode_batch, select_position
 from selex.operations import Operation, ReplyT
 
 _ClientT = TypeVar("_ClientT", bound="_BaseClient")
@@ -171,34 +171,46 @@ class Client(_BaseClient):
         return prepared._decode_outcome(outcome)
 
     def fetch_changes(
-        self, from_sequence: int | None = None, timeout: float | None = None
+        self,
+        from_sequence: int | None = None,
+        timeout: float | None = None,
+        *,
+        from_position: str | None = None,
     ) -> ChangeBatch:
         """Returns this client's next changes as soon as there are any, or none after `timeout`.
 
-        Without `from_sequence`, it returns no changes, and the present position. It raises
+        `from_position` is an earlier `next_position`. Unlike `from_sequence`, it detects every
+        restore. Without either, it returns no changes, and the present position. It raises
         `TimeoutError` if too few replicas answer.
         """
         completions, poller = _native.Completions(), select.poll()
         poller.register(completions, select.POLLIN)
-        call = self._connection.start_fetch(
-            from_sequence, self._get_timeout(timeout), completions, 0
-        )
+        position = select_position(from_sequence, from_position)
+        call = self._connection.start_fetch(position, self._get_timeout(timeout), completions, 0)
         try:
             poller.poll()
         finally:
             call.cancel()
         return decode_batch(completions.take_outcomes()[0][1])
 
-    def watch(self, from_sequence: int | None = None) -> Iterator[Change]:
-        """Yields this client's changes forever, and waits through outages.
+    def watch_batches(self, from_position: str | None = None) -> Iterator[ChangeBatch]:
+        """Yields batches of this client's changes forever, and waits through outages.
 
-        Without `from_sequence`, it starts at the position of the first iteration.
+        Store the `next_position` of empty batches too, so that it stays within the replicas'
+        history. Without `from_position`, it starts at the position of the first iteration.
         """
         while True:
             with suppress(TimeoutError):
-                batch = self.fetch_changes(from_sequence)
-                from_sequence = batch.next_sequence
-                yield from batch.changes
+                batch = self.fetch_changes(from_position=from_position)
+                from_position = batch.next_position
+                yield batch
+
+    def watch(
+        self, from_sequence: int | None = None, *, from_position: str | None = None
+    ) -> Iterator[Change]:
+        """Yields the changes of `watch_batches`."""
+        for batch in self.watch_batches(select_position(from_sequence, from_position)):
+            yield from batch.changes
 
 
 class _Dispatcher:
@@ -279,20 +291,32 @@ class AsyncClient(_BaseClient):
         return prepared._decode_outcome(outcome)
 
     async def fetch_changes(
-        self, from_sequence: int | None = None, timeout: float | None = None
+        self,
+        from_sequence: int | None = None,
+        timeout: float | None = None,
+        *,
+        from_position: str | None = None,
     ) -> ChangeBatch:
         """Like `Client.fetch_changes`."""
-        start = partial(self._connection.start_fetch, from_sequence, self._get_timeout(timeout))
+        position = select_position(from_sequence, from_position)
+        start = partial(self._connection.start_fetch, position, self._get_timeout(timeout))
         return decode_batch(await _wait_for_outcome(start))
 
-    async def watch(self, from_sequence: int | None = None) -> AsyncIterator[Change]:
-        """Like `Client.watch`."""
+    async def watch_batches(self, from_position: str | None = None) -> AsyncIterator[ChangeBatch]:
+        """Like `Client.watch_batches`."""
         while True:
             with suppress(TimeoutError):
-                batch = await self.fetch_changes(from_sequence)
-                from_sequence = batch.next_sequence
-                for change in batch.changes:
-                    yield change
+                batch = await self.fetch_changes(from_position=from_position)
+                from_position = batch.next_position
+                yield batch
+
+    async def watch(
+        self, from_sequence: int | None = None, *, from_position: str | None = None
+    ) -> AsyncIterator[Change]:
+        """Like `Client.watch`."""
+        async for batch in self.watch_batches(select_position(from_sequence, from_position)):
+            for change in batch.changes:
+                yield change
 
     async def __aenter__(self) -> "AsyncClient":
         return self

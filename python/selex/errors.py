@@ -26,6 +26,10 @@ class UnauthorizedError(SelexError):
     """The cluster does not accept the key."""
 
 
+class ForeignPositionError(SelexError):
+    """The position of a change feed is from another cluster, as after a restore."""
+
+
 class HistoryDiscardedError(SelexError):
     """The replicas no longer retain the changes from the requested sequence number on."""
 

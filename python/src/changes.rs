@@ -3,27 +3,25 @@
 use std::time::Duration;
 
 use selex_client::{ChangeFeed, WatchError};
-use selex_types::Sequence;
+use selex_types::FeedPosition;
 use serde_json::json;
 
 /// Longer timeouts would overflow the clock. A caller that waits longer calls again.
 const MAX_TIMEOUT: Duration = Duration::from_secs(86_400);
 
-/// Returns an object with `changes` and `next_sequence`, or one with `error` and `message`.
+/// Returns an object with the batch, or one with `error` and `message`.
 pub async fn fetch_changes(
     feed: ChangeFeed,
-    from_sequence: Option<u64>,
+    position: Option<FeedPosition>,
     timeout: Duration,
 ) -> String {
-    let error = match feed
-        .fetch_changes_from(from_sequence.map(Sequence), timeout.min(MAX_TIMEOUT))
-        .await
-    {
-        Ok(batch) => return batch.format_json(),
+    let error = match feed.fetch_changes_from(position, timeout.min(MAX_TIMEOUT)).await {
+        Ok(batch) => return batch.format_json(feed.cluster_id()),
         Err(error) => error,
     };
     let kind = match error {
         WatchError::Unauthorized(_) => "unauthorized",
+        WatchError::ClusterMismatch { .. } | WatchError::UnknownSequence(_) => "foreign_position",
         WatchError::Discarded { .. } => "discarded",
         WatchError::Timeout(_) => "timeout",
     };

@@ -116,18 +116,20 @@ impl Connection {
     /// Fetches changes in the background, and adds them to `completions` under `call_id`.
     fn start_fetch(
         &self,
-        from_sequence: Option<u64>,
+        position: Option<&str>,
         timeout: f64,
         completions: &Completions,
         call_id: u64,
     ) -> PyResult<Call> {
         let timeout = convert_timeout(timeout)?;
+        let position = position.map(str::parse::<selex_types::FeedPosition>).transpose();
+        let position = position.map_err(|error| PyValueError::new_err(error.to_string()))?;
         self.use_session(|session| {
             let _context = session.runtime.enter();
             let feed = session
                 .feed
                 .get_or_init(|| ChangeFeed::connect(&session.client, &session.identity));
-            let fetch = fetch_changes(feed.clone(), from_sequence, timeout);
+            let fetch = fetch_changes(feed.clone(), position, timeout);
             let mut completion = Completion::new(completions, call_id);
             Call(tokio::spawn(async move { completion.set_outcome(fetch.await) }).abort_handle())
         })

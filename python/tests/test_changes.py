@@ -5,6 +5,7 @@ import dataclasses
 import itertools
 
 import jsonschema
+import pytest
 from harness import Cluster
 from test_gateway import send_request
 
@@ -37,3 +38,22 @@ def test_every_interface_gives_the_same_changes_of_only_this_firm(cluster: Clust
         components = send_request(port, "/openapi.json", None, {})[1]["components"]
         jsonschema.validate(batch, components["schemas"]["ChangeBatch"])
         assert send_request(port, "/v1/changes?from=1", None, {})[0] == 400
+
+
+def test_position_advances_without_changes_and_names_its_cluster(cluster: Cluster) -> None:
+    firm = selex.Client(cluster.directory, cluster.get_key_path("firm-100"), timeout=2)
+    house = selex.Client(cluster.directory, cluster.get_key_path("clearing-house-0"))
+    sequence = house.call(selex.AdjustCollateral(portfolio=1, amount=5)).sequence
+    batches = (batch for batch in firm.watch_batches() if not batch.changes)
+    position = next(batch.next_position for batch in batches if batch.next_sequence > sequence)
+    deposit = house.call(selex.AdjustCollateral(portfolio=0, amount=5))
+    assert next(firm.watch(from_position=position)).sequence == deposit.sequence
+
+    with pytest.raises(selex.ForeignPositionError, match="not from this cluster"):
+        firm.fetch_changes(from_position="1@" + "0" * 32)
+    with pytest.raises(selex.ForeignPositionError, match="has not ordered"):
+        firm.fetch_changes(10**12, timeout=30)
+    with pytest.raises(ValueError, match="not a position"):
+        firm.fetch_changes(from_position=position[:-1])
+    with pytest.raises(ValueError, match="not both"):
+        firm.fetch_changes(1, from_position=position)

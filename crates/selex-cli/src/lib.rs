@@ -7,6 +7,7 @@ mod commands;
 pub mod connection;
 mod logging;
 pub mod output;
+mod pipe;
 pub mod progress;
 pub mod runtime;
 mod topology;

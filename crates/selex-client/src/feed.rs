@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use selex_types::{Change, ChangeBatch, ClientId, Query, QueryResponse, Sequence};
+use selex_types::{
+    Change, ChangeBatch, ClientId, ClusterId, FeedPosition, Query, QueryResponse, Sequence,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Client, ClientOptions, Identity, QueryError};
@@ -23,9 +25,31 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 /// Why no changes were confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WatchError {
-    /// The replicas refuse the client's key.
-    #[error("client {0} is unauthorized: it is unregistered or revoked, or has another key")]
+    /// The replicas refuse the client's key, or the service refuses its roles.
+    #[error(
+        "client {0} is unauthorized: it is unregistered or revoked, has another key, or has roles \
+         that may not follow changes"
+    )]
     Unauthorized(ClientId),
+    /// The position names another cluster, such as the one from which this one was restored.
+    #[error(
+        "position {position} is not from this cluster, {cluster}; after a restore, undo the changes \
+         that it lost and resume at the position that it printed, or watch from the present and \
+         read the state again"
+    )]
+    ClusterMismatch {
+        /// The requested position.
+        position: FeedPosition,
+        /// The connected cluster.
+        cluster: ClusterId,
+    },
+    /// The position names no cluster, and follows a request that this cluster has not ordered.
+    #[error(
+        "this cluster has not ordered request {0}, so a feed cannot resume after it; if the cluster \
+         was restored, undo the changes that the restore lost and resume at the position that it \
+         printed"
+    )]
+    UnknownSequence(Sequence),
     /// The position is older than the history that the replicas retain.
     #[error(
         "the replicas no longer retain request {first_missing}; watch from the present, then read \
@@ -57,6 +81,11 @@ impl ChangeFeed {
         Self { connections, client: identity.client_id() }
     }
 
+    /// Returns the cluster to name in the [`FeedPosition`] of a change or a batch.
+    pub fn cluster_id(&self) -> ClusterId {
+        self.connections.cluster_id()
+    }
+
     /// Returns a position that no later request precedes, from which to follow new changes.
     pub async fn fetch_position(&self, timeout: Duration) -> Result<Sequence, WatchError> {
         let deadline = Instant::now() + timeout;
@@ -74,16 +103,38 @@ impl ChangeFeed {
 
     /// Returns the next changes after the request `after`, as soon as there are any. After `timeout`
     /// the batch is empty, unless the cluster is unreachable. Pass its `through` to the next call.
+    /// To resume in another process, store a [`FeedPosition`] for [`Self::fetch_changes_from`].
     pub async fn fetch_changes(
         &self,
-        mut after: Sequence,
+        after: Sequence,
         timeout: Duration,
     ) -> Result<ChangeBatch, WatchError> {
+        self.fetch_changes_from(Some(FeedPosition { after, cluster: None }), timeout).await
+    }
+
+    /// Does what [`Self::fetch_changes`] does, and refuses a `position` of another cluster. Without
+    /// `position`, it returns an empty batch that ends at the present.
+    pub async fn fetch_changes_from(
+        &self,
+        position: Option<FeedPosition>,
+        timeout: Duration,
+    ) -> Result<ChangeBatch, WatchError> {
+        let Some(position) = position else {
+            let through = self.fetch_position(timeout).await?;
+            return Ok(ChangeBatch { changes: Vec::new(), through });
+        };
+        self.check_cluster(position)?;
+        let (mut after, quorum) = (position.after, self.get_quorums().weak());
         let (deadline, mut is_reachable) = (Instant::now() + timeout, false);
         while Instant::now() < deadline {
             let batches = self.collect_batches(after, deadline).await?;
-            is_reachable |= batches.len() >= self.get_quorums().weak();
-            match confirm_batch(&batches, after, self.get_quorums().weak()) {
+            is_reachable |= batches.len() >= quorum;
+            let behind_count =
+                batches.iter().filter(|batch| batch.through < position.after).count();
+            if position.cluster.is_none() && behind_count >= quorum {
+                self.check_sequence(position.after, deadline).await?;
+            }
+            match confirm_batch(&batches, after, quorum) {
                 Some(batch) if !batch.changes.is_empty() => return Ok(batch),
                 Some(batch) => after = batch.through,
                 None => drop(timeout_at(deadline, sleep(POLL_INTERVAL)).await),
@@ -93,20 +144,53 @@ impl ChangeFeed {
         if is_reachable { Ok(batch) } else { Err(WatchError::Timeout(timeout)) }
     }
 
-    /// Does what [`Self::fetch_changes`] does, from the request `first` on. Without `first`, it
-    /// returns an empty batch that ends at the present.
-    pub async fn fetch_changes_from(
-        &self,
-        first: Option<Sequence>,
-        timeout: Duration,
-    ) -> Result<ChangeBatch, WatchError> {
-        match first {
-            Some(first) => self.fetch_changes(Sequence(first.0.saturating_sub(1)), timeout).await,
-            None => Ok(ChangeBatch {
-                changes: Vec::new(),
-                through: self.fetch_position(timeout).await?,
-            }),
+    /// Fails if `position` names another cluster.
+    pub fn check_cluster(&self, position: FeedPosition) -> Result<(), WatchError> {
+        let cluster = self.cluster_id();
+        if position.cluster.is_some_and(|named| named != cluster) {
+            return Err(WatchError::ClusterMismatch { position, cluster });
         }
+        Ok(())
+    }
+
+    /// Fails if 2f + 1 replicas are ready and have not applied the request `sequence`. At least
+    /// f + 1 correct replicas have applied each request that this cluster's feed has covered.
+    async fn check_sequence(
+        &self,
+        sequence: Sequence,
+        mut deadline: Instant,
+    ) -> Result<(), WatchError> {
+        let (quorums, mut responses) = (self.get_quorums(), self.query_replicas(Query::Status));
+        let (mut behind_count, mut other_count) = (0, 0);
+        while other_count < quorums.weak()
+            && let Ok(Some(response)) = timeout_at(deadline, responses.next()).await
+        {
+            match response {
+                Ok(QueryResponse::Status(status))
+                    if status.is_ready && status.applied_sequence < sequence =>
+                {
+                    behind_count += 1
+                }
+                _ => other_count += 1,
+            }
+            if behind_count == quorums.strong() {
+                return Err(WatchError::UnknownSequence(sequence));
+            }
+            if behind_count + other_count == quorums.strong() {
+                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends `query` to all replicas, and yields the responses as they arrive.
+    fn query_replicas(
+        &self,
+        query: Query,
+    ) -> FuturesUnordered<impl Future<Output = Result<QueryResponse, QueryError>>> {
+        let send_query =
+            |replica| self.connections.query_replica(replica, query.clone(), QUERY_TIMEOUT);
+        self.get_quorums().all().iter().map(send_query).collect()
     }
 
     fn get_quorums(&self) -> selex_types::Quorums {
@@ -119,10 +203,8 @@ impl ChangeFeed {
         after: Sequence,
         mut deadline: Instant,
     ) -> Result<Vec<ChangeBatch>, WatchError> {
-        let (quorums, query) = (self.get_quorums(), Query::Changes { client: self.client, after });
-        let send_query =
-            |replica| self.connections.query_replica(replica, query.clone(), QUERY_TIMEOUT);
-        let mut responses: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
+        let quorums = self.get_quorums();
+        let mut responses = self.query_replicas(Query::Changes { client: self.client, after });
         let (mut batches, mut refusal_count, mut discarded_count) = (Vec::new(), 0, 0);
         while let Ok(Some(response)) = timeout_at(deadline, responses.next()).await {
             match response {

@@ -7,7 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use selex_client::{ChangeFeed, Client, Identity, WatchError};
-use selex_types::Sequence;
+use selex_types::{FeedPosition, Sequence};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
@@ -37,8 +37,26 @@ impl Changes {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Parameters {
-    /// The first request to cover. Without it, the response has no changes, and the present position.
+    /// An earlier `next_position`. Without a parameter, the response has no changes, and the
+    /// present position.
+    from_position: Option<String>,
+    /// The first request to cover, instead of `from_position`. It does not detect every restore.
     from_sequence: Option<u64>,
+}
+
+impl Parameters {
+    fn parse_position(&self) -> Result<Option<FeedPosition>, ErrorBody> {
+        match (&self.from_position, self.from_sequence) {
+            (None, first) => Ok(first.map(Sequence).map(FeedPosition::from_sequence)),
+            (Some(text), None) => {
+                text.parse().map(Some).map_err(|error| ErrorCode::Invalid.with_message(error))
+            }
+            (Some(_), Some(_)) => {
+                Err(ErrorCode::Invalid
+                    .with_message("pass from_position or from_sequence, not both"))
+            }
+        }
+    }
 }
 
 /// Consecutive changes.
@@ -47,8 +65,10 @@ pub(crate) struct Parameters {
 struct ChangeBatch {
     #[schema(inline)]
     changes: Vec<Change>,
-    /// The `from_sequence` of the next call.
+    /// The first request that the batch does not cover.
     next_sequence: u64,
+    /// The `from_position` of the next call. Store it also if there are no changes.
+    next_position: String,
 }
 
 #[derive(ToSchema)]
@@ -59,6 +79,8 @@ struct Change {
     time_us: u64,
     /// The service's description of the change.
     change: serde_json::Value,
+    /// The `from_position` that resumes after this change.
+    next_position: String,
 }
 
 /// Returns the next changes of the client's own objects.
@@ -73,7 +95,8 @@ struct Change {
         (status = 400, body = ErrorBody, description = "The query is malformed."),
         (status = 401, body = ErrorBody, description = "The token is missing or wrong."),
         (status = 403, body = ErrorBody, description = "The caller or the gateway's key is not accepted."),
-        (status = 410, body = ErrorBody, description = "The replicas no longer retain `from_sequence`."),
+        (status = 409, body = ErrorBody, description = "The position is from another cluster, as after a restore."),
+        (status = 410, body = ErrorBody, description = "The replicas no longer retain the position."),
         (status = 429, body = ErrorBody, description = "16 other calls are waiting for changes."),
         (status = 504, body = ErrorBody, description = "Too few replicas answered."),
     )
@@ -84,17 +107,22 @@ pub(crate) async fn get_changes(
 ) -> Result<JsonResponse, ErrorBody> {
     let parameters =
         parameters.map_err(|error| ErrorCode::Invalid.with_message(error.body_text()))?;
+    let position = parameters.parse_position()?;
     let _permit = changes.permits.try_acquire().map_err(|_| {
         ErrorCode::Busy
             .with_message(format!("{MAX_CONCURRENT_POLL_COUNT} calls are waiting for changes"))
     })?;
     let feed = changes.feed.get_or_init(|| ChangeFeed::connect(&changes.client, &changes.identity));
-    match feed.fetch_changes_from(parameters.from_sequence.map(Sequence), changes.timeout).await {
+    match feed.fetch_changes_from(position, changes.timeout).await {
         Ok(batch) => {
-            Ok(JsonResponse { status: StatusCode::OK.as_u16(), body: batch.format_json().into() })
+            let body = batch.format_json(feed.cluster_id()).into();
+            Ok(JsonResponse { status: StatusCode::OK.as_u16(), body })
         }
         Err(error @ WatchError::Unauthorized(_)) => {
             Err(ErrorCode::Unauthorized.with_message(error))
+        }
+        Err(error @ (WatchError::ClusterMismatch { .. } | WatchError::UnknownSequence(_))) => {
+            Err(ErrorCode::ForeignPosition.with_message(error))
         }
         Err(error @ WatchError::Discarded { .. }) => Err(ErrorCode::Discarded.with_message(error)),
         Err(error @ WatchError::Timeout(_)) => Err(ErrorCode::OutcomeUnknown.with_message(error)),

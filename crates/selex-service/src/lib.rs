@@ -67,6 +67,12 @@ pub trait Service: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Refuses a `caller` whose current roles do not allow it to follow its changes. It then gets
+    /// none, earlier ones included, until it is allowed again.
+    fn authorize_watch(&self, _caller: Caller) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Returns the newest version of the logic that this build implements. It must implement all
     /// older ones too, and select one by [`Context::logic_version`]. A payload's plan is the same
     /// in every build that accepts the payload.

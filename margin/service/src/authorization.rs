@@ -9,15 +9,17 @@ use crate::{
     ROLE_SUSPENDED, ROLE_TRADE_SOURCE,
 };
 
+pub(crate) fn check_suspension(Caller { client, roles }: Caller) -> Result<(), MarginError> {
+    if roles & ROLE_SUSPENDED == 0 { Ok(()) } else { Err(MarginError::Suspended(client)) }
+}
+
 pub(crate) fn check_roles(
     caller: Caller,
     operation: &Operation,
     revision: Revision,
 ) -> Result<(), MarginError> {
     let Caller { client, roles } = caller;
-    if roles & ROLE_SUSPENDED != 0 {
-        return Err(MarginError::Suspended(client));
-    }
+    check_suspension(caller)?;
     let clearing_house = ("clearing_house", ROLE_CLEARING_HOUSE);
     let (role, sufficient_roles) = match operation {
         Operation::GetInstrument { .. } | Operation::GetMarket {} => return Ok(()),

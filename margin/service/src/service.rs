@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use selex_service::{Caller, ClientId, Context, LogicVersion, ObjectView, Plan, Revision, Service};
 
-use crate::authorization::check_roles;
+use crate::authorization::{check_roles, check_suspension};
 use crate::changes::describe_changes;
 use crate::execution::execute_operation;
 use crate::legacy::{self, is_legacy_payload};
@@ -75,6 +75,10 @@ impl Service for MarginService {
 
     fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {
         Some(Operation::decode(payload).ok()?.canonicalize().encode().into())
+    }
+
+    fn authorize_watch(&self, caller: Caller) -> Result<(), String> {
+        check_suspension(caller).map_err(|error| error.to_string())
     }
 
     fn name_shared_update(&self, _payload: &[u8], reply: &[u8]) -> Option<&'static str> {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use selex_operations::restore_cluster;
 use selex_replica::StagingDirectory;
-use selex_types::Sequence;
+use selex_types::{FeedPosition, Sequence};
 
 use super::recovery::RecoveryArguments;
 use crate::Application;
@@ -38,7 +38,7 @@ pub fn run_command<A: Application>(
     let state = recovery.recover_state(backup, until_sequence, A::SERVICE, directory.path())?;
     let (progress, policy) = (Progress::new("objects"), recovery.get_lost_object_policy());
     let report_progress = |done, total| progress.set_counts(done, total);
-    restore_cluster(
+    let restored = restore_cluster(
         &state,
         directory.path(),
         &topology,
@@ -61,6 +61,8 @@ pub fn run_command<A: Application>(
         "load --backup DIR"
     };
     println!("Clients keep their keys, and need the new {path}/cluster.toml.");
+    let position = FeedPosition::new(restored.load_cluster()?.id, state.get_sequence());
+    println!("Clients that follow changes undo any later ones, and resume at position {position}.");
     print_next_steps(A::NAME, &directory, &topology, load_command);
     Ok(())
 }

@@ -1,14 +1,15 @@
 //! `selex watch`: follows the changes of the caller's own objects.
 
-use std::io::{ErrorKind, Write, stdout};
+use std::io::{self, ErrorKind, stderr, stdout};
 use std::time::Duration;
 
 use anyhow::Context;
 use selex_client::{ChangeFeed, WatchError};
 use selex_config::ADMINISTRATOR_NAME;
-use selex_types::Sequence;
+use selex_types::{ChangeBatch, ClusterId, FeedPosition, ParsePositionError, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument};
+use crate::pipe::{poll_writable, write_line};
 use crate::runtime::block_on_until_signal;
 
 /// How often the position advances while there are no changes.
@@ -21,63 +22,116 @@ pub struct Arguments {
     cluster: ClusterArgument,
     #[command(flatten)]
     caller: CallerArguments,
-    /// Begin with this request: one after the last line that you have [default: the present]
-    #[arg(long, value_name = "SEQUENCE")]
+    /// Begin at the `next_position` of the last line that you have, or `now`. Also prints lines
+    /// with only `next_position` while there are no changes
+    #[arg(long, value_name = "POSITION", value_parser = parse_start)]
+    from_position: Option<Start>,
+    /// Begin with this request, and print only changes [default: the present]
+    #[arg(long, value_name = "SEQUENCE", conflicts_with = "from_position")]
     from_sequence: Option<Sequence>,
     /// Exit after this request [default: run until Ctrl-C]
     #[arg(long, value_name = "SEQUENCE")]
     until_sequence: Option<Sequence>,
 }
 
-pub fn run_command(
-    Arguments { cluster, caller, from_sequence, until_sequence }: Arguments,
-) -> anyhow::Result<()> {
-    let mut position = from_sequence.map(|first| Sequence(first.0.saturating_sub(1)));
-    let result = block_on_until_signal(async {
-        let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
-        let feed = ChangeFeed::connect(&connection.client, &identity);
-        let position = match &mut position {
-            Some(position) => position,
-            None => position.insert(feed.fetch_position(WARNING_INTERVAL).await?),
-        };
-        eprintln!("Watching as client {} from request {}.", identity.client_id(), position.next());
-        print_changes(&feed, position, until_sequence.unwrap_or(Sequence(u64::MAX))).await
-    });
-    if let (Ok(_), Some(position)) = (&result, position) {
-        eprintln!("Resume with --from-sequence {}.", position.next());
-    }
-    result.map(drop)
+/// `None` is the present.
+#[derive(Clone, Copy)]
+struct Start(Option<FeedPosition>);
+
+fn parse_start(text: &str) -> Result<Start, ParsePositionError> {
+    (text != "now").then(|| text.parse()).transpose().map(Start)
 }
 
-/// Advances `position` over the changes that it has printed.
-async fn print_changes(
-    feed: &ChangeFeed,
-    position: &mut Sequence,
-    last: Sequence,
+pub fn run_command(
+    Arguments { cluster, caller, from_position, from_sequence, until_sequence }: Arguments,
 ) -> anyhow::Result<()> {
-    let mut timeout = FETCH_TIMEOUT;
-    while *position < last {
-        let batch = match feed
-            .fetch_changes(*position, std::mem::replace(&mut timeout, FETCH_TIMEOUT))
-            .await
-        {
-            Err(error @ WatchError::Timeout(duration)) => {
-                if duration == WARNING_INTERVAL {
-                    eprintln!("warning: {error}; trying again");
-                }
-                timeout = WARNING_INTERVAL;
-                continue;
+    let start =
+        from_position.map_or(from_sequence.map(FeedPosition::from_sequence), |start| start.0);
+    let mut printer = None;
+    block_on_until_signal(async {
+        let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
+        let feed = ChangeFeed::connect(&connection.client, &identity);
+        let position = match start {
+            Some(position) => position,
+            None => {
+                FeedPosition::new(feed.cluster_id(), feed.fetch_position(WARNING_INTERVAL).await?)
             }
-            result => result?,
         };
-        let changes = batch.changes.iter().take_while(|change| change.sequence <= last);
-        let lines: String = changes.map(|change| change.format_json() + "\n").collect();
-        match stdout().write_all(lines.as_bytes()) {
-            // A reader that has exited, such as `head`, is no error.
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
-            result => result.context("cannot write to standard output")?,
-        }
-        *position = batch.through.min(last);
+        let (client, first) = (identity.client_id(), position.get_next_sequence());
+        write_line(stderr(), format!("Watching as client {client} from request {first}.")).await?;
+        let printer = printer.insert(Printer {
+            position,
+            printed_position: None,
+            last: until_sequence.unwrap_or(Sequence(u64::MAX)),
+            prints_positions: from_position.is_some(),
+        });
+        printer.follow_changes(&feed).await
+    })?;
+    // Standard error may be the same full pipe as standard output.
+    if let Some(printer) = printer
+        && poll_writable(stderr())?
+    {
+        eprintln!("{}", printer.describe_resumption());
     }
     Ok(())
+}
+
+struct Printer {
+    /// All changes before it have been written completely.
+    position: FeedPosition,
+    /// The `next_position` of the last line.
+    printed_position: Option<FeedPosition>,
+    last: Sequence,
+    prints_positions: bool,
+}
+
+impl Printer {
+    async fn follow_changes(&mut self, feed: &ChangeFeed) -> anyhow::Result<()> {
+        feed.check_cluster(self.position)?;
+        let mut timeout = FETCH_TIMEOUT;
+        while self.position.after < self.last {
+            let batch = match feed.fetch_changes_from(Some(self.position), timeout).await {
+                Err(error @ WatchError::Timeout(_)) => {
+                    if timeout == WARNING_INTERVAL {
+                        write_line(stderr(), format!("warning: {error}; trying again")).await?;
+                    }
+                    timeout = WARNING_INTERVAL;
+                    continue;
+                }
+                result => result?,
+            };
+            timeout = FETCH_TIMEOUT;
+            match self.print_batch(feed.cluster_id(), &batch).await {
+                // A reader that has exited, such as `head`, is no error.
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+                result => result.context("cannot write to standard output")?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn print_batch(&mut self, cluster: ClusterId, batch: &ChangeBatch) -> io::Result<()> {
+        for change in batch.changes.iter().take_while(|change| change.sequence <= self.last) {
+            write_line(stdout(), change.format_json(cluster)).await?;
+            self.position = FeedPosition::new(cluster, change.sequence);
+            self.printed_position = Some(self.position);
+        }
+        self.position = FeedPosition::new(cluster, batch.through.min(self.last));
+        if self.prints_positions && self.printed_position != Some(self.position) {
+            write_line(stdout(), format!(r#"{{"next_position":"{}"}}"#, self.position)).await?;
+            self.printed_position = Some(self.position);
+        }
+        Ok(())
+    }
+
+    fn describe_resumption(&self) -> String {
+        let (position, sequence) = (self.position, self.position.get_next_sequence());
+        if self.prints_positions {
+            return format!("Resume with --from-position {position}.");
+        }
+        format!(
+            "note: a sequence number does not detect a restore; --from-position {position} does\n\
+             Resume with --from-sequence {sequence}."
+        )
+    }
 }

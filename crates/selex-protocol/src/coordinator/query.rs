@@ -16,12 +16,13 @@ impl Coordinator {
             Query::Membership => QueryResponse::Membership(self.context.config.membership.clone()),
             Query::Changes { client, after } => {
                 let record = self.context.state.registry.get(client);
-                if record
-                    .is_none_or(|record| record.is_revoked || Some(record.profile.key) != asker.key)
-                {
+                let Some(record) = record
+                    .filter(|record| !record.is_revoked && Some(record.profile.key) == asker.key)
+                else {
                     return Some(QueryResponse::Unauthorized);
-                }
-                let query = ChangeQuery { asker, client, after };
+                };
+                let (roles, applied) = (record.profile.roles, self.context.state.position.sequence);
+                let query = ChangeQuery { asker, client, roles, after, applied };
                 self.history.serve_changes(&mut self.outbox, query, self.context.now);
                 return None;
             }

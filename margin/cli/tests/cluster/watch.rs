@@ -1,14 +1,52 @@
 //! A firm follows the changes of its own portfolios.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, read_to_string};
 use std::process::Stdio;
 
+use rustix::process::{Pid, Signal, kill_process};
 use selex_client::{Client, ClientOptions, QueryError};
 use selex_replica::{Faults, set_faults};
 use selex_types::{ClientId, Query, ReplicaId, Sequence};
 use serde_json::{Value, json};
 
-use crate::common::{ChildGuard, TIMEOUT, Workspace};
+use crate::backup::destroy_replicas;
+use crate::common::deposits::Deposits;
+use crate::common::gateway::Gateway;
+use crate::common::{ChildGuard, TIMEOUT, Workspace, wait_until};
+
+/// Follows the changes of firm 100, which owns portfolio 0.
+fn start_watcher(workspace: &Workspace, arguments: &str) -> ChildGuard {
+    let mut command = workspace.create_command(&format!("watch --as firm-100 {arguments}"));
+    ChildGuard(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+}
+
+fn iter_lines(watcher: &mut ChildGuard) -> impl Iterator<Item = Value> {
+    let lines = BufReader::new(watcher.0.stdout.as_mut().unwrap()).lines();
+    lines.map(|line| line.unwrap().parse().unwrap())
+}
+
+/// Returns the exit code and the standard error.
+fn wait_for_exit(watcher: &mut ChildGuard) -> (Option<i32>, String) {
+    wait_until("the watcher's exit", || watcher.0.try_wait().unwrap().is_some());
+    (watcher.0.wait().unwrap().code(), read_to_string(watcher.0.stderr.take().unwrap()).unwrap())
+}
+
+/// Returns the deposit's sequence number.
+fn make_deposit(workspace: &Workspace, portfolio: u32) -> u64 {
+    let reply = workspace.call_operation(&format!("adjust_collateral {portfolio} --amount 7"));
+    reply["sequence"].as_u64().unwrap()
+}
+
+/// Returns the sequence number and the `next_position` of firm 100's first change from `position` on.
+fn read_next_change(workspace: &Workspace, position: &str) -> (u64, String) {
+    let mut watcher = start_watcher(workspace, &format!("--from-position {position}"));
+    let line = iter_lines(&mut watcher).find(|line| line["change"].is_object()).unwrap();
+    (line["sequence"].as_u64().unwrap(), line["next_position"].as_str().unwrap().into())
+}
+
+fn find_position(message: &str) -> &str {
+    message.split_whitespace().find(|word| word.contains('@')).unwrap().trim_end_matches('.')
+}
 
 fn read_changes(workspace: &Workspace, firm: u32, first: &Value, last: &Value) -> Vec<Value> {
     let command = format!("watch --as firm-{firm} --from-sequence {first} --until-sequence {last}");
@@ -21,9 +59,7 @@ fn firm_sees_its_own_side_of_each_change_once_while_a_replica_lies() {
     let mut cluster = workspace.start_cluster();
     let faults = Faults { wrong_result: true, ..Faults::default() };
     set_faults(cluster.directory(), ReplicaId(0), faults).unwrap();
-    let mut command = workspace.create_command("watch --as firm-100");
-    let mut watcher =
-        ChildGuard(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut watcher = start_watcher(&workspace, "");
     let mut messages = BufReader::new(watcher.0.stderr.take().unwrap()).lines();
     assert_eq!(messages.next().unwrap().unwrap(), "Watching as client 100 from request 1.");
 
@@ -38,9 +74,12 @@ fn firm_sees_its_own_side_of_each_change_once_while_a_replica_lies() {
     let trade = workspace
         .call_operation("clear_trade 1 0 --trade-id T1 --instrument 3 --quantity 2 --price 100");
 
-    let lines = BufReader::new(watcher.0.stdout.take().unwrap()).lines().take(2);
-    let changes: Vec<Value> = lines.map(|line| line.unwrap().parse().unwrap()).collect();
-    let create_line = |reply: &Value, change| json!({"sequence": reply["sequence"], "time_us": reply["time"], "change": change});
+    let changes: Vec<Value> = iter_lines(&mut watcher).take(2).collect();
+    let cluster_id = workspace.get_directory().load_cluster().unwrap().id;
+    let create_line = |reply: &Value, change| {
+        let position = format!("{}@{cluster_id}", reply["sequence"].as_u64().unwrap() + 1);
+        json!({"sequence": reply["sequence"], "time_us": reply["time"], "change": change, "next_position": position})
+    };
     let side = json!({"portfolio": 0, "amount": 7, "margin": deposit["margin"]});
     let expected_deposit =
         create_line(&deposit, json!({"operation": "adjust_collateral", "portfolios": [side]}));
@@ -80,4 +119,104 @@ async fn changes_of_another_firm_are_refused() {
         let result = client.query_replica(ReplicaId(0), query, TIMEOUT).await;
         assert!(matches!(result, Err(QueryError::Unauthorized { .. })), "{result:?}");
     }
+}
+
+#[test]
+fn restored_cluster_refuses_a_position_of_its_source() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    make_deposit(&workspace, 1);
+    workspace.run_command("backup --output backup");
+    let lost_sequence = make_deposit(&workspace, 0);
+    let (_, old_position) = read_next_change(&workspace, "1");
+    drop(cluster);
+    destroy_replicas(&workspace);
+
+    let output =
+        workspace.run_command("restore --backup backup --source-cluster source --replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "firm-100", "");
+    let assert_refused = |kind: &str, start: &str, expected_message: &str| {
+        let (exit_code, message) =
+            wait_for_exit(&mut start_watcher(&workspace, &format!("--from-{kind} {start}")));
+        assert!(exit_code == Some(1) && message.contains(expected_message), "{message}");
+        let (status, body) = gateway.get_page(&format!("/v1/changes?from_{kind}={start}"));
+        assert!(status == 409 && body.contains(expected_message), "{status}: {body}");
+    };
+    assert_refused("sequence", &(lost_sequence + 1).to_string(), "has not ordered request");
+    assert_eq!(make_deposit(&workspace, 0), lost_sequence);
+    assert_refused("position", &old_position, "not from this cluster");
+    assert_eq!(read_next_change(&workspace, find_position(&output)).0, lost_sequence);
+    for query in ["from_position=1@2", "from_position=1&from_sequence=1"] {
+        assert_eq!(gateway.get_page(&format!("/v1/changes?{query}")).0, 400);
+    }
+}
+
+#[test]
+fn firm_resumes_after_having_no_changes_for_longer_than_the_retention() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let directory = workspace.get_directory();
+    for replica in (0..4).map(ReplicaId) {
+        let mut settings = directory.load_replica(replica).unwrap();
+        settings.history_retention_s = 10;
+        directory.save_replica(replica, &settings).unwrap();
+    }
+    let _cluster = workspace.start_cluster();
+    let mut watcher = start_watcher(&workspace, "--from-position 1");
+    let first = make_deposit(&workspace, 0) + 1;
+    let resumption =
+        format!("watch --as firm-100 --from-sequence {first} --until-sequence {first}");
+    wait_until("the release of the request after the firm's change", || {
+        make_deposit(&workspace, 1);
+        !workspace.create_command(&resumption).output().unwrap().status.success()
+    });
+    workspace.assert_error(&resumption, "no longer retain");
+    watcher.0.kill().unwrap();
+
+    let last_line = iter_lines(&mut watcher).last().unwrap();
+    let sequence = make_deposit(&workspace, 0);
+    let position = last_line["next_position"].as_str().unwrap();
+    assert_eq!(read_next_change(&workspace, position).0, sequence);
+}
+
+#[test]
+fn suspended_firm_gets_no_changes_until_it_is_reinstated() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let mut watcher = start_watcher(&workspace, "--from-sequence 1");
+    make_deposit(&workspace, 0);
+    let line = iter_lines(&mut watcher).next().unwrap();
+
+    workspace.run_command("client update 100 --roles firm,suspended");
+    let sequence = make_deposit(&workspace, 0);
+    let (exit_code, message) = wait_for_exit(&mut watcher);
+    assert!(exit_code == Some(1) && message.contains("unauthorized"), "{message}");
+    assert_eq!(iter_lines(&mut watcher).next(), None);
+    let gateway = Gateway::start(&workspace, "firm-100", "");
+    assert_eq!(gateway.get_page("/v1/changes?from_sequence=1").0, 403);
+
+    workspace.run_command("client update 100 --roles firm");
+    assert_eq!(read_next_change(&workspace, line["next_position"].as_str().unwrap()).0, sequence);
+}
+
+#[test]
+fn sigterm_ends_a_watcher_whose_reader_is_blocked() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let mut watcher = start_watcher(&workspace, "--from-sequence 1");
+    let deposits = Deposits::start(&workspace);
+    // These lines exceed a pipe's 64 KiB.
+    let expected_lines: Vec<_> =
+        iter_lines(&mut start_watcher(&workspace, "--from-sequence 1")).take(400).collect();
+    deposits.finish();
+    let pipe = watcher.0.stdout.as_ref().unwrap();
+    wait_until("a full pipe", || rustix::io::ioctl_fionread(pipe).unwrap() > 52 << 10);
+
+    kill_process(Pid::from_child(&watcher.0), Signal::TERM).unwrap();
+    let (exit_code, message) = wait_for_exit(&mut watcher);
+    assert_eq!(exit_code, Some(0), "{message}");
+    let lines: Vec<_> = iter_lines(&mut watcher).collect();
+    assert_eq!(lines, expected_lines[..lines.len()]);
+    let (next_sequence, _) = read_next_change(&workspace, find_position(&message));
+    assert_eq!(next_sequence, expected_lines[lines.len()]["sequence"]);
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_service::{Service, describe_changes};
+use selex_service::{Caller, Service, call_service, describe_changes};
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
     Change, ChangeBatch, ChunkRange, ClientId, HistoryChunk, LocalTime, Position, QueryResponse,
@@ -36,7 +36,11 @@ const MAX_WAITING_QUERY_COUNT_PER_CLIENT: u32 = 4;
 pub(crate) struct ChangeQuery {
     pub asker: Asker,
     pub client: ClientId,
+    pub roles: u32,
     pub after: Sequence,
+    /// The request as of which the client's key and `roles` were read. The response ends there at
+    /// the latest, since the client may lose its access while the query waits.
+    pub applied: Sequence,
 }
 
 /// The changes in one chunk, by recipient and then in order.
@@ -111,6 +115,10 @@ impl ChangeFeed {
         (query, certified): (ChangeQuery, Position),
         now: LocalTime,
     ) {
+        let caller = Caller { client: query.client, roles: query.roles };
+        if call_service(|| self.service.authorize_watch(caller)).is_err() {
+            return outbox.respond_to_query(query.asker, QueryResponse::Unauthorized);
+        }
         let create_limits =
             || ClientLimits { rate_limiter: RateLimiter::new(BURST), waiting_query_count: 0 };
         let limits = self.clients.entry(query.client).or_insert_with(create_limits);
@@ -230,7 +238,7 @@ fn collect_batch<'a>(
 ) -> ChangeBatch {
     let (mut batch, mut byte_count) =
         (ChangeBatch { changes: Vec::new(), through: query.after }, 0);
-    for chunk in chunks {
+    for chunk in chunks.take_while(|chunk| chunk.range.end.sequence <= query.applied) {
         for change in chunk.iter_changes(query) {
             batch.changes.push(change.clone());
             byte_count += get_change_bytes(change);
@@ -245,4 +253,33 @@ fn collect_batch<'a>(
 
 fn get_change_bytes(change: &Change) -> usize {
     size_of::<(ClientId, Change)>() + change.json.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{Digest, HistoryPosition, Timestamp};
+
+    use super::*;
+    use crate::coordinator::ConnectionId;
+
+    #[test]
+    fn waiting_query_gets_no_change_that_was_ordered_after_its_authorization() {
+        let (client, time) = (ClientId(7), Timestamp(0));
+        let create_position =
+            |number| HistoryPosition { sequence: Sequence(number), digest: Digest::ZERO };
+        let chunks = [1, 2].map(|number| ChunkChanges {
+            range: ChunkRange {
+                base: create_position(number - 1),
+                end: create_position(number),
+                time,
+            },
+            changes: vec![(client, Change { sequence: Sequence(number), time, json: "1".into() })],
+            byte_count: 0,
+        });
+        let asker = Asker { connection: ConnectionId(0), query_id: 0, key: None };
+        let query =
+            ChangeQuery { asker, client, roles: 0, after: Sequence(0), applied: Sequence(1) };
+        let batch = collect_batch(query, chunks.iter());
+        assert_eq!((batch.changes.len(), batch.through), (1, Sequence(1)));
+    }
 }

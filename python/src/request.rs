@@ -1,6 +1,6 @@
 //! A prepared request, and the JSON form of its outcome.
 
-use selex_types::{Failure};
+use selex_types::Failure;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,7 +39,8 @@ impl Request {
         if failure == Failure::IdempotencyKeyQuotaExceeded {
             // The key has no outcome yet, so a later call with it may take effect.
             let message = failure.to_string();
-            return json!({"error": "overloaded", "message": message, "sequence": null}).to_string();
+            return json!({"error": "overloaded", "message": message, "sequence": null})
+                .to_string();
         }
         let message = format!("rejected: {}", self.codec.describe_failure(&self.payload, &failure));
         json!({"error": "rejected", "message": message, "sequence": sequence}).to_string()

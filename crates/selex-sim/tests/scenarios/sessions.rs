@@ -224,3 +224,12 @@ fn panic_in_authorization_fails_only_its_request() {
     let expected = Err(Failure::Service("the service panicked".into()));
     assert_eq!(cluster.call_operation(CLIENT, operation), expected);
 }
+
+#[test]
+fn one_request_cannot_create_two_objects_with_the_same_companions() {
+    let mut cluster = start_cluster(1);
+    let first = ObjectId(1000);
+    let objects = [first, first.iter_conflicting_ids().next().unwrap()];
+    let result = cluster.call_operation(CLIENT, Operation::new(AccessMode::Create, objects));
+    assert_eq!(result, Err(Failure::ObjectIdConflict(first)));
+}

@@ -224,11 +224,18 @@ impl ReplicatedState {
         self.find_recent_version(object).or_else(|| Some(self.base.find_object(object)?.version))
     }
 
-    /// Returns whether `object` would have the companions of an existing object. Anyone can compute
-    /// such an identifier, and its creator could then write another client's companions.
-    fn has_conflict(&self, object: ObjectId) -> bool {
-        object.is_ordinary()
-            && object.iter_conflicting_ids().any(|other| self.find_version(other).is_some())
+    /// Returns whether `object` would have the companions of an object that exists or that `request`
+    /// names. Anyone can compute such an identifier, and its creator could then write another
+    /// client's companions.
+    fn has_conflict(&self, object: ObjectId, request: &PlannedRequest) -> bool {
+        let revision = request.request.body.get_revision();
+        let is_named = |other| request.plan.accesses.iter().any(|access| access.object == other);
+        let is_taken = |other| {
+            self.find_version(other).is_some() || (revision >= Revision::R2 && is_named(other))
+        };
+        revision >= Revision::R1
+            && object.is_ordinary()
+            && object.iter_conflicting_ids().any(is_taken)
     }
 
     fn assign_request(
@@ -243,10 +250,7 @@ impl ReplicatedState {
         for (access, _) in plan.accesses.iter().zip(&inputs).filter(|(_, input)| input.is_none()) {
             match access.mode {
                 _ if access.object.exists_implicitly() => {}
-                AccessMode::Create
-                    if !request.request.body.is_legacy_format()
-                        && self.has_conflict(access.object) =>
-                {
+                AccessMode::Create if self.has_conflict(access.object, request) => {
                     return Err(Failure::ObjectIdConflict(access.object));
                 }
                 AccessMode::Create => created_count += 1,

@@ -42,11 +42,6 @@ pub trait Application: Api {
         name.parse().map_err(|_| "expected an object's number".into())
     }
 
-    /// Makes `migrate` refuse a process whose stored objects this release cannot serve.
-    fn check_migration(_load_object: selex_replica::ObjectLoader) -> anyhow::Result<()> {
-        Ok(())
-    }
-
     /// Runs one of the further commands.
     fn run_command(command: Self::Command) -> anyhow::Result<()>;
 }

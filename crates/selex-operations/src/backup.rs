@@ -11,7 +11,7 @@ use futures::StreamExt;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use selex_config::ClusterConfig;
 use selex_replica::StagingDirectory;
-use selex_types::limits::MAX_OBJECT_BYTES;
+use selex_types::limits::MAX_SHARED_OBJECT_BYTES;
 use selex_types::{
     CheckpointHeader, ClusterId, Object, ObjectEntry, ObjectId, ObjectVersion, Sequence, Snapshot,
     StableCheckpoint,
@@ -181,9 +181,10 @@ impl ObjectIndex {
 fn read_length(file: &mut ValueReader) -> Result<Option<u32>> {
     match file.read_value()? {
         LOST_LENGTH => Ok(None),
-        length if length as usize <= MAX_OBJECT_BYTES => Ok(Some(length)),
-        length => Err(file
-            .reject_file(format!("an object has {length} bytes; the limit is {MAX_OBJECT_BYTES}"))),
+        length if length as usize <= MAX_SHARED_OBJECT_BYTES => Ok(Some(length)),
+        length => Err(file.reject_file(format!(
+            "an object has {length} bytes; the limit is {MAX_SHARED_OBJECT_BYTES}"
+        ))),
     }
 }
 

@@ -18,7 +18,7 @@ mod worker_process;
 pub use arguments::{ReplicaArguments, WorkerArguments};
 pub use coordinator::run_replica;
 pub use creation::*;
-pub use migration::{ObjectLoader, migrate_process};
+pub use migration::migrate_process;
 pub use monitoring::{HealthReport, MonitoringServer};
 pub use selex_faults::{FaultSwitch, Faults};
 pub use supervisor::*;

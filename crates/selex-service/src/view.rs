@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+use selex_types::limits::{MAX_OBJECT_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{Access, Digest, Object, ObjectId, Page};
 
 /// One object during one execution.
@@ -72,9 +72,10 @@ impl ObjectView {
     /// Truncates the object, or extends it with zeros.
     pub fn resize(&mut self, byte_count: usize) {
         self.assert_writable();
+        let limit = if self.id().is_shared() { MAX_SHARED_OBJECT_BYTES } else { MAX_OBJECT_BYTES };
         assert!(
-            byte_count <= MAX_OBJECT_BYTES,
-            "object {} would have {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}",
+            byte_count <= limit,
+            "object {} would have {byte_count} bytes; the limit is {limit}",
             self.id()
         );
         let page_count = byte_count.div_ceil(PAGE_BYTES);

@@ -14,7 +14,10 @@ pub const MAX_CLIENT_WEIGHT: u16 = 1024;
 pub const MAX_TEXT_BYTES: usize = 512;
 
 pub const PAGE_BYTES: usize = 8 << 10;
+/// Largest object that is not shared.
 pub const MAX_OBJECT_BYTES: usize = 8 << 20;
+/// Every replica maintains a shared object, so only a repair or a backup fetches it whole.
+pub const MAX_SHARED_OBJECT_BYTES: usize = 24 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 64 << 10;
 pub const MAX_REPLY_BYTES: usize = 64 << 10;
 pub const MAX_ACCESS_COUNT: usize = 32;
@@ -25,8 +28,9 @@ pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 
 /// Largest message that a client may send.
 pub const MAX_CLIENT_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
-/// Largest message that a replica or worker may send.
+/// Largest message that a replica or worker may send, except a response to a fetch.
 pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_OBJECT_BYTES + (1 << 20);
+pub const MAX_FETCH_RESPONSE_BYTES: usize = MAX_SHARED_OBJECT_BYTES + (1 << 20);
 /// Largest part of a checkpoint partition or of the history in one response.
 pub const SYNC_CHUNK_BYTES: usize = 1 << 20;
 

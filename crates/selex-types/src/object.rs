@@ -9,11 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::Digest;
-use crate::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ObjectError {
-    #[error("object has {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}")]
+    #[error("object has {byte_count} bytes; the limit is {MAX_SHARED_OBJECT_BYTES}")]
     TooLarge { byte_count: usize },
     #[error("page {index} has {byte_count} bytes; only the last may have fewer than {PAGE_BYTES}")]
     InvalidPageLength { index: usize, byte_count: usize },
@@ -59,7 +59,7 @@ pub struct ObjectDelta {
 /// Checks the page count first, because a page takes 32 times more memory than its encoding may.
 fn decode_delta_pages(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Option<Bytes>>> {
     let page_count = u32::deserialize_reader(reader)? as usize;
-    if page_count > MAX_OBJECT_BYTES / PAGE_BYTES {
+    if page_count > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
         let byte_count = page_count.saturating_mul(PAGE_BYTES);
         return Err(std::io::Error::other(ObjectError::TooLarge { byte_count }));
     }
@@ -76,7 +76,7 @@ impl Object {
             }
             byte_count += page.bytes.len();
         }
-        if byte_count > MAX_OBJECT_BYTES {
+        if byte_count > MAX_SHARED_OBJECT_BYTES {
             return Err(ObjectError::TooLarge { byte_count });
         }
         let page_digests: Vec<Digest> = pages.iter().map(Page::digest).collect();
@@ -123,7 +123,7 @@ impl Object {
 
     /// Applies `delta` to this base. The caller compares the result's digest with a trusted one.
     pub fn apply_delta(&self, delta: ObjectDelta) -> Result<Self, ObjectError> {
-        if delta.pages.len() > MAX_OBJECT_BYTES / PAGE_BYTES {
+        if delta.pages.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
             return Err(ObjectError::TooLarge { byte_count: delta.pages.len() * PAGE_BYTES });
         }
         let pages = delta.pages.into_iter().enumerate().map(|(index, bytes)| match bytes {

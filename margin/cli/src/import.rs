@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};
 use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
+use selex_margin::limits::MAX_INSTRUMENT_COUNT;
 use selex_margin::{Settings, is_portfolio_object};
 use selex_margin_csv::{ControlTotals, ErrorReport, Import, ImportedClient};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
@@ -32,7 +33,8 @@ impl selex_cli::Import for ImportArguments {
         let existing_parent = absolute_path.ancestors().find(|ancestor| ancestor.is_dir());
         let mut import = read_import(&self.import, existing_parent.unwrap_or(path))?;
         let (firm_count, portfolio_count) = (import.count_firms(), import.portfolio_count());
-        let settings = Settings::without_filler(import.instrument_count());
+        let settings =
+            Settings::without_filler(import.instrument_count().min(MAX_INSTRUMENT_COUNT));
         let parameters = Parameters::new(execution, portfolio_count, settings.encode());
         let mut builder = ClusterBuilder::create(path, topology, parameters)?;
         builder.set_rules(import.get_rules());

@@ -9,11 +9,9 @@ mod sweep;
 
 use std::process::ExitCode;
 
-use anyhow::Context;
 use selex_cli::connection::CheckpointArguments;
 use selex_cli::{Application, GeneratorFactory};
-use selex_margin::{MARKET_OBJECT, MarginError, MarketView, Operation, get_portfolio_object};
-use selex_replica::ObjectLoader;
+use selex_margin::{MarginError, Operation, get_portfolio_object};
 use selex_service::{ObjectId, ServiceFactory};
 
 const DEFAULT_CALLER: &str = "clearing-house-0";
@@ -53,13 +51,6 @@ impl Application for Margin {
     fn parse_object_name(name: &str) -> Result<ObjectId, String> {
         let name = name.parse().map_err(|error: MarginError| error.to_string())?;
         Ok(get_portfolio_object(&name))
-    }
-
-    fn check_migration(load_object: ObjectLoader) -> anyhow::Result<()> {
-        let Some(market) = load_object(MARKET_OBJECT)? else { return Ok(()) };
-        MarketView::new(&market)?.check_conversion().context(
-            "this release could not update the cluster's prices, so keep running release 0.1",
-        )
     }
 
     fn run_command(command: Command) -> anyhow::Result<()> {

@@ -3,7 +3,6 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use selex_types::limits::MAX_OBJECT_BYTES;
 use selex_types::{ClientId, DecodeError, ObjectId};
 
 use crate::limits::{
@@ -85,11 +84,11 @@ pub enum MarginError {
     #[error("all {RISK_CLASS_COUNT} risk classes are in use")]
     TooManyRiskClasses,
     #[error(
-        "{instrument_count} instruments take {byte_count} bytes; the limit is {MAX_OBJECT_BYTES}. \
+        "{instrument_count} instruments take {byte_count} bytes; the limit is {max_bytes}. \
          An instrument takes more space if it has a name, a multiplier, a changed price_floor, or a \
          price that is not a whole number of minor units below 268,435,456"
     )]
-    MarketFull { instrument_count: usize, byte_count: usize },
+    MarketFull { instrument_count: usize, byte_count: usize, max_bytes: usize },
 
     #[error("prices has two different prices for instrument {0}")]
     ConflictingPrices(Name),

@@ -6,11 +6,10 @@ use selex_replica::migrate_process;
 use selex_types::WorkerId;
 use selex_types::limits::MAX_WORKER_COUNT;
 
-use crate::Application;
 use crate::connection::ClusterArgument;
 use crate::output::print_line;
 
-pub fn run_command<A: Application>(cluster: ClusterArgument) -> anyhow::Result<()> {
+pub fn run_command(cluster: ClusterArgument) -> anyhow::Result<()> {
     let directory = cluster.get_directory();
     let replicas = directory.load_cluster()?.membership.quorums().all();
     // A machine has the directories of its own processes only.
@@ -30,7 +29,7 @@ pub fn run_command<A: Application>(cluster: ClusterArgument) -> anyhow::Result<(
         directory.path().display()
     );
     for process in processes {
-        let sequence = migrate_process(&directory, process, A::check_migration)
+        let sequence = migrate_process(&directory, process)
             .with_context(|| format!("cannot migrate {process}"))?;
         match sequence {
             Some(sequence) => print_line(format_args!(

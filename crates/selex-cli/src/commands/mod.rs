@@ -113,7 +113,7 @@ impl<A: Application> Command<A> {
             Self::Load(arguments) => load::run_command(arguments),
             Self::Replace(arguments) => replace::run_command(arguments),
             Self::Logic(arguments) => logic::run_command(arguments),
-            Self::Migrate(arguments) => migrate::run_command::<A>(arguments),
+            Self::Migrate(arguments) => migrate::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),
             Self::Client(arguments) => client::run_command::<A>(arguments),
             Self::Scrub(arguments) => scrub::run_command(arguments),

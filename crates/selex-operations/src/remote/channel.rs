@@ -9,10 +9,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Priority, Purpose};
 use selex_types::PublicKey;
-use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
+use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
 use tokio::sync::oneshot;
 
-const LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 1 << 20);
+const LIMITS: Limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 1 << 20);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type PendingCalls<Response> = Mutex<HashMap<u64, oneshot::Sender<Response>>>;

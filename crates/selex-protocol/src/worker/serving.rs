@@ -3,7 +3,7 @@
 //! Every request gets exactly one response. Served versions do not enter the cache, so a peer's
 //! repair or a backup cannot evict anything. The requester verifies what it gets.
 
-use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
+use selex_types::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{Digest, FetchMessage, Object, ObjectVersion, Sequence};
 
 use super::{Context, LoadId, LoadPurpose, Outbox, Peer};
@@ -40,7 +40,7 @@ impl Server {
         }
         let load_count = self.load_counts.get(&request.requester).copied().unwrap_or(0);
         if load_count >= MAX_LOAD_COUNT_PER_PEER
-            || request.base.len() > MAX_OBJECT_BYTES / PAGE_BYTES
+            || request.base.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES
         {
             return request.respond(outbox, None);
         }

@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Connection, FrameReceiver, FrameSender, Limits, Purpose};
-use selex_types::limits::{MAX_OBJECT_BYTES, MAX_PEER_MESSAGE_BYTES, PAGE_BYTES};
+use selex_types::limits::{MAX_FETCH_RESPONSE_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
     Digest, Directory, FetchMessage, LocalTime, PublicKey, RateLimiter, ReplicaId, decode,
     get_encoded_length,
@@ -24,7 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::faults::FaultInjector;
 
-const MAX_REQUEST_BYTES: usize = MAX_OBJECT_BYTES / PAGE_BYTES * size_of::<Digest>() + 64;
+const MAX_REQUEST_BYTES: usize = MAX_SHARED_OBJECT_BYTES / PAGE_BYTES * size_of::<Digest>() + 64;
 const MAX_UNANSWERED_COUNT_PER_CONNECTION: usize = 32;
 /// This and the following limits apply to each replica, and to all administrators together.
 const MAX_UNANSWERED_REQUEST_COUNT: usize = 256;
@@ -35,7 +35,7 @@ const BURST: Duration = Duration::from_millis(50);
 const RATE_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 const CONNECTION_LIMITS: Limits =
-    Limits::new(MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + MAX_PEER_MESSAGE_BYTES);
+    Limits::new(MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + MAX_FETCH_RESPONSE_BYTES);
 /// One more connection replaces the key's oldest.
 const MAX_CONNECTION_COUNT_PER_WORKER: usize = 1;
 const MAX_CONNECTION_COUNT_PER_ADMINISTRATOR: usize = 16;

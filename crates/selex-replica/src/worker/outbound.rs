@@ -10,12 +10,12 @@ use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Purpose};
-use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
+use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
 use selex_types::{Directory, FetchMessage, WorkerAddress, WorkerInfo, decode};
 
 use super::faults::FaultInjector;
 
-const LINK_LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 1 << 20);
+const LINK_LIMITS: Limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 1 << 20);
 
 struct OpenLink {
     info: WorkerInfo,

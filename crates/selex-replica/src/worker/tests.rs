@@ -7,7 +7,7 @@ use bytes::Bytes;
 use selex_faults::Faults;
 use selex_testing::IncrementService;
 use selex_transport::{Limits, Priority, Purpose, TransportError};
-use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
+use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
 use selex_types::*;
 use tokio::sync::mpsc;
 
@@ -170,7 +170,7 @@ async fn administrator_pipelines_fetches_and_other_keys_are_refused() {
     for key in [None, Some(&SecretKey::generate())] {
         assert!(matches!(connect(key).await, Err(TransportError::Refused(_))));
     }
-    let limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 1 << 20);
+    let limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 1 << 20);
     let (sender, mut receiver) = connect(Some(&administrator)).await.unwrap().split(limits);
     for (fetch_id, entry) in (0..).zip(&entries) {
         let request = FetchMessage::Request { fetch_id, key: entry.key(), base: Vec::new() };

@@ -170,6 +170,22 @@ fn export_carries_counterparties_roles_the_logic_version_and_the_remaining_reten
 }
 
 #[test]
+fn export_includes_an_open_settlement_and_warns() {
+    let workspace = create_workspace("futures");
+    workspace.run_command("init --replicas 4 --import input");
+    let _cluster = workspace.start_cluster();
+    workspace.call_operation("start_settlement");
+    workspace.call_operation("update_prices ESH7=6013.25");
+    let output = workspace.create_command("export --output output").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("settlement 1 is open"), "{output:?}");
+    let portfolios = &read_csv_files(&workspace.get_path("output"))["portfolios.csv"];
+    assert!(
+        portfolios.contains("\nGSI-HOUSE-01,100,25264000.00,264000,0,6000.00,"),
+        "{portfolios}"
+    );
+}
+
+#[test]
 fn state_that_a_new_book_may_not_have_is_exported_and_imported() {
     let first = create_workspace("import");
     let rows = (0..22).map(|index| format!("{},0,1000000000000,{index}\n", 1 + index / 21));

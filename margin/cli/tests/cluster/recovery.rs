@@ -31,10 +31,7 @@ fn wiped_replica_is_repaired_and_covers_for_another() {
     deposits.wait_for_progress();
     cluster.wipe(ReplicaId(0)).unwrap();
     cluster.restart(ReplicaId(0)).unwrap();
-    workspace.wait_for_status("the repair", |status| {
-        let sync_count = &status["replicas"][0]["status"]["counters"]["state_sync_count"];
-        sync_count.as_u64() > Some(0) && status["faulty_count"] == 0
-    });
+    workspace.wait_for_repair(0);
     cluster.kill(ReplicaId(1)).unwrap();
     deposits.finish();
     cluster.check_processes().unwrap();

@@ -102,6 +102,14 @@ impl Workspace {
         self.wait_for_status("no faulty replica", |status| status["faulty_count"] == 0);
     }
 
+    /// Waits until the wiped `replica` has fetched a checkpoint, and no replica is faulty.
+    pub fn wait_for_repair(&self, replica: usize) {
+        self.wait_for_status("the repair", |status| {
+            let sync_count = &status["replicas"][replica]["status"]["counters"]["state_sync_count"];
+            sync_count.as_u64() > Some(0) && status["faulty_count"] == 0
+        });
+    }
+
     /// Starts all processes with fault injection enabled, and waits until they are ready.
     pub fn start_cluster(&self) -> LocalCluster {
         let program = Some(PROGRAM.into());

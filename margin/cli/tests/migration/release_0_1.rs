@@ -1,6 +1,11 @@
 //! The data that `create_release_0_1.sh` wrote.
 
-use selex_types::{Object, ObjectVersion, ReplicaId, Sequence};
+use selex_margin::limits::MAX_INSTRUMENT_COUNT;
+use selex_margin::{MARKET_OBJECT, Settings, list_standard_clients};
+use selex_replica::{ClusterBuilder, Topology};
+use selex_types::{
+    ClientRecord, ExecutionMode, Object, ObjectId, Parameters, ReplicaId, SecretKey, Sequence,
+};
 use serde_json::Value;
 
 use crate::common::Workspace;
@@ -135,21 +140,55 @@ fn export_is_imported() {
     );
 }
 
+/// Creates a cluster with objects of format 1. Every instrument has `price` and shocks of 10%, and
+/// portfolio 1 holds two contracts of the last one.
+fn create_largest_cluster(price: i64) -> Workspace {
+    let workspace = Workspace::new();
+    let settings = Settings::without_filler(MAX_INSTRUMENT_COUNT).encode();
+    let parameters = Parameters::new(ExecutionMode::Selective, 1, settings);
+    let topology = Topology::create_local(4, 0, None).unwrap();
+    let mut builder =
+        ClusterBuilder::create(&workspace.get_path("cluster"), &topology, parameters).unwrap();
+    for client in list_standard_clients(1) {
+        let (id, key) = (client.id, SecretKey::generate());
+        builder.add_client(id, ClientRecord::new(client.into_profile(key.public_key())), Some(key));
+    }
+    let mut market = [1_u64, 0].map(u64::to_le_bytes).concat();
+    market.extend([1_000, -1_000].map(i16::to_le_bytes).concat().repeat(64 * 8));
+    market.extend((price << 8).to_le_bytes().repeat(MAX_INSTRUMENT_COUNT as usize));
+    let portfolio = [999_999, 2, 1, 0, 0, 100, 0, 1].map(i64::to_le_bytes).concat();
+    for (id, bytes) in [(MARKET_OBJECT, market), (ObjectId(1), portfolio)] {
+        builder.add_object(id, Sequence(0), &Object::from_bytes(bytes.into()).unwrap()).unwrap();
+    }
+    builder.finish(Sequence(0)).unwrap();
+    workspace
+}
+
 #[test]
-fn only_market_data_that_cannot_be_converted_is_refused() {
-    let workspace = unpack_fixture(RELEASE);
-    let store_market = |version: u64, price: i64| {
-        // Format 1: its version, the price version and the shocks, then a word per instrument.
-        let mut bytes = 1_u64.to_le_bytes().to_vec();
-        bytes.resize(16 + 64 * 32, 0);
-        bytes.extend((price << 8).to_le_bytes().repeat(1_000_000));
-        let key = ObjectVersion { object: selex_margin::MARKET_OBJECT, version: Sequence(version) };
-        let store = workspace.open_object_store(0);
-        store.write_version(key, &Object::from_bytes(bytes.into()).unwrap()).unwrap();
-        store.sync().unwrap();
+fn million_instruments_with_large_prices_are_updated_repaired_exported_and_restored() {
+    let workspace = create_largest_cluster(1_000_000_000_000);
+    let assert_margin = || {
+        let margin = &workspace.call_operation("get_margin 1")["margin"];
+        assert_eq!(margin["unrealized_profit"], -200_000_000_000_i64);
+        assert_eq!(margin["requirement"], 180_000_000_000_i64);
     };
-    store_market(1_000_000, (1 << 28) - 1);
     workspace.run_command("migrate");
-    store_market(1_000_001, 1 << 28);
-    workspace.assert_error("migrate", "keep running release 0.1: 1000000 instruments take");
+    let mut cluster = workspace.start_cluster();
+    workspace.call_operation("update_prices 999999=900000000000");
+    workspace
+        .call_operation("list_instrument ES --type future --price 5 --multiplier 2 --risk-class 0");
+    assert_margin();
+    workspace.run_command("export --output export");
+    workspace.run_command("backup --output backup");
+    cluster.wipe(ReplicaId(0)).unwrap();
+    cluster.restart(ReplicaId(0)).unwrap();
+    workspace.wait_for_repair(0);
+    drop(cluster);
+    for command in ["init --import export", "restore --backup backup --source-cluster old-init"] {
+        let old_path = workspace.get_path(format!("old-{}", command.split(' ').next().unwrap()));
+        std::fs::rename(workspace.get_path("cluster"), old_path).unwrap();
+        workspace.run_command(&format!("{command} --replicas 4"));
+        let _cluster = workspace.start_cluster();
+        assert_margin();
+    }
 }

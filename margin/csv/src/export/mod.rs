@@ -114,10 +114,17 @@ impl<'a> Exporter<'a> {
     /// Adds the market data, the clients and the manifest, once all objects have been written.
     /// Returns the warnings.
     pub fn finish(mut self) -> Result<ErrorReport, CsvError> {
-        let ObjectFormatter { snapshot, market, .. } = &self.formatter;
+        let ObjectFormatter { snapshot, market, view, .. } = &self.formatter;
         let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
         self.files.write_pending()?;
-        let ObjectFiles { portfolios, positions, trades, warnings, .. } = self.files;
+        let ObjectFiles { portfolios, positions, trades, mut warnings, .. } = self.files;
+        if let Some(id) = view.get_open_settlement_id() {
+            let message = format_args!(
+                "settlement {id} is open; the collateral includes it, but an imported cluster \
+                 cannot report its amounts"
+            );
+            warnings.add_file_error(PORTFOLIOS.file_name.as_ref(), "settlement", message);
+        }
         let mut row_counts =
             BTreeMap::from([portfolios.finish()?, positions.finish()?, trades.finish()?]);
         for (file_name, (columns, rows)) in [

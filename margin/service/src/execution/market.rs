@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_service::limits::MAX_OBJECT_BYTES;
+use selex_service::limits::{MAX_OBJECT_BYTES, MAX_SHARED_OBJECT_BYTES};
 use selex_service::{Context, ObjectView, Revision, Timestamp};
 
 use super::scenarios::{check_omissions, set_risk_class};
@@ -20,6 +20,7 @@ pub(super) fn execute_operation(
 ) -> Result<ReplyBody, MarginError> {
     // Requests of revision 1 keep the defaults that they got.
     let is_strict = context.revision >= Revision::R2;
+    let max_bytes = if is_strict { MAX_SHARED_OBJECT_BYTES } else { MAX_OBJECT_BYTES };
     let market = MarketView::from_view(object)?;
     match operation {
         Operation::GetInstrument { instrument } => {
@@ -48,7 +49,7 @@ pub(super) fn execute_operation(
             if is_strict {
                 check_distinct_instruments(prices)?;
             }
-            update_prices(object, prices, *confirm, context.time)
+            update_prices(object, prices, *confirm, context.time, max_bytes)
         }
         Operation::ListInstrument {
             instrument,
@@ -68,7 +69,7 @@ pub(super) fn execute_operation(
             let compares_floor = is_strict && price_floor.is_some();
             let price_floor = price_floor.unwrap_or(defaults.price_floor);
             let instrument = Instrument { multiplier: *multiplier, price_floor, ..defaults };
-            let status = list_instrument(object, &instrument, compares_floor)?;
+            let status = list_instrument(object, &instrument, compares_floor, max_bytes)?;
             Ok(ReplyBody::ListInstrument { status })
         }
         Operation::SetPriceFloor { instrument, price_floor } => {
@@ -76,7 +77,7 @@ pub(super) fn execute_operation(
             let instrument =
                 Instrument { price_floor: *price_floor, ..market.get_instrument(index) };
             let quote = instrument.compute_quote(market.get_unit())?;
-            write_quotes(object, &[(index, quote)], None)?;
+            write_quotes(object, &[(index, quote)], None, max_bytes)?;
             Ok(ReplyBody::SetPriceFloor { status: Status::Applied })
         }
         Operation::SetScenarios { risk_class, shocks_bp, offset_group, price_band_bp } => {
@@ -86,7 +87,7 @@ pub(super) fn execute_operation(
                 let classes = market.list_risk_classes()?;
                 check_omissions(&classes, &class, shocks_bp.len(), price_band_bp.is_some())?;
             }
-            change_sections(object, |sections| set_risk_class(sections, class))?;
+            change_sections(object, max_bytes, |sections| set_risk_class(sections, class))?;
             Ok(ReplyBody::SetScenarios { status: Status::Applied })
         }
         Operation::StartSettlement { settlement_id } => start_settlement(object, *settlement_id),
@@ -111,6 +112,7 @@ fn update_prices(
     prices: &[PriceUpdate],
     is_confirmed: bool,
     now: Timestamp,
+    max_bytes: usize,
 ) -> Result<ReplyBody, MarginError> {
     let market = MarketView::from_view(object)?;
     let bands: [u32; RISK_CLASS_COUNT] =
@@ -132,7 +134,7 @@ fn update_prices(
     if !outside_band.is_empty() {
         return Ok(ReplyBody::UpdatePrices { status: Status::OutsideBand, outside_band });
     }
-    write_quotes(object, &quotes, Some(now))?;
+    write_quotes(object, &quotes, Some(now), max_bytes)?;
     Ok(ReplyBody::UpdatePrices { status: Status::Applied, outside_band })
 }
 
@@ -142,6 +144,7 @@ fn write_quotes(
     object: &mut ObjectView,
     quotes: &[(u32, Quote)],
     price_time: Option<Timestamp>,
+    max_bytes: usize,
 ) -> Result<(), MarginError> {
     let market = MarketView::from_view(object)?;
     let mut header = market.header;
@@ -157,11 +160,11 @@ fn write_quotes(
     }
     let has_new_saved_values = saved_values.len() > header.saved_value_count as usize;
     header.saved_value_count = saved_values.len() as u32;
-    let is_patchable = !market.has_format_1() && header.get_object_bytes() <= MAX_OBJECT_BYTES;
+    let is_patchable = !market.has_format_1() && header.get_object_bytes() <= max_bytes;
     let patches: Option<Vec<_>> =
         quotes.iter().map(|&(index, quote)| market.encode_quote_patch(index, quote)).collect();
     let Some(patches) = patches.filter(|_| is_patchable) else {
-        return change_sections(object, |sections| {
+        return change_sections(object, max_bytes, |sections| {
             sections.header = header;
             sections.saved_values = saved_values;
             quotes.iter().for_each(|&(index, quote)| sections.quotes[index as usize] = quote);
@@ -180,12 +183,13 @@ fn write_quotes(
 
 fn change_sections(
     object: &mut ObjectView,
+    max_bytes: usize,
     change: impl FnOnce(&mut StoredMarket) -> Result<(), MarginError>,
 ) -> Result<(), MarginError> {
     let mut sections = MarketView::from_view(object)?.load_sections()?;
     change(&mut sections)?;
     sections.header.price_version = sections.header.price_version.wrapping_add(1);
-    sections.write_object(object).map_err(|error| match error {
+    sections.write_object(object, max_bytes).map_err(|error| match error {
         MarginError::MarketFull { .. } if !sections.saved_values.is_empty() => {
             MarginError::SettlementPricesFull(sections.header.settlement.id)
         }
@@ -208,6 +212,7 @@ fn list_instrument(
     object: &mut ObjectView,
     instrument: &Instrument,
     compares_floor: bool,
+    max_bytes: usize,
 ) -> Result<Status, MarginError> {
     let market = MarketView::from_view(object)?;
     if let Ok(index) = market.find_instrument(&instrument.name) {
@@ -219,6 +224,6 @@ fn list_instrument(
                 || listed.price_floor.normalize() == instrument.price_floor.normalize());
         return Ok(if is_same { Status::Unchanged } else { Status::Conflict });
     }
-    change_sections(object, |sections| sections.add_instrument(instrument))?;
+    change_sections(object, max_bytes, |sections| sections.add_instrument(instrument))?;
     Ok(Status::Applied)
 }

@@ -3,6 +3,7 @@
 //! A request cannot write all portfolios, so the start only records the settlement in the market
 //! data. [`PortfolioView::open`] applies it to a portfolio before any later request sees that.
 
+use selex_service::limits::MAX_SHARED_OBJECT_BYTES;
 use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView};
 
 use super::{Account, Execution};
@@ -48,7 +49,7 @@ fn write_settlement(object: &mut ObjectView, settlement: Settlement) -> Result<(
     let mut sections = MarketView::from_view(object)?.load_sections()?;
     sections.header.settlement = settlement;
     sections.saved_values.clear();
-    sections.write_object(object)
+    sections.write_object(object, MAX_SHARED_OBJECT_BYTES)
 }
 
 impl Execution<'_> {

@@ -13,8 +13,9 @@
 //! The numbered instruments are the first ones, as long as each is named by its index and has a
 //! multiplier of 1.
 //!
-//! Market data that is too large for format 2 has format 3. It has a quote and a mark only for each
-//! wide instrument, which is one that a word cannot represent.
+//! Format 3 has a quote and a mark only for each wide instrument, which is one that a word cannot
+//! represent. It is used where only it keeps the object within [`MAX_OBJECT_BYTES`], or else within
+//! the limit for shared objects.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
@@ -221,6 +222,13 @@ struct CompactSections {
     words: Vec<CompactWord>,
 }
 
+impl CompactSections {
+    fn convert_header(&self, header: Header) -> Header {
+        let wide_count = self.quotes.len() as u32;
+        Header { format_version: COMPACT_FORMAT_VERSION.into(), wide_count, ..header }
+    }
+}
+
 impl StoredMarket {
     /// Validates and appends `instrument`, whose name is new.
     pub fn add_instrument(&mut self, instrument: &Instrument) -> Result<(), MarginError> {
@@ -244,7 +252,7 @@ impl StoredMarket {
         Ok(())
     }
 
-    pub fn encode(&self) -> Result<Vec<u8>, MarginError> {
+    pub fn encode(&self, max_bytes: usize) -> Result<Vec<u8>, MarginError> {
         let mut header = Header {
             format_version: FORMAT_VERSION.into(),
             instrument_count: self.quotes.len() as u32,
@@ -255,19 +263,23 @@ impl StoredMarket {
             ..self.header
         };
         let compact = (header.get_object_bytes() > MAX_OBJECT_BYTES).then(|| self.compact_quotes());
+        let compact = compact.filter(|compact| {
+            compact.convert_header(header).get_object_bytes() <= MAX_OBJECT_BYTES
+                || header.get_object_bytes() > max_bytes
+        });
         if let Some(compact) = &compact {
-            header.format_version = COMPACT_FORMAT_VERSION.into();
-            header.wide_count = compact.quotes.len() as u32;
+            header = compact.convert_header(header);
         }
         let (quotes, marks, words) = match &compact {
             Some(CompactSections { quotes, marks, words }) => (quotes, marks, &words[..]),
             None => (&self.quotes, &self.marks, &[][..]),
         };
         let byte_count = header.get_object_bytes();
-        if byte_count > MAX_OBJECT_BYTES {
+        if byte_count > max_bytes {
             return Err(MarginError::MarketFull {
                 instrument_count: self.quotes.len(),
                 byte_count,
+                max_bytes,
             });
         }
         let mut bytes = Vec::with_capacity(byte_count);
@@ -324,8 +336,12 @@ impl StoredMarket {
     }
 
     /// Replaces the contents of `object`.
-    pub fn write_object(&self, object: &mut ObjectView) -> Result<(), MarginError> {
-        let bytes = self.encode()?;
+    pub fn write_object(
+        &self,
+        object: &mut ObjectView,
+        max_bytes: usize,
+    ) -> Result<(), MarginError> {
+        let bytes = self.encode(max_bytes)?;
         object.resize(0);
         object.append(&bytes);
         Ok(())

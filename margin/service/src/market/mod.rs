@@ -10,6 +10,7 @@ use std::collections::HashSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub(crate) use layout::{Details, Header, Quote, StoredMarket};
+use selex_service::limits::MAX_SHARED_OBJECT_BYTES;
 use selex_service::{Object, ObjectId, Timestamp};
 use serde::{Deserialize, Serialize};
 pub use settlement::Settlement;
@@ -18,8 +19,7 @@ pub use view::MarketView;
 
 use crate::error::check_range;
 use crate::limits::{
-    MAX_INSTRUMENT_COUNT, MAX_MULTIPLIER, MAX_MULTIPLIER_SCALE, MAX_SYMBOL_BYTES, RISK_CLASS_COUNT,
-    SCENARIO_COUNT,
+    MAX_MULTIPLIER, MAX_MULTIPLIER_SCALE, MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT,
 };
 use crate::unit::Unit;
 use crate::{Currency, Decimal, MarginError, Name};
@@ -143,8 +143,8 @@ impl MarketData {
 
     /// As [`Self::encode`], but a class in use may lack a rise or a fall, as in release 0.1.
     pub fn encode_with_any_shocks(&self) -> Result<Bytes, MarginError> {
-        let limit = MAX_INSTRUMENT_COUNT as usize;
-        check_range("the number of instruments", self.instruments.len(), 1..=limit)?;
+        // As for `list_instrument`, the object's size is the limit.
+        check_range("the number of instruments", self.instruments.len(), 1..=u32::MAX as usize)?;
         check_range("the number of risk classes", self.risk_classes.len(), 1..=RISK_CLASS_COUNT)?;
         self.currency.iter().try_for_each(Currency::validate)?;
         self.risk_classes.iter().try_for_each(RiskClass::validate_names)?;
@@ -161,7 +161,7 @@ impl MarketData {
         self.instruments
             .iter()
             .try_for_each(|instrument| market.add_with_any_shocks(instrument))?;
-        market.encode().map(Bytes::from)
+        market.encode(MAX_SHARED_OBJECT_BYTES).map(Bytes::from)
     }
 
     pub fn decode(object: &Object) -> Result<Self, MarginError> {

@@ -41,6 +41,10 @@ pub(crate) fn encode_saved_values(values: &SavedValues) -> Vec<u8> {
 }
 
 impl MarketView<'_> {
+    pub fn get_open_settlement_id(&self) -> Option<u32> {
+        self.header.settlement.is_open.then_some(self.header.settlement.id)
+    }
+
     /// Returns the value of one contract of instrument `index` at the start of the open settlement.
     pub(crate) fn get_settlement_value(&self, index: u32) -> i64 {
         let (mut start, mut end) = (0, self.header.saved_value_count);

@@ -199,14 +199,6 @@ impl<'a> MarketView<'a> {
         Some((self.header.get_word_offset(index), word.0.to_le_bytes().into()))
     }
 
-    /// Fails if the market data has format 1 and its first write could not convert it.
-    pub fn check_conversion(&self) -> Result<(), MarginError> {
-        if self.has_format_1() {
-            self.load_sections()?.encode()?;
-        }
-        Ok(())
-    }
-
     /// Returns the value that an instrument of release 0.1 had when the rules changed.
     #[inline]
     pub(crate) fn get_mark(&self, index: u32) -> i64 {

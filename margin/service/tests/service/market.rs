@@ -104,7 +104,7 @@ fn hundred_thousand_named_instruments_fit_and_are_found() {
     for (index, instrument) in (0..).zip(&market.instruments) {
         assert_eq!(view.find_instrument(&instrument.name), Ok(index));
     }
-    // In format 3 a named instrument takes 64 bytes, so fewer than 131,000 fit.
-    market.instruments.extend((100_000..131_000).map(create_instrument));
+    // In format 3 a named instrument takes 64 bytes, so fewer than 393,100 fit.
+    market.instruments.extend((100_000..393_100).map(create_instrument));
     assert!(matches!(market.encode(), Err(MarginError::MarketFull { .. })));
 }

@@ -159,11 +159,22 @@ fn largest_old_book_is_encoded_for_an_import_and_updated() {
 }
 
 #[test]
-fn conversion_check_refuses_only_market_data_that_does_not_fit() {
-    for (wide_count, is_convertible) in [(15_849, true), (15_850, false)] {
-        let fixture = create_sized_migrated(MAX_OLD_INSTRUMENT_COUNT, wide_count);
-        let result = MarketView::new(&fixture.objects[&MARKET_OBJECT]).unwrap().check_conversion();
-        assert_eq!(result.is_ok(), is_convertible, "{result:?}");
+fn old_book_with_any_prices_is_updated_and_revision_1_keeps_its_limit() {
+    let update = json!({"prices": [{"instrument": 999_997, "price": 110}]});
+    for (wide_count, old_byte_count) in
+        [(15_849, None), (15_850, Some(8_388_616)), (999_997, Some(32_008_144))]
+    {
+        let mut fixture = create_sized_migrated(MAX_OLD_INSTRUMENT_COUNT, wide_count);
+        let mut old = fixture.clone();
+        old.revision = selex_service::Revision::R1;
+        if let Some(byte_count) = old_byte_count {
+            let expected = format!("instruments take {byte_count} bytes; the limit is 8388608.");
+            old.assert_error(PUBLISHER, "update_prices", update.clone(), &expected);
+        } else {
+            old.set_price(999_997, 110);
+        }
+        fixture.set_price(999_997, 110);
+        assert_fields(&fixture.get_margin(1), json!({"unrealized_profit": 50 * 10}));
     }
 }
 

@@ -165,8 +165,10 @@ fn other_identifiers_and_roles_are_refused() {
 
 #[test]
 fn largest_market_is_settled_and_refuses_only_prices_that_it_cannot_save() {
-    let instruments = vec![(100, 0); limits::MAX_INSTRUMENT_COUNT as usize];
-    let mut fixture = Fixture::new(&create_market(vec![create_class("A", 1_000)], &instruments));
+    // After one with a multiplier, each instrument takes 64 bytes. That leaves 22,352 saved prices.
+    let mut market = create_market(vec![create_class("A", 1_000)], &vec![(100, 0); 387_500]);
+    market.instruments[0].multiplier = 2.into();
+    let mut fixture = Fixture::new(&market);
     fixture.set_lots(1_000, vec![create_lot(12_345, 10, 95, None)]);
     start_settlement(&mut fixture);
     let create_update = |batch_index: u32| {

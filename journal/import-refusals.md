@@ -21,3 +21,24 @@ A book with symbols and decimals did not import, and each run showed one error. 
 
 Repeated trade identifiers show only once a portfolio's rows are together. So an import with invalid rows still runs the merge,
 without writing objects, and reports them in the same run.
+
+## Second round: no heuristics, and no refused export
+
+Release 0.2 still misread books. With its binary, each of these imported without an error: the price `110'165`, `-8` among
+percentages, futures without a multiplier column, a repeated position, and contracts that expired in 2020. A repeated last row of
+the prices panicked. An export under logic version 2 gave a requirement of 24,080 for 26,488. It also refused exports of release 0.1
+with two legs under one `trade_id`, or with shocks in one direction. So one set of checks was too lax for new books and too strict for state.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Which checks apply | One set; a flag; by `manifest.toml` | The last. An export is checked for integrity and for what the objects can hold. What a new book would be refused for is at most a warning |
+| Unit of shocks | Tune the threshold of 50; require the unit | Require it, which reverses the choice above. No threshold separates 80% from 80bp. Old exports are known by their manifest, and new ones write `800bp` |
+| `110'165` | Parse 32nds; refuse | Refuse, in prices only. The denominator depends on the product (32nds, 64ths, eighths). `1'110'165` and `110'165.50` have one reading |
+| No multiplier | Refuse for `type = future`; always refuse; refuse unless the row cannot be a future | The last. Most files have no `type`. Stocks and the numbered format of release 0.1 keep working |
+| Equal rows | Detect a doubled file; refuse equal rows | Refuse, since that covers one row too. A cluster can hold equal lots, so an export needs its exact row count instead. Format 1 has no counts, and gets a warning |
+| Remaining defaults | Require floors, bands and lot prices; warn | Warn. Each is a valid choice, and none is a guess at a value in the file |
+| Expiry | Store and enforce it; compare with the book's date; compare with today | Today. The service has no contract lifecycle, and most books state no date. The example lost its `expiry` column, or it would stop importing |
+| A portfolio without a margin | Fail the export; skip it; leave its computed columns empty | The last. The state is valid, and only a derived value is missing |
+
+Of 250 rewritten forms of the example's four files, none was misread. Those with the same content that are refused are
+exponents such as `2.5E+07`, which a spreadsheet may have rounded, and one group's name in two Unicode forms.

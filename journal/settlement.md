@@ -21,7 +21,7 @@ They were compared by reasoning; only the last was built.
 |---|---|
 | A second shared object | Every portfolio write would read it, which changes the plans of released payloads |
 | A full copy in the market data | 1,000,000 instruments take 8.0 of its 8.4 MB, so such a book could not be settled |
-| A copy of each price at its first change | Chosen. It costs nothing outside a settlement. With 1,000,000 instruments, 23,776 prices can change before updates are refused |
+| A copy of each price at its first change | Chosen. It costs nothing outside a settlement. With 1,000,000 instruments, 23,776 prices can change before updates are refused. The [larger shared object](largest-market.md) later raised that to at least 72,352 |
 
 ## Details
 

@@ -32,7 +32,7 @@ fn assert_state_continues(workspace: &Workspace, deposit: &Value) {
     Deposits::start(workspace).finish();
 }
 
-fn start_archiver(workspace: &Workspace) -> ChildGuard {
+pub fn start_archiver(workspace: &Workspace) -> ChildGuard {
     let archiver =
         ChildGuard(workspace.create_command("archive --output archive").spawn().unwrap());
     let mut audit = workspace.create_command("audit --archive archive");

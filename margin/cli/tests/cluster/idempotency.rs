@@ -8,7 +8,7 @@ use selex_replica::LocalCluster;
 use selex_types::ReplicaId;
 use serde_json::{Value, json};
 
-use crate::backup::complete_archive;
+use crate::backup::{complete_archive, start_archiver};
 use crate::common::gateway::Gateway;
 use crate::common::{Workspace, wait_until};
 
@@ -71,6 +71,7 @@ fn key_has_one_effect_through_two_gateways_the_command_line_and_a_restore() {
 fn key_keeps_a_rejection_for_an_absent_portfolio_and_passes_an_audit() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let _cluster = workspace.start_cluster();
+    drop(start_archiver(&workspace));
     workspace.run_command("backup --output backup");
     let gateway = Gateway::start(&workspace, HOUSE, "--timeout 60");
     let deposit = json!({"operation": "adjust_collateral", "portfolio": "new", "amount": 7});

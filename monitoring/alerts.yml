@@ -17,7 +17,7 @@ groups:
         expr: quantile(0.5, selex_faulty_replicas) > 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "A replica is demoted, lacks objects or does not vote."}
+        annotations: {summary: "A replica is demoted, is repairing or does not vote."}
       - alert: SelexProcessDown
         expr: up{job="selex"} == 0 or selex_ready == 0
         for: 1m

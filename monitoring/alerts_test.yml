@@ -62,7 +62,7 @@ tests:
         eval_time: 14m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "A replica is demoted, lacks objects or does not vote."}
+            exp_annotations: {summary: "A replica is demoted, is repairing or does not vote."}
   - name: overload
     interval: 15s
     input_series:

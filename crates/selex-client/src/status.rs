@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use selex_types::{
-    DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaStatus, Sequence,
-    Timestamp,
+    DemotionEvent, FaultKind, Height, Outage, Quorums, ReplicaId, ReplicaSet, ReplicaStatus,
+    Sequence, Timestamp, find_unrecovered_replicas,
 };
 use serde::Serialize;
 
@@ -108,11 +108,12 @@ pub enum ReplicaState {
     NoWorker,
     /// It votes, but maintains no objects.
     Demoted,
-    /// It does not hold all of its objects yet.
+    /// It does not yet hold its objects, the history and the certificates of a stable checkpoint from
+    /// after its latest start.
     Repairing,
     /// It works, but f + 1 replicas do not wait for it.
     Suspected,
-    /// None of the above.
+    /// None of the above. Its disks are current, so other replicas may lose theirs.
     Healthy,
 }
 
@@ -150,7 +151,12 @@ impl ClusterStatus {
     /// Compares `results`, which has one entry per replica, in order.
     pub fn compare_reports(results: Vec<Result<ReplicaStatus, QueryError>>) -> Self {
         let quorums = Quorums { replica_count: results.len() };
-        let reports = Reports { statuses: results.iter().flatten().collect(), quorums };
+        let recoveries: Vec<_> = (quorums.all().iter().zip(&results))
+            .filter_map(|(id, result)| Some((id, result.as_ref().ok()?.recovery)))
+            .collect();
+        let unrecovered = find_unrecovered_replicas(quorums, &recoveries);
+        let reports =
+            Reports { statuses: results.iter().flatten().collect(), quorums, unrecovered };
         let replicas: Vec<_> = quorums
             .all()
             .iter()
@@ -231,6 +237,7 @@ fn is_ordering(status: &ReplicaStatus) -> bool {
 struct Reports<'a> {
     statuses: Vec<&'a ReplicaStatus>,
     quorums: Quorums,
+    unrecovered: ReplicaSet,
 }
 
 impl Reports<'_> {
@@ -299,8 +306,8 @@ impl Reports<'_> {
             }
             Ok(own) if own.worker_count == 0 => ReplicaState::NoWorker,
             Ok(_) if demotion.is_some() => ReplicaState::Demoted,
-            Ok(own)
-                if own.incomplete_bucket_count > 0
+            Ok(_)
+                if self.unrecovered.contains(replica)
                     || self.is_confirmed(|other| other.repairing.contains(replica)) =>
             {
                 ReplicaState::Repairing

@@ -6,7 +6,7 @@ use crate::Cluster;
 use crate::node::{Node, NodeId};
 
 /// The checks read every object at every step, which is too slow for larger states.
-const MAX_CHECKED_OBJECT_COUNT: u64 = 1000;
+pub(crate) const MAX_CHECKED_OBJECT_COUNT: u64 = 1000;
 
 impl Node {
     fn holds_intact_copy(&self, entry: ObjectEntry) -> bool {

@@ -10,7 +10,7 @@ use crate::node::Node;
 use crate::{Cluster, Conditions};
 
 /// Covers the clock skew, and the time until a coordinator learns of a loss on a worker's disk.
-const LOSS_DETECTION_TIME: Duration = Duration::from_millis(200);
+pub(crate) const LOSS_DETECTION_TIME: Duration = Duration::from_millis(200);
 
 /// What a crash destroys besides memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,14 @@ pub enum Damage {
 }
 
 impl Node {
+    /// A backup may have damaged versions, which only a scrub or a load detects.
+    fn record_restored_damage(&mut self, now: Timestamp) {
+        let mut versions = self.disks.stores.values().flat_map(|store| store.versions.values());
+        if versions.any(|stored| stored.damage.is_some()) {
+            self.lost_data_at = Some(now);
+        }
+    }
+
     /// Returns whether a fault may have destroyed `key` after the coordinator had claimed it for
     /// the checkpoint of the block from `block_time`.
     pub(crate) fn may_have_lost(&self, key: ObjectVersion, block_time: Timestamp) -> bool {
@@ -104,12 +112,13 @@ impl Cluster {
                 return;
             }
             DataLoss::Rollback => {
-                node.disks = node.backup.clone().expect("the replica has a backup")
+                node.disks = node.backup.clone().expect("the replica has a backup");
+                node.record_restored_damage(now);
             }
             DataLoss::Checkpoint => node.disks.checkpoint = None,
             DataLoss::Wipe => node.disks.erase_all(),
         }
-        node.lost_data_at = Some(now);
+        node.has_lost_disk = true;
     }
 
     pub fn back_up(&mut self, replica: ReplicaId) {
@@ -159,6 +168,28 @@ impl Cluster {
             self.stop_worker(node, worker);
         }
         self.nodes[node].disks.get_store(worker).versions.retain(|_, stored| stored.is_synced);
+    }
+
+    /// Stops one worker until [`Self::resume_replica`], and rolls back or wipes its disk. Returns once
+    /// a running coordinator has noticed that the worker is gone.
+    pub fn lose_worker_disk(&mut self, replica: ReplicaId, worker: WorkerId, loss: DataLoss) {
+        self.crash_worker(replica, worker);
+        let now = self.now();
+        let node = self.get_node_mut(replica);
+        let backup = match loss {
+            DataLoss::Rollback => node.backup.as_ref().and_then(|disks| disks.stores.get(&worker)),
+            DataLoss::Wipe => None,
+            _ => panic!("loss is {loss:?}; expected Rollback or Wipe"),
+        };
+        match backup {
+            Some(backup) => *node.disks.get_store(worker) = backup.clone(),
+            None => node.disks.get_store(worker).versions.clear(),
+        }
+        node.record_restored_damage(now);
+        (node.has_lost_disk, node.destroyed_at) = (true, Some(now));
+        let noticed_at = node.process.as_ref().and_then(|process| process.link_times.get(&worker));
+        let delay = noticed_at.map_or(Duration::ZERO, |time| time.duration_since(now));
+        self.run_for(delay);
     }
 
     /// Removes one worker with its disk.

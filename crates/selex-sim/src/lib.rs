@@ -13,6 +13,7 @@ mod cluster;
 mod durability;
 mod faults;
 mod genesis;
+mod health;
 mod liveness;
 mod load;
 mod network;

@@ -140,7 +140,10 @@ impl Cluster {
                 && status.demoted.iter().map(|(replica, _)| *replica).collect::<ReplicaSet>()
                     == demoted
         })?;
-        correct.iter().for_each(|replica| self.get_node_mut(replica).lost_data_at = None);
+        for replica in correct.iter() {
+            let node = self.get_node_mut(replica);
+            (node.has_lost_disk, node.lost_data_at) = (false, None);
+        }
         self.check_durability();
         Ok(())
     }

@@ -14,6 +14,9 @@ use crate::byzantine::{
 };
 use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed};
 
+const MAX_HEALTH_WAIT: Duration = Duration::from_secs(3);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum FaultClass {
     Network,
@@ -110,7 +113,7 @@ impl Cluster {
         }
         self.advance_replacement();
         // An unfinished repair only keeps the replicas that lost data counted as faulty.
-        let _ = self.check_repair();
+        let _ = (self.check_health(), self.check_repair());
     }
 
     /// Stops some replicas, while at most f are faulty. They count as Byzantine from then on.
@@ -144,9 +147,14 @@ impl Cluster {
     }
 
     fn inject_data_loss(&mut self) {
+        // Some losses follow the moment at which status first allows another.
+        let deadline = self.now() + self.draw_delay(MAX_HEALTH_WAIT);
+        while self.check_health().is_err() && self.now() < deadline {
+            self.run_for(HEALTH_POLL_INTERVAL);
+        }
         let replica = self.draw_replica_within_budget();
         let workers = self.get_workers(replica);
-        let kind = self.random.random_range(0..5);
+        let kind = self.random.random_range(0..7);
         tracing::info!(%replica, kind, "losing data");
         match kind {
             0 if self.get_node(replica).backup.is_some() => {
@@ -160,6 +168,8 @@ impl Cluster {
                 }
             }
             3 => self.crash_replica(replica, DataLoss::Checkpoint),
+            4 => self.lose_worker_disk(replica, workers[0], DataLoss::Rollback),
+            5 => self.lose_worker_disk(replica, workers[0], DataLoss::Wipe),
             _ => self.crash_replica(replica, DataLoss::Wipe),
         }
     }

@@ -39,7 +39,7 @@ impl Cluster {
         let Some(node) = self.replacement.take_if(is_member) else { return };
         let state = &mut self.nodes[node];
         state.disks.membership = membership.clone();
-        state.lost_data_at = Some(self.queue.now());
+        state.has_lost_disk = true;
         self.members[state.replica.index()] = node;
         self.start_node(node);
     }

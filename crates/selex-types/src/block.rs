@@ -1,10 +1,14 @@
 //! The unit of ordering.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, Digest, Height, ReplicaId, Request, Signable, Signed, Timestamp};
+use crate::{
+    DecodeError, Digest, Height, ReplicaId, Request, Signable, Signed, StartNonce, Timestamp,
+};
 
 /// A block as agreement presents it. `payload` is an encoded [`BlockPayload`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,11 +28,30 @@ pub struct BlockPayload<R = Request> {
     /// For each replica, how much more work the proposer sees waiting there than the selector
     /// assumes, in microseconds. It only steers load balancing, and its effect is bounded.
     pub load_corrections_us: Vec<i32>,
+    /// They change no state. They fill the rest of the payload, without a count, so the payloads of
+    /// earlier releases decode as having none.
+    #[borsh(serialize_with = "write_nonces", deserialize_with = "read_nonces")]
+    pub start_nonces: Vec<StartNonce>,
+}
+
+fn write_nonces(nonces: &[StartNonce], writer: &mut impl Write) -> io::Result<()> {
+    nonces.iter().try_for_each(|nonce| BorshSerialize::serialize(nonce, writer))
+}
+
+fn read_nonces(reader: &mut impl Read) -> io::Result<Vec<StartNonce>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    bytes.chunks(size_of::<StartNonce>()).map(borsh::from_slice).collect()
 }
 
 impl Default for BlockPayload {
     fn default() -> Self {
-        Self { reports: Vec::new(), requests: Vec::new(), load_corrections_us: Vec::new() }
+        Self {
+            reports: Vec::new(),
+            requests: Vec::new(),
+            load_corrections_us: Vec::new(),
+            start_nonces: Vec::new(),
+        }
     }
 }
 
@@ -37,7 +60,8 @@ impl<R: BorshSerialize> BlockPayload<R> {
     pub fn encode(&self) -> Bytes {
         let is_empty = self.reports.is_empty()
             && self.requests.is_empty()
-            && self.load_corrections_us.is_empty();
+            && self.load_corrections_us.is_empty()
+            && self.start_nonces.is_empty();
         if is_empty { Bytes::new() } else { crate::encode(self) }
     }
 }

@@ -60,6 +60,9 @@ pub struct Heartbeat {
     pub applied_height: Height,
     pub stable_height: Height,
     pub is_ready: bool,
+    pub recovery: crate::RecoveryStatus,
+    /// The sender waits for a block that has this nonce.
+    pub start_nonce: Option<crate::StartNonce>,
 }
 
 /// The sender's statement of one request's outcome. f + 1 matching receipts certify it.

@@ -43,7 +43,9 @@ pub struct ReplicaStatus {
     pub suspected: ReplicaSet,
     /// Buckets that the replica must repair before it holds all its objects.
     pub incomplete_bucket_count: u32,
-    /// Replicas whose checkpoint votes do not show all their buckets as complete.
+    pub recovery: crate::RecoveryStatus,
+    /// Replicas that have not recovered from a start, or whose checkpoint votes do not show all their
+    /// buckets as complete.
     pub repairing: ReplicaSet,
     /// Ordered requests that no stable checkpoint covers.
     pub stored_request_count: u64,

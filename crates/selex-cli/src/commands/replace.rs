@@ -116,7 +116,7 @@ async fn check_other_replicas(client: &Client, replica: ReplicaId) -> anyhow::Re
     ensure!(
         faulty.len() < status.max_fault_count,
         "replicas {faulty:?} are faulty, so replacing replica {replica} would exceed the tolerated \
-         faults; repair or replace those first, or add --force"
+         faults; wait until `selex status` shows them as healthy, replace them first, or add --force"
     );
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `selex scrub`: verifies every stored object, and waits until the damage is repaired.
+//! `selex scrub`: verifies every stored object, and waits until the replica has recovered.
 
 use std::time::Duration;
 
@@ -64,7 +64,7 @@ pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> 
     })
 }
 
-/// Returns the number of damaged objects. Fails if their repair makes no progress for `timeout`.
+/// Returns the number of damaged objects. Fails if the recovery makes no progress for `timeout`.
 async fn scrub_replica(
     client: &Client,
     replica: ReplicaId,
@@ -76,7 +76,7 @@ async fn scrub_replica(
         QueryResponse::Unauthorized => bail!("the key is not an administrator's"),
         _ => bail!("the replica sent an unexpected response"),
     };
-    let (mut incomplete_count, mut progressed_at) = (0, LocalTime::now());
+    let (mut last_progress, mut progressed_at) = (None, LocalTime::now());
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let status: ReplicaStatus =
@@ -89,17 +89,26 @@ async fn scrub_replica(
             status.lost_objects
         );
         let is_scrubbed = status.scrub.finished_request_number >= request_number;
-        if is_scrubbed && status.incomplete_bucket_count == 0 {
+        if is_scrubbed && status.recovery.is_complete() {
             let counts =
                 [&status, &initial].map(|status| status.worker_counters.damaged_object_count);
             return Ok(counts[0].saturating_sub(counts[1]));
         }
-        if !is_scrubbed || status.incomplete_bucket_count != incomplete_count {
-            (incomplete_count, progressed_at) = (status.incomplete_bucket_count, LocalTime::now());
+        let bucket_count = status.incomplete_bucket_count;
+        let progress = (bucket_count, status.counters.fetched_history_bytes, status.recovery);
+        if last_progress.replace(progress) != Some(progress) || !is_scrubbed {
+            progressed_at = LocalTime::now();
         }
-        ensure!(
-            LocalTime::now() < progressed_at + timeout,
-            "{incomplete_count} buckets have objects that no peer has delivered for {timeout:?}"
-        );
+        if LocalTime::now() >= progressed_at + timeout {
+            ensure!(
+                bucket_count == 0,
+                "{bucket_count} buckets have objects that no peer has delivered for {timeout:?}"
+            );
+            ensure!(
+                status.history.is_complete,
+                "no peer has delivered the missing history for {timeout:?}"
+            );
+            bail!("no checkpoint has become stable for {timeout:?}; run `selex status`");
+        }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use comfy_table::{Table, presets};
 use selex_client::{ClusterStatus, ReplicaReport};
+use selex_types::ReplicaStatus;
 
 use crate::connection::{ClusterArgument, Connection};
 use crate::output::print_line;
@@ -107,10 +108,19 @@ fn format_row(report: &ReplicaReport) -> Vec<String> {
             format!("{:.8}", status.stable_root),
             status.stored_request_count.to_string(),
             status.counters.execution_count.to_string(),
-            status.incomplete_bucket_count.to_string(),
+            describe_repair(status),
             (status.progress.verification_age_s)
                 .map_or("not yet".into(), |age_s| format!("{age_s} s ago")),
         ]);
     }
     row
+}
+
+/// Returns the number of buckets to repair, or without any, what else the replica waits for.
+fn describe_repair(status: &ReplicaStatus) -> String {
+    match status.incomplete_bucket_count {
+        0 if !status.history.is_complete => "history".into(),
+        0 if !status.recovery.is_complete() => "checkpoint".into(),
+        bucket_count => bucket_count.to_string(),
+    }
 }

@@ -14,6 +14,10 @@ fn create_status() -> ReplicaStatus {
         worker_count: 1,
         progress: Progress { voters: ReplicaSet::all(10), ..Progress::default() },
         stable_height: Height(9),
+        recovery: RecoveryStatus {
+            start_height: Some(Height(1)),
+            complete_height: Some(Height(5)),
+        },
         ..Default::default()
     }
 }
@@ -56,6 +60,14 @@ fn claims_of_a_weak_quorum_count() {
     assert_eq!(status.replicas[8].describe_state(), "demoted (wrong results)");
     assert_eq!(status.replicas[9].state, Repairing);
     assert_eq!((status.tolerated_fault_count, status.has_quorum), (Some(1), true));
+}
+
+#[test]
+fn replica_without_a_checkpoint_from_after_its_start_uses_a_tolerated_fault() {
+    let mut statuses = vec![create_status(); 4];
+    statuses[2].recovery.start_height = None;
+    let status = ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect());
+    assert_eq!((status.replicas[2].state, status.tolerated_fault_count), (Repairing, Some(0)));
 }
 
 #[test]

@@ -33,9 +33,13 @@ function drawPlot(id, values, unit = "") {
   document.getElementById(`${id}-plot`).setAttribute("d", commands.join(""));
 }
 
-function describeObjects(status, repairBucketCount) {
+function describeObjects(state, status, repairBucketCount) {
   if (!status) return "unknown";
   if (status.worker_count === 0) return "no worker";
+  if (status.incomplete_bucket_count === 0) {
+    if (!status.history.is_complete) return "fetching the history";
+    if (state === "repairing") return "waiting for a checkpoint";
+  }
   const age = status.progress.verification_age_s;
   if (repairBucketCount === 0) return age == null ? "not yet verified" : `verified ${formatNumber(age)} s ago`;
   return `repaired ${repairBucketCount - status.incomplete_bucket_count} of ${repairBucketCount} buckets`;
@@ -47,7 +51,7 @@ function createRow({ replica, state, status, error }, { description, executed_sh
     replica,
     description,
     share == null ? "–" : formatNumber(100 * share, 0, "%"),
-    describeObjects(status, repair_bucket_count),
+    describeObjects(state, status, repair_bucket_count),
     status ? `${status.worker_count} of ${status.progress.expected_worker_count}` : "unknown",
     formatNumber(status?.applied_sequence),
     formatNumber(status?.stored_request_count),

@@ -77,6 +77,7 @@ impl<'a> Replica<'a> {
             expected_workers: (0..WORKER_COUNT).map(WorkerId).collect(),
             history_retention: Default::default(),
             tuning: Tuning::default(),
+            nonce_seed: 0,
         };
         let mut coordinator = Coordinator::new(
             config,

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use selex_types::{Directory, Heartbeat, LocalTime, PeerMessage, WorkerCommand};
+use selex_types::{
+    Directory, Heartbeat, LocalTime, PeerMessage, RecoveryStatus, StartNonce, WorkerCommand,
+};
 
 use super::{Context, Outbox};
 
@@ -31,13 +33,21 @@ impl Announcer {
     }
 
     /// Sends the periodic messages to peers, and any change of the directory to the workers.
-    pub fn send_announcements(&mut self, context: &Context, outbox: &mut Outbox) {
+    pub fn send_announcements(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        recovery: RecoveryStatus,
+        start_nonce: Option<StartNonce>,
+    ) {
         if context.now >= self.next_heartbeat_at {
             self.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
             let heartbeat = Heartbeat {
                 applied_height: context.state.position.height,
                 stable_height: context.state.base.position().height,
                 is_ready: context.is_ready() && context.workers.has_owners(),
+                recovery,
+                start_nonce,
             };
             outbox.broadcast(PeerMessage::Heartbeat(heartbeat), false);
             self.publish_directory(context, outbox);

@@ -30,6 +30,8 @@ pub struct CoordinatorConfig {
     pub expected_workers: Vec<WorkerId>,
     pub history_retention: HistoryRetention,
     pub tuning: Tuning,
+    /// Random, and new for each process. The [`selex_types::StartNonce`]s derive from it.
+    pub nonce_seed: u128,
 }
 
 /// One client connection. The driver never reuses an identifier.

@@ -13,7 +13,7 @@
 //! | `detector` | Suspects peers, and reports them for demotion |
 //! | `loss_detector` | Finds objects of which no replica has a copy |
 //! | `announcer` | Sends heartbeats and the directory of workers |
-//! | `monitor` | Tells operators whether requests are served, and whose |
+//! | `monitor` | Tells operators whether requests are served, whose, and which replicas have recovered |
 //!
 //! A component reads the shared `Context`, and writes actions and events to the `Outbox`. It never
 //! calls another component, so a test needs only those two values.
@@ -67,7 +67,7 @@ pub use interface::*;
 pub use job::{Job, JobOutput};
 use loss_detector::LossDetector;
 pub use monitor::TrafficReport;
-use monitor::{ProgressMonitor, TrafficMonitor};
+use monitor::{ProgressMonitor, RecoveryMonitor, TrafficMonitor};
 use outbox::{Event, Outbox};
 use replicator::{Replicator, ScrubTracker};
 use state::ReplicatedState;
@@ -98,6 +98,7 @@ pub struct Coordinator {
     detector: FailureDetector,
     announcer: Announcer,
     progress: ProgressMonitor,
+    recovery: RecoveryMonitor,
     traffic: TrafficMonitor,
 }
 
@@ -141,6 +142,7 @@ impl Coordinator {
             detector: FailureDetector::new(&context),
             announcer: Announcer::default(),
             progress: ProgressMonitor::new(&context),
+            recovery: RecoveryMonitor::new(&context),
             traffic: TrafficMonitor::new(&context, service),
             context,
         };
@@ -225,7 +227,8 @@ impl Coordinator {
         self.context.suspicion = self.detector.compute_suspicion(&self.context);
         self.assign_buckets_if_due();
         self.update_monitors();
-        self.announcer.send_announcements(&self.context, &mut self.outbox);
+        let (recovery, nonce) = (self.get_recovery_status(), self.recovery.get_unordered_nonce());
+        self.announcer.send_announcements(&self.context, &mut self.outbox, recovery, nonce);
         let window_cost_us = self.admission.get_window_cost_us(&self.context);
         self.tracker.handle_tick(&self.context, &mut self.outbox, window_cost_us);
         self.route_events();

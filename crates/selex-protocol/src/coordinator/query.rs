@@ -1,8 +1,9 @@
 //! Questions that one replica answers by itself.
 
-use selex_types::{Now, Query, QueryResponse, ReplicaStatus};
+use selex_types::{Now, Query, QueryResponse, RecoveryStatus, ReplicaStatus};
 
 use super::history::ChangeQuery;
+use super::monitor::list_unrecovered_replicas;
 use super::{Asker, Coordinator};
 
 impl Coordinator {
@@ -69,6 +70,16 @@ impl Coordinator {
         self.traffic.handle_tick(&self.context);
     }
 
+    pub(super) fn get_recovery_status(&self) -> RecoveryStatus {
+        let complete = self.replicator.find_complete_position(&self.context).filter(|position| {
+            self.history.is_complete() && position.sequence <= self.history.get_synced_sequence()
+        });
+        RecoveryStatus {
+            start_height: self.recovery.get_start_height(),
+            complete_height: complete.map(|position| position.height),
+        }
+    }
+
     /// Returns this replica's report on itself.
     pub fn get_status(&self) -> ReplicaStatus {
         let (applied, stable) = (self.context.state.position, self.context.state.base.position());
@@ -76,6 +87,8 @@ impl Coordinator {
             Some((replica, self.context.state.control.replicas[replica.index()].demotion?))
         });
         let scrub = self.scrubs.get_status(&self.context);
+        let recovery = self.get_recovery_status();
+        let unrecovered = list_unrecovered_replicas(&self.context, recovery);
         ReplicaStatus {
             replica: self.context.config.replica,
             started_at: self.context.started_at.block,
@@ -99,7 +112,8 @@ impl Coordinator {
             demoted: demoted.collect(),
             suspected: self.context.suspicion.suspected,
             incomplete_bucket_count: self.replicator.count_incomplete_buckets(&self.context) as u32,
-            repairing: self.replicator.get_repairing(),
+            recovery,
+            repairing: self.replicator.get_repairing().union(unrecovered),
             stored_request_count: self.tracker.get_log().len() as u64,
             uncertified_request_count: self.tracker.get_log().uncertified_count,
             pooled_request_count: self.admission.count_pooled_requests() as u64,

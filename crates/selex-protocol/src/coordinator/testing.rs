@@ -34,6 +34,7 @@ pub(super) fn create_context(worker_count: u16) -> Context {
         expected_workers: (0..worker_count).map(WorkerId).collect(),
         history_retention: Default::default(),
         tuning: Tuning::default(),
+        nonce_seed: 0,
     };
     let control = ControlState::new(config.parameters.clone(), config.membership.clone());
     let genesis = Arc::new(Snapshot::create_genesis(control, Sequence(0), [], []));

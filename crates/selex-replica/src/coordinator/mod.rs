@@ -125,6 +125,7 @@ fn create_coordinator_config(process: &Process, settings: &ReplicaSettings) -> C
             max_age: Duration::from_secs(settings.history_retention_s.into()),
             max_bytes: settings.history_max_bytes,
         },
+        nonce_seed: rand::random(),
         expected_workers: settings.list_worker_ids(),
         tuning: Tuning {
             min_receipt_timeout: Duration::from_millis(settings.receipt_timeout_ms.into()),

@@ -144,7 +144,7 @@ fn list_status_gauges(status: &ReplicaStatus) -> Vec<Sample> {
         ("stable_time_seconds", "The stable checkpoint's time.", to_seconds(status.stable_time)),
         ("demoted_replicas", "Replicas that are demoted.", status.demoted.len() as u64),
         ("suspected_replicas", "Replicas that this one suspects.", status.suspected.len() as u64),
-        ("repairing_replicas", "Replicas that lack objects.", status.repairing.len() as u64),
+        ("repairing_replicas", "Replicas that may lack data.", status.repairing.len() as u64),
         ("incomplete_buckets", "Buckets left to repair.", status.incomplete_bucket_count.into()),
         ("stored_requests", "Ordered requests after the checkpoint.", status.stored_request_count),
         ("uncertified_requests", "Requests without an outcome.", status.uncertified_request_count),
@@ -190,7 +190,7 @@ fn list_progress_gauges(status: &ReplicaStatus) -> Vec<Sample> {
         ),
         (
             "faulty_replicas",
-            "Replicas that are demoted, lack objects or send no votes.",
+            "Replicas that are demoted, may lack data or send no votes.",
             status.list_faulty_replicas().len() as u64,
         ),
         (

@@ -37,7 +37,8 @@ impl std::fmt::Debug for ForcedProposal {
 impl Behavior for ForcedProposal {
     fn rewrite_proposal(&self, _: &mut Sender, _: Bytes) -> Bytes {
         let load_corrections_us = vec![i32::MAX, i32::MIN];
-        BlockPayload { reports: Vec::new(), requests: self.0.clone(), load_corrections_us }.encode()
+        BlockPayload { requests: self.0.clone(), load_corrections_us, ..Default::default() }
+            .encode()
     }
 }
 

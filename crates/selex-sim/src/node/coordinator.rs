@@ -19,6 +19,7 @@ impl Cluster {
     /// Starts the coordinator and the workers of a stopped node from its disks.
     pub(crate) fn start_node(&mut self, node: NodeId) {
         let id = self.create_process_id();
+        let start = self.create_start();
         let now = self.read_clocks(node);
         let state = &mut self.nodes[node];
         let config = CoordinatorConfig {
@@ -30,6 +31,7 @@ impl Cluster {
             expected_workers: state.disks.stores.keys().copied().collect(),
             history_retention: self.options.history_retention,
             tuning: self.options.tuning.clone(),
+            nonce_seed: id.0.into(),
         };
         let checkpoint = state.disks.checkpoint.clone();
         let history = state.disks.history.open();
@@ -42,6 +44,7 @@ impl Cluster {
         state.process = Some(Process {
             id,
             coordinator,
+            start,
             participant,
             simplex: None,
             workers: BTreeMap::new(),
@@ -71,6 +74,9 @@ impl Cluster {
     pub(crate) fn give_input(&mut self, node: NodeId, input: Input) {
         if !matches!(input, Input::Tick | Input::Peer { message: PeerMessage::Heartbeat(_), .. }) {
             tracing::trace!(?input);
+        }
+        if matches!(input, Input::WorkerJoined(_) | Input::WorkerLeft(_)) {
+            self.get_process(node).start = self.create_start();
         }
         self.call_coordinator(node, |coordinator, now| coordinator.handle_input(now, input));
     }
@@ -139,6 +145,7 @@ impl Cluster {
 
     fn check_peer_message(&mut self, node: NodeId, message: &PeerMessage) {
         match message {
+            PeerMessage::Heartbeat(heartbeat) => self.check_recovery(node, heartbeat.recovery),
             PeerMessage::Receipts(receipts) => {
                 receipts.iter().for_each(|receipt| self.oracle.record_receipt(receipt));
             }

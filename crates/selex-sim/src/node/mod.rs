@@ -61,7 +61,10 @@ pub(crate) struct Node {
     pub behaviors: Vec<Box<dyn Behavior>>,
     /// The node has a twin or a Byzantine behavior.
     pub is_byzantine: bool,
-    /// When the node last lost data, if the cluster has not been repaired since.
+    /// The node restarts on an old or empty disk, and status has not shown it as healthy since.
+    pub has_lost_disk: bool,
+    /// When the node last lost data that its coordinator may still count on, if the cluster has not
+    /// been repaired since.
     pub lost_data_at: Option<Timestamp>,
     /// When a worker last lost its disk or reported damage.
     pub destroyed_at: Option<Timestamp>,
@@ -80,6 +83,7 @@ pub(crate) struct Node {
 pub(crate) struct Process {
     pub id: ProcessId,
     coordinator: Coordinator,
+    pub start: crate::health::Start,
     pub participant: Participant,
     /// Present with the production agreement, once the node has a checkpoint.
     pub simplex: Option<Box<Simplex>>,
@@ -88,12 +92,12 @@ pub(crate) struct Process {
     pub paused_events: Option<Vec<NodeEvent>>,
     is_saving: bool,
     /// When the latest message on the link between the coordinator and each worker arrives.
-    link_times: BTreeMap<WorkerId, Timestamp>,
+    pub link_times: BTreeMap<WorkerId, Timestamp>,
 }
 
 impl Node {
     pub fn is_faulty(&self) -> bool {
-        self.is_byzantine || self.lost_data_at.is_some()
+        self.is_byzantine || self.has_lost_disk || self.lost_data_at.is_some()
     }
 
     /// Returns the process if it runs and is not paused.
@@ -140,7 +144,7 @@ impl std::fmt::Display for Node {
         write!(
             formatter,
             "ready {}, voting {}, applied {}/{}, stable {}/{}, uncertified {}, pooled {}, \
-             incomplete {}, repairing {:?}, suspected {:?}, demoted {:?}",
+             incomplete {}, {:?}, repairing {:?}, suspected {:?}, demoted {:?}",
             status.is_ready,
             status.is_voting,
             status.applied_height,
@@ -150,6 +154,7 @@ impl std::fmt::Display for Node {
             status.uncertified_request_count,
             status.pooled_request_count,
             status.incomplete_bucket_count,
+            status.recovery,
             status.repairing,
             status.suspected,
             status.demoted,
@@ -179,6 +184,7 @@ impl Cluster {
             unreachable: ReplicaSet::EMPTY,
             behaviors: Vec::new(),
             is_byzantine: false,
+            has_lost_disk: false,
             lost_data_at: None,
             destroyed_at: None,
             scrubbed_at: BTreeMap::new(),

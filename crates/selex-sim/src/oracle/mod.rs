@@ -8,7 +8,7 @@
 mod keys;
 mod model;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -60,6 +60,8 @@ pub(crate) struct Oracle {
     positions: BTreeMap<Height, Sequence>,
     roots: BTreeMap<Height, Option<Digest>>,
     stable: Arc<Snapshot>,
+    /// The epochs in which a checkpoint became stable.
+    pub stable_epochs: BTreeSet<u64>,
 }
 
 /// Stores the first statement of a fact, and compares every later one with it.
@@ -87,6 +89,7 @@ impl Oracle {
             expiries: BTreeMap::new(),
             positions: BTreeMap::from([(Height(0), Sequence(0))]),
             roots: BTreeMap::new(),
+            stable_epochs: BTreeSet::new(),
             stable: genesis.checkpoint.snapshot.clone(),
         }
     }
@@ -209,6 +212,7 @@ impl Oracle {
         let mut actual: Vec<ObjectEntry> = snapshot.iter_objects().collect();
         actual.sort_by_key(|entry| entry.object);
         assert_eq!(actual, self.get_entries(height), "checkpoint {height} differs from the model");
+        self.stable_epochs.insert(snapshot.control().membership.epoch);
         self.stable = snapshot.clone();
     }
 

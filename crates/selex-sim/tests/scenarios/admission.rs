@@ -2,7 +2,9 @@
 
 use selex_sim::byzantine::{Censor, FixedProposal, ForcedProposal};
 use selex_sim::{Operation, create_profile};
-use selex_types::{AdminCommand, BlockPayload, ClientProfile, Command, Timestamp};
+use selex_types::{
+    AdminCommand, BlockPayload, ClientProfile, Command, Digest, StartNonce, Timestamp,
+};
 
 use crate::*;
 
@@ -93,6 +95,10 @@ fn leader_cannot_pad_its_blocks() {
     let duplicate = cluster.wait_for_answer(request).request.clone();
     let paddings = [
         BlockPayload { load_corrections_us: vec![0; 1 << 19], ..BlockPayload::default() },
+        BlockPayload {
+            start_nonces: vec![StartNonce(Digest::ZERO); 1000],
+            ..BlockPayload::default()
+        },
         BlockPayload { requests: vec![duplicate.clone(); 600], ..BlockPayload::default() },
     ];
     for padding in paddings {

@@ -9,6 +9,7 @@ mod deadlines;
 mod demotion;
 mod escalation;
 mod execution;
+mod health;
 mod history;
 mod idempotency;
 mod late_certificates;

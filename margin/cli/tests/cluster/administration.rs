@@ -99,6 +99,7 @@ fn mistaken_replacements_are_refused_and_stop_nothing() {
         workspace.assert_error("replace --replica 1 --output mistaken", expected);
     }
 
+    workspace.wait_until_healthy();
     cluster.kill(ReplicaId(2)).unwrap();
     workspace.assert_error("replace --replica 1 --output new", "replicas [2] are faulty");
     workspace.call_operation("get_margin 0");

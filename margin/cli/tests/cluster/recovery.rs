@@ -3,8 +3,10 @@
 use std::io::Read;
 use std::process::{Command, Stdio};
 
-use selex_replica::{Faults, set_faults};
-use selex_types::{ReplicaId, ReplicaSet};
+use selex_config::ProcessId;
+use selex_replica::{Faults, ProcessSelection, set_faults};
+use selex_types::{ReplicaId, ReplicaSet, WorkerId};
+use serde_json::Value;
 
 use crate::common::deposits::Deposits;
 use crate::common::{ChildGuard, PROGRAM, Workspace, wait_until};
@@ -35,6 +37,63 @@ fn wiped_replica_is_repaired_and_covers_for_another() {
     cluster.kill(ReplicaId(1)).unwrap();
     deposits.finish();
     cluster.check_processes().unwrap();
+}
+
+fn get_stable_height(status: &Value, replica: usize) -> u64 {
+    status["replicas"][replica]["status"]["stable_height"].as_u64().unwrap()
+}
+
+/// Restarts `selection`, which is part of replica 0, on an old copy of its data. As soon as status
+/// shows all replicas as healthy, it wipes each other replica in turn.
+fn roll_back_and_wipe_when_healthy(workspace: &Workspace, selection: impl ProcessSelection) {
+    let mut cluster = workspace.start_cluster();
+    workspace.wait_until_healthy();
+    let data_directory = cluster.list_data_directories(selection).unwrap().remove(0);
+    let copy_directory = workspace.get_path("copy");
+    cluster.pause(selection).unwrap();
+    let mut copy_command = Command::new("cp");
+    assert!(
+        copy_command.arg("-a").args([&data_directory, &copy_directory]).status().unwrap().success()
+    );
+    cluster.resume(selection).unwrap();
+    let deposits = Deposits::start(workspace);
+    deposits.wait_for_progress();
+    let sequence = workspace.get_status()["applied_sequence"].as_u64();
+    workspace.wait_for_status("a checkpoint of the deposits", |status| {
+        status["stable_sequence"].as_u64() >= sequence && status["faulty_count"] == 0
+    });
+
+    let status = workspace.get_status();
+    let start_height = status["replicas"][0]["status"]["applied_height"].as_u64().unwrap();
+    cluster.wipe(selection).unwrap();
+    std::fs::rename(copy_directory, data_directory).unwrap();
+    cluster.restart(selection).unwrap();
+    workspace.wait_for_status("no faulty replica", |status| {
+        let is_healthy = status["faulty_count"] == 0;
+        assert!(
+            !is_healthy || get_stable_height(status, 0) > start_height,
+            "replica 0 is healthy without a checkpoint after height {start_height}"
+        );
+        is_healthy
+    });
+    for replica in [1, 2, 3].map(ReplicaId) {
+        cluster.wipe(replica).unwrap();
+        cluster.restart(replica).unwrap();
+        workspace.wait_until_healthy();
+    }
+    deposits.finish();
+    cluster.check_processes().unwrap();
+}
+
+#[test]
+fn replica_on_an_old_disk_is_healthy_only_once_another_may_be_wiped() {
+    roll_back_and_wipe_when_healthy(&Workspace::with_cluster("--replicas 4"), ReplicaId(0));
+}
+
+#[test]
+fn worker_on_an_old_disk_is_healthy_only_once_another_replica_may_be_wiped() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
+    roll_back_and_wipe_when_healthy(&workspace, ProcessId::worker(ReplicaId(0), WorkerId(1)));
 }
 
 #[test]

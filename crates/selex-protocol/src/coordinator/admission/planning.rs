@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
-use selex_types::{Block, BlockPayload, Digest, Report, Request, Signed, Timestamp};
+use selex_types::{Block, BlockPayload, Digest, Report, Request, Signed, StartNonce, Timestamp};
 
 use super::proposing::get_max_report_count;
 use super::{Admission, PlannedRequest};
@@ -45,6 +45,7 @@ pub(crate) struct PlannedBlock {
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<Arc<PlannedRequest>>,
     pub load_corrections_us: Vec<i32>,
+    pub start_nonces: Vec<StartNonce>,
 }
 
 impl PlannedBlock {
@@ -77,6 +78,7 @@ impl BlockCache {
             reports: planned.reports.clone(),
             requests: planned.requests.iter().map(|planned| &planned.request).collect(),
             load_corrections_us: planned.load_corrections_us.clone(),
+            start_nonces: planned.start_nonces.clone(),
         };
         let payload = entries.encode();
         self.insert(payload.clone(), planned);
@@ -152,7 +154,8 @@ impl Admission {
         }
         let (reports, load_corrections_us) =
             (entries.reports.clone(), entries.load_corrections_us.clone());
-        let planned = PlannedBlock { reports, requests, load_corrections_us };
+        let start_nonces = entries.start_nonces.clone();
+        let planned = PlannedBlock { reports, requests, load_corrections_us, start_nonces };
         Ok(self.planned_blocks.insert(block.payload.clone(), planned))
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES};
-use selex_types::{Block, ClientId, Digest, ExecutionMode, Report, Signed, Timestamp};
+use selex_types::{Block, ClientId, Digest, ExecutionMode, Report, Signed, StartNonce, Timestamp};
 
 use super::chains::Chains;
 use super::cost::CostModel;
@@ -80,6 +80,7 @@ impl Admission {
         context: &Context,
         log: &RequestLog,
         reports: impl Iterator<Item = &'a Signed<Report>>,
+        start_nonces: Vec<StartNonce>,
         block_time: Timestamp,
         ancestors: &[Block],
     ) -> Bytes {
@@ -91,6 +92,7 @@ impl Admission {
             reports: select_reports(context, reports, &ancestors),
             requests: self.select_requests(context, log, block_time, &ancestors),
             load_corrections_us: Vec::new(),
+            start_nonces,
         };
         if !block.requests.is_empty() {
             block.load_corrections_us = log.compute_load_corrections(context);

@@ -113,9 +113,14 @@ fn validate_block(
     context: &Context,
     block: Arc<PlannedBlock>,
 ) -> Result<Arc<PlannedBlock>, String> {
-    let (count, limit) = (block.load_corrections_us.len(), context.quorums.replica_count);
-    if count > limit {
-        return Err(format!("the block has {count} load corrections; the limit is {limit}"));
+    let limit = context.quorums.replica_count;
+    for (name, count) in [
+        ("load corrections", block.load_corrections_us.len()),
+        ("start nonces", block.start_nonces.len()),
+    ] {
+        if count > limit {
+            return Err(format!("the block has {count} {name}; the limit is {limit}"));
+        }
     }
     if block.requests.iter().any(|planned| planned.request.body.get_revision() != Revision::CURRENT)
     {

@@ -1,10 +1,12 @@
 //! Observes the other components, to tell whether requests are being served. It decides nothing.
 
+mod recovery;
 mod traffic;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};
 use selex_types::{
     DemotionEvent, DurationHistogram, LocalTime, Outage, Progress, ReplicaId, ReplicaSet,
     ScrubStatus, Stage,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{BucketId, PersistPriority, ReplicaSet, WorkerCommand};
+use selex_types::{BucketId, PersistPriority, Position, ReplicaSet, WorkerCommand};
 
 use super::Replicator;
 use super::inventory::{Job, Span};
@@ -71,6 +71,12 @@ impl Replicator {
         buckets.filter(|&bucket| maintained.contains(bucket) && self.is_incomplete(bucket)).count()
     }
 
+    /// Returns a stable checkpoint through which all of this replica's buckets are on disk, if any.
+    pub fn find_complete_position(&self, context: &Context) -> Option<Position> {
+        let is_complete = self.count_incomplete_buckets(context) == 0;
+        is_complete.then_some(self.retention.get_complete_position())
+    }
+
     /// Draws conclusions from all votes on a stable checkpoint, once the next one is stable too.
     pub fn review_holders(
         &mut self,
@@ -110,7 +116,8 @@ impl Replicator {
     }
 
     fn is_incomplete(&self, bucket: BucketId) -> bool {
-        self.inventory.get_complete_through(bucket) < Some(self.retention.get_complete_sequence())
+        self.inventory.get_complete_through(bucket)
+            < Some(self.retention.get_complete_position().sequence)
     }
 
     /// Deletes the copies of a bucket that neither the cluster nor an earlier claim needs: all of

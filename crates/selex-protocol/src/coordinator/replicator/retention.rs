@@ -58,10 +58,10 @@ impl Retention {
         }
     }
 
-    /// Returns the sequence through which a healthy maintainer is complete. The present stable
+    /// Returns the position through which a healthy maintainer is complete. The present stable
     /// checkpoint would be too strict, since it can become stable before this replica has voted.
-    pub fn get_complete_sequence(&self) -> Sequence {
-        self.previous.position().sequence
+    pub fn get_complete_position(&self) -> Position {
+        self.previous.position()
     }
 
     pub fn has_object_leases(&self) -> bool {

@@ -21,7 +21,8 @@ impl Coordinator {
     pub fn propose(&mut self, now: Now, time: Timestamp, ancestors: &[Block]) -> Bytes {
         self.advance_clock(now);
         let (log, reports) = (self.tracker.get_log(), self.detector.iter_reports());
-        let payload = self.admission.propose(&self.context, log, reports, time, ancestors);
+        let nonces = self.recovery.select_nonces(&self.context);
+        let payload = self.admission.propose(&self.context, log, reports, nonces, time, ancestors);
         self.speculate_on_block(time, &payload, ancestors);
         payload
     }
@@ -108,6 +109,7 @@ impl Coordinator {
             Err(reason) => return self.outbox.push(Action::Halt(reason)),
         };
         self.context.is_caught_up = !is_late;
+        self.recovery.record_block(block.height, &planned.start_nonces);
         let state = &mut self.context.state;
         let demoted = state.control.get_demoted();
         let had_next_membership = state.control.next_membership.is_some();

@@ -82,6 +82,7 @@ impl Coordinator {
             self.announcer.schedule_announcement(&self.context);
         }
         self.context.peers.set_heartbeat(sender, heartbeat);
+        self.recovery.record_heartbeat(sender, heartbeat.start_nonce);
         if heartbeat.is_ready {
             self.progress.record_ready_peer(&self.context, sender);
             self.outbox.observe(sender, Observation::Ready);

@@ -83,6 +83,7 @@ impl Coordinator {
             WorkerEvent::Damaged(object) => {
                 tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
                 replicator.invalidate_bucket(context.state.placement.get_bucket(object));
+                self.recovery.restart_recovery(context);
             }
             WorkerEvent::WrongBytes(peer) => {
                 outbox.reject_input(peer, PeerError::WrongBytes);
@@ -106,6 +107,7 @@ impl Coordinator {
             }
         }
         let context = &mut self.context;
+        self.recovery.restart_recovery(context);
         context.peers.set_workers(context.config.replica, context.workers.list_infos());
         self.announcer.announce_workers(context, &mut self.outbox);
     }

@@ -52,6 +52,11 @@ groups:
         expr: max_over_time(selex_crashed_request_total[10m]) > (selex_crashed_request_total offset 10m or 0 * selex_crashed_request_total)
         labels: {severity: page}
         annotations: {summary: "A request crashed or hung the service. The replica's log names it."}
+      - alert: SelexClockDifference
+        expr: selex_clock_difference_seconds > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Block time is over a minute from a system clock. Check the clocks."}
       - alert: SelexDiskDamage
         expr: increase(selex_worker_damaged_object_total[1h]) > 0
         labels: {severity: warning}

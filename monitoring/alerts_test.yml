@@ -63,6 +63,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "A replica is demoted, is repairing or does not vote."}
+  - name: clock difference
+    interval: 15s
+    input_series:
+      - {series: 'selex_clock_difference_seconds{instance="r0"}', values: 0x8 61x52}
+      - {series: 'selex_clock_difference_seconds{instance="r1"}', values: 60x60}
+    alert_rule_test:
+      - alertname: SelexClockDifference
+        eval_time: 2m
+      - alertname: SelexClockDifference
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r0}
+            exp_annotations: {summary: "Block time is over a minute from a system clock. Check the clocks."}
   - name: overload
     interval: 15s
     input_series:

@@ -24,6 +24,8 @@ pub struct Progress {
     pub checkpoint_age_ms: Option<u64>,
     /// The age of [`crate::ScrubStatus::verified_at`].
     pub verification_age_s: Option<u64>,
+    /// How far block time is ahead of the replica's system clock, or behind it.
+    pub clock_difference_s: u64,
     /// The workers in the replica's settings.
     pub expected_worker_count: u16,
     /// The latest demotions and restorations, oldest first.

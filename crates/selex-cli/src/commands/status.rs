@@ -12,6 +12,8 @@ use crate::output::print_line;
 use crate::runtime::block_on;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The alert `SelexClockDifference` has the same threshold.
+const MAX_CLOCK_DIFFERENCE_S: u64 = 60;
 const PRINTED_EVENT_COUNT: usize = 10;
 const COLUMN_NAMES: [&str; 11] = [
     "REPLICA",
@@ -60,6 +62,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     for error in status.replicas.iter().filter_map(|report| report.error.as_ref()) {
         print_line(error)?;
     }
+    status.replicas.iter().filter_map(format_clock_warning).try_for_each(print_line)?;
     for event in &status.events[status.events.len().saturating_sub(PRINTED_EVENT_COUNT)..] {
         let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
         print_line(format_args!("{time:.0}  {event}"))?;
@@ -97,6 +100,16 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     print_line(status.describe_health())
 }
 
+fn format_clock_warning(report: &ReplicaReport) -> Option<String> {
+    let difference_s = report.status.as_ref()?.progress.clock_difference_s;
+    (difference_s > MAX_CLOCK_DIFFERENCE_S).then(|| {
+        format!(
+            "WARNING: block time differs from the system clock of replica {} by {difference_s} s.",
+            report.replica
+        )
+    })
+}
+
 fn format_row(report: &ReplicaReport) -> Vec<String> {
     let mut row = vec![report.replica.to_string(), report.describe_state()];
     if let Some(status) = &report.status {
@@ -122,5 +135,25 @@ fn describe_repair(status: &ReplicaStatus) -> String {
         0 if !status.history.is_complete => "history".into(),
         0 if !status.recovery.is_complete() => "checkpoint".into(),
         bucket_count => bucket_count.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clock_warning_names_only_replicas_beyond_the_threshold() {
+        let reports = [0, 60, 61, 0].map(|difference_s| {
+            let mut status = ReplicaStatus::default();
+            status.progress.clock_difference_s = difference_s;
+            Ok(status)
+        });
+        let status = ClusterStatus::compare_reports(reports.into());
+        let warnings: Vec<_> = status.replicas.iter().filter_map(format_clock_warning).collect();
+        assert_eq!(
+            warnings,
+            ["WARNING: block time differs from the system clock of replica 2 by 61 s."]
+        );
     }
 }

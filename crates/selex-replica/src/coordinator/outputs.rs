@@ -6,7 +6,7 @@ use selex_faults::Delivery;
 use selex_protocol::coordinator::{Action, ConnectionId, Input};
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::Endpoint;
-use selex_types::{ReplicaStatus, ServerMessage, StableCheckpoint};
+use selex_types::{ReplicaStatus, ServerMessage, StableCheckpoint, WallTime};
 
 use super::agreement::AgreementLink;
 use super::clients::ClientTable;
@@ -117,6 +117,8 @@ impl Outputs {
     /// Fills in what the state machine cannot know.
     pub fn complete_status(&self, status: &mut ReplicaStatus) {
         status.progress.voters = self.agreement.get_status().voters;
+        let block_clock = self.agreement.read_clocks().block;
+        status.progress.clock_difference_s = block_clock.0.abs_diff(WallTime::now().0) / 1_000_000;
         let counters = &mut status.counters;
         counters.network_sent_bytes = self.endpoint.get_sent_bytes();
         counters.disk_written_bytes = self.store.get_written_bytes()

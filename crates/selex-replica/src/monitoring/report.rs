@@ -214,6 +214,11 @@ fn list_progress_gauges(status: &ReplicaStatus) -> Vec<Sample> {
             "Work past the stable checkpoint; admission stops at 100.",
             status.checkpoint_backlog_percent.into(),
         ),
+        (
+            "clock_difference_seconds",
+            "How far block time is from the system clock.",
+            progress.clock_difference_s,
+        ),
         ("lost_objects", "Objects of which no replica has a copy.", status.lost_object_count),
     ];
     let help = "The time within which every stored object was read and verified.";

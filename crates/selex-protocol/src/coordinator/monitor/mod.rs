@@ -91,7 +91,8 @@ impl ProgressMonitor {
         self.pool_waits = *pool_waits;
     }
 
-    /// Leaves [`Progress::voters`] to the driver, which has them from agreement.
+    /// Leaves [`Progress::voters`] and [`Progress::clock_difference_s`] to the driver, which has
+    /// agreement and the system clock.
     pub fn get_progress(
         &self,
         context: &Context,
@@ -109,6 +110,7 @@ impl ProgressMonitor {
             oldest_request_age_ms: oldest.map_or(0, |stored| get_age_ms(stored.block_time)),
             checkpoint_age_ms: (checkpoint.height.0 > 0).then(|| get_age_ms(checkpoint.time)),
             verification_age_s: scrub.verified_at.map(|time| get_age_ms(time) / 1000),
+            clock_difference_s: 0,
             expected_worker_count: context.config.expected_workers.len() as u16,
             demotion_events: self.demotion_events.iter().copied().collect(),
         }

@@ -3,9 +3,10 @@
 import csv
 import random
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from decimal import Decimal
 from pathlib import Path
+from typing import Literal
 
 from risk import (
     SCENARIO_COUNT,
@@ -22,6 +23,13 @@ from risk import (
 PORTFOLIO_COUNT = 3000
 LARGE_PORTFOLIO_COUNT = 200
 OWNER = 100
+# A firm without the role `trade_source`, which owns one portfolio.
+OTHER_OWNER = 101
+OTHER_PORTFOLIO = "GSI-0005"
+FIRM, OTHER_FIRM, HOUSE = f"firm-{OWNER}", f"firm-{OTHER_OWNER}", "clearing-house-1"
+FIRM_IDS = {FIRM: OWNER, OTHER_FIRM: OTHER_OWNER}
+# Portfolios 2i and 2i + 1 are imported with opposite sides of this trade.
+IMPORTED_TRADE_ID = "I-0"
 # Each symbol's typical price, tick, multiplier and risk class. `CLK7` trades around 0.
 CONTRACTS = {
     "ESH7": ("60.25", "0.25", 5, "EQUITY"),
@@ -70,18 +78,24 @@ class Lot:
 @dataclass
 class Trade:
     lot: Lot
-    is_cleared: bool
-    # The part of the portfolio's pending credit that is this trade's.
-    credit: int
+    kind: Literal["booked", "cleared", "imported"]
+    # The other portfolio of a cleared trade.
+    counterparty: str | None = None
     is_cancelled: bool = False
+    # Whether its lot was ported or closed out.
+    is_moved: bool = False
 
 
 @dataclass
 class Portfolio:
     name: str
+    owner: int = OWNER
     balance: Balance = field(default_factory=Balance)
     lots: list[Lot] = field(default_factory=list)
     trades: dict[str, Trade] = field(default_factory=dict)
+    # Each trade's part of the pending credit.
+    credits: dict[str, int] = field(default_factory=dict)
+    unreported_amount: int = 0
 
 
 def generate_book(seed: int) -> tuple[Market, dict[str, Portfolio]]:
@@ -99,12 +113,19 @@ def generate_book(seed: int) -> tuple[Market, dict[str, Portfolio]]:
     )
     portfolios = [Portfolio(get_portfolio_name(index)) for index in range(PORTFOLIO_COUNT)]
     for index, portfolio in enumerate(portfolios):
+        portfolio.owner = OTHER_OWNER if portfolio.name == OTHER_PORTFOLIO else OWNER
         balance = portfolio.balance
-        for _ in range(generator.randint(1, get_max_initial_lot_count(index))):
+        for lot_index in range(generator.randint(1, get_max_initial_lot_count(index))):
             name, quantity = generator.choice(list(CONTRACTS)), generator.choice([-9, -2, 3, 8])
-            portfolio.lots.append(lot := Lot(name, quantity, generate_price(generator, name)))
-            balance.positions[name] += quantity
-            balance.cost += quantity * market.instruments[name].compute_value(lot.price)
+            lot = Lot(name, quantity, generate_price(generator, name), trade_id := f"I-{lot_index}")
+            if index % 2 and trade_id == IMPORTED_TRADE_ID:
+                other_side = portfolios[index - 1].lots[0]
+                lot = replace(other_side, quantity=-other_side.quantity)
+            portfolio.lots.append(lot)
+            portfolio.trades[trade_id] = Trade(lot, "imported")
+            balance.positions[lot.instrument] += lot.quantity
+            instrument = market.instruments[lot.instrument]
+            balance.cost += lot.quantity * instrument.compute_value(lot.price)
         excess = market.value_balance(balance).compute_excess()
         balance.collateral = round_up(max(0, -excess)) + 1000 * VALUES_PER_DOLLAR
     return market, {portfolio.name: portfolio for portfolio in portfolios}
@@ -112,14 +133,18 @@ def generate_book(seed: int) -> tuple[Market, dict[str, Portfolio]]:
 
 def write_import(seed: int, directory: Path) -> None:
     market, portfolios = generate_book(seed)
-    shock_columns = ",".join(f"shock_{index + 1}" for index in range(SCENARIO_COUNT))
+    shock_columns = ",".join(f"shock_{index + 1}_bp" for index in range(SCENARIO_COUNT))
     tables: dict[tuple[str, str], Iterable[Iterable[object]]] = {
+        ("clients", "client,name,roles"): [
+            (OWNER, FIRM, "firm,trade_source"),
+            (OTHER_OWNER, OTHER_FIRM, "firm"),
+        ],
         ("portfolios", "portfolio,owner,collateral,currency"): (
-            (name, OWNER, format_amount(portfolio.balance.collateral), "USD")
+            (name, portfolio.owner, format_amount(portfolio.balance.collateral), "USD")
             for name, portfolio in portfolios.items()
         ),
-        ("positions", "portfolio,instrument,quantity,price"): (
-            (name, lot.instrument, lot.quantity, f"{lot.price:f}")
+        ("positions", "portfolio,instrument,quantity,price,trade_id"): (
+            (name, lot.instrument, lot.quantity, f"{lot.price:f}", lot.trade_id)
             for name, portfolio in portfolios.items()
             for lot in portfolio.lots
         ),

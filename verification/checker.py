@@ -6,19 +6,20 @@ explained by a call, and the replies and final reads must equal the model's.
 """
 
 import math
-from collections import Counter
+from bisect import bisect
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise, zip_longest
 
-from model import PORTFOLIO_PARAMETERS, Model
+from book import OWNER
+from ledger import Ledger
+from model import Model, has_required_role, list_portfolio_names
 from risk import Json
 
 UNMODELED_FIELDS = ("sequence", "time", "operation", "work_result", "message")
 # How far block time may be ahead of this machine's clock.
 CLOCK_TOLERANCE_US = 250_000
-# Their keys are separate from those of other operations, and they change no portfolio.
-MARKET_WRITES = ("update_prices", "set_scenarios", "set_price_floor")
 # The status may lag by the 2 s that define an outage, plus this for reports and a client's retry.
 STATUS_WINDOW_S = 4
 # The shortest time without an accepted request that justifies the report of an outage.
@@ -65,8 +66,22 @@ def is_read(operation: Json) -> bool:
     return bool(operation["operation"].startswith(("get_", "check_")))
 
 
-def list_margins(reply: Json) -> list[Json]:
-    return [margin for name, margin in reply.items() if name.endswith("margin") and margin]
+def describe_change(model: Model, operation: Json, reply: Json) -> Json | None:
+    """Returns the modeled fields of what the feed of `OWNER` shows for the model's `reply`."""
+    name = operation["operation"].replace("report_settlement", "settle_portfolio")
+    if name == "open_portfolio" and "code" not in reply:
+        margins = [None]
+    elif reply.get("status") == "applied":
+        margins = [it for key, it in reply.items() if key.endswith("margin") and it]
+    else:
+        return None
+    sides = [
+        {"portfolio": portfolio, "margin": margin}
+        for portfolio, margin in zip(list_portfolio_names(operation), margins, strict=True)
+        if model.portfolios[portfolio].owner == OWNER
+    ]
+    change = {"operation": name, "trade_id": operation.get("trade_id"), "portfolios": sides}
+    return change if sides else None
 
 
 def find_violations(
@@ -74,13 +89,18 @@ def find_violations(
 ) -> Iterator[str]:
     """Yields one line per violation, which starts with its kind.
 
-    `records` are the lines of `selex history`, `changes` is the feed of the portfolios' owner,
+    `records` are the lines of `selex history`, `changes` is the feed of `OWNER`,
     and `model` is the initial state.
     """
     for call in calls:
-        if not call.sequence and not call.failure:
+        if not call.sequence and not call.failure and not _is_rejected_for_its_role(call):
             yield f"unanswered: {call}"
-        if any(outcome != call.outcomes[0] for outcome in call.outcomes):
+        # A key's rejection is repeated with a new sequence number.
+        outcomes = [
+            it | {"sequence": None} if call.idempotency_key and "code" in it else it
+            for it in call.outcomes
+        ]
+        if any(outcome != outcomes[0] for outcome in outcomes):
             yield f"contradiction: {call}"
         if call.reuse_outcome and "code" not in call.reuse_outcome:
             yield f"idempotency: another operation with the key got a reply: {call}"
@@ -111,6 +131,12 @@ def find_status_violations(calls: list[Call], samples: list[StatusSample]) -> It
             yield f"status: not serving, but requests were accepted throughout: {sample}"
 
 
+def _is_rejected_for_its_role(call: Call) -> bool:
+    """Such a request is not ordered, so it has no sequence number."""
+    is_rejected = any(outcome.get("code") == "rejected" for outcome in call.outcomes)
+    return is_rejected and not has_required_role(call.client, call.operation)
+
+
 def _check_changes(changes: list[Json], expected_changes: list[Json]) -> Iterator[str]:
     """Reports only the first difference, since an omission shifts all later changes."""
     actual_changes = (
@@ -119,8 +145,10 @@ def _check_changes(changes: list[Json], expected_changes: list[Json]) -> Iterato
             "time_us": change["time_us"],
             "operation": change["change"]["operation"],
             "trade_id": change["change"].get("trade_id"),
-            "portfolios": {side["portfolio"] for side in change["change"]["portfolios"]},
-            "margins": [side["margin"] for side in change["change"]["portfolios"]],
+            "portfolios": [
+                {name: side.get(name) for name in ("portfolio", "margin")}
+                for side in change["change"]["portfolios"]
+            ],
         }
         for change in changes
     )
@@ -171,28 +199,50 @@ def _check_real_time_order(ordered: list[Call]) -> Iterator[str]:
         latest_sent_at = max(latest_sent_at, call.sent_at)
 
 
+def _find_unanswered_attempts(
+    records: list[Json], executed: dict[int, Call]
+) -> dict[int, list[Call]]:
+    """Maps each rejection that no client received to the keyed calls that may have repeated it.
+
+    A repeated rejection has a new sequence number, and its record does not name the first.
+    """
+    unanswered: dict[str, list[int]] = defaultdict(list)
+    calls: dict[int, list[Call]] = defaultdict(list)
+    for record in filter(lambda record: "error" in record, records):
+        sequences = unanswered[str([record.get(it) for it in ("client", "operation", "error")])]
+        if not (call := executed.get(record["sequence"])):
+            sequences.append(record["sequence"])
+        elif call.idempotency_key and call.attempt_count > len(call.outcomes):
+            preceding = (it.sequence for it in executed.values() if it.accepted_at < call.sent_at)
+            for sequence in sequences[bisect(sequences, max(preceding, default=0)) :]:
+                calls[sequence].append(call)
+    return calls
+
+
 def _check_serial_execution(
     records: list[Json], executed: dict[int, Call], model: Model, changes: list[Json]
 ) -> Iterator[str]:
     """Also appends each write that the model applies to `changes`."""
+    ledger, attempts = Ledger(model), _find_unanswered_attempts(records, executed)
+    repeated_rejections = set()
     for record in records:
         if record.get("command", {}).get("command") == "set_logic_version":
             model.market.logic_version = record["command"]["version"]
         call = executed.get(record["sequence"])
+        for retry in attempts.get(record["sequence"], []):
+            if model.is_rejected(retry.operation, retry.client, record["time_us"]):
+                repeated_rejections.add(retry.sequence)
         if not call or call.route == "administrator":
             continue
-        expected = model.execute_operation(call.operation, call.client, record["time_us"])
-        operation = call.operation
-        if expected.get("status") == "applied" and operation["operation"] not in MARKET_WRITES:
-            changes.append(
-                {name: record[name] for name in ("sequence", "time_us")}
-                | {name: operation.get(name) for name in ("operation", "trade_id")}
-                | {"portfolios": {operation[it] for it in PORTFOLIO_PARAMETERS if it in operation}}
-                | {"margins": list_margins(expected)}
-            )
+        if call.sequence in repeated_rejections and "code" in call.outcomes[0]:
+            continue
+        expected = ledger.execute_operation(call.operation, call.client, record["time_us"])
+        if change := describe_change(model, call.operation, expected):
+            changes.append({name: record[name] for name in ("sequence", "time_us")} | change)
         for outcome in call.outcomes[:1]:
             actual = {key: value for key, value in outcome.items() if key not in UNMODELED_FIELDS}
             if actual != expected or outcome.get("time", record["time_us"]) != record["time_us"]:
                 keys = [key for key in expected | actual if expected.get(key) != actual.get(key)]
                 differences = {key: (expected.get(key), actual.get(key)) for key in keys}
                 yield f"wrong reply: {call.operation} has (expected, actual) {differences}: {call}"
+    yield from ledger.violations

@@ -3,10 +3,11 @@
 It leaves out what a short run cannot reach: netting, the end of retention, and the limits.
 """
 
-from dataclasses import dataclass, replace
+import copy
+from dataclasses import dataclass, field, replace
 from decimal import Decimal
 
-from book import OWNER, Lot, Portfolio, Trade, generate_book
+from book import FIRM, FIRM_IDS, HOUSE, Lot, Portfolio, Trade, generate_book
 from risk import (
     BASIS_POINTS,
     SCENARIO_COUNT,
@@ -20,8 +21,8 @@ from risk import (
     round_down,
 )
 
-HOUSE = "clearing-house-1"
 PORTFOLIO_PARAMETERS = ("portfolio", "source", "destination", "buyer", "seller", "counterparty")
+TRADE_STATUS_PRECEDENCE = ("outside_band", "insufficient_margin", "applied")
 
 
 class RejectedError(Exception):
@@ -38,36 +39,86 @@ class Booking:
     status: str
 
 
+@dataclass
+class Settlement:
+    identifier: int = 0
+    price_version: int = 0
+    is_open: bool = False
+    reported_amounts: dict[str, int] = field(default_factory=dict)
+    # The state before the start, of each portfolio that has had no applied write or report since.
+    previous_states: dict[str, Portfolio] = field(default_factory=dict)
+
+
+def has_required_role(client: str, operation: Json) -> bool:
+    """Covers the operations that the traffic sends as a firm."""
+    match operation["operation"]:
+        case "book_trade":
+            return client == HOUSE or (client == FIRM and not operation.get("confirm"))
+        case "adjust_collateral":
+            return client == HOUSE or Decimal(operation["amount"]) < 0
+    return True
+
+
+def list_portfolio_names(operation: Json) -> list[str]:
+    """Returns them in the order of the reply's margins."""
+    return [operation[name] for name in PORTFOLIO_PARAMETERS if name in operation]
+
+
 class Model:
     def __init__(self, seed: int) -> None:
         self.market, self.portfolios = generate_book(seed)
+        self.settlement = Settlement()
         self.price_version = 0
         self.time = 0
-        self.is_house = False
+        self.client = HOUSE
+
+    @property
+    def is_house(self) -> bool:
+        return self.client == HOUSE
 
     def execute_operation(self, operation: Json, client: str, time: int) -> Json:
         """Returns the reply without `sequence`, `time`, `operation` and `work_result`."""
-        self.time, self.is_house = time, client == HOUSE
+        self.time, self.client = time, client
         parameters = dict(operation)
         execute = getattr(self, f"_{parameters.pop('operation')}")
         try:
+            if not has_required_role(client, operation):
+                raise RejectedError
             for name, value in parameters.items():
-                if name in PORTFOLIO_PARAMETERS:
-                    parameters[name] = self._open_portfolio(value)
+                if name in PORTFOLIO_PARAMETERS and execute != self._open_portfolio:
+                    parameters[name] = self._load_portfolio(value)
                 elif name in ("price", "price_floor", "amount"):
                     parameters[name] = Decimal(value)
             body: Json = execute(**parameters)
         except RejectedError:
             return {"code": "rejected"}
+        if body.get("status") == "applied":
+            for name in list_portfolio_names(operation):
+                self.settlement.previous_states.pop(name, None)
         versions = {"price_version": self.price_version, "logic_version": self.market.logic_version}
-        return body | versions
+        return versions | body
 
-    def _open_portfolio(self, name: str) -> Portfolio:
-        if name not in self.portfolios:
+    def is_rejected(self, operation: Json, client: str, time: int) -> bool:
+        """Executes `operation` on a copy of the state that it names."""
+        model, names = copy.copy(self), self.portfolios.keys() & list_portfolio_names(operation)
+        model.portfolios = {name: copy.deepcopy(self.portfolios[name]) for name in names}
+        model.market = copy.deepcopy(self.market)
+        model.settlement = replace(self.settlement, reported_amounts={}, previous_states={})
+        return "code" in model.execute_operation(operation, client, time)
+
+    def _load_portfolio(self, name: str) -> Portfolio:
+        portfolio = self.portfolios.get(name)
+        if not portfolio or not (self.is_house or portfolio.owner == FIRM_IDS[self.client]):
             raise RejectedError
-        balance = self.portfolios[name].balance
+        balance = portfolio.balance
         balance.orders = {key: it for key, it in balance.orders.items() if it.expiry > self.time}
-        return self.portfolios[name]
+        return portfolio
+
+    def _open_portfolio(self, portfolio: str) -> Json:
+        if portfolio in self.portfolios:
+            raise RejectedError
+        self.portfolios[portfolio] = Portfolio(portfolio, FIRM_IDS[self.client])
+        return {"owner": FIRM_IDS[self.client]}
 
     def _format_margin(self, balance: Balance) -> Json:
         return self.market.value_balance(balance).to_json()
@@ -79,12 +130,12 @@ class Model:
 
     def _get_margin(self, portfolio: Portfolio) -> Json:
         margin = self._format_margin(portfolio.balance)
-        return {"portfolio": portfolio.name, "owner": OWNER, "margin": margin}
+        return {"portfolio": portfolio.name, "owner": portfolio.owner, "margin": margin}
 
     def _get_group_margin(self, portfolios: list[str]) -> Json:
         total = Balance()
         for name in portfolios:
-            balance = self._open_portfolio(name).balance
+            balance = self._load_portfolio(name).balance
             total.positions.update(balance.positions)
             total.collateral += balance.collateral
             total.cost += balance.cost
@@ -95,7 +146,7 @@ class Model:
     def _get_positions(self, portfolio: Portfolio, offset: int, limit: int) -> Json:
         lots = portfolio.lots[offset : offset + limit]
         return {
-            "owner": OWNER,
+            "owner": portfolio.owner,
             "collateral": format_amount(portfolio.balance.collateral),
             "lot_count": len(portfolio.lots),
             "lots": [vars(lot) | {"price": format_price(lot.price)} for lot in lots],
@@ -121,8 +172,7 @@ class Model:
         market_price = self.market.instruments[instrument].price
         return Lot(instrument, quantity, market_price if price is None else price)
 
-    def _add_lot(self, balance: Balance, lot: Lot) -> None:
-        credit = self._compute_credit(lot)
+    def _add_lot(self, balance: Balance, lot: Lot, credit: int) -> None:
         value = self.market.instruments[lot.instrument].compute_value(lot.price)
         balance.positions[lot.instrument] += lot.quantity
         balance.cost += lot.quantity * value + credit
@@ -132,11 +182,13 @@ class Model:
         return max(0, self.market.compute_gain(lot.instrument, lot.quantity, lot.price))
 
     def _prepare_booking(
-        self, portfolio: Portfolio, lot: Lot, order_id: str | None = None
+        self, portfolio: Portfolio, lot: Lot, order_id: str | None = None, confirm: bool = False
     ) -> Booking:
         balance, position = portfolio.balance.copy(), portfolio.balance.positions[lot.instrument]
-        self._add_lot(balance, lot)
-        is_reserved = order_id is not None and _fill_order(balance, order_id, lot)
+        self._add_lot(balance, lot, self._compute_credit(lot))
+        is_reserved = order_id is not None and self._fill_order(balance, order_id, lot)
+        if not confirm and not self._is_within_band(lot.instrument, lot.price):
+            return Booking(portfolio, lot, balance, "outside_band")
         before, after = map(self.market.value_balance, (portfolio.balance, balance))
         is_passed = (
             is_reserved
@@ -155,17 +207,15 @@ class Model:
             return self._create_reply(
                 status, **{name: it.portfolio.balance for name, it in bookings.items()}
             )
-        is_passed = all(it.status == "applied" for it in sides)
-        for booking in sides if is_passed else ():
-            booking.portfolio.balance = booking.balance
-            self._record_lot(booking.portfolio, booking.lot, is_cleared=len(sides) > 1)
-        status = "applied" if is_passed else "insufficient_margin"
+        statuses = {it.status for it in sides}
+        status = next(filter(statuses.__contains__, TRADE_STATUS_PRECEDENCE))
+        for booking, other in zip(sides, reversed(sides), strict=True):
+            if status == "applied":
+                booking.portfolio.balance = booking.balance
+                counterparty = None if other is booking else other.portfolio
+                credit = self._compute_credit(booking.lot)
+                _record_lot(booking.portfolio, booking.lot, credit, counterparty)
         return self._create_reply(status, **{name: it.balance for name, it in bookings.items()})
-
-    def _record_lot(self, portfolio: Portfolio, lot: Lot, is_cleared: bool) -> None:
-        portfolio.lots.append(lot)
-        if lot.trade_id:
-            portfolio.trades[lot.trade_id] = Trade(lot, is_cleared, self._compute_credit(lot))
 
     def _book_trade(
         self,
@@ -175,9 +225,11 @@ class Model:
         quantity: int,
         price: Decimal,
         order_id: str | None = None,
+        confirm: bool = False,
     ) -> Json:
         lot = Lot(instrument, quantity, price, trade_id)
-        return self._commit_bookings({"margin": self._prepare_booking(portfolio, lot, order_id)})
+        booking = self._prepare_booking(portfolio, lot, order_id, confirm)
+        return self._commit_bookings({"margin": booking})
 
     def _clear_trade(
         self,
@@ -187,12 +239,15 @@ class Model:
         instrument: str,
         quantity: int,
         price: Decimal,
+        buyer_order_id: str | None = None,
+        seller_order_id: str | None = None,
+        confirm: bool = False,
     ) -> Json:
-        sides = {"buyer_margin": (buyer, quantity), "seller_margin": (seller, -quantity)}
+        purchase, sale = (Lot(instrument, it, price, trade_id) for it in (quantity, -quantity))
         return self._commit_bookings(
             {
-                name: self._prepare_booking(portfolio, Lot(instrument, signed, price, trade_id))
-                for name, (portfolio, signed) in sides.items()
+                "buyer_margin": self._prepare_booking(buyer, purchase, buyer_order_id, confirm),
+                "seller_margin": self._prepare_booking(seller, sale, seller_order_id, confirm),
             }
         )
 
@@ -225,41 +280,45 @@ class Model:
         quantity: int,
         price: Decimal,
         counterparty: Portfolio | None = None,
+        confirm: bool = False,
     ) -> Json:
         """A `quantity` of 0 cancels."""
-        trade = portfolio.trades.get(trade_id)
-        if not trade:
-            status = "unknown_trade"
-        elif trade.is_cleared != bool(counterparty):
-            raise RejectedError
-        elif trade.is_cancelled:
-            status = "cancelled_trade" if quantity else "unchanged"
-        elif (trade.lot.quantity, trade.lot.price) == (quantity, price):
-            status = "unchanged"
-        else:
-            status = "applied"
-            self._replace_trade(portfolio, trade_id, quantity, price)
-            if counterparty:
-                self._replace_trade(counterparty, trade_id, -quantity, price)
+        status = _classify_amendment(portfolio, counterparty, trade_id, quantity, price)
+        if status == "applied":
+            instrument = portfolio.trades[trade_id].lot.instrument
+            if quantity and not confirm and not self._is_within_band(instrument, price):
+                status = "outside_band"
+            else:
+                self._replace_trade(portfolio, counterparty, trade_id, quantity, price)
+                if counterparty:
+                    self._replace_trade(counterparty, portfolio, trade_id, -quantity, price)
         other_margin = self._format_margin(counterparty.balance) if counterparty else None
         reply = self._create_reply(status, margin=portfolio.balance)
         return reply | {"counterparty_margin": other_margin}
 
     def _replace_trade(
-        self, portfolio: Portfolio, trade_id: str, quantity: int, price: Decimal
+        self,
+        portfolio: Portfolio,
+        counterparty: Portfolio | None,
+        trade_id: str,
+        quantity: int,
+        price: Decimal,
     ) -> None:
-        trade, balance = portfolio.trades[trade_id], portfolio.balance
+        trade, old_credit = portfolio.trades[trade_id], portfolio.credits.pop(trade_id, 0)
         old = trade.lot
-        value = self.market.instruments[old.instrument].compute_value(old.price)
-        balance.positions[old.instrument] -= old.quantity
-        balance.cost -= old.quantity * value + trade.credit
-        balance.pending_credit -= trade.credit
         old.trade_id, trade.is_cancelled = None, True
-        portfolio.lots.append(replace(old, quantity=-old.quantity))
-        if quantity:
-            lot = Lot(old.instrument, quantity, price, trade_id)
-            self._add_lot(balance, lot)
-            self._record_lot(portfolio, lot, trade.is_cleared)
+        portfolio.lots.append(reversal := replace(old, quantity=-old.quantity))
+        self._add_lot(portfolio.balance, reversal, -old_credit)
+        if not quantity:
+            return
+        lot = Lot(old.instrument, quantity, price, trade_id)
+        credit = self._compute_credit(lot)
+        if quantity * old.quantity > 0:
+            instrument = self.market.instruments[old.instrument]
+            improvement = quantity * instrument.compute_value(old.price - price)
+            credit = max(0, min(credit, old_credit // old.quantity * quantity + improvement))
+        self._add_lot(portfolio.balance, lot, credit)
+        _record_lot(portfolio, lot, credit, None if trade.kind == "booked" else counterparty)
 
     # Reservations
 
@@ -272,12 +331,11 @@ class Model:
         price: Decimal,
         duration_ms: int,
     ) -> Json:
-        order = Order(instrument, quantity, price, self.time + duration_ms * 1000)
+        expiry = self.time + duration_ms * 1000
+        order = Order(instrument, quantity, price, self.is_house, expiry, quantity)
         if existing := portfolio.balance.orders.get(order_id):
-            is_same = replace(existing, expiry=order.expiry) == order
-            reply = self._create_reply(
-                "unchanged" if is_same else "conflict", margin=portfolio.balance
-            )
+            status = "unchanged" if existing == order else "conflict"
+            reply = self._create_reply(status, margin=portfolio.balance)
             return reply | {"expiry": existing.expiry}
         balance = portfolio.balance.copy()
         balance.orders[order_id] = order
@@ -288,14 +346,29 @@ class Model:
         return self._create_reply("applied", margin=balance) | {"expiry": order.expiry}
 
     def _release_margin(self, portfolio: Portfolio, order_id: str) -> Json:
-        status = "applied" if portfolio.balance.orders.pop(order_id, None) else "unchanged"
-        return self._create_reply(status, margin=portfolio.balance)
+        order = portfolio.balance.orders.get(order_id)
+        if not order or not order.remaining_quantity:
+            return self._create_reply("unchanged", margin=portfolio.balance)
+        if order.is_from_house and not self.is_house:
+            raise RejectedError
+        del portfolio.balance.orders[order_id]
+        return self._create_reply("applied", margin=portfolio.balance)
+
+    def _fill_order(self, balance: Balance, order_id: str, lot: Lot) -> bool:
+        """Deducts the lot from the order. Returns whether the order covers all of it."""
+        order = balance.orders.get(order_id)
+        if not order or (order.is_from_house and not self.is_house):
+            return False
+        if order.instrument != lot.instrument or order.quantity * lot.quantity < 0:
+            return False
+        is_within_order = _is_part_of(lot.quantity, order.remaining_quantity)
+        remaining_quantity = order.remaining_quantity - lot.quantity if is_within_order else 0
+        balance.orders[order_id] = replace(order, remaining_quantity=remaining_quantity)
+        return is_within_order and lot.quantity * (order.price - lot.price) >= 0
 
     # Collateral and defaults
 
     def _adjust_collateral(self, portfolio: Portfolio, amount: Decimal) -> Json:
-        if amount > 0 and not self.is_house:
-            raise RejectedError
         balance, value = portfolio.balance.copy(), int(amount * VALUES_PER_DOLLAR)
         balance.collateral += value
         if -value > self.market.value_balance(portfolio.balance).compute_withdrawable():
@@ -303,41 +376,93 @@ class Model:
         portfolio.balance = balance
         return self._create_reply("applied", margin=balance)
 
-    def _settle_portfolio(self, portfolio: Portfolio) -> Json:
-        balance = portfolio.balance
-        amount = round_down(self.market.compute_profit(balance) + balance.pending_credit)
-        status = "applied" if amount or balance.pending_credit else "unchanged"
-        balance.collateral += amount
-        balance.cost += amount - balance.pending_credit
-        _clear_credit(portfolio)
-        reply = self._create_reply(status, margin=balance)
-        return reply | {"portfolio": portfolio.name, "amount": format_amount(amount)}
-
-    def _close_out(self, portfolio: Portfolio) -> Json:
-        balance = portfolio.balance
-        balance.cost = -self.market.compute_profit(balance)
-        balance.positions.clear()
-        balance.orders, portfolio.lots = {}, []
-        return self._create_reply("applied", margin=balance)
+    def _close_out(self, portfolio: Portfolio, destination: Portfolio) -> Json:
+        self._move_positions(portfolio, destination)
+        balances = {"margin": portfolio.balance, "destination_margin": destination.balance}
+        return self._create_reply("applied", **balances)
 
     def _port_portfolio(self, source: Portfolio, destination: Portfolio) -> Json:
+        self._move_positions(source, destination)
         moved, balance = source.balance, destination.balance
-        for instrument in self.market.instruments:
-            if quantity := moved.positions[instrument]:
-                destination.lots.append(self._create_lot(instrument, quantity))
-        balance.positions.update(moved.positions)
         balance.collateral += moved.collateral
         balance.cost += moved.cost
         balance.pending_credit += moved.pending_credit
-        _clear_credit(source)
-        source.balance, source.lots = Balance(), []
+        source.balance, source.credits = Balance(), {}
         balances = {"source_margin": source.balance, "destination_margin": balance}
         return self._create_reply("applied", **balances)
+
+    def _move_positions(self, source: Portfolio, destination: Portfolio) -> None:
+        for instrument in self.market.instruments:
+            if quantity := source.balance.positions[instrument]:
+                destination.lots.append(lot := self._create_lot(instrument, quantity))
+                self._add_lot(destination.balance, lot, credit=0)
+                self._add_lot(source.balance, replace(lot, quantity=-quantity), credit=0)
+        source.balance.orders, source.lots = {}, []
+        for trade in source.trades.values():
+            trade.is_moved = True
+
+    # Settlement
+
+    def _settle_balance(self, portfolio: Portfolio) -> int:
+        """Returns what the collateral gains."""
+        balance = portfolio.balance
+        amount = round_down(self.market.compute_profit(balance) + balance.pending_credit)
+        balance.collateral += amount
+        balance.cost += amount - balance.pending_credit
+        balance.pending_credit, portfolio.credits = 0, {}
+        return amount
+
+    def _settle_portfolio(self, portfolio: Portfolio) -> Json:
+        pending_credit = portfolio.balance.pending_credit
+        amount = self._settle_balance(portfolio)
+        status = "applied" if amount or pending_credit else "unchanged"
+        reply = self._create_reply(status, margin=portfolio.balance)
+        return reply | {"portfolio": portfolio.name, "amount": format_amount(amount)}
+
+    def _start_settlement(self, settlement_id: int | None = None) -> Json:
+        latest = self.settlement
+        if settlement_id is None:
+            settlement_id = latest.identifier if latest.is_open else latest.identifier + 1
+        is_started = settlement_id == latest.identifier + 1 and not latest.is_open
+        if is_started:
+            self.settlement = Settlement(settlement_id, self.price_version, is_open=True)
+            for name, portfolio in self.portfolios.items():
+                previous_state = replace(portfolio, balance=portfolio.balance.copy())
+                self.settlement.previous_states[name] = previous_state
+                portfolio.unreported_amount += self._settle_balance(portfolio)
+        return _create_settlement_reply(self._get_settlement(settlement_id), is_started)
+
+    def _report_settlement(self, portfolio: Portfolio, settlement_id: int) -> Json:
+        settlement, name = self._get_settlement(settlement_id), portfolio.name
+        previous_state = settlement.previous_states.get(name)
+        had_credit = previous_state and previous_state.balance.pending_credit
+        if is_applied := bool(portfolio.unreported_amount or had_credit):
+            settlement.reported_amounts[name] = portfolio.unreported_amount
+            portfolio.unreported_amount = 0
+        return _create_settlement_reply(settlement, is_applied) | {
+            "portfolio": name,
+            "amount": format_amount(settlement.reported_amounts.get(name, 0)),
+            "margin": self._format_margin(portfolio.balance),
+        }
+
+    def _finish_settlement(self, settlement_id: int) -> Json:
+        settlement = self._get_settlement(settlement_id)
+        reply = _create_settlement_reply(settlement, settlement.is_open)
+        self.portfolios |= settlement.previous_states
+        settlement.is_open, settlement.previous_states = False, {}
+        return reply
+
+    def _get_settlement(self, settlement_id: int) -> Settlement:
+        if not settlement_id or settlement_id != self.settlement.identifier:
+            raise RejectedError
+        return self.settlement
 
     # Market data
 
     def _update_prices(self, prices: list[Json], confirm: bool) -> Json:
         updates = {update["instrument"]: Decimal(update["price"]) for update in prices}
+        if any(updates[it["instrument"]] != Decimal(it["price"]) for it in prices):
+            raise RejectedError
         outside_band = [name for name in updates if not self._is_within_band(name, updates[name])]
         if outside_band and not confirm:
             return {"status": "outside_band", "outside_band": outside_band}
@@ -362,8 +487,23 @@ class Model:
         offset_group: str | None = None,
         price_band_bp: int | None = None,
     ) -> Json:
+        classes = self.market.risk_classes
+        old = classes[risk_class]
+        if (old.price_band_bp and price_band_bp is None) or (old.offset_group and not offset_group):
+            raise RejectedError
+        scenario_counts = {
+            name: _count_scenarios(it.shocks_bp)
+            for name, it in classes.items()
+            if offset_group and it.offset_group == offset_group
+        }
+        other_counts = [count for name, count in scenario_counts.items() if name != risk_class]
+        if other_counts and (
+            max(other_counts) > len(shocks_bp)
+            or _count_scenarios(shocks_bp) > max(scenario_counts.values())
+        ):
+            raise RejectedError
         shocks = shocks_bp + [0] * (SCENARIO_COUNT - len(shocks_bp))
-        self.market.risk_classes[risk_class] = RiskClass(shocks, offset_group, price_band_bp)
+        classes[risk_class] = RiskClass(shocks, offset_group, price_band_bp or None)
         return self._change_market()
 
     def _change_market(self) -> Json:
@@ -375,18 +515,26 @@ def _is_part_of(quantity: int, position: int) -> bool:
     return quantity * position > 0 and abs(quantity) <= abs(position)
 
 
-def _fill_order(balance: Balance, order_id: str, lot: Lot) -> bool:
-    """Deducts the lot from the order. Returns whether the order covers all of it."""
-    order = balance.orders.get(order_id)
-    if not order or order.instrument != lot.instrument or order.quantity * lot.quantity < 0:
-        return False
-    if abs(lot.quantity) < abs(order.quantity):
-        balance.orders[order_id] = replace(order, quantity=order.quantity - lot.quantity)
-    else:
-        del balance.orders[order_id]
-    return (
-        _is_part_of(lot.quantity, order.quantity) and lot.quantity * (order.price - lot.price) >= 0
-    )
+def _count_scenarios(shocks_bp: list[int]) -> int:
+    """Returns the length of `shocks_bp` without its trailing zeros."""
+    return max(index + 1 for index, shock in enumerate(shocks_bp) if shock)
+
+
+def _create_settlement_reply(settlement: Settlement, is_applied: bool) -> Json:
+    return {
+        "status": "applied" if is_applied else "unchanged",
+        "settlement_id": settlement.identifier,
+        "price_version": settlement.price_version,
+    }
+
+
+def _record_lot(
+    portfolio: Portfolio, lot: Lot, credit: int, counterparty: Portfolio | None
+) -> None:
+    portfolio.lots.append(lot)
+    if lot.trade_id:
+        trade = Trade(lot, "cleared", counterparty.name) if counterparty else Trade(lot, "booked")
+        portfolio.trades[lot.trade_id], portfolio.credits[lot.trade_id] = trade, credit
 
 
 def _classify_repeat(portfolio: Portfolio, lot: Lot) -> str | None:
@@ -397,7 +545,29 @@ def _classify_repeat(portfolio: Portfolio, lot: Lot) -> str | None:
     return "cancelled_trade" if trade.is_cancelled else "duplicate_trade"
 
 
-def _clear_credit(portfolio: Portfolio) -> None:
-    portfolio.balance.pending_credit = 0
-    for trade in portfolio.trades.values():
-        trade.credit = 0
+def _classify_amendment(
+    portfolio: Portfolio,
+    counterparty: Portfolio | None,
+    trade_id: str,
+    quantity: int,
+    price: Decimal,
+) -> str:
+    """Returns the status of a correction, or of a cancellation if `quantity` is 0."""
+    sides = [portfolio, counterparty] if counterparty else [portfolio]
+    if any(trade_id not in side.trades for side in sides):
+        return "unknown_trade"
+    trade, other = portfolio.trades[trade_id], sides[-1].trades[trade_id]
+    opposite_lot = replace(trade.lot, quantity=-trade.lot.quantity)
+    if counterparty and (other.lot != opposite_lot or other.is_cancelled != trade.is_cancelled):
+        return "conflict"
+    if trade.is_cancelled:
+        return "cancelled_trade" if quantity else "unchanged"
+    if trade.kind == "cleared" and not counterparty:
+        raise RejectedError
+    if (trade.lot.quantity, trade.lot.price) == (quantity, price):
+        return "unchanged"
+    if trade.is_moved or other.is_moved or (trade.kind == "imported" and not counterparty):
+        raise RejectedError
+    is_pair = (trade.counterparty, other.counterparty) == (sides[-1].name, portfolio.name)
+    is_match = trade.kind == other.kind and (trade.kind != "cleared" or is_pair)
+    return "applied" if is_match else "conflict"

@@ -9,9 +9,9 @@ from contextlib import suppress
 
 import selex
 
+from book import FIRM
 from checker import StatusSample
 from cluster import Cluster, send_http_request
-from operations import FIRM
 from risk import Json
 
 FETCH_TIMEOUT_S = 2
@@ -23,6 +23,7 @@ class Monitors:
         self.cluster = cluster
         self.client = selex.AsyncClient(cluster.directory, cluster.get_key_path(FIRM))
         self.next_sequence = from_sequence
+        self.next_position = str(from_sequence)
         self.progress = asyncio.Condition()
         self.changes: list[Json] = []
         self.status_samples: list[StatusSample] = []
@@ -34,6 +35,7 @@ class Monitors:
                 batch = await fetch_batch()
                 self.changes += batch["changes"]
                 self.next_sequence = batch["next_sequence"]
+                self.next_position = batch["next_position"]
                 async with self.progress:
                     self.progress.notify_all()
 
@@ -53,11 +55,13 @@ class Monitors:
             await asyncio.sleep(STATUS_INTERVAL_S)
 
     async def _fetch_with_python(self) -> Json:
-        batch = await self.client.fetch_changes(self.next_sequence, FETCH_TIMEOUT_S)
+        batch = await self.client.fetch_changes(
+            from_position=self.next_position, timeout=FETCH_TIMEOUT_S
+        )
         return dataclasses.asdict(batch)
 
     async def _fetch_with_http(self) -> Json:
-        request = f"GET /v1/changes?from_sequence={self.next_sequence}"
+        request = f"GET /v1/changes?from_position={self.next_position}"
         headers = {"Request-Timeout": str(FETCH_TIMEOUT_S)}
         status, body = await send_http_request(self.cluster.gateway_port, request, {}, headers)
         if status in (429, 503, 504):

@@ -5,20 +5,25 @@ from collections import deque
 
 from book import (
     CONTRACTS,
+    FIRM,
+    HOUSE,
+    IMPORTED_TRADE_ID,
     LARGE_PORTFOLIO_COUNT,
     OFFSET_GROUPS,
-    OWNER,
+    OTHER_FIRM,
+    OTHER_PORTFOLIO,
     PORTFOLIO_COUNT,
     generate_price,
     generate_shocks,
     get_portfolio_name,
 )
-from model import HOUSE
 from risk import Json
 
-FIRM = f"firm-{OWNER}"
 HOT_PORTFOLIO_COUNT = 6
 RECENT_COUNT = 20
+
+# The weight, the client, the operation's name and its parameters.
+Choice = tuple[float, str, str, Json]
 
 
 class OperationGenerator:
@@ -26,6 +31,11 @@ class OperationGenerator:
         self.generator = generator
         self.trades: deque[Json] = deque(maxlen=RECENT_COUNT)
         self.orders: deque[Json] = deque(maxlen=RECENT_COUNT)
+        self.opened_count = 0
+        self.settlement_id = 1
+
+    def observe_reply(self, reply: Json) -> None:
+        self.settlement_id = max(self.settlement_id, reply.get("settlement_id", 0))
 
     def generate_operation(self) -> tuple[str, Json]:
         """Returns the name of a client that has the role for the operation, and the operation."""
@@ -41,34 +51,52 @@ class OperationGenerator:
         duration = {"duration_ms": generator.choice([200, 3000])}
         amount = f"{generator.randint(0, 900)}.{generator.randint(1, 99):02}"
         risk_class = generator.choice(list(OFFSET_GROUPS))
-        shocks = generate_shocks(generator, generator.randint(2, 16))
-        group = generator.choice([{}, {"offset_group": "INDEXES", "price_band_bp": 200}])
+        shocks = generate_shocks(generator, generator.choice([16, generator.randint(2, 16)]))
+        group = self._choose_option("offset_group", "INDEXES", "INDEXES", "OTHER")
+        group |= self._choose_option("price_band_bp", 0, 200, 900)
         update = {name: trade[name] for name in ("instrument", "price")}
+        second_update = update | {"price": self._generate_price(trade["instrument"])}
+        confirm = self._choose_option("confirm", True)
+        unopened = {"portfolio": f"NEW-{self.opened_count}"}
         anyone = generator.choice([FIRM, FIRM, HOUSE])
-        choices: list[tuple[float, str, str, Json]] = [
+        choices: list[Choice] = [
             (8, anyone, "get_margin", portfolio),
             (0.5, anyone, "get_margin", {"portfolio": "UNKNOWN"}),
             (8, anyone, "check_order", portfolio | generator.choice([position, terms])),
             (3, anyone, "get_group_margin", {"portfolios": [first, second, third]}),
             (20, anyone, "book_trade", trade),
-            (6, HOUSE, "clear_trade", sides | terms | {"quantity": abs(trade["quantity"])}),
+            (2, anyone, "book_trade", trade | {"confirm": True}),
+            (0.5, OTHER_FIRM, "book_trade", trade | {"portfolio": OTHER_PORTFOLIO}),
+            (0.5, OTHER_FIRM, "check_order", terms | {"portfolio": OTHER_PORTFOLIO}),
+            (0.5, FIRM, "open_portfolio", unopened),
+            (1.5, HOUSE, "adjust_collateral", unopened | {"amount": amount}),
+            (0.3, FIRM, "adjust_collateral", portfolio | {"amount": amount}),
+            (
+                16,
+                HOUSE,
+                "clear_trade",
+                sides | terms | confirm | {"quantity": abs(trade["quantity"])},
+            ),
             (8, anyone, "reserve_margin", portfolio | order_id | terms | duration),
             (2, anyone, "release_margin", portfolio | order_id),
             (6, anyone, "adjust_collateral", portfolio | {"amount": f"-{amount}"}),
             (6, HOUSE, "adjust_collateral", portfolio | {"amount": amount}),
             (10, anyone, "transfer_position", pair | position),
             (3, HOUSE, "settle_portfolio", portfolio),
-            (0.5, HOUSE, "close_out", portfolio),
+            (0.5, HOUSE, "close_out", portfolio | {"destination": second}),
             (0.5, HOUSE, "port_portfolio", pair),
             (2, "prices", "update_prices", {"prices": [update], "confirm": trade["quantity"] > 0}),
-            (0.3, HOUSE, "set_scenarios", {"risk_class": risk_class, "shocks_bp": shocks} | group),
+            (0.2, "prices", "update_prices", {"prices": [update, second_update], "confirm": True}),
+            (0.6, HOUSE, "set_scenarios", {"risk_class": risk_class, "shocks_bp": shocks} | group),
             (
                 0.2,
                 HOUSE,
                 "set_price_floor",
                 {"instrument": "CLK7", "price_floor": f"0.{len(shocks)}"},
             ),
-            *self._list_followers(anyone),
+            *self._list_settlement_choices(portfolio),
+            *self._list_trade_choices(anyone),
+            *self._list_order_choices(anyone),
         ]
         [(_, client, name, parameters)] = generator.choices(choices, [it[0] for it in choices])
         operation = parameters | {"operation": name}
@@ -76,6 +104,8 @@ class OperationGenerator:
             self.trades.append(operation)
         elif name == "reserve_margin":
             self.orders.append(operation)
+        elif name == "open_portfolio":
+            self.opened_count += generator.choice([0, 1, 1])
         return client, operation
 
     def generate_trade(self) -> Json:
@@ -97,32 +127,79 @@ class OperationGenerator:
     def _generate_price(self, instrument: str) -> str:
         return f"{generate_price(self.generator, instrument):f}"
 
-    def _list_followers(self, anyone: str) -> list[tuple[float, str, str, Json]]:
-        """Returns choices that refer to a recent trade or order."""
-        if not self.trades or not self.orders:
+    def _choose_option(self, name: str, *values: object) -> Json:
+        """Returns no parameter, or `name` with one of `values`."""
+        return self.generator.choice([{}, *({name: value} for value in values)])
+
+    def _list_settlement_choices(self, portfolio: Json) -> list[Choice]:
+        latest = self.settlement_id
+        identifier = {"settlement_id": latest + self.generator.choice([-1, 1, *[0] * 10])}
+        start = self._choose_option("settlement_id", latest, latest + 1)
+        return [
+            (0.6, HOUSE, "start_settlement", start),
+            (6, HOUSE, "report_settlement", portfolio | identifier),
+            (0.4, HOUSE, "finish_settlement", identifier),
+        ]
+
+    def _list_trade_choices(self, anyone: str) -> list[Choice]:
+        """Returns choices that refer to a recent or an imported trade."""
+        if not self.trades:
             return []
-        trade, order = self.generator.choice(self.trades), self.generator.choice(self.orders)
-        booked = {
-            "portfolio": trade.get("portfolio") or trade["buyer"],
-            "trade_id": trade["trade_id"],
-        }
-        sides = booked | ({"counterparty": trade["seller"]} if "seller" in trade else {})
-        price = self.generator.choice([trade["price"], self._generate_price(trade["instrument"])])
-        terms = {
-            "quantity": trade["quantity"] * self.generator.choice([1, 1, 2, -1]),
-            "price": price,
-        }
-        fill = {name: order[name] for name in ("portfolio", "order_id", "instrument")} | {
-            "quantity": self.generator.choice([order["quantity"], self.generator.randint(1, 60)]),
-            "price": self.generator.choice(
-                [order["price"], self._generate_price(order["instrument"])]
-            ),
-        }
+        generator = self.generator
+        trade = generator.choice(self.trades)
+        portfolio = trade.get("portfolio") or trade["buyer"]
+        booked = {"portfolio": portfolio, "trade_id": trade["trade_id"]}
+        price = generator.choice([trade["price"], self._generate_price(trade["instrument"])])
+        terms = {"quantity": trade["quantity"] * generator.choice([1, 1, 2, -1]), "price": price}
+        terms |= self._choose_option("confirm", True)
+
+        # The same identifier and opposite terms, in a portfolio that is not the counterparty.
+        first, second, *_ = (name for name in self._choose_portfolios() if name != portfolio)
+        unrelated = {name: trade[name] for name in ("trade_id", "instrument", "price")}
+        opposite = unrelated | {"portfolio": first, "quantity": -trade["quantity"]}
+        cleared = unrelated | {"buyer": first, "seller": second, "quantity": abs(trade["quantity"])}
+        namesakes = (it for it in self.trades if it["trade_id"] == trade["trade_id"])
+        names = [it.get("seller") or it["portfolio"] for it in namesakes]
+        counterparties = [name for name in names if name != portfolio] * 4
+        sides = booked | self._choose_option("counterparty", *counterparties)
+
+        index = generator.randrange(LARGE_PORTFOLIO_COUNT)
+        imported: Json = {"portfolio": get_portfolio_name(index), "trade_id": IMPORTED_TRADE_ID}
+        neighbors = (get_portfolio_name(index ^ mask) for mask in (1, 1, 2))
+        imported |= self._choose_option("counterparty", *neighbors)
         return [
             (3, HOUSE, trade["operation"], trade | {"price": price}),
+            (3, HOUSE, "book_trade", opposite),
+            (2, HOUSE, "clear_trade", cleared),
             (3, anyone, "get_trade", booked),
-            (3, HOUSE, "cancel_trade", sides),
-            (3, HOUSE, "correct_trade", sides | terms),
-            (6, anyone, "book_trade", self.generate_trade() | fill),
-            (1, anyone, "reserve_margin", order),
+            (5, HOUSE, "cancel_trade", sides),
+            (8, HOUSE, "correct_trade", sides | terms),
+            (1, HOUSE, "cancel_trade", imported),
+            (1, HOUSE, "correct_trade", imported | terms | {"price": "60.25"}),
+        ]
+
+    def _list_order_choices(self, anyone: str) -> list[Choice]:
+        """Returns choices that refer to a recent order."""
+        if not self.orders:
+            return []
+        generator = self.generator
+        order, trade = generator.choice(self.orders), self.generate_trade()
+        reservation = {name: order[name] for name in ("portfolio", "order_id")}
+        fill = {
+            "trade_id": trade["trade_id"],
+            "instrument": order["instrument"],
+            "quantity": generator.choice([order["quantity"], trade["quantity"]]),
+            "price": generator.choice([order["price"], self._generate_price(order["instrument"])]),
+        }
+        side, other_side = ("buyer", "seller") if fill["quantity"] > 0 else ("seller", "buyer")
+        sides = {
+            side: order["portfolio"],
+            other_side: next(it for it in self._choose_portfolios() if it != order["portfolio"]),
+            f"{side}_order_id": order["order_id"],
+        }
+        return [
+            (6, anyone, "book_trade", reservation | fill),
+            (3, HOUSE, "clear_trade", sides | fill | {"quantity": abs(fill["quantity"])}),
+            (3, anyone, "reserve_margin", order),
+            (2, anyone, "release_margin", reservation),
         ]

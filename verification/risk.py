@@ -64,7 +64,9 @@ class Order:
     instrument: str
     quantity: int
     price: Decimal
-    expiry: int
+    is_from_house: bool
+    expiry: int = field(compare=False)
+    remaining_quantity: int = field(compare=False)
 
 
 @dataclass
@@ -148,14 +150,14 @@ class Market:
 
     def value_balance(self, balance: Balance) -> Valuation:
         """Tries every combination of whole fills. No partial fill needs more than all of them."""
-        orders = balance.orders.values()
-        fills = [(order.instrument, order.quantity) for order in orders]
+        orders = [order for order in balance.orders.values() if order.remaining_quantity]
+        fills = [(order.instrument, order.remaining_quantity) for order in orders]
         requirements = [
             self.compute_requirement([*balance.positions.items(), *combination])
             for count in range(len(fills) + 1)
             for combination in itertools.combinations(fills, count)
         ]
-        gains = (self.compute_gain(it.instrument, it.quantity, it.price) for it in orders)
+        gains = (self.compute_gain(it.instrument, it.remaining_quantity, it.price) for it in orders)
         reserved = max(requirements) - requirements[0] + sum(max(0, -gain) for gain in gains)
         profit = self.compute_profit(balance)
         return Valuation(

@@ -9,12 +9,26 @@ from typing import Any
 
 import selex
 
+from book import FIRM, HOUSE, OTHER_FIRM, OTHER_PORTFOLIO
 from cluster import Cluster, send_http_request
-from model import HOUSE
-from operations import FIRM
+from model import has_required_role, list_portfolio_names
 from risk import Json
 
 POSITIONAL_PARAMETERS = ("portfolio", "source", "destination", "buyer", "seller")
+# The others can fail depending on the state, or have another form on the command line.
+COMMAND_OPERATIONS = (
+    "get_margin",
+    "get_trade",
+    "check_order",
+    "book_trade",
+    "clear_trade",
+    "reserve_margin",
+    "adjust_collateral",
+    "transfer_position",
+    "settle_portfolio",
+    "close_out",
+    "port_portfolio",
+)
 EXIT_STATUS_FAILURES = {4: "expired", 5: "outcome_unknown"}
 
 # Takes the timeout in seconds. Returns the outcome, or else the name of the failure.
@@ -27,7 +41,7 @@ class Routes:
         self.command_count = 0
         self.clients = {
             name: selex.AsyncClient(cluster.directory, cluster.get_key_path(name))
-            for name in (FIRM, HOUSE, "prices")
+            for name in (FIRM, OTHER_FIRM, HOUSE, "prices")
         }
 
     def prepare_attempt(self, route: str, client: str, operation: Json, key: str | None) -> Attempt:
@@ -84,14 +98,19 @@ class Routes:
         return EXIT_STATUS_FAILURES.get(result.returncode) or {"error": result.stderr.decode()}
 
 
-def is_command_possible(operation: Json) -> bool:
-    """The command prints no sequence number with an error, and has other forms for lists."""
-    is_flat = not any(isinstance(value, list) for value in operation.values())
-    return is_flat and operation.get("portfolio") != "UNKNOWN" and "price_floor" not in operation
+def is_command_possible(client: str, operation: Json) -> bool:
+    """The command prints no sequence number with an error, so it gets only valid requests."""
+    names = list_portfolio_names(operation)
+    return (
+        operation["operation"] in COMMAND_OPERATIONS
+        and has_required_role(client, operation)
+        and all(name.startswith("GSI-") and name != OTHER_PORTFOLIO for name in names)
+    )
 
 
 def _format_arguments(operation: Json) -> list[str]:
     parameters = dict(operation)
     arguments = [parameters.pop("operation")]
     arguments += [parameters.pop(name) for name in POSITIONAL_PARAMETERS if name in parameters]
+    arguments += ["--confirm"] if parameters.pop("confirm", False) else []
     return arguments + [f"--{name.replace('_', '-')}={it}" for name, it in parameters.items()]

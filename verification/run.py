@@ -101,6 +101,7 @@ async def record_history(
     sender.cancel()
     sampler.cancel()
     await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
+    await traffic.repeat_earlier_calls()
     await traffic.read_all_portfolios()
     finished, unfinished = await asyncio.wait(traffic.tasks, timeout=DRAIN_TIMEOUT_S)
     failures += [f"client failed: {task.exception()!r}" for task in finished if task.exception()]

@@ -12,9 +12,8 @@ from signal import SIGCONT, SIGSTOP
 
 import selex
 
-from book import OWNER, get_portfolio_name
+from book import HOUSE, OWNER, get_portfolio_name
 from cluster import FAULT_LIMIT, REPLICAS, Cluster
-from model import HOUSE
 from risk import Json
 
 LIES = ("wrong_result", "wrong_object", "withhold", "equivocate")
@@ -176,7 +175,7 @@ async def run_faulty_clients(cluster: Cluster, victims: list[int]) -> None:
                 await gather(*calls, sleep(0.2), return_exceptions=True)
 
     portfolio = {"portfolio": get_portfolio_name(0)}
-    withdrawal = portfolio | {"operation": "adjust_collateral", "amount": "-1"}
+    withdrawal = portfolio | {"operation": "adjust_collateral", "amount": "-1.00"}
     await gather(
         *map(send_garbage, ports),
         send_repeatedly(forged_key, withdrawal),

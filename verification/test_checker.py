@@ -6,16 +6,17 @@ from functools import cache
 
 import pytest
 
+from book import FIRM, HOUSE, Portfolio
 from checker import (
-    MARKET_WRITES,
     Call,
     StatusSample,
+    describe_change,
     find_status_violations,
     find_violations,
-    list_margins,
+    is_read,
 )
-from model import PORTFOLIO_PARAMETERS, Model
-from operations import FIRM, OperationGenerator
+from model import Model
+from operations import OperationGenerator
 from risk import Json
 from run import History
 
@@ -30,15 +31,10 @@ def append_record(history: History, operation: Json, **fields: object) -> int:
     return sequence
 
 
-def append_change(history: History, operation: Json, reply: Json) -> None:
+def append_change(history: History, model: Model, operation: Json, reply: Json) -> None:
     """Adds the latest record to the change feed, if it changed a portfolio."""
-    if reply.get("status") == "applied" and operation["operation"] not in MARKET_WRITES:
-        names = [operation[name] for name in operation if name in PORTFOLIO_PARAMETERS]
-        sides = zip(names, copy.deepcopy(list_margins(reply)), strict=True)
-        portfolios = [{"portfolio": name, "margin": margin} for name, margin in sides]
-        history.changes.append(
-            history.records[-1] | {"change": operation | {"portfolios": portfolios}}
-        )
+    if change := describe_change(model, operation, copy.deepcopy(reply)):
+        history.changes.append(history.records[-1] | {"change": change})
 
 
 @cache
@@ -48,7 +44,8 @@ def generate_history() -> History:
         client, operation = operations.generate_operation()
         sequence = append_record(history, operation)
         reply = model.execute_operation(operation, client, sequence * REQUEST_INTERVAL_US)
-        append_change(history, operation, reply)
+        append_change(history, model, operation, reply)
+        operations.observe_reply(reply)
         outcomes = [reply | {"sequence": sequence}]
         history.calls.append(
             Call("python", client, operation, sequence, sequence + 0.5, 1, outcomes)
@@ -68,7 +65,7 @@ def list_violation_kinds(history: History) -> set[str]:
 
 def find_applied_trade(history: History) -> Call:
     trades = (call for call in history.calls if call.operation["operation"] == "book_trade")
-    return next(call for call in trades if call.outcomes[0]["status"] == "applied")
+    return next(call for call in trades if call.outcomes[0].get("status") == "applied")
 
 
 def append_abandoned_trade(history: History, failure: str, lateness_s: int) -> None:
@@ -85,6 +82,54 @@ def test_serial_history_is_accepted(history: History) -> None:
     keyed.idempotency_key = "key"
     append_record(history, keyed.operation, repeats_sequence=keyed.sequence)
     assert list_violation_kinds(history) == set()
+
+
+def test_one_sided_close_out_is_rejected_even_if_the_model_agrees(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    move_positions = Model._move_positions
+    monkeypatch.setattr(
+        Model,
+        "_move_positions",
+        lambda model, source, _: move_positions(model, source, Portfolio("")),
+    )
+    assert list_violation_kinds(generate_history.__wrapped__()) == {"imbalance"}
+
+
+def test_key_must_keep_its_rejection(history: History) -> None:
+    call = next(call for call in history.calls if "code" in call.outcomes[0])
+    call.idempotency_key = "key"
+    sequence = append_record(history, call.operation, repeats_sequence=call.sequence)
+    call.outcomes.append(call.outcomes[0] | {"sequence": sequence})
+    assert list_violation_kinds(history) == set()
+    call.outcomes[1] = {"status": "applied", "sequence": sequence}
+    assert list_violation_kinds(history) == {"contradiction"}
+
+
+@pytest.mark.parametrize(("key", "expected"), [("key", set()), (None, {"wrong reply"})])
+def test_only_a_key_keeps_a_rejection_whose_cause_is_gone(
+    key: str | None, expected: set[str]
+) -> None:
+    history, model = History(), Model(SEED)
+    start = {"operation": "start_settlement"}
+    finish = {"operation": "finish_settlement", "settlement_id": 1}
+    append_record(history, finish, error="unknown settlement")
+    reply = model.execute_operation(start, HOUSE, 0) | {"sequence": append_record(history, start)}
+    sequence = append_record(history, finish, error="unknown settlement")
+    history.calls = [
+        Call("python", HOUSE, start, 2, 2.5, 1, [reply]),
+        Call("python", HOUSE, finish, 1, 3.5, 2, [{"code": "rejected", "sequence": sequence}], key),
+    ]
+    assert list_violation_kinds(history) == expected
+
+
+@pytest.mark.parametrize(("amount", "expected"), [("1.00", set()), ("-1.00", {"unanswered"})])
+def test_only_a_missing_role_explains_an_unordered_rejection(
+    history: History, amount: str, expected: set[str]
+) -> None:
+    operation = {"operation": "adjust_collateral", "portfolio": "GSI-0000", "amount": amount}
+    history.calls.append(Call("python", FIRM, operation, 0, outcomes=[{"code": "rejected"}]))
+    assert list_violation_kinds(history) == expected
 
 
 def test_wrong_margin_is_rejected(history: History) -> None:
@@ -125,7 +170,14 @@ def test_request_without_a_reply_is_rejected(history: History) -> None:
 
 
 def test_gap_in_the_archive_is_rejected(history: History) -> None:
-    history.records.pop()
+    reads = (it for it in reversed(history.records) if is_read(it["operation"]))
+    history.records.remove(next(reads))
+    assert list_violation_kinds(history) == {"archive"}
+
+
+def test_truncated_archive_is_rejected(history: History) -> None:
+    outcomes = [{"sequence": len(history.records) + 1}]
+    history.calls.append(Call("python", FIRM, {"operation": "get_market"}, 0, outcomes=outcomes))
     assert list_violation_kinds(history) == {"archive"}
 
 

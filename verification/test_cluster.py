@@ -16,4 +16,4 @@ def test_every_reply_equals_that_of_the_model(tmp_path: Path) -> None:
     options = Namespace(seed=1, rate=100)
     history = check_history(cluster, options.seed, run_scenario(cluster, inject_no_fault, options))
     statuses = {outcome.get("status") for call in history.calls for outcome in call.outcomes}
-    assert statuses >= {"applied", "insufficient_margin", "insufficient_position"}
+    assert statuses >= {"applied", "insufficient_margin", "insufficient_position", "outside_band"}

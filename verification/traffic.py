@@ -7,11 +7,18 @@ import time
 from collections import Counter
 from collections.abc import Coroutine
 
-from book import CONTRACTS, PORTFOLIO_COUNT, get_max_initial_lot_count, get_portfolio_name
-from checker import MARKET_WRITES, Call, is_read
+from book import (
+    CONTRACTS,
+    FIRM,
+    HOUSE,
+    PORTFOLIO_COUNT,
+    get_max_initial_lot_count,
+    get_portfolio_name,
+)
+from checker import Call, is_read
 from cluster import Cluster
-from model import HOUSE, PORTFOLIO_PARAMETERS
-from operations import FIRM, OperationGenerator
+from model import PORTFOLIO_PARAMETERS, list_portfolio_names
+from operations import OperationGenerator
 from risk import Json
 from routes import Attempt, Routes, is_command_possible
 
@@ -22,6 +29,7 @@ ABANDONED_SHARE = 0.1
 COMMAND_SHARE = 0.03
 MAX_COMMAND_COUNT = 4
 PAGE_LOT_COUNT = 1000
+FINAL_REPEAT_COUNT = 400
 FINAL_READ_INTERVAL_S = 0.0005
 # Short, so that every fault causes retries.
 ATTEMPT_TIMEOUT_S = 0.5
@@ -62,9 +70,23 @@ class Traffic:
             page = {"operation": "get_positions", "limit": min(max_lot_count, PAGE_LOT_COUNT)}
             pages = [page | {"offset": it} for it in range(0, max_lot_count, PAGE_LOT_COUNT)]
             for operation in pages + [{"operation": "get_margin"}] * bool(added_count):
-                call = self._create_call(HOUSE, operation | portfolio, "python")
-                self._start_task(self._record_outcome(call, self._prepare_attempt(call)))
+                self._start_final_read(operation | portfolio)
                 await asyncio.sleep(FINAL_READ_INTERVAL_S)
+
+    async def repeat_earlier_calls(self) -> None:
+        """Checks that a sample of the run's idempotency keys and trade identifiers is retained."""
+        calls = [call for call in self.calls if call.idempotency_key and call.outcomes]
+        for call in self.generator.sample(calls, min(len(calls), FINAL_REPEAT_COUNT)):
+            self._start_task(self._record_outcome(call, self._prepare_repeat(call, "python")))
+            if trade_id := call.operation.get("trade_id"):
+                portfolio = list_portfolio_names(call.operation)[0]
+                operation = {"operation": "get_trade", "portfolio": portfolio, "trade_id": trade_id}
+                self._start_final_read(operation)
+            await asyncio.sleep(FINAL_READ_INTERVAL_S)
+
+    def _start_final_read(self, operation: Json) -> None:
+        call = self._create_call(HOUSE, operation, "python")
+        self._start_task(self._record_outcome(call, self._prepare_attempt(call)))
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         self.tasks.append(asyncio.create_task(coroutine))
@@ -76,13 +98,23 @@ class Traffic:
 
     def _choose_route(self, client: str, operation: Json) -> str:
         draw, is_idle = self.generator.random(), self.routes.command_count < MAX_COMMAND_COUNT
-        if draw < COMMAND_SHARE and is_idle and is_command_possible(operation):
+        if draw < COMMAND_SHARE and is_idle and is_command_possible(client, operation):
             return "command"
         return "http" if client == FIRM and draw < 0.7 else "python"
 
-    def _prepare_attempt(self, call: Call, route: str | None = None) -> Attempt:
-        route, key = route or call.route, call.idempotency_key
-        return self.routes.prepare_attempt(route, call.client, call.operation, key)
+    def _prepare_attempt(self, call: Call) -> Attempt:
+        key = call.idempotency_key
+        return self.routes.prepare_attempt(call.route, call.client, call.operation, key)
+
+    def _prepare_repeat(self, call: Call, route: str) -> Attempt:
+        """May put the key in quotes, and append a zero to a decimal."""
+        key = self.generator.choice([call.idempotency_key, f'"{call.idempotency_key}"'])
+        decimals = {
+            name: call.operation[name] + self.generator.choice(["", "0"])
+            for name in ("price", "amount")
+            if "." in call.operation.get(name, "")
+        }
+        return self.routes.prepare_attempt(route, call.client, call.operation | decimals, key)
 
     async def _settle_call(self, call: Call) -> None:
         """Sends the call until it has an outcome. A repetition with a key may take any route."""
@@ -92,17 +124,13 @@ class Traffic:
         attempt = self._prepare_attempt(call)
         await self._record_outcome(call, attempt)
         if call.idempotency_key:
-            attempt = self._prepare_attempt(call, self._choose_route(call.client, call.operation))
+            attempt = self._prepare_repeat(call, self._choose_route(call.client, call.operation))
         elif call.route != "python":
             return
-        if self.generator.random() < REPEATED_SHARE:
+        if self.generator.random() < REPEATED_SHARE or "code" in call.outcomes[0]:
             await asyncio.sleep(self.generator.uniform(0, 3))
             await self._record_outcome(call, attempt)
-        if (
-            call.idempotency_key
-            and call.operation["operation"] not in MARKET_WRITES
-            and self.generator.random() < KEY_REUSE_SHARE
-        ):
+        if call.idempotency_key and call.sequence and self.generator.random() < KEY_REUSE_SHARE:
             other = self.operations.generate_trade()
             attempt = self.routes.prepare_attempt(
                 "python", call.client, other, call.idempotency_key
@@ -114,6 +142,7 @@ class Traffic:
         call.attempt_count += attempt_count
         call.accepted_at = min(call.accepted_at, time.monotonic())
         call.outcomes.append(outcome)
+        self.operations.observe_reply(outcome)
 
     async def _attempt_once(self, call: Call) -> None:
         timeout_s, call.attempt_count = self.generator.choice(ABANDONMENT_TIMEOUTS_S), 1

@@ -106,6 +106,12 @@ pub enum Uncertainty {
          read the state to learn whether it did earlier"
     )]
     SessionExpired,
+    /// See [`Failure::OutcomeLost`]. It takes more than f faults.
+    #[error("{}", Failure::OutcomeLost)]
+    OutcomeLost {
+        /// The request's position in the total order.
+        sequence: Sequence,
+    },
     /// See [`CallError::widen_to_key`].
     #[error(
         "the request expired, but an earlier one with its idempotency key may have taken effect, so \

@@ -211,6 +211,9 @@ impl<S: ResultSender> Pending<S> {
             {
                 Err(Uncertainty::KeyTableLost { table }.into())
             }
+            Answer::Ordered { sequence, result: Err(Failure::OutcomeLost) } => {
+                Err(Uncertainty::OutcomeLost { sequence }.into())
+            }
             Answer::Ordered { sequence, result: Err(failure) } => {
                 Err(Rejection::Failed { sequence, failure }.into())
             }

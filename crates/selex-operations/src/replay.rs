@@ -16,7 +16,7 @@ use selex_protocol::coordinator::{RecordReplayer, ReplayTask, check_outcome};
 use selex_service::{Service, ServiceFactory, abort_request, run_request};
 use selex_store::{Loaded, ObjectStore};
 use selex_types::{
-    Failure, HistoryPosition, HistoryRecord, Object, ObjectId, ObjectVersion, Sequence,
+    Digest, Failure, HistoryPosition, HistoryRecord, Object, ObjectId, ObjectVersion, Sequence,
 };
 use tempfile::TempDir;
 
@@ -222,10 +222,21 @@ impl Executor {
             _ => rejection.as_deref(),
         };
         let service = &*self.service;
-        let (outcome, outputs) = match failure.cloned() {
+        let (mut outcome, outputs) = match failure.cloned() {
             Some(failure) => abort_request(service, context, payload, plan, &inputs, failure),
             None => run_request(service, context, payload, plan, &inputs),
         };
+        // The cluster lost what these stand for, and this execution has just rebuilt it.
+        if record.outcome.result == Err(Failure::OutcomeLost) {
+            outcome.result = Err(Failure::OutcomeLost);
+        }
+        for (digest, &recorded) in
+            outcome.write_digests.iter_mut().zip(&record.outcome.write_digests)
+        {
+            if recorded == Digest::LOST {
+                *digest = recorded;
+            }
+        }
         check_outcome(Some(&outcome), record)
             .map_err(|cause| OperationError::OutcomeMismatch { sequence, cause })?;
         for (object, output) in plan.iter_writes().zip(outputs) {

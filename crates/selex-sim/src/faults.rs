@@ -140,7 +140,7 @@ impl Cluster {
         }
     }
 
-    /// Exceeds f: damages every copy of `object`, which no request may have named yet.
+    /// Exceeds f: damages every copy of `object` on disk.
     pub fn lose_object(&mut self, object: ObjectId) {
         self.oracle.record_lost_object(object);
         for replica in self.get_replicas().iter() {

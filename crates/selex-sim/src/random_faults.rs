@@ -6,11 +6,11 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use selex_faults::Faults;
-use selex_types::{ClientId, ReplicaId, ReplicaSet};
+use selex_types::{ClientId, NoResultCause, ReplicaId, ReplicaSet};
 
 use crate::byzantine::{
-    Censor, EmptyClaims, FalseClaims, FalseHeights, FalseReports, HostileProposer, Mutation,
-    Traffic, Withhold,
+    Censor, EmptyClaims, FalseClaims, FalseHeights, FalseMissing, FalseNoResult, FalseReports,
+    HostileProposer, Mutation, Traffic, Withhold,
 };
 use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed};
 
@@ -183,9 +183,15 @@ impl Cluster {
             3 => self.add_behavior(replica, Faults { withhold: true, ..correct }),
             4 => self.add_behavior(replica, Faults { equivocate: true, ..correct }),
             5 => self.add_behavior(replica, Faults { slow: true, ..correct }),
-            6 => self.add_behavior(replica, FalseClaims),
+            6 => {
+                self.add_behavior(replica, FalseClaims);
+                self.add_behavior(replica, FalseMissing::new(self.options.object_count));
+            }
             7 => self.add_behavior(replica, FalseHeights),
-            8 => self.add_behavior(replica, FalseReports),
+            8 => {
+                self.add_behavior(replica, FalseReports);
+                self.add_behavior(replica, FalseNoResult::new(&NoResultCause::ALL));
+            }
             9 => self.add_behavior(replica, HostileProposer),
             10 => self.add_behavior(replica, Censor(ClientId(1))),
             11 => self.add_behavior(replica, Mutation),

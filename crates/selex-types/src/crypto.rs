@@ -59,6 +59,9 @@ impl Default for Digest {
 
 impl Digest {
     pub const ZERO: Self = Self([0; 32]);
+    /// Stands for the unknown digest of a version that a request with
+    /// [`crate::Failure::OutcomeLost`] wrote. No bytes have it.
+    pub const LOST: Self = Self([0xff; 32]);
 
     pub fn of_bytes(bytes: &[u8]) -> Self {
         Self(*blake3::hash(bytes).as_bytes())

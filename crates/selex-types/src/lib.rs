@@ -1,6 +1,7 @@
 //! The vocabulary that all selex crates share: identifiers, objects, requests, checkpoints and
 //! wire messages. Everything here is plain data with one canonical (Borsh) encoding.
 
+mod attempt;
 mod backoff;
 mod batch_verification;
 mod block;
@@ -41,6 +42,7 @@ mod time;
 mod trust;
 mod worker_message;
 
+pub use attempt::*;
 pub use backoff::*;
 pub use batch_verification::*;
 pub use block::*;

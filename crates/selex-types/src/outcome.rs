@@ -30,7 +30,7 @@ pub enum Failure {
     /// The request's idempotency key is new, and the client has no room to retain it.
     #[error("the client has its quota of idempotency keys; each expires 24 hours after its use")]
     IdempotencyKeyQuotaExceeded,
-    /// The request ended the processes of 2f + 1 replicas, so none executes it again.
+    /// The request crashed or hung the service, so no replica executes it again.
     #[error("the request crashed the service or never returned, and was aborted")]
     Aborted,
     /// No replica has the object any more, which takes more than f faults.
@@ -41,9 +41,20 @@ pub enum Failure {
         "object {0} would share its companions with an existing object; choose another identifier"
     )]
     ObjectIdConflict(ObjectId),
+    /// Not a rejection: the request may have been accepted, but an input was lost before a checkpoint
+    /// covered it. The objects that it writes are lost too.
+    #[error(
+        "the request may have taken effect, but its outcome and its objects are lost; restore the cluster from a backup and its archive"
+    )]
+    OutcomeLost,
 }
 
 impl Failure {
+    /// Returns whether the replicas gave the failure in place of a call of the service.
+    pub fn is_imposed(&self) -> bool {
+        matches!(self, Self::Aborted | Self::ObjectLost(_) | Self::OutcomeLost)
+    }
+
     /// Returns whether executors produced the failure. The order decides all others, and executors
     /// return those only for a request with an idempotency key.
     pub fn is_from_execution(&self) -> bool {

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::{
     Certificate, CheckpointHeader, CheckpointVote, ClientId, Digest, Height, HistoryChunk,
-    HistoryInventory, Manifest, Membership, ObjectId, Outcome, Report, Sequence, Signed, WorkerId,
-    WorkerInfo,
+    HistoryInventory, Manifest, Membership, NoResultCause, ObjectVersion, Outcome, Report,
+    Sequence, Signed, WorkerId, WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,8 +16,8 @@ pub enum PeerMessage {
     Receipts(Vec<Receipt>),
     /// Asks for a receipt for each of these requests whose outcome the recipient trusts.
     ReceiptQuery(Vec<Sequence>),
-    /// This request ended a process of the sender. 2f + 1 such messages abort it.
-    Crashed(Sequence),
+    /// The requests for which the sender cannot get a result.
+    NoResult(Vec<(Sequence, NoResultCause)>),
     CheckpointVote(Signed<CheckpointVote>),
     Report(Signed<Report>),
     /// The sender's current membership and live workers.
@@ -47,10 +47,13 @@ pub enum PeerMessage {
     /// The clients whose recent requests cost the sender several times what they declared, each
     /// with that factor. It replaces the sender's previous list.
     CostFactors(Vec<(ClientId, u32)>),
-    /// None of the sender's workers has this object's version in the sender's stable checkpoint.
+    /// Asks which of these versions the recipient lacks.
+    MissingQuery(Vec<ObjectVersion>),
+    /// None of the sender's workers has these versions.
     Missing {
         stable_height: Height,
-        object: ObjectId,
+        applied_sequence: Sequence,
+        versions: Vec<ObjectVersion>,
     },
 }
 

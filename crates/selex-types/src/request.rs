@@ -192,6 +192,11 @@ pub enum AdminCommand {
     SetLogicVersion {
         version: LogicVersion,
     },
+    /// Makes each replica on which this earlier request has timed out abandon it, and lets 2f + 1 of
+    /// them abort it. It does not affect a request that has an outcome.
+    AbortRequest {
+        sequence: crate::Sequence,
+    },
 }
 
 /// The authenticated sender of a request, as the service sees it.

@@ -39,6 +39,9 @@ pub struct ReplicaStatus {
     /// Objects of which no replica has a copy, and the first few of them.
     pub lost_object_count: u64,
     pub lost_objects: Vec<ObjectId>,
+    /// The first few requests that have ended a process of this replica, and have no outcome yet.
+    #[serde(default)]
+    pub interrupted_requests: Vec<Sequence>,
     pub demoted: Vec<(ReplicaId, FaultKind)>,
     pub suspected: ReplicaSet,
     /// Buckets that the replica must repair before it holds all its objects.

@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    BucketId, Caller, ClusterId, Digest, Failure, LogicVersion, Membership, ObjectDelta,
-    ObjectEntry, ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey, ReplicaId,
-    ReplicaSet, Revision, SecretKey, Sequence, Signable, Signature, Signed, Timestamp,
-    WorkerAddress, WorkerCounters, WorkerId,
+    AttemptRecord, BucketId, Caller, ClusterId, Digest, Failure, LogicVersion, Membership,
+    ObjectDelta, ObjectEntry, ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey,
+    ReplicaId, ReplicaSet, Revision, SecretKey, Sequence, Signable, Signature, Signed, TaskMode,
+    Timestamp, WorkerAddress, WorkerCounters, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -102,6 +102,8 @@ pub enum WorkerCommand {
     },
     /// Drop the task unless it is already running. A speculation is dropped with its outputs.
     Cancel(Sequence),
+    /// If a thread is executing this request, treat its time limit as exceeded. The driver does that.
+    Interrupt(Sequence),
     Persist(PersistJob),
     /// A checkpoint through `sequence` is stable and on disk. Tasks up to it are dropped, and
     /// outputs up to it need not stay in memory once no persist job needs them. `changes` has the
@@ -123,8 +125,9 @@ pub enum WorkerCommand {
     },
     /// Answer [`WorkerEvent::Absent`] unless the version is in memory or on disk.
     FindVersion(ObjectEntry),
-    /// No replica has the object with this digest. Tasks that need it fail, and persist jobs skip it.
-    DeclareLost(ObjectEntry),
+    /// No replica has this version. Persist jobs and tasks in [`TaskMode::Fail`] skip
+    /// it. Other tasks that need it wait until they are cancelled.
+    DeclareLost(ObjectVersion),
     /// Verify every stored version now. The driver does that, and reports [`WorkerEvent::Scrubbed`].
     Scrub {
         request_number: u64,
@@ -140,8 +143,7 @@ pub struct Task {
     pub caller: Caller,
     pub logic_version: LogicVersion,
     pub idempotency_key: Option<Digest>,
-    /// The outcome is [`crate::Failure::Aborted`], without a call of the service.
-    pub is_aborted: bool,
+    pub mode: TaskMode,
     /// The failure that the order decided for a request with an idempotency key. The task only
     /// retains it under that key, so `plan` has no other objects than the key tables.
     pub rejection: Option<Box<Failure>>,
@@ -247,8 +249,11 @@ pub enum WorkerEvent {
     /// later execution of the version's request.
     Unavailable(ObjectVersion),
     Persisted(Vec<PersistJobId>),
-    /// The task is dropped, because it ended an earlier process of this worker.
-    Crashed(Sequence),
+    /// The task is dropped because of this record of an earlier attempt.
+    Refused {
+        sequence: Sequence,
+        record: AttemptRecord,
+    },
     /// The outputs that must stay in memory now take this much of their limit.
     OutputMemory {
         percent: u16,

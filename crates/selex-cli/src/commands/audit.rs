@@ -6,6 +6,7 @@ use selex_operations::{ReplayOptions, format_objects};
 use selex_service::ServiceFactory;
 
 use super::recovery::{SourceArgument, replay_archive};
+use crate::output::print_line;
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -37,6 +38,11 @@ pub fn run_command(
         audit.file_count,
         audit.cluster,
     );
+    for (sequence, failure) in &audit.imposed_failures {
+        print_line(format_args!(
+            "No execution gave the outcome of request {sequence}: {failure}."
+        ))?;
+    }
     let Some(backup) = backup else { return Ok(()) };
     let backup = source.open_backup(&backup)?;
     let lost_objects = backup.read_objects(|_, _| Ok(()))?;

@@ -1,5 +1,6 @@
 //! One module per command, with its arguments and a `run_command` function.
 
+mod abort;
 mod add_worker;
 mod archive;
 mod audit;
@@ -64,6 +65,8 @@ pub enum Command<A: Application> {
     Replace(replace::Arguments),
     /// Show or change the version of the service's logic that is in force
     Logic(logic::Arguments),
+    /// Abort a request that hangs the service while a replica is down or faulty
+    Abort(abort::Arguments),
     /// Bring the data of stopped processes from an earlier release's formats to the current ones
     Migrate(crate::connection::ClusterArgument),
     /// Add a separate worker to a replica
@@ -112,6 +115,7 @@ impl<A: Application> Command<A> {
             }
             Self::Load(arguments) => load::run_command(arguments),
             Self::Replace(arguments) => replace::run_command(arguments),
+            Self::Abort(arguments) => abort::run_command(arguments),
             Self::Logic(arguments) => logic::run_command(arguments),
             Self::Migrate(arguments) => migrate::run_command(arguments),
             Self::AddWorker(arguments) => add_worker::run_command(arguments),

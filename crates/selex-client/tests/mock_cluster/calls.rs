@@ -145,10 +145,15 @@ async fn call_without_the_clusters_time_sends_nothing_and_is_final() {
 async fn answers_map_to_errors_and_an_expired_session_is_replaced() {
     let (sequence, failure) = (Sequence(1), Failure::UnknownObject(ObjectId(9)));
     let failed = Answer::Ordered { sequence, result: Err(failure.clone()) };
-    let cases: [(Answer, CallError, bool); 5] = [
+    let cases: [(Answer, CallError, bool); 6] = [
         (failed, Rejection::Failed { sequence, failure }.into(), false),
         (Answer::Invalid("bad".into()), Rejection::Invalid("bad".into()).into(), false),
         (Answer::NumberReused, Rejection::NumberReused.into(), true),
+        (
+            Answer::Ordered { sequence, result: Err(Failure::OutcomeLost) },
+            Uncertainty::OutcomeLost { sequence }.into(),
+            false,
+        ),
         (Answer::Acknowledged, Uncertainty::SessionExpired.into(), true),
         (Answer::SessionExpired, Uncertainty::SessionExpired.into(), true),
     ];

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use selex_config::ClusterConfig;
-use selex_types::{ClusterId, Digest, HistoryPosition, HistoryRecord, Parameters, Sequence};
+use selex_types::{
+    ClusterId, Digest, Failure, HistoryPosition, HistoryRecord, Parameters, Sequence,
+};
 
 use super::history_file::{HistoryReader, get_last_sequence, list_history_files};
 use crate::error::{OperationError, Result};
@@ -21,7 +23,7 @@ pub struct Archive {
 }
 
 /// What an archive proves: the requests after `base_sequence` up to `last_sequence`, without a gap.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AuditSummary {
     pub cluster: ClusterId,
     pub base_sequence: Sequence,
@@ -31,6 +33,8 @@ pub struct AuditSummary {
     pub file_count: usize,
     /// The membership epoch of the last checkpoint.
     pub last_epoch: u64,
+    /// The outcomes that no execution gave, so that none can check them.
+    pub imposed_failures: Vec<(Sequence, Failure)>,
 }
 
 /// The end of the files that have been verified so far.
@@ -77,8 +81,12 @@ impl Archive {
     /// `report_progress` receives the files done and their total.
     pub fn audit_files(&self, mut report_progress: impl FnMut(u64, u64)) -> Result<AuditSummary> {
         let mut cursor = Cursor { anchor: TrustAnchor::from_config(&self.trusted), position: None };
+        let mut imposed_failures = Vec::new();
         for (done_count, (_, path)) in (1..).zip(&self.files) {
-            self.verify_file(path, &mut cursor)?;
+            self.verify_file(path, &mut cursor, |record| {
+                let failure = record.outcome.result.err().filter(Failure::is_imposed);
+                imposed_failures.extend(failure.map(|failure| (record.sequence, failure)));
+            })?;
             report_progress(done_count, self.files.len() as u64);
         }
         let end = cursor.position.expect("an archive has a file");
@@ -89,6 +97,7 @@ impl Archive {
             history_digest: end.digest,
             file_count: self.files.len(),
             last_epoch: cursor.anchor.epoch(),
+            imposed_failures,
         })
     }
 
@@ -107,7 +116,7 @@ impl Archive {
         let mut cursor = Cursor { anchor: self.find_anchor(first_index)?, position: None };
         for (last, path) in &self.files[first_index..] {
             let is_first = cursor.position.is_none();
-            let (base, end) = self.verify_file(path, &mut cursor)?;
+            let (base, end) = self.verify_file(path, &mut cursor, drop)?;
             if is_first && base.sequence > after {
                 return Err(create_gap_error(after, base.sequence, path).into());
             }
@@ -137,11 +146,14 @@ impl Archive {
         &self,
         path: &Path,
         cursor: &mut Cursor,
+        mut inspect_record: impl FnMut(HistoryRecord),
     ) -> Result<(HistoryPosition, HistoryPosition)> {
         let mut reader = HistoryReader::open(path)?;
         let result = cursor.anchor.verify_checkpoint(&reader.header.checkpoint);
         result.map_err(|error| OperationError::invalid_file(path, error))?;
-        while reader.read_record()?.is_some() {}
+        while let Some(record) = reader.read_record()? {
+            inspect_record(record);
+        }
         let (base, end) = (reader.header.base, reader.position());
         match cursor.position.replace(end) {
             Some(expected) if base.sequence > expected.sequence => {

@@ -217,3 +217,38 @@ async fn reexecution_from_a_backup_repeats_every_outcome_or_names_a_difference()
         matches!(result, Err(OperationError::OutcomeMismatch { sequence, .. }) if sequence.0 >= 1300)
     );
 }
+
+#[tokio::test]
+async fn lost_outcome_is_listed_by_an_audit_and_rebuilt_by_a_restore() {
+    let cluster = MockCluster::start(Behavior::Correct).await;
+    let [archive, backup, scratch] = [(); 3].map(|()| tempdir().unwrap());
+    run_backup(&cluster.connect(), backup.path()).await.unwrap();
+    let mut archiver = Archiver::open(&cluster.connect(), archive.path()).await.unwrap();
+    let sequence = loop {
+        let ledger = &mut cluster.lock_state().ledger;
+        ledger.execute_request();
+        let record = ledger.history.last_mut().unwrap();
+        if record.outcome.result.is_ok() {
+            record.outcome.result = Err(Failure::OutcomeLost);
+            record.outcome.write_digests.fill(selex_types::Digest::LOST);
+            break record.sequence;
+        }
+    };
+    cluster.execute_requests(0);
+    archiver.archive_records().await.unwrap();
+
+    let archive = &Archive::open(archive.path(), None).unwrap();
+    let summary = archive.audit_files(|_, _| ()).unwrap();
+    assert_eq!(summary.imposed_failures, [(sequence, Failure::OutcomeLost)]);
+    let options = ReplayOptions {
+        archive,
+        until_sequence: None,
+        create_service: |_| Ok(Arc::new(AppendService { divergence: u64::MAX })),
+        scratch_directory: scratch.path(),
+    };
+    let backup = Backup::open(backup.path(), None).unwrap();
+    let state = RecoveredState::replay_archive(backup, &options, |_, _| ()).unwrap();
+    let genesis = restore_genesis(&state, &scratch.path().join("new"), LostObjectPolicy::Refuse);
+    let entry = genesis.iter_objects().find(|entry| entry.version == sequence).unwrap();
+    assert_eq!(entry.digest, cluster.lock_state().ledger.versions[&entry.key()].digest());
+}

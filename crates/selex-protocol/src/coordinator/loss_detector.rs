@@ -1,183 +1,391 @@
-//! Finds objects of which every copy is lost, so that they stop only the requests that name them.
+//! Finds versions of which every copy is lost, so that they stop only the requests that need them.
 //!
-//! A request without an outcome stops checkpoints. When a version of the stable checkpoint stays
-//! unavailable, each replica therefore searches all its workers and tells the others if it has no
-//! copy. Once **all** replicas have said so under the same stable checkpoint, the object is lost, and
-//! its requests get [`selex_types::Failure::ObjectLost`].
+//! A request without an outcome stops checkpoints. When a version stays unavailable and cannot be
+//! rebuilt, a replica therefore asks every replica to search its workers. Once **all** have answered,
+//! under the same stable checkpoint, that they have no copy, the version is lost.
 //!
 //! That cannot happen within f faults. A correct replica has each version of a stable checkpoint,
-//! keeps it while that checkpoint is its stable one, and says nothing while a worker is missing.
+//! keeps it while that checkpoint is its stable one, and does not answer while a worker is missing.
+//!
+//! A query gets at most one answer, to its sender alone, so a faulty peer causes no traffic between
+//! correct ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selex_types::{
-    Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion, PeerMessage, ReplicaId, ReplicaSet,
-    WorkerCommand, WorkerId,
+    Digest, Height, LocalTime, ObjectEntry, ObjectId, ObjectVersion, PeerMessage, ReplicaId,
+    ReplicaSet, Sequence, WorkerCommand, WorkerId,
 };
 
-use super::{Context, Outbox};
+use super::tracker::StoredRequest;
+use super::{Context, Outbox, RequestLog};
 use crate::PeerError;
 
 /// A version is searched for once it has been unavailable, under one stable checkpoint, this long.
 const SEARCH_DELAY: Duration = Duration::from_secs(2);
-const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
-/// The undecided searches that one replica may have caused.
-const MAX_SEARCHES_PER_REPLICA: usize = 256;
+const QUERY_INTERVAL: Duration = Duration::from_millis(500);
+/// The versions that one replica may search for at a time.
+const MAX_SEARCH_COUNT: usize = 256;
 const MAX_LISTED_OBJECT_COUNT: usize = 16;
 
+/// This replica's search for a version on all replicas.
 struct Search {
     entry: ObjectEntry,
-    initiator: ReplicaId,
-    next_start_at: LocalTime,
+    next_query_at: LocalTime,
+    lacking: ReplicaSet,
+    /// The last request that one of `lacking` had applied when it first answered.
+    last_applied: Sequence,
+}
+
+/// A search for a version on this replica's workers.
+#[derive(Default)]
+struct Lookup {
+    /// The replicas that wait for an answer.
+    requesters: ReplicaSet,
     /// The workers that have yet to answer that they lack the version.
     remaining_workers: BTreeSet<WorkerId>,
-    lacking: ReplicaSet,
+}
+
+/// The lost versions of each object, each with its [`Search::last_applied`]. A version with the
+/// same digest as a lost one may still exist.
+#[derive(Default)]
+pub(super) struct LostVersions(BTreeMap<ObjectId, BTreeMap<Sequence, Sequence>>);
+
+impl LostVersions {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn count_objects(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the first few lost objects.
+    pub fn list_objects(&self) -> Vec<ObjectId> {
+        self.0.keys().copied().take(MAX_LISTED_OBJECT_COUNT).collect()
+    }
+
+    /// Returns the input of `stored` that was lost first, and the last request that a replica may
+    /// have executed with it.
+    pub fn find_lost_input(&self, stored: &StoredRequest) -> Option<(ObjectId, Sequence)> {
+        let lost = stored
+            .iter_inputs()
+            .filter_map(|input| Some((input.object, self.find_last_applied(input)?)));
+        lost.min_by_key(|&(_, last_applied)| last_applied)
+    }
+
+    fn find_last_applied(&self, key: ObjectVersion) -> Option<Sequence> {
+        self.0.get(&key.object)?.get(&key.version).copied()
+    }
+
+    fn contains(&self, key: ObjectVersion) -> bool {
+        self.find_last_applied(key).is_some()
+    }
+
+    /// Returns whether executing `producer` again gives its version of `object`.
+    fn is_rebuildable(&self, producer: &StoredRequest, object: ObjectId) -> bool {
+        let result = producer.tally.get_trusted().map(|outcome| &outcome.result);
+        let is_copied = matches!(result, Some(Err(failure)) if failure.is_imposed());
+        let mut needed =
+            producer.iter_inputs().filter(|input| !is_copied || input.object == object);
+        !needed.any(|input| self.contains(input))
+    }
+
+    fn declare_lost(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        key: ObjectVersion,
+        last_applied: Sequence,
+    ) {
+        if !self.contains(key) {
+            self.0.entry(key.object).or_default().insert(key.version, last_applied);
+            for worker in context.workers.iter_ids() {
+                outbox.send_to_worker(worker, WorkerCommand::DeclareLost(key));
+            }
+        }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct LossDetector {
-    /// The stable checkpoint of `searches`.
+    /// The stable checkpoint of `round`.
     stable_height: Height,
-    searches: BTreeMap<ObjectId, Search>,
-    /// How many undecided searches each replica has caused.
-    search_counts: BTreeMap<ReplicaId, usize>,
-    lost: BTreeMap<ObjectId, ObjectEntry>,
+    round: Round,
+    lost: LostVersions,
+    /// The last request that [`Self::follow_failed_writes`] has checked.
+    checked_sequence: Sequence,
     /// Workers that were added since the start may have copies too.
     joined_workers: BTreeSet<WorkerId>,
 }
 
-impl LossDetector {
-    pub fn count_lost_objects(&self) -> usize {
-        self.lost.len()
-    }
+/// What is valid only under one stable checkpoint.
+#[derive(Default)]
+struct Round {
+    searches: BTreeMap<ObjectVersion, Search>,
+    lookups: BTreeMap<ObjectVersion, Lookup>,
+    /// The versions that each replica has recently asked for. Only they have lookups.
+    queries: BTreeMap<ReplicaId, BTreeSet<ObjectVersion>>,
+    unsent_answers: BTreeMap<ReplicaId, Vec<ObjectVersion>>,
+}
 
-    /// Returns the first few lost objects.
-    pub fn list_lost_objects(&self) -> Vec<ObjectId> {
-        self.lost.keys().copied().take(MAX_LISTED_OBJECT_COUNT).collect()
+impl LossDetector {
+    pub fn get_lost_versions(&self) -> &LostVersions {
+        &self.lost
     }
 
     pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
         self.joined_workers.insert(worker);
-        // The running searches have not asked it.
-        self.searches.values_mut().for_each(|search| search.remaining_workers.clear());
-        for &entry in self.lost.values() {
-            outbox.send_to_worker(worker, WorkerCommand::DeclareLost(entry));
+        // The running lookups have not asked it.
+        self.round.lookups.clear();
+        for (&object, versions) in &self.lost.0 {
+            for &version in versions.keys() {
+                outbox.send_to_worker(
+                    worker,
+                    WorkerCommand::DeclareLost(ObjectVersion { object, version }),
+                );
+            }
         }
     }
 
     /// Handles a worker's report that no source delivered `key`.
-    pub fn handle_unavailable(&mut self, context: &Context, key: ObjectVersion) {
-        if key.version <= context.state.base.position().sequence {
-            // Beyond the limit, the worker's next report opens the search.
-            _ = self.open_search(context, context.config.replica, key.object, SEARCH_DELAY);
-        }
+    pub fn handle_unavailable(&mut self, context: &Context, log: &RequestLog, key: ObjectVersion) {
+        self.drop_stale_round(context);
+        self.open_search(context, log, key, SEARCH_DELAY);
     }
 
     /// Starts a search for an administrator, and returns whether `key` is known to be lost.
-    pub fn search_version(&mut self, context: &Context, key: ObjectVersion) -> bool {
-        // Beyond the limit, a repeated query opens the search.
-        _ = self.open_search(context, context.config.replica, key.object, Duration::ZERO);
-        self.lost.get(&key.object).is_some_and(|entry| entry.key() == key)
-    }
-
-    /// Handles a peer's statement that it lacks `object` of the checkpoint at `stable_height`.
-    pub fn handle_missing(
+    pub fn search_version(
         &mut self,
         context: &Context,
-        sender: ReplicaId,
-        stable_height: Height,
-        object: ObjectId,
-    ) -> Result<(), PeerError> {
-        if stable_height == context.state.base.position().height
-            && let Some(search) = self.open_search(context, sender, object, Duration::ZERO)?
-        {
-            search.lacking.insert(sender);
-        }
-        Ok(())
+        log: &RequestLog,
+        key: ObjectVersion,
+    ) -> bool {
+        self.drop_stale_round(context);
+        self.open_search(context, log, key, Duration::ZERO);
+        self.lost.contains(key)
     }
 
-    /// Handles a worker's answer that it lacks `key`.
-    pub fn handle_absent(
+    /// Asks this replica's workers for `versions`, on behalf of `sender`.
+    pub fn handle_query(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        worker: WorkerId,
-        key: ObjectVersion,
-    ) {
-        self.drop_stale_searches(context);
-        if let Some(search) = self.searches.get_mut(&key.object)
-            && search.entry.key() == key
-            && search.remaining_workers.remove(&worker)
-            && search.remaining_workers.is_empty()
-        {
-            search.lacking.insert(context.config.replica);
-            let message =
-                PeerMessage::Missing { stable_height: self.stable_height, object: key.object };
-            outbox.broadcast(message, false);
-        }
-    }
-
-    /// Repeats the searches, also decided ones: a peer may have missed this replica's statement.
-    pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
-        self.drop_stale_searches(context);
+        log: &RequestLog,
+        sender: ReplicaId,
+        versions: &[ObjectVersion],
+    ) -> Result<(), PeerError> {
+        PeerError::check_limit("the number of queried versions", versions.len(), MAX_SEARCH_COUNT)?;
+        self.drop_stale_round(context);
+        self.round.record_query(sender, versions);
         let mut workers = context.config.expected_workers.iter().chain(&self.joined_workers);
         let has_all_workers = workers.all(|&worker| context.workers.contains(worker));
-        for search in self.searches.values_mut() {
-            let entry = search.entry;
-            if search.lacking == context.quorums.all()
-                && self.lost.insert(entry.object, entry).is_none()
-            {
-                tracing::error!(object = %entry.object, "no replica has this object; requests that name it fail");
-                self.search_counts.entry(search.initiator).and_modify(|count| *count -= 1);
-                for worker in context.workers.iter_ids() {
-                    outbox.send_to_worker(worker, WorkerCommand::DeclareLost(entry));
-                }
+        for &key in versions {
+            // One of f + 1 replicas is correct, and may wait for this replica to find the loss too.
+            if self.round.count_requesters(key) >= context.quorums.weak() {
+                self.open_search(context, log, key, Duration::ZERO);
             }
-            if has_all_workers && context.now >= search.next_start_at {
-                search.next_start_at = context.now + SEARCH_INTERVAL;
-                search.remaining_workers = context.workers.iter_ids().collect();
-                for &worker in &search.remaining_workers {
+            let Some(entry) = log.find_entry(context, key).filter(|_| has_all_workers) else {
+                continue;
+            };
+            let lookup = self.round.lookups.entry(key).or_default();
+            // A worker that has the version does not answer, so a repeated query starts again.
+            if !lookup.requesters.insert(sender) || lookup.remaining_workers.is_empty() {
+                lookup.remaining_workers = context.workers.iter_ids().collect();
+                for &worker in &lookup.remaining_workers {
                     outbox.send_to_worker(worker, WorkerCommand::FindVersion(entry));
                 }
             }
         }
+        Ok(())
     }
 
-    /// Returns the search for `object`, unless the stable checkpoint lacks it. A new one starts after
-    /// `delay`.
+    /// Handles a replica's answer that it lacks `versions`.
+    pub fn handle_missing(
+        &mut self,
+        sender: ReplicaId,
+        stable_height: Height,
+        applied_sequence: Sequence,
+        versions: &[ObjectVersion],
+    ) {
+        for key in versions.iter().filter(|_| stable_height == self.stable_height) {
+            if let Some(search) = self.round.searches.get_mut(key)
+                && search.lacking.insert(sender)
+            {
+                search.last_applied = search.last_applied.max(applied_sequence);
+            }
+        }
+    }
+
+    /// Handles a worker's answer that it lacks `key`.
+    pub fn handle_absent(&mut self, worker: WorkerId, key: ObjectVersion) {
+        let Round { lookups, unsent_answers, .. } = &mut self.round;
+        if let Some(lookup) = lookups.get_mut(&key)
+            && lookup.remaining_workers.remove(&worker)
+            && lookup.remaining_workers.is_empty()
+        {
+            for requester in lookup.requesters.iter() {
+                unsent_answers.entry(requester).or_default().push(key);
+            }
+            lookups.remove(&key);
+        }
+    }
+
+    /// Sends the due answers and queries. Returns whether further versions are now lost.
+    pub fn handle_tick(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        log: &RequestLog,
+    ) -> bool {
+        self.drop_stale_round(context);
+        self.send_answers(context, outbox);
+        let has_new_losses = self.declare_losses(context, outbox);
+        if has_new_losses {
+            self.checked_sequence = Sequence(0);
+        }
+        self.follow_failed_writes(context, outbox, log);
+        if has_new_losses {
+            // Otherwise each version in a chain of writes would wait for a worker's report.
+            for stored in log.iter() {
+                if self.lost.find_lost_input(stored).is_some() {
+                    for object in stored.request.plan.iter_writes() {
+                        let key = ObjectVersion { object, version: stored.sequence };
+                        self.open_search(context, log, key, Duration::ZERO);
+                    }
+                }
+            }
+        }
+        self.send_query(context, outbox, log);
+        has_new_losses
+    }
+
+    /// A write that is ordered after its object's loss fails, and leaves another lost version.
+    fn follow_failed_writes(&mut self, context: &Context, outbox: &mut Outbox, log: &RequestLog) {
+        self.checked_sequence = self.checked_sequence.max(context.state.base.position().sequence);
+        while !self.lost.is_empty()
+            && let Some(stored) = log.get(self.checked_sequence.next())
+        {
+            self.checked_sequence = stored.sequence;
+            for input in stored.iter_inputs() {
+                if let Some(last_applied) = self.lost.find_last_applied(input)
+                    && last_applied < stored.sequence
+                    && stored.request.plan.iter_writes().any(|object| object == input.object)
+                {
+                    let key = ObjectVersion { version: stored.sequence, ..input };
+                    self.lost.declare_lost(context, outbox, key, last_applied);
+                }
+            }
+        }
+    }
+
+    fn send_answers(&mut self, context: &Context, outbox: &mut Outbox) {
+        let stable_height = self.stable_height;
+        let applied_sequence = context.state.position.sequence;
+        for (requester, versions) in std::mem::take(&mut self.round.unsent_answers) {
+            if requester == context.config.replica {
+                self.handle_missing(requester, stable_height, applied_sequence, &versions);
+            } else {
+                let message = PeerMessage::Missing { stable_height, applied_sequence, versions };
+                outbox.send_to_peer(requester, message);
+            }
+        }
+    }
+
+    fn send_query(&mut self, context: &Context, outbox: &mut Outbox, log: &RequestLog) {
+        let mut versions = Vec::new();
+        for (&key, search) in &mut self.round.searches {
+            if context.now >= search.next_query_at {
+                search.next_query_at = context.now + QUERY_INTERVAL;
+                versions.push(key);
+            }
+        }
+        if !versions.is_empty() {
+            self.handle_query(context, outbox, log, context.config.replica, &versions)
+                .expect("the searches are within their limit");
+            outbox.broadcast(PeerMessage::MissingQuery(versions), true);
+        }
+    }
+
+    fn declare_losses(&mut self, context: &Context, outbox: &mut Outbox) -> bool {
+        let mut has_new_losses = false;
+        let is_decided = |_: &_, search: &mut Search| search.lacking == context.quorums.all();
+        for (_, Search { entry, last_applied, .. }) in
+            self.round.searches.extract_if(.., is_decided)
+        {
+            tracing::error!(object = %entry.object, "no replica has this object; requests that name it fail");
+            self.lost.declare_lost(context, outbox, entry.key(), last_applied);
+            has_new_losses = true;
+        }
+        has_new_losses
+    }
+
+    /// Searches for `key` after at most `delay`, unless an execution can rebuild it. Beyond the limit
+    /// on searches, a worker's next report opens it.
     fn open_search(
         &mut self,
         context: &Context,
-        initiator: ReplicaId,
-        object: ObjectId,
+        log: &RequestLog,
+        key: ObjectVersion,
         delay: Duration,
-    ) -> Result<Option<&mut Search>, PeerError> {
-        self.drop_stale_searches(context);
-        let Some(entry) = context.state.base.find_object(object) else { return Ok(None) };
-        if !self.searches.contains_key(&object) && !self.lost.contains_key(&object) {
-            let count = self.search_counts.entry(initiator).or_default();
-            PeerError::check_limit(
-                "the number of missing objects",
-                *count + 1,
-                MAX_SEARCHES_PER_REPLICA,
-            )?;
-            *count += 1;
+    ) {
+        let Some(entry) = log.find_entry(context, key) else { return };
+        let has_bytes = entry.digest != Digest::LOST;
+        let is_rebuildable = |producer| self.lost.is_rebuildable(producer, key.object);
+        if self.lost.contains(key)
+            || (has_bytes && log.get(key.version).is_some_and(is_rebuildable))
+        {
+            return;
         }
-        Ok(Some(self.searches.entry(object).or_insert(Search {
-            entry,
-            initiator,
-            next_start_at: context.now + delay,
-            remaining_workers: BTreeSet::new(),
-            lacking: ReplicaSet::EMPTY,
-        })))
+        // Each version in a chain of writes after a known loss would add the delay again.
+        let follows_loss = !has_bytes || log.get(key.version).is_some();
+        let next_query_at = if follows_loss { context.now } else { context.now + delay };
+        let searches = &mut self.round.searches;
+        if let Some(search) = searches.get_mut(&key) {
+            let is_queried = self
+                .round
+                .queries
+                .get(&context.config.replica)
+                .is_some_and(|keys| keys.contains(&key));
+            if !is_queried {
+                search.next_query_at = search.next_query_at.min(next_query_at);
+            }
+        } else if searches.len() < MAX_SEARCH_COUNT {
+            let (lacking, last_applied) = (ReplicaSet::EMPTY, Sequence(0));
+            searches.insert(key, Search { entry, next_query_at, lacking, last_applied });
+        }
     }
 
-    fn drop_stale_searches(&mut self, context: &Context) {
+    fn drop_stale_round(&mut self, context: &Context) {
         let stable_height = context.state.base.position().height;
         if std::mem::replace(&mut self.stable_height, stable_height) != stable_height {
-            self.searches.clear();
-            self.search_counts.clear();
+            self.round = Round::default();
+            self.lost.0.retain(|&object, versions| {
+                if let Some(entry) = context.state.base.find_object(object) {
+                    *versions = versions.split_off(&entry.version);
+                }
+                !versions.is_empty()
+            });
         }
+    }
+}
+
+impl Round {
+    /// A replica that exceeds the limit on recent queries loses its earlier ones.
+    fn record_query(&mut self, sender: ReplicaId, versions: &[ObjectVersion]) {
+        let recent = self.queries.entry(sender).or_default();
+        if recent.len() > 2 * MAX_SEARCH_COUNT {
+            recent.clear();
+            self.lookups.retain(|_, lookup| {
+                lookup.requesters.remove(sender);
+                !lookup.requesters.is_empty()
+            });
+        }
+        recent.extend(versions);
+    }
+
+    fn count_requesters(&self, key: ObjectVersion) -> usize {
+        self.queries.values().filter(|keys| keys.contains(&key)).count()
     }
 }

@@ -236,7 +236,7 @@ impl Coordinator {
         self.advance_checkpoints();
         self.advance_history();
         self.replicator.start_repairs(&self.context, &mut self.outbox);
-        self.loss_detector.handle_tick(&self.context, &mut self.outbox);
+        self.advance_loss_detection();
         self.state_sync.request_certificates(&self.context, &mut self.outbox);
         self.advance_transfer();
         self.admission.handle_tick(&self.context, &mut self.outbox, self.tracker.get_log());

@@ -38,7 +38,11 @@ impl Coordinator {
                 is_granted: self.replicator.lease_objects(height, self.context.now),
             },
             Query::SearchVersion(key) => QueryResponse::SearchVersion {
-                is_lost: self.loss_detector.search_version(&self.context, key),
+                is_lost: self.loss_detector.search_version(
+                    &self.context,
+                    self.tracker.get_log(),
+                    key,
+                ),
             },
             Query::Clock => QueryResponse::Clock(now.block),
             Query::Scrub => QueryResponse::ScrubStarted {
@@ -106,8 +110,9 @@ impl Coordinator {
             stable_time: stable.time,
             certified_sequence: self.checkpointer.get_certified_sequence(),
             scrub,
-            lost_object_count: self.loss_detector.count_lost_objects() as u64,
-            lost_objects: self.loss_detector.list_lost_objects(),
+            lost_object_count: self.loss_detector.get_lost_versions().count_objects() as u64,
+            lost_objects: self.loss_detector.get_lost_versions().list_objects(),
+            interrupted_requests: self.tracker.list_interrupted_requests(),
             checkpoint_backlog_percent: (100.0 * self.context.checkpoint_backlog) as u32,
             demoted: demoted.collect(),
             suspected: self.context.suspicion.suspected,

@@ -3,7 +3,7 @@
 use selex_service::{Context, Service, abort_request, find_loss_failure, run_request};
 use selex_types::{
     BucketId, Digest, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectVersion, Outcome,
-    Sequence, Task, WorkerAddress, WorkerCommand, WorkerEvent,
+    Sequence, Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
 #[derive(Clone, Debug)]
@@ -147,18 +147,32 @@ impl Execution {
         let Task { sequence, ref payload, ref plan, .. } = self.task;
         let context = Context::from_task(&self.task);
         let lost_objects = self.lost_inputs.iter().map(|&(object, _)| object);
-        let failure = find_loss_failure(&context, lost_objects)
-            .or_else(|| self.task.rejection.as_deref().cloned())
-            .or_else(|| self.task.is_aborted.then_some(Failure::Aborted));
+        let failure = match &self.task.mode {
+            TaskMode::Fail(failure) => match **failure {
+                Failure::OutcomeLost => return self.lose_outputs(),
+                // Replicas learn of losses in different orders, but each knows them all by now.
+                Failure::ObjectLost(_) if !self.lost_inputs.is_empty() => {
+                    find_loss_failure(&context, lost_objects)
+                }
+                _ => Some(Failure::clone(failure)),
+            },
+            _ => self.task.rejection.as_deref().cloned(),
+        };
         let (outcome, outputs) = match failure {
             Some(failure) => abort_request(service, &context, payload, plan, &self.inputs, failure),
             None => run_request(service, &context, payload, plan, &self.inputs),
         };
-        if !self.lost_inputs.is_empty() {
+        if let TaskMode::Fail(_) = self.task.mode {
             return self.omit_lost_outputs(outcome, outputs);
         }
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
         ExecutionOutput { sequence, outcome, versions: keys.zip(outputs).collect() }
+    }
+
+    fn lose_outputs(&self) -> ExecutionOutput {
+        let write_digests = self.task.plan.iter_writes().map(|_| Digest::LOST).collect();
+        let outcome = Outcome { result: Err(Failure::OutcomeLost), write_digests };
+        ExecutionOutput { sequence: self.task.sequence, outcome, versions: Vec::new() }
     }
 
     /// A lost object keeps its digest, and has no output.

@@ -29,8 +29,8 @@ mod tests;
 use std::collections::BTreeSet;
 
 use selex_types::{
-    Digest, FetchMessage, LocalTime, Object, ObjectId, ObjectVersion, SpeculationId, Task,
-    WorkerCommand, WorkerCounters, WorkerEvent,
+    FetchMessage, LocalTime, Object, ObjectVersion, Sequence, SpeculationId, Task, WorkerCommand,
+    WorkerCounters, WorkerEvent,
 };
 
 use acquisition::{Acquirer, Progress};
@@ -58,8 +58,8 @@ struct Context {
     now: LocalTime,
     memory: Memory,
     outbox: Outbox,
-    /// The objects that no replica has, with their digests.
-    lost: BTreeSet<(ObjectId, Digest)>,
+    /// The versions that no replica has.
+    lost: BTreeSet<ObjectVersion>,
 }
 
 impl Worker {
@@ -146,18 +146,22 @@ impl Worker {
             WorkerCommand::Stabilize { sequence, changes } => {
                 self.scheduler.cancel_tasks_through(sequence);
                 self.persister.supersede_versions(context, &changes);
+                for &key in &changes {
+                    let superseded = ObjectVersion { version: Sequence(0), ..key }..key;
+                    context.lost.extract_if(superseded, |_| true).for_each(drop);
+                }
                 context.memory.set_stable_sequence(sequence);
             }
             WorkerCommand::ReleaseOutputs(sequence) => {
                 context.memory.release_outputs_through(sequence)
             }
             WorkerCommand::FindVersion(entry) => self.persister.find_version(context, entry),
-            WorkerCommand::DeclareLost(entry) => {
-                context.lost.insert((entry.object, entry.digest));
-                self.scheduler.request_inputs_again(entry.object);
+            WorkerCommand::DeclareLost(key) => {
+                context.lost.insert(key);
+                self.scheduler.request_inputs_again(key.object);
                 self.persister.skip_lost_versions(context);
             }
-            WorkerCommand::Scrub { .. } => {}
+            WorkerCommand::Scrub { .. } | WorkerCommand::Interrupt(_) => {}
             WorkerCommand::Prune(keys) => self.persister.prune_versions(context, keys),
             WorkerCommand::Release { bucket, sequence } => {
                 self.persister.release_bucket(context, bucket, sequence);

@@ -80,14 +80,14 @@ struct SupersededVersions {
 
 impl SupersededVersions {
     fn contains(&self, context: &Context, entry: &Entry) -> bool {
-        let ObjectEntry { object, version, digest } = entry.row;
+        let ObjectEntry { object, version, .. } = entry.row;
         let is_released = || {
             let release = self.releases.get(&get_bucket(object, self.bucket_count));
             release.is_some_and(|&(sequence, end)| version <= sequence && entry.job < end)
         };
         self.stable_versions.get(&object).is_some_and(|&stable| version < stable)
             || (!self.releases.is_empty() && is_released())
-            || context.lost.contains(&(object, digest))
+            || context.lost.contains(&ObjectVersion { object, version })
     }
 }
 

@@ -8,7 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_types::{
-    ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task, TaskInput,
+    Access, ExecutionUsage, LocalTime, Location, Object, ObjectId, ObjectVersion, Sequence, Task,
+    TaskInput, TaskMode,
 };
 
 use super::acquisition::Acquirer;
@@ -310,8 +311,10 @@ impl Scheduler {
     ) {
         let location = self.tasks[&sequence].get_location(key);
         let digest = location.map(|location| location.digest);
-        if digest.is_some_and(|digest| context.lost.contains(&(key.object, digest))) {
-            self.set_input(context.now, sequence, key, Object::default());
+        if digest.is_some() && context.lost.contains(&key) {
+            if matches!(self.tasks[&sequence].task.mode, TaskMode::Fail(_)) {
+                self.set_input(context.now, sequence, key, Object::default());
+            }
         } else if let Some(object) = context.memory.get_version(key, digest) {
             context.outbox.counters.cache_hit_count += 1;
             self.set_input(context.now, sequence, key, object.clone());
@@ -354,14 +357,15 @@ impl Scheduler {
         self.running.insert(sequence, RunningTask { is_abandoned: false, cost_us, progress });
         self.running_cost_us += u64::from(cost_us);
         let inputs = inputs.into_iter().flatten().collect();
-        let locations =
-            task.plan.accesses.iter().zip(&task.inputs).filter_map(|(access, input)| match input {
-                TaskInput::Version { location, .. } => {
-                    Some((access.object, location.as_ref()?.digest))
-                }
-                TaskInput::Absent => None,
-            });
-        let lost_inputs = locations.filter(|input| context.lost.contains(input)).collect();
+        let find_lost_input = |(access, input): (&Access, &TaskInput)| {
+            let TaskInput::Version { version, location: Some(location) } = input else {
+                return None;
+            };
+            let key = ObjectVersion { object: access.object, version: *version };
+            context.lost.contains(&key).then_some((key.object, location.digest))
+        };
+        let lost_inputs =
+            task.plan.accesses.iter().zip(&task.inputs).filter_map(find_lost_input).collect();
         context.outbox.push(Action::Execute(Execution { task, inputs, lost_inputs }));
     }
 

@@ -220,6 +220,11 @@ fn list_progress_gauges(status: &ReplicaStatus) -> Vec<Sample> {
             progress.clock_difference_s,
         ),
         ("lost_objects", "Objects of which no replica has a copy.", status.lost_object_count),
+        (
+            "interrupted_requests",
+            "Requests that crashed or hung the service, and have no outcome yet.",
+            status.interrupted_requests.len() as u64,
+        ),
     ];
     let help = "The time within which every stored object was read and verified.";
     gauges

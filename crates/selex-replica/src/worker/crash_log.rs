@@ -1,147 +1,171 @@
-//! Records the tasks during which the service crashed or hung, so that none ends a process twice.
+//! The file of a worker's [`AttemptRecord`]s.
 //!
-//! After a crash in native code the process's memory cannot be trusted, and a hung thread cannot be
-//! stopped, so the process still ends. It first appends the task's fingerprint to a file. A kill or
-//! a power loss records nothing, because the running tasks did not cause it.
+//! An entry has 8 bytes: a task's fingerprint, with the record in its lowest bits. Earlier releases
+//! wrote a fingerprint of a part of the task, which stands for a crash.
 
-use std::cell::Cell;
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, Read};
-use std::os::fd::{AsRawFd, RawFd};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::sync::Arc;
 
-use selex_types::{Digest, Task};
+use anyhow::Context;
+use selex_types::{Attempt, AttemptHistory, AttemptRecord, Digest, Task, TaskInput, TaskMode};
 
-/// 100 times the highest cost that a request may declare.
-const EXECUTION_TIMEOUT: Duration = Duration::from_secs(10);
-/// The signals with which a crash or a hang ends the process.
-pub(crate) const FATAL_SIGNALS: [libc::c_int; 6] =
-    [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT];
-/// The fingerprint of no task.
-const IDLE: u64 = 0;
+const RECORD_MASK: u64 = 7;
 
-thread_local! {
-    /// The log's file and the fingerprint of this thread's task. Without a destructor or a lazy
-    /// initializer, it is safe to read in a signal handler.
-    static RUNNING_TASK: Cell<Option<(RawFd, u64)>> = const { Cell::new(None) };
-}
-
-/// A file of 8-byte fingerprints.
 pub struct CrashLog {
     file: Arc<File>,
-    fingerprints: HashSet<u64>,
+    /// By fingerprint.
+    histories: HashMap<u64, AttemptHistory>,
 }
 
 impl CrashLog {
     pub fn open(path: &Path) -> io::Result<Self> {
-        static INSTALLATION: Once = Once::new();
-        INSTALLATION.call_once(install_handlers);
         let mut options = File::options();
         options.read(true).append(true).create(true).mode(0o600).custom_flags(libc::O_DSYNC);
         let (mut file, mut bytes) = (options.open(path)?, Vec::new());
         file.read_to_end(&mut bytes)?;
-        let fingerprints = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
-        Ok(Self { file: Arc::new(file), fingerprints })
+        let (entries, torn_entry) = bytes.as_chunks();
+        if !torn_entry.is_empty() {
+            file.set_len(size_of_val(entries) as u64)?;
+        }
+        let mut log = Self { file: Arc::new(file), histories: HashMap::new() };
+        entries.iter().for_each(|&entry| log.add_entry(u64::from_le_bytes(entry)));
+        Ok(log)
+    }
+
+    pub fn get_file(&self) -> Arc<File> {
+        self.file.clone()
     }
 
     /// Returns whether no task has ended an earlier process.
     pub fn is_empty(&self) -> bool {
-        self.fingerprints.is_empty()
+        self.histories.is_empty()
     }
 
-    /// Returns whether `task` ended an earlier process.
-    pub fn contains(&self, task: &Task) -> bool {
-        !self.fingerprints.is_empty() && self.fingerprints.contains(&compute_fingerprint(task))
+    /// Returns the durable record because of which `task` must not be executed, if there is one.
+    pub fn find_refusal(&mut self, task: &Task) -> anyhow::Result<Option<AttemptRecord>> {
+        if task.mode == TaskMode::Abandon {
+            self.append_record(task, AttemptRecord::Abandoned)?;
+        }
+        Ok(self.get_history(task).find_refusal(&task.mode))
     }
 
-    /// Returns the guard of one execution thread, and its watchdog for another thread.
-    pub fn create_guard(&self) -> (ExecutionGuard, Watchdog) {
-        let guard = ExecutionGuard { file: self.file.clone(), fingerprint: Arc::default() };
-        (guard.clone(), Watchdog { guard, fingerprint: IDLE, running_time: Duration::ZERO })
+    /// Returns the limits for an execution of `task` that starts now.
+    pub fn begin_attempt(&mut self, task: &Task) -> anyhow::Result<Attempt> {
+        let attempt = self.get_history(task).plan_attempt(&task.mode);
+        if task.mode == TaskMode::Retry {
+            self.append_record(task, AttemptRecord::Retried)?;
+        }
+        Ok(attempt)
     }
-}
 
-#[derive(Clone)]
-pub struct ExecutionGuard {
-    file: Arc<File>,
-    fingerprint: Arc<AtomicU64>,
-}
-
-impl ExecutionGuard {
-    /// Calls `run`, and records `task` if that ends the process.
-    pub fn run_task<T>(&self, task: &Task, run: impl FnOnce() -> T) -> T {
-        let fingerprint = compute_fingerprint(task);
-        RUNNING_TASK.set(Some((self.file.as_raw_fd(), fingerprint)));
-        self.fingerprint.store(fingerprint, Relaxed);
-        let output = run();
-        self.fingerprint.store(IDLE, Relaxed);
-        RUNNING_TASK.set(None);
-        output
+    fn get_history(&self, task: &Task) -> AttemptHistory {
+        if self.is_empty() {
+            return AttemptHistory::default();
+        }
+        let mut history =
+            self.histories.get(&compute_fingerprint(task)).copied().unwrap_or_default();
+        if self.histories.contains_key(&compute_legacy_fingerprint(task)) {
+            history.add_record(AttemptRecord::Crashed);
+        }
+        history
     }
-}
 
-pub struct Watchdog {
-    guard: ExecutionGuard,
-    fingerprint: u64,
-    running_time: Duration,
-}
+    fn append_record(&mut self, task: &Task, record: AttemptRecord) -> anyhow::Result<()> {
+        let entry = create_entry(compute_fingerprint(task), record);
+        self.file.write_all(&entry.to_le_bytes()).context("cannot append to the crash log")?;
+        self.add_entry(entry);
+        Ok(())
+    }
 
-impl Watchdog {
-    /// Ends the process if its thread's task has hung. It sums the nominal `interval` of the calls,
-    /// so a pause of the whole process counts as one interval.
-    pub fn check_timeout(&mut self, interval: Duration) {
-        let fingerprint = self.guard.fingerprint.load(Relaxed);
-        let is_same = std::mem::replace(&mut self.fingerprint, fingerprint) == fingerprint;
-        self.running_time = if is_same { self.running_time + interval } else { Duration::ZERO };
-        if fingerprint != IDLE && self.running_time >= EXECUTION_TIMEOUT {
-            tracing::error!("the service has not returned for {EXECUTION_TIMEOUT:?}; aborting");
-            RUNNING_TASK.set(Some((self.guard.file.as_raw_fd(), fingerprint)));
-            std::process::abort();
+    fn add_entry(&mut self, entry: u64) {
+        let history = self.histories.entry(entry & !RECORD_MASK).or_default();
+        if let Some(&record) = AttemptRecord::ALL.get((entry & RECORD_MASK) as usize) {
+            history.add_record(record);
         }
     }
 }
 
-/// It covers more than the sequence, which a request that never became final shares with another.
-fn compute_fingerprint(task: &Task) -> u64 {
-    let digest = Digest::of_value("selex task", &(task.sequence, task.time, &task.payload));
-    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")).max(IDLE + 1)
+/// Returns the entry with `record` for the task of `fingerprint`, which may be another entry.
+pub fn create_entry(fingerprint: u64, record: AttemptRecord) -> u64 {
+    fingerprint & !RECORD_MASK | record as u64
 }
 
-#[allow(unsafe_code)]
-fn install_handlers() {
-    // SAFETY: a zeroed `sigaction` has an empty mask and no flags, and both handlers make only
-    // async-signal-safe calls.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        action.sa_sigaction = handle_fatal_signal as extern "C" fn(libc::c_int) as usize;
-        // Rust gives each thread an alternate stack, so a stack overflow is recorded too.
-        action.sa_flags = libc::SA_ONSTACK | libc::SA_RESETHAND;
-        for signal in FATAL_SIGNALS {
-            libc::sigaction(signal, &action, std::ptr::null_mut());
+/// It covers all that the service sees, because a speculative task can differ from the final one in
+/// its caller or its inputs alone.
+pub fn compute_fingerprint(task: &Task) -> u64 {
+    let Task {
+        sequence,
+        time,
+        caller,
+        logic_version,
+        idempotency_key,
+        payload,
+        inputs,
+        running_time,
+        revision,
+        ..
+    } = task;
+    let get_version = |input: &TaskInput| match *input {
+        TaskInput::Version { version, .. } => Some(version),
+        TaskInput::Absent => None,
+    };
+    let versions: Vec<_> = inputs.iter().map(get_version).collect();
+    let fields = (
+        sequence,
+        time,
+        running_time,
+        revision,
+        caller,
+        logic_version,
+        idempotency_key,
+        payload,
+        versions,
+    );
+    truncate_digest(Digest::of_value("selex whole task", &fields))
+}
+
+fn compute_legacy_fingerprint(task: &Task) -> u64 {
+    truncate_digest(Digest::of_value("selex task", &(task.sequence, task.time, &task.payload)))
+}
+
+fn truncate_digest(digest: Digest) -> u64 {
+    u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")) & !RECORD_MASK
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::Sequence;
+
+    use super::*;
+    use crate::worker::tests::create_task;
+
+    fn open_log(entry: u64) -> CrashLog {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        file.write_all(&entry.to_le_bytes()).unwrap();
+        CrashLog::open(file.path()).unwrap()
+    }
+
+    #[test]
+    fn crash_is_not_blamed_on_a_task_with_another_input_or_caller() {
+        let task = create_task(1);
+        let mut log = open_log(create_entry(compute_fingerprint(&task), AttemptRecord::Crashed));
+        assert_eq!(log.find_refusal(&task).unwrap(), Some(AttemptRecord::Crashed));
+        let mut others = [task.clone(), task];
+        others[0].inputs[0] = TaskInput::Version { version: Sequence(0), location: None };
+        others[1].caller.roles += 1;
+        others.iter().for_each(|other| assert_eq!(log.find_refusal(other).unwrap(), None));
+    }
+
+    #[test]
+    fn entry_of_an_earlier_release_is_a_crash() {
+        for task in (1..40).map(create_task) {
+            let digest = Digest::of_value("selex task", &(task.sequence, task.time, &task.payload));
+            let mut log = open_log(u64::from_le_bytes(*digest.0.first_chunk().unwrap()));
+            assert_eq!(log.find_refusal(&task).unwrap(), Some(AttemptRecord::Crashed));
         }
-        libc::atexit(handle_exit);
-    }
-}
-
-#[allow(unsafe_code)]
-extern "C" fn handle_fatal_signal(signal: libc::c_int) {
-    if let Some((file, fingerprint)) = RUNNING_TASK.get() {
-        let bytes = fingerprint.to_le_bytes();
-        // SAFETY: the guard that set the descriptor keeps it open, and `bytes` has that length.
-        unsafe { libc::write(file, bytes.as_ptr().cast(), bytes.len()) };
-    }
-    // SAFETY: it has no preconditions. The default action is restored, and ends the process.
-    unsafe { libc::raise(signal) };
-}
-
-/// Turns a call of `exit` within the service into a crash.
-extern "C" fn handle_exit() {
-    if RUNNING_TASK.get().is_some() {
-        std::process::abort();
     }
 }

@@ -9,7 +9,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst, fence};
 use std::task::{Context, Poll};
-use std::thread::Thread;
+use std::thread::{JoinHandle, Thread};
 use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
@@ -18,11 +18,13 @@ use rustix::time::{ClockId, clock_gettime};
 use selex_faults::SLOW_EXECUTION_FACTOR;
 use selex_protocol::worker::{Execution, ExecutionOutput, Input};
 use selex_service::Service;
+use selex_types::{Attempt, Sequence};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::crash_log::{CrashLog, ExecutionGuard, Watchdog};
+use super::crash_log::CrashLog;
 use super::priority::lower_thread_priority;
+use super::watchdog::{ExecutionGuard, Watchdog};
 
 /// A thread announces its results late by at most this much estimated work, so that short
 /// executions share a wake-up.
@@ -31,6 +33,7 @@ const RING_CAPACITY: usize = 256;
 
 struct Job {
     execution: Execution,
+    attempt: Attempt,
     is_slow: bool,
 }
 
@@ -72,19 +75,19 @@ impl Executor {
         for index in 0..thread_count {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
             let (shared, service) = (executor.shared.clone(), service.clone());
-            let (guard, watchdog) = crash_log.create_guard();
-            executor.watchdogs.push(watchdog);
-            let thread = ExecutionThread { index, shared, service, guard, outputs };
+            let guard = Arc::new(ExecutionGuard::new(crash_log.get_file()));
+            let thread = ExecutionThread { index, shared, service, guard: guard.clone(), outputs };
             let thread = spawn_thread(format!("execute-{index}"), use_low_priority, move || {
                 thread.run();
             })?;
-            executor.threads.push((thread, consumer));
+            executor.threads.push((thread.thread().clone(), consumer));
+            executor.watchdogs.push(Watchdog::new(guard, &thread)?);
         }
         Ok(executor)
     }
 
-    pub fn submit(&self, execution: Execution, is_slow: bool) {
-        self.shared.jobs.push(Job { execution, is_slow });
+    pub fn submit(&self, execution: Execution, attempt: Attempt, is_slow: bool) {
+        self.shared.jobs.push(Job { execution, attempt, is_slow });
         fence(SeqCst);
         if let Some(index) = self.shared.is_parked.iter().position(|flag| flag.swap(false, SeqCst))
         {
@@ -95,6 +98,11 @@ impl Executor {
     /// Ends the process if an execution has hung. `elapsed` is the time between two calls.
     pub fn check_timeouts(&mut self, elapsed: Duration) {
         self.watchdogs.iter_mut().for_each(|watchdog| watchdog.check_timeout(elapsed));
+    }
+
+    /// Ends the process if a thread is executing the request at `sequence`.
+    pub fn interrupt_task(&self, sequence: Sequence) {
+        self.watchdogs.iter().for_each(|watchdog| watchdog.interrupt_task(sequence));
     }
 
     /// Appends the finished executions, and has `context` woken for later ones.
@@ -127,7 +135,7 @@ struct ExecutionThread {
     index: usize,
     shared: Arc<Shared>,
     service: Arc<dyn Service>,
-    guard: ExecutionGuard,
+    guard: Arc<ExecutionGuard>,
     outputs: rtrb::Producer<(ExecutionOutput, u32)>,
 }
 
@@ -157,9 +165,10 @@ impl ExecutionThread {
         }
     }
 
-    fn run_job(&mut self, Job { execution, is_slow }: Job) {
+    fn run_job(&mut self, Job { execution, attempt, is_slow }: Job) {
         let start = get_thread_cpu_time();
-        let output = self.guard.run_task(execution.task(), || execution.run(&*self.service));
+        let output =
+            self.guard.run_task(execution.task(), attempt, || execution.run(&*self.service));
         let mut cpu_time = get_thread_cpu_time() - start;
         if is_slow {
             cpu_time *= SLOW_EXECUTION_FACTOR;
@@ -191,14 +200,13 @@ fn spawn_thread(
     name: String,
     use_low_priority: bool,
     run: impl FnOnce() + Send + 'static,
-) -> io::Result<Thread> {
-    let handle = std::thread::Builder::new().name(name).spawn(move || {
+) -> io::Result<JoinHandle<()>> {
+    std::thread::Builder::new().name(name).spawn(move || {
         if use_low_priority && let Err(error) = lower_thread_priority() {
             tracing::warn!(%error, "cannot lower the priority of an execution thread");
         }
         run();
-    })?;
-    Ok(handle.thread().clone())
+    })
 }
 
 fn get_thread_cpu_time() -> Duration {

@@ -14,6 +14,7 @@ mod priority;
 mod session;
 #[cfg(test)]
 mod tests;
+mod watchdog;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -30,9 +31,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use crate::listening::select_listen_address;
 use crash_log::CrashLog;
-pub(crate) use crash_log::FATAL_SIGNALS;
 use disk::DiskThreads;
 use session::Session;
+pub(crate) use watchdog::FATAL_SIGNALS;
 
 use crate::layout::CRASH_LOG_FILE;
 

@@ -81,7 +81,7 @@ impl<'a> Session<'a> {
             self.worker.handle(now, input);
         }
         self.worker.poll_actions(now, &mut self.actions);
-        let mut events = self.dispatch_actions(context);
+        let mut events = self.dispatch_actions(context)?;
         while self.maintenance_timer.poll_tick(context).is_ready() {
             self.disk.start_scrub_step();
             self.executor.check_timeouts(MAINTENANCE_INTERVAL);
@@ -114,11 +114,15 @@ impl<'a> Session<'a> {
                         task.logic_version
                             .check_implemented(max_version)
                             .map_err(anyhow::Error::msg)?;
-                        if !task.is_aborted && self.driver.crash_log.contains(task) {
-                            _ = self.events.send(vec![WorkerEvent::Crashed(task.sequence)]);
+                        if let Some(record) = self.driver.crash_log.find_refusal(task)? {
+                            _ = self.events.send(vec![WorkerEvent::Refused {
+                                sequence: task.sequence,
+                                record,
+                            }]);
                             continue;
                         }
                     }
+                    WorkerCommand::Interrupt(sequence) => self.executor.interrupt_task(*sequence),
                     // After a crash, only a final request may risk another.
                     WorkerCommand::Speculate { task, .. }
                         if !self.driver.crash_log.is_empty()
@@ -150,7 +154,7 @@ impl<'a> Session<'a> {
     }
 
     /// Returns the events for the coordinator.
-    fn dispatch_actions(&mut self, context: &mut Context) -> Vec<WorkerEvent> {
+    fn dispatch_actions(&mut self, context: &mut Context) -> anyhow::Result<Vec<WorkerEvent>> {
         let mut events = Vec::new();
         for action in self.actions.drain(..) {
             match action {
@@ -163,13 +167,14 @@ impl<'a> Session<'a> {
                 }
                 Action::Execute(execution) => {
                     count_request();
-                    self.executor.submit(execution, self.driver.faults.get_faults().slow);
+                    let attempt = self.driver.crash_log.begin_attempt(execution.task())?;
+                    self.executor.submit(execution, attempt, self.driver.faults.get_faults().slow);
                 }
                 Action::Load { id, key, purpose } => self.disk.start_load(id, key, purpose),
                 Action::Store(operation) => self.disk.start_operation(operation),
             }
         }
-        events
+        Ok(events)
     }
 
     fn create_counters_event(&self) -> WorkerEvent {

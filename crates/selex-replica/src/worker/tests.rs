@@ -66,24 +66,6 @@ impl TestWorker {
 
     /// Creates the objects `numbers`, each by the request with its number.
     async fn create_objects(&mut self, numbers: Range<u64>) -> Vec<ObjectEntry> {
-        let create_task = |number| Task {
-            sequence: Sequence(number),
-            time: Timestamp(0),
-            caller: Caller { client: ClientId(0), roles: 0 },
-            logic_version: selex_types::LogicVersion::INITIAL,
-            running_time: selex_types::Timestamp(0),
-            revision: selex_types::Revision::CURRENT,
-            idempotency_key: None,
-            rejection: None,
-            is_aborted: false,
-            payload: Bytes::new(),
-            plan: Plan {
-                accesses: vec![Access { object: ObjectId(number), mode: AccessMode::Create }],
-                cost_us: number as u32 % 3 * 200,
-                max_reply_bytes: 0,
-            },
-            inputs: vec![TaskInput::Absent],
-        };
         self.commands
             .send(numbers.clone().map(create_task).map(WorkerCommand::Execute).collect())
             .unwrap();
@@ -133,6 +115,28 @@ async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWo
         worker.commands.send(vec![WorkerCommand::Directory(directory.clone().into())]).unwrap();
     }
     (root, workers)
+}
+
+/// Returns the request `number`, which creates the object with that number.
+pub(super) fn create_task(number: u64) -> Task {
+    Task {
+        sequence: Sequence(number),
+        time: Timestamp(0),
+        caller: Caller { client: ClientId(0), roles: 0 },
+        logic_version: selex_types::LogicVersion::INITIAL,
+        running_time: selex_types::Timestamp(0),
+        revision: selex_types::Revision::CURRENT,
+        idempotency_key: None,
+        mode: Default::default(),
+        rejection: None,
+        payload: Bytes::new(),
+        plan: Plan {
+            accesses: vec![Access { object: ObjectId(number), mode: AccessMode::Create }],
+            cost_us: number as u32 % 3 * 200,
+            max_reply_bytes: 0,
+        },
+        inputs: vec![TaskInput::Absent],
+    }
 }
 
 #[tokio::test]

@@ -90,7 +90,10 @@ impl TestCluster {
     }
 
     pub fn set_logic_version(&self, version: u32, timeout: Duration) -> Result<(), CallError> {
-        let command = AdminCommand::SetLogicVersion { version: LogicVersion(version) };
+        self.call_admin(AdminCommand::SetLogicVersion { version: LogicVersion(version) }, timeout)
+    }
+
+    pub fn call_admin(&self, command: AdminCommand, timeout: Duration) -> Result<(), CallError> {
         let request = self.identity.prepare_admin_request(command);
         self.runtime.block_on(self.client.send_request(&request, timeout)).map(drop)
     }

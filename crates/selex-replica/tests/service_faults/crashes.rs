@@ -1,10 +1,14 @@
 //! Requests that crash or hang the service.
 
+use std::time::Duration;
+
 use selex_client::{CallError, Rejection};
-use selex_types::{Failure, IdempotencyKey, ReplicaId, RequestOptions};
+use selex_types::{AdminCommand, Failure, IdempotencyKey, ReplicaId, RequestOptions, Sequence};
 
 use crate::cluster::{REPLICAS, TIMEOUT, TestCluster};
-use crate::service::{BROKEN_BUILD, EXIT, HANG, INCREMENT, OVERFLOW_STACK, SEGFAULT};
+use crate::service::{
+    BROKEN_BUILD, EXIT, HANG, INCREMENT, OVERFLOW_STACK, SEGFAULT, SLEEPING_BUILD, SPINNING_BUILD,
+};
 
 fn assert_aborted(cluster: &mut TestCluster, operation: u8) {
     let error = cluster.call([operation, 0], TIMEOUT).unwrap_err();
@@ -63,4 +67,31 @@ pub fn idempotency_key_retains_an_abort() {
     let conflict = Failure::IdempotencyKeyConflict { sequence: first.0 };
     assert_eq!([first.1, repeat.1, other.1], [Failure::Aborted, Failure::Aborted, conflict]);
     assert!(cluster.restart_count <= REPLICAS.len(), "{} restarts", cluster.restart_count);
+}
+
+pub fn request_finishes_after_two_replicas_were_slow_while_one_is_down() {
+    assert_eq!(count_restarts_with_two_slow_replicas(SLEEPING_BUILD), 0);
+}
+
+pub fn request_that_exceeds_the_cpu_limit_is_retried_with_twice_the_limit() {
+    assert!(count_restarts_with_two_slow_replicas(SPINNING_BUILD) >= 1);
+}
+
+/// The request needs one of the two replicas that run `build`.
+fn count_restarts_with_two_slow_replicas(build: &str) -> usize {
+    let mut cluster = TestCluster::start(1000);
+    REPLICAS[..2].iter().for_each(|&replica| cluster.install_build(replica, build));
+    cluster.processes.wait_until_ready(TIMEOUT).unwrap();
+    cluster.processes.kill(ReplicaId(3)).unwrap();
+    assert_eq!(cluster.call([INCREMENT, 0], 3 * TIMEOUT).unwrap(), 1);
+    cluster.restart_count
+}
+
+pub fn administrator_aborts_a_hang_while_one_replica_is_down() {
+    let mut cluster = TestCluster::start(1000);
+    cluster.processes.kill(ReplicaId(3)).unwrap();
+    let error = cluster.call([HANG, 0], Duration::from_secs(40)).unwrap_err();
+    assert!(matches!(error, CallError::OutcomeUnknown(_)), "{error:?}");
+    cluster.call_admin(AdminCommand::AbortRequest { sequence: Sequence(1) }, TIMEOUT).unwrap();
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
 }

@@ -2,7 +2,9 @@
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use selex_service::{
     Access, AccessMode, Context, LogicVersion, ObjectId, ObjectView, Plan, Service,
 };
@@ -22,6 +24,11 @@ pub const BUILD_WITH_VERSION_2: &str = "version 2";
 pub const BUILD_WITH_UNVERSIONED_CHANGE: &str = "unversioned change";
 /// Crashes on every request, as a faulty machine might.
 pub const BROKEN_BUILD: &str = "broken";
+/// Takes `SLOW_DURATION` for each request without CPU time, as a machine that is swapping might.
+pub const SLEEPING_BUILD: &str = "sleeping";
+/// Takes `SLOW_DURATION` of CPU time for each request.
+pub const SPINNING_BUILD: &str = "spinning";
+const SLOW_DURATION: Duration = Duration::from_secs(12);
 
 static BUILD: OnceLock<String> = OnceLock::new();
 
@@ -55,6 +62,11 @@ impl Service for Counters {
         payload: &[u8],
         objects: &mut [ObjectView],
     ) -> Result<Vec<u8>, String> {
+        match self.build {
+            SLEEPING_BUILD => std::thread::sleep(SLOW_DURATION),
+            SPINNING_BUILD => consume_cpu_time(SLOW_DURATION),
+            _ => {}
+        }
         let addend = match (payload[0], self.build) {
             (_, BROKEN_BUILD) => std::process::abort(),
             (SEGFAULT, _) => write_to_unmapped_address(),
@@ -83,6 +95,12 @@ impl Service for Counters {
     fn get_required_logic_version(&self, payload: &[u8]) -> LogicVersion {
         LogicVersion(if payload[0] == READ { 2 } else { 1 })
     }
+}
+
+fn consume_cpu_time(duration: Duration) {
+    let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let end = get_cpu_time() + duration;
+    while get_cpu_time() < end {}
 }
 
 #[allow(unsafe_code)]

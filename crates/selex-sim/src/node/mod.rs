@@ -1,5 +1,6 @@
 //! One replica's machines: its processes, which end at a crash, and its disks, which remain.
 
+mod attempts;
 mod coordinator;
 mod disk;
 mod history;
@@ -36,6 +37,7 @@ pub(crate) struct ProcessId(u64);
 #[derive(Debug)]
 pub(crate) enum NodeEvent {
     Tick,
+    ExpireWatchdog,
     Input(Input),
     Submitted(crate::client::Submitted),
     DeliverBlocks,
@@ -70,6 +72,7 @@ pub(crate) struct Node {
     pub destroyed_at: Option<Timestamp>,
     /// When the scrubber last removed each damaged version.
     pub scrubbed_at: BTreeMap<ObjectVersion, Timestamp>,
+    attempts: attempts::Attempts,
     pub disks: Disks,
     /// The coordinator's network interface.
     pub outbound: WorkQueue,
@@ -188,6 +191,7 @@ impl Cluster {
             lost_data_at: None,
             destroyed_at: None,
             scrubbed_at: BTreeMap::new(),
+            attempts: attempts::Attempts::default(),
             disks,
             outbound: WorkQueue::default(),
             inbound: WorkQueue::default(),
@@ -231,6 +235,7 @@ impl Cluster {
     fn handle_node_event(&mut self, node: NodeId, event: NodeEvent) {
         let _span = tracing::info_span!("node", id = node).entered();
         match event {
+            NodeEvent::ExpireWatchdog => self.expire_watchdog(self.nodes[node].replica),
             NodeEvent::Tick => self.handle_tick(node),
             NodeEvent::Input(input) => self.give_input(node, input),
             NodeEvent::Submitted(submitted) => self.handle_submitted(node, submitted),

@@ -82,6 +82,23 @@ impl Cluster {
     pub(super) fn send_command(&mut self, node: NodeId, worker: WorkerId, command: WorkerCommand) {
         // A command for an earlier process of the worker must not reach its successor.
         if self.find_worker(node, worker).is_some_and(|process| process.has_joined) {
+            let attempts = &mut self.nodes[node].attempts;
+            if matches!(command, WorkerCommand::Interrupt(sequence) if attempts.is_stalled(sequence))
+            {
+                // The actions of the ended process must not be performed for its successor.
+                return self.schedule_on_node(node, Duration::ZERO, NodeEvent::ExpireWatchdog);
+            }
+            if let WorkerCommand::Execute(task) = &command
+                && let Some(record) = attempts.find_refusal(worker, task)
+            {
+                let events =
+                    vec![(worker, WorkerEvent::Refused { sequence: task.sequence, record })];
+                return self.send_to_coordinator(
+                    node,
+                    worker,
+                    coordinator::Input::WorkerEvents(events),
+                );
+            }
             let delay = self.draw_link_delay(node, worker);
             self.schedule_on_worker(
                 node,
@@ -239,6 +256,9 @@ impl Cluster {
                 self.send_to_worker(node, worker, recipient, message);
             }
             Action::Execute(execution) => {
+                if !self.nodes[node].attempts.begin_attempt(worker, execution.task()) {
+                    return;
+                }
                 let behaviors = self.nodes[node].behaviors.iter();
                 let factor: u32 = behaviors.map(|behavior| behavior.get_slowdown()).product();
                 let duration = factor * Duration::from_micros(get_cpu_us(execution.task()).into());

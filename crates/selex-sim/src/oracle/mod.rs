@@ -103,7 +103,7 @@ impl Oracle {
     }
 
     pub fn is_lost(&self, object: ObjectId) -> bool {
-        self.model.lost_objects.contains(&object)
+        self.model.lost_objects.contains(&object) || self.model.derived_objects.contains(&object)
     }
 
     pub fn record_block(&mut self, block: &Block, requests: Vec<Request>) {
@@ -130,6 +130,7 @@ impl Oracle {
 
     pub fn record_task(&mut self, task: &Task) {
         let (mut task, sequence) = (task.clone(), task.sequence);
+        task.mode = Default::default();
         for input in &mut task.inputs {
             if let TaskInput::Version { location, .. } = input {
                 *location = None;
@@ -145,6 +146,11 @@ impl Oracle {
 
     pub fn record_outcome(&mut self, sequence: Sequence, outcome: &Outcome) {
         let record = self.records.entry(sequence).or_default();
+        // It contradicts no outcome. The model checks that an input is lost.
+        if outcome.result == Err(Failure::OutcomeLost) && sequence > self.modeled_sequence {
+            record.result = None;
+            record.write_digests = None;
+        }
         check_agreement(&mut record.result, &outcome.result, sequence);
         check_agreement(&mut record.write_digests, &outcome.write_digests, sequence);
     }
@@ -229,7 +235,8 @@ impl Oracle {
         self.modeled_sequence = self.modeled_sequence.next();
         let record = self.records.get(&self.modeled_sequence);
         if let Some(task) = record.and_then(|record| record.task.as_ref()) {
-            let outcome = self.model.execute_task(task);
+            let stated_failure = record.and_then(|record| record.result.as_ref()?.as_ref().err());
+            let outcome = self.model.execute_task(task, stated_failure);
             self.record_outcome(self.modeled_sequence, &outcome);
         }
     }

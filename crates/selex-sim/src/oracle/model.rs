@@ -6,8 +6,8 @@ use selex_service::{
     Context, abort_request, add_key_tables, find_loss_failure, plan_request, run_request,
 };
 use selex_types::{
-    AccessMode, Digest, IdempotencyKey, Object, ObjectEntry, ObjectId, Outcome, Sequence, Task,
-    TaskInput,
+    AccessMode, Digest, Failure, IdempotencyKey, Object, ObjectEntry, ObjectId, Outcome, Sequence,
+    Task, TaskInput,
 };
 
 use crate::service::DigestService;
@@ -17,16 +17,26 @@ pub(crate) struct Model {
     objects: BTreeMap<ObjectId, Vec<(Sequence, Object)>>,
     /// A test has destroyed every copy of these.
     pub lost_objects: BTreeSet<ObjectId>,
+    /// These were computed from a lost object, so their versions cannot be rebuilt.
+    pub derived_objects: BTreeSet<ObjectId>,
+    /// The first version of each object that has [`Digest::LOST`].
+    first_unknown_versions: BTreeMap<ObjectId, Sequence>,
 }
 
 impl Model {
     pub fn new(objects: &[(ObjectId, Object)]) -> Self {
         let objects = objects.iter().map(|(id, object)| (*id, vec![(Sequence(0), object.clone())]));
-        Self { objects: objects.collect(), lost_objects: BTreeSet::new() }
+        Self {
+            objects: objects.collect(),
+            lost_objects: BTreeSet::new(),
+            derived_objects: BTreeSet::new(),
+            first_unknown_versions: BTreeMap::new(),
+        }
     }
 
     /// Executes the next task on the latest versions, which must be the ones that it names.
-    pub fn execute_task(&mut self, task: &Task) -> Outcome {
+    /// `stated_failure` tells whether the replicas gave an outcome without a call of the service.
+    pub fn execute_task(&mut self, task: &Task, stated_failure: Option<&Failure>) -> Outcome {
         let (sequence, context) = (task.sequence, Context::from_task(task));
         let mut plan =
             plan_request(&DigestService, &task.payload).expect("an ordered payload is valid");
@@ -62,18 +72,39 @@ impl Model {
             });
         }
         let objects = plan.accesses.iter().map(|access| access.object);
-        let failure = find_loss_failure(
+        let loss_failure = find_loss_failure(
             &context,
             objects.filter(|object| self.lost_objects.contains(object)),
         );
-        let (outcome, outputs) = match failure.or(task.rejection.as_deref().cloned()) {
+        let may_lack_input = loss_failure.is_some()
+            || plan.accesses.iter().any(|access| self.derived_objects.contains(&access.object));
+        let imposed_failure = stated_failure.filter(|&failure| match failure {
+            Failure::Aborted => true,
+            Failure::OutcomeLost => may_lack_input,
+            // Objects that were in use when they were destroyed may survive in memory.
+            Failure::ObjectLost(object) if !self.derived_objects.is_empty() => {
+                may_lack_input
+                    && (self.derived_objects.contains(object) || self.lost_objects.contains(object))
+            }
+            _ => Some(failure) == loss_failure.as_ref(),
+        });
+        let (mut outcome, outputs) = match imposed_failure.or(task.rejection.as_deref()).cloned() {
             Some(failure) => {
                 abort_request(&DigestService, &context, &task.payload, &plan, &inputs, failure)
             }
             None => run_request(&DigestService, &context, &task.payload, &plan, &inputs),
         };
-        for (object, output) in plan.iter_writes().zip(outputs) {
+        for ((object, output), digest) in
+            plan.iter_writes().zip(outputs).zip(&mut outcome.write_digests)
+        {
             self.objects.entry(object).or_default().push((sequence, output));
+            if imposed_failure == Some(&Failure::OutcomeLost) {
+                self.lost_objects.insert(object);
+                self.first_unknown_versions.entry(object).or_insert(sequence);
+            } else if may_lack_input && imposed_failure.is_none() {
+                self.derived_objects.insert(object);
+            }
+            (_, *digest) = self.find_version(object, sequence).expect("the version was just added");
         }
         outcome
     }
@@ -82,7 +113,10 @@ impl Model {
     pub fn find_version(&self, object: ObjectId, sequence: Sequence) -> Option<(Sequence, Digest)> {
         let versions = self.objects.get(&object)?;
         let count = versions.partition_point(|(version, _)| *version <= sequence);
-        versions[..count].last().map(|(version, object)| (*version, object.digest()))
+        let (version, bytes) = versions[..count].last()?;
+        let is_unknown =
+            self.first_unknown_versions.get(&object).is_some_and(|first| version >= first);
+        Some((*version, if is_unknown { Digest::LOST } else { bytes.digest() }))
     }
 
     /// Iterates over the state after the request `sequence`, in object order.

@@ -13,11 +13,13 @@ mod health;
 mod history;
 mod idempotency;
 mod late_certificates;
+mod lost_outcomes;
 mod overload;
 mod repair;
 mod report_limits;
 mod sessions;
 mod slow_disks;
+mod stalls;
 mod workers;
 
 use std::time::Duration;

@@ -13,6 +13,8 @@ use crate::coordinator::{Coordinator, Observation};
 
 /// What each kind of work costs a peer's budget, beyond the size of the response.
 const RECEIPT_QUERY_COST_BYTES: usize = 128;
+const STATEMENT_COST_BYTES: usize = 128;
+const LOOKUP_COST_BYTES: usize = 1024;
 const SYNC_REQUEST_COST_BYTES: usize = 1024;
 
 impl Coordinator {
@@ -36,9 +38,29 @@ impl Coordinator {
                 tracker.handle_receipts(context, outbox, sender, receipts)
             }
             PeerMessage::ReceiptQuery(sequences) => self.handle_receipt_query(sender, sequences)?,
-            PeerMessage::Crashed(sequence) => tracker.handle_peer_crash(sender, sequence),
-            PeerMessage::Missing { stable_height, object } => {
-                self.loss_detector.handle_missing(context, sender, stable_height, object)?
+            PeerMessage::NoResult(statements) => {
+                context.peers.charge_budget(sender, statements.len() * STATEMENT_COST_BYTES)?;
+                tracker.handle_statements(sender, statements)?
+            }
+            PeerMessage::MissingQuery(versions) => {
+                let lookup_count = versions.len() * context.workers.len().max(1);
+                context.peers.charge_budget(sender, lookup_count * LOOKUP_COST_BYTES)?;
+                self.loss_detector.handle_query(
+                    context,
+                    outbox,
+                    tracker.get_log(),
+                    sender,
+                    &versions,
+                )?
+            }
+            PeerMessage::Missing { stable_height, applied_sequence, versions } => {
+                context.peers.charge_budget(sender, versions.len() * STATEMENT_COST_BYTES)?;
+                self.loss_detector.handle_missing(
+                    sender,
+                    stable_height,
+                    applied_sequence,
+                    &versions,
+                )
             }
             PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote)?,
             PeerMessage::Report(report) => self.handle_report(sender, report)?,

@@ -50,6 +50,17 @@ impl Coordinator {
         }
     }
 
+    pub(crate) fn advance_loss_detection(&mut self) {
+        let Self { context, outbox, tracker, loss_detector, .. } = self;
+        let has_new_losses = loss_detector.handle_tick(context, outbox, tracker.get_log());
+        tracker.handle_lost_inputs(
+            context,
+            outbox,
+            loss_detector.get_lost_versions(),
+            has_new_losses,
+        );
+    }
+
     fn handle_worker_event(&mut self, worker: WorkerId, event: WorkerEvent) {
         let Self { context, outbox, tracker, replicator, .. } = self;
         if !context.workers.contains(worker) {
@@ -63,17 +74,17 @@ impl Coordinator {
                 tracker.handle_speculated(context, outbox, id, sequence, outcome, usage);
             }
             WorkerEvent::Unavailable(key) => {
-                self.loss_detector.handle_unavailable(context, key);
+                self.loss_detector.handle_unavailable(context, tracker.get_log(), key);
                 tracker.rebuild_version(context, outbox, worker, key.version)
             }
-            WorkerEvent::Crashed(sequence) => tracker.handle_own_crash(context, outbox, sequence),
+            WorkerEvent::Refused { sequence, record } => {
+                tracker.handle_refusal(context, outbox, worker, sequence, record)
+            }
             WorkerEvent::Persisted(jobs) => self.handle_persisted(&jobs),
             WorkerEvent::OutputMemory { percent } => {
                 replicator.record_output_percent(worker, percent)
             }
-            WorkerEvent::Absent(key) => {
-                self.loss_detector.handle_absent(context, outbox, worker, key)
-            }
+            WorkerEvent::Absent(key) => self.loss_detector.handle_absent(worker, key),
             WorkerEvent::Scrubbed { duration_us, request_number } => self.scrubs.record_pass(
                 context,
                 worker,

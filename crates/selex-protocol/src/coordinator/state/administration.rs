@@ -60,6 +60,8 @@ pub fn apply_admin_command(
         AdminCommand::ForceReplaceReplica { replica, ref member } => {
             schedule_replacement(control, height, replica, member)?;
         }
+        // The request tracker acts on it. No checkpoint covers it without the request's outcome.
+        AdminCommand::AbortRequest { .. } => {}
         AdminCommand::SetLogicVersion { version } => {
             let current = control.rules.logic_version;
             if version < current {

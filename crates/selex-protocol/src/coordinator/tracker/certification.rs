@@ -90,7 +90,8 @@ impl RequestTracker {
         if tally.add_receipt(sender, worker, outcome, is_own, context.quorums.weak()).is_err() {
             return outbox.push(Action::Halt(format!(
                 "this replica's outcome of request {sequence} contradicts that of f + 1 replicas; \
-                 the service is not deterministic, or this machine is faulty"
+                 the service is not deterministic, this machine is faulty, or the others have lost an \
+                 input. A restart discards the outcome"
             )));
         }
         let (is_trusted, is_certified) = (tally.get_trusted().is_some(), tally.is_certified());
@@ -132,17 +133,15 @@ impl RequestTracker {
     ) {
         let stored = &mut self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
-        if self.fingerprints.is_changed(sequence, outcome) {
-            let cause = match &outcome.result {
-                Err(Failure::ObjectLost(object)) => format!(
-                    "because no replica has its input, object {object}; restore a backup with its archive"
-                ),
-                _ => "so the service's logic has changed without a new logic version; start the \
-                      previous binary"
-                    .to_owned(),
-            };
+        // The replicas decide these two together, from their fingerprints among other things.
+        let is_loss = matches!(outcome.result, Err(Failure::ObjectLost(_) | Failure::OutcomeLost));
+        if self.fingerprints.is_recorded(sequence)
+            && !is_loss
+            && !self.fingerprints.is_equal(sequence, outcome)
+        {
             return outbox.push(Action::Halt(format!(
-                "request {sequence} has another outcome than before the restart, {cause}"
+                "request {sequence} has another outcome than before the restart, so the service's \
+                 logic has changed without a new logic version; start the previous binary"
             )));
         }
         let result = stored.result_slot.0.get_or_init(|| outcome.result.clone());

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use selex_types::{
     Caller, Command, ExecutionMode, ExecutionUsage, Location, LogicVersion, ObjectId,
-    ObjectVersion, Outcome, ReplicaId, ReplicaSet, Sequence, Stage, Task, TaskInput, Timestamp,
-    WorkerAddress, WorkerCommand, WorkerId,
+    ObjectVersion, Outcome, ReplicaId, ReplicaSet, Sequence, Stage, Task, TaskInput, TaskMode,
+    Timestamp, WorkerAddress, WorkerCommand, WorkerId,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -16,7 +16,7 @@ use crate::coordinator::{Context, Event, Outbox};
 
 impl StoredRequest {
     /// Returns the request's task without locations, unless it is not for the service.
-    pub(super) fn create_task(&self, context: &Context) -> Option<Task> {
+    pub(super) fn create_task(&self, mode: TaskMode) -> Option<Task> {
         let Self { sequence, block_time, running_time, caller, logic_version, .. } = *self;
         let task = create_task(
             &self.request,
@@ -27,7 +27,7 @@ impl StoredRequest {
             logic_version,
             &self.assignment.inputs,
         )?;
-        Some(Task { is_aborted: self.is_aborted(context), ..task })
+        Some(Task { mode, ..task })
     }
 }
 
@@ -179,11 +179,9 @@ impl RequestTracker {
         purpose: Purpose,
         worker: WorkerId,
     ) {
+        let Some(mode) = self.select_task_mode(context, sequence) else { return };
         let stored = &mut self.log[sequence];
-        let Some(task) = stored.create_task(context) else { return };
-        if !task.is_aborted && stored.crashed_replicas.contains(context.config.replica) {
-            return;
-        }
+        let Some(task) = stored.create_task(mode) else { return };
         stored.execution = Execution::Running(worker, purpose);
         stored.timing.dispatched_at = context.now;
         self.loads.add_load(worker, stored.get_charged_cost_us());
@@ -271,8 +269,7 @@ impl RequestTracker {
         worker: WorkerId,
     ) -> Option<Location> {
         let Some(producer) = self.log.get_mut(key.version) else {
-            let entry =
-                context.state.base.find_object(key.object).filter(|entry| entry.key() == key);
+            let entry = self.log.find_entry(context, key);
             let entry = entry.expect("an input that precedes the log is in the stable checkpoint");
             return Some(Location { digest: entry.digest, producers: Vec::new() });
         };
@@ -334,7 +331,7 @@ pub(super) fn create_task(
         caller,
         logic_version,
         idempotency_key: body.get_idempotency_key().map(|key| key.0),
-        is_aborted: false,
+        mode: TaskMode::Execute,
         rejection: request.rejection.clone(),
         payload: payload.clone(),
         plan: request.plan.clone(),

@@ -7,7 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{Outcome, OutcomeFingerprint, Sequence, encode};
+use selex_types::{Failure, Outcome, OutcomeFingerprint, Sequence, encode};
+
+/// Of every outcome with [`Failure::ObjectLost`], so that one is recognized without an execution.
+const OBJECT_LOST_CHECKSUM: u32 = u32::from_le_bytes(*b"lost");
 
 #[derive(Default)]
 pub(super) struct Fingerprints {
@@ -22,15 +25,28 @@ impl Fingerprints {
         Self { recorded, unwritten: Vec::new() }
     }
 
-    /// Returns whether `outcome` differs from the one that was certified before this start.
-    pub fn is_changed(&self, sequence: Sequence, outcome: &Outcome) -> bool {
-        self.recorded.get(&sequence).is_some_and(|&checksum| checksum != compute_checksum(outcome))
+    /// Returns whether the request was certified before this start, and is not yet certified again.
+    pub fn is_recorded(&self, sequence: Sequence) -> bool {
+        self.recorded.contains_key(&sequence)
+    }
+
+    /// Returns whether `outcome` is the one that was certified before this start.
+    pub fn is_equal(&self, sequence: Sequence, outcome: &Outcome) -> bool {
+        self.recorded.get(&sequence).is_some_and(|&checksum| checksum == compute_checksum(outcome))
+    }
+
+    /// Returns whether this release certified [`Failure::ObjectLost`] before this start.
+    pub fn is_object_lost(&self, sequence: Sequence) -> bool {
+        self.recorded.get(&sequence) == Some(&OBJECT_LOST_CHECKSUM)
     }
 
     pub fn record_certified(&mut self, sequence: Sequence, outcome: &Outcome) {
-        if self.recorded.remove(&sequence).is_none() {
-            self.unwritten
-                .push(OutcomeFingerprint { sequence, checksum: compute_checksum(outcome) });
+        let checksum = match outcome.result {
+            Err(Failure::ObjectLost(_)) => OBJECT_LOST_CHECKSUM,
+            _ => compute_checksum(outcome),
+        };
+        if self.recorded.remove(&sequence) != Some(checksum) {
+            self.unwritten.push(OutcomeFingerprint { sequence, checksum });
         }
     }
 

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    Caller, LocalTime, Location, LogicVersion, ObjectId, ObjectVersion, Receipt, ReplicaId,
-    ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
+    Caller, LocalTime, Location, LogicVersion, ObjectEntry, ObjectId, ObjectVersion, Receipt,
+    ReplicaId, ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
 };
 
 use super::sequence_set::SequenceSet;
 use super::tally::Tally;
+use crate::coordinator::Context;
 use crate::coordinator::admission::{Charge, PlannedRequest, Subscribers};
 use crate::coordinator::state::Assignment;
 
@@ -42,8 +43,8 @@ pub(crate) struct StoredRequest {
     pub running_time: Timestamp,
     pub caller: Caller,
     pub logic_version: LogicVersion,
-    /// The replicas on which the request has ended a process.
-    pub crashed_replicas: ReplicaSet,
+    /// An administrator has ordered [`selex_types::AdminCommand::AbortRequest`] for it.
+    pub(super) is_abort_forced: bool,
     pub request: Arc<PlannedRequest>,
     /// A copy, so that scans of the log need not read `request`.
     pub charge: Charge,
@@ -272,6 +273,17 @@ impl RequestLog {
             }
         }
         producers
+    }
+
+    /// Returns `key` with its trusted digest, from this log or from the stable checkpoint.
+    pub fn find_entry(&self, context: &Context, key: ObjectVersion) -> Option<ObjectEntry> {
+        let ObjectVersion { object, version } = key;
+        match self.get(version) {
+            Some(producer) => {
+                Some(ObjectEntry { object, version, digest: producer.find_output(object)?.digest })
+            }
+            None => context.state.base.find_object(object).filter(|entry| entry.key() == key),
+        }
     }
 
     pub fn are_inputs_certified(&self, stored: &StoredRequest) -> bool {

@@ -5,21 +5,27 @@
 
 mod balancing;
 mod certification;
-mod crashes;
 mod early_receipts;
 mod escalation;
 mod execution;
 mod fingerprints;
+mod interruptions;
 mod loads;
 mod log;
+mod lost_inputs;
 mod prefetching;
 mod sequence_set;
 mod speculation;
+mod statements;
 mod substitution;
 mod tally;
 mod tracking;
 
-use selex_types::{Answer, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage};
+use std::collections::BTreeMap;
+
+use selex_types::{
+    Answer, LocalTime, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage,
+};
 
 use super::{Action, ConnectionId, Context, Job, Outbox};
 use early_receipts::EarlyReceipts;
@@ -41,7 +47,12 @@ pub(super) struct RequestTracker {
     /// For each replica, which of its workers is expected to execute a bucket's requests.
     owners: Vec<OwnerTable>,
     speculations: speculation::Speculations,
-    crashes: crashes::OwnCrashes,
+    statements: statements::Statements,
+    interruptions: BTreeMap<Sequence, interruptions::Interruption>,
+    next_interruption_check_at: LocalTime,
+    lost_inputs: BTreeMap<Sequence, lost_inputs::LostInput>,
+    /// The first request that is known to have been ordered after this process started.
+    first_new_sequence: Option<Sequence>,
     /// The requests that the last check of timers visited, less the allowance of the ticks since.
     scan_debt: usize,
     /// Parts of the log that a stable checkpoint covers, and that are not yet freed.
@@ -58,7 +69,11 @@ impl RequestTracker {
             loads: loads::WorkerLoads::default(),
             owners: vec![OwnerTable::new(context.config.parameters.bucket_count); replica_count],
             speculations: speculation::Speculations::default(),
-            crashes: crashes::OwnCrashes::default(),
+            statements: statements::Statements::default(),
+            interruptions: BTreeMap::new(),
+            next_interruption_check_at: LocalTime::default(),
+            lost_inputs: BTreeMap::new(),
+            first_new_sequence: None,
             fingerprints: Fingerprints::new(fingerprints),
             scan_debt: 0,
             discarded_chunks: Vec::new(),
@@ -84,7 +99,8 @@ impl RequestTracker {
             self.scan_debt = self.check_open_requests(context, outbox, window_cost_us);
         }
         self.discard_old_speculations(context, outbox);
-        self.announce_crashes(context, outbox);
+        self.advance_interruptions(context, outbox);
+        self.statements.send_announcement(context, outbox, &self.log);
         self.free_discarded_chunks(outbox);
     }
 
@@ -124,6 +140,12 @@ impl RequestTracker {
         self.cancel_through(context, outbox, Sequence(u64::MAX));
         let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
         outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));
+    }
+
+    /// Returns whether an earlier process of this replica may have executed the request.
+    fn is_repeated(&self, sequence: Sequence) -> bool {
+        self.first_new_sequence.is_none_or(|first| sequence < first)
+            || self.fingerprints.is_recorded(sequence)
     }
 
     /// Frees a few chunks. All at once would take a core from execution for tens of milliseconds.

@@ -144,12 +144,14 @@ impl RequestTracker {
         outbox: &mut Outbox,
         sequence: Sequence,
     ) -> bool {
+        let is_speculated = self.speculations.by_sequence.contains_key(&sequence);
+        let mode = is_speculated.then(|| self.select_task_mode(context, sequence)).flatten();
         let Some(speculation) = self.speculations.by_sequence.get_mut(&sequence) else {
             return false;
         };
         let stored = &self.log[sequence];
         if !stored.assignment.executors.contains(context.config.replica)
-            || stored.create_task(context).as_ref() != Some(&speculation.task)
+            || mode.and_then(|mode| stored.create_task(mode)).as_ref() != Some(&speculation.task)
         {
             self.discard_speculation(context, outbox, sequence);
             return false;

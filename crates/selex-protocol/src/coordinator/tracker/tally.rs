@@ -85,6 +85,12 @@ impl Tally {
         self.senders
     }
 
+    /// Returns the senders of the outcomes that `is_selected` accepts.
+    pub fn find_senders(&self, is_selected: impl Fn(&Outcome) -> bool) -> ReplicaSet {
+        let claims = self.claims.iter().filter(|claim| is_selected(&claim.outcome));
+        claims.flat_map(|claim| claim.senders.iter()).collect()
+    }
+
     /// Returns the workers that claim to have executed to the trusted outcome.
     pub fn get_producers(&self) -> &[WorkerAddress] {
         if self.is_trusted { &self.claims[0].producers } else { &[] }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::{BucketId, Outcome, ReplicaSet, Sequence, Stage};
+use selex_types::{AdminCommand, BucketId, Command, Outcome, ReplicaSet, Sequence, Stage};
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose, StoredRequest, Timing};
@@ -23,6 +23,12 @@ impl RequestTracker {
         is_late: bool,
     ) {
         let OrderedRequest { sequence, caller, result_slot, decision } = ordered;
+        if let (Command::Admin(command), Err(Ok(_))) = (&request.request.body.command, &decision)
+            && let AdminCommand::AbortRequest { sequence } = **command
+            && let Some(stored) = self.log.get_mut(sequence)
+        {
+            stored.is_abort_forced = true;
+        }
         let (assignment, tally) = match decision {
             Ok(assignment) => (assignment, Tally::default()),
             Err(result) => {
@@ -39,6 +45,11 @@ impl RequestTracker {
         let agreement_time = context.block_clock.duration_since(context.state.position.time);
         if !is_late {
             outbox.stages.record_duration(Stage::Agreement, agreement_time);
+        }
+        if context.is_ready()
+            && agreement_time < context.now.duration_since(context.started_at.local)
+        {
+            self.first_new_sequence.get_or_insert(sequence);
         }
         outbox.counters.ordered_request_count += 1;
         outbox.counters.cross_object_request_count += u64::from(assignment.is_cross_object);
@@ -57,7 +68,7 @@ impl RequestTracker {
             block_time: context.state.position.time,
             running_time: context.state.get_running_time(),
             caller,
-            crashed_replicas: ReplicaSet::EMPTY,
+            is_abort_forced: false,
             logic_version: context.state.control.rules.logic_version,
             charge: request.get_charge(),
             request,

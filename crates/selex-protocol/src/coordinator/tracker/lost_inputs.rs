@@ -1,0 +1,120 @@
+//! Ends the requests that cannot be executed because an input is lost.
+//!
+//! [`Failure::ObjectLost`] says that a request changed nothing, so it is given only if no replica
+//! can have had another result. Otherwise a client may have accepted one, and the request gets
+//! [`Failure::OutcomeLost`], which loses the objects that it writes.
+
+use selex_types::NoResultCause::{InputLost, LossCertified, ResultLost};
+use selex_types::{
+    Digest, Failure, NoResultCause, Object, ObjectId, ObjectVersion, Outcome, Sequence,
+};
+
+use super::log::{Execution, Purpose};
+use super::{RequestTracker, StoredRequest};
+use crate::coordinator::loss_detector::LostVersions;
+use crate::coordinator::{Context, Outbox};
+
+#[derive(Clone, Copy)]
+pub(super) struct LostInput {
+    object: ObjectId,
+    /// Every replica lacked the input before it had the request.
+    precedes_request: bool,
+}
+
+impl RequestTracker {
+    /// Takes the requests that need one of `lost` from the workers, and ends those that can be
+    /// decided. With `has_new_losses` it also checks the certified requests.
+    pub fn handle_lost_inputs(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        lost: &LostVersions,
+        has_new_losses: bool,
+    ) {
+        if lost.is_empty() {
+            return;
+        }
+        self.lost_inputs =
+            self.lost_inputs.split_off(&context.state.base.position().sequence.next());
+        let find_lost_input = |stored: &StoredRequest| {
+            let (object, last_applied) = lost.find_lost_input(stored)?;
+            let precedes_request =
+                last_applied < stored.sequence && !self.is_repeated(stored.sequence);
+            Some((stored.sequence, LostInput { object, precedes_request }))
+        };
+        let affected: Vec<_> = if has_new_losses {
+            self.log.iter().filter_map(find_lost_input).collect()
+        } else {
+            self.log.iter_open().filter_map(find_lost_input).collect()
+        };
+        for (sequence, input) in affected {
+            if self.lost_inputs.insert(sequence, input).is_none() {
+                self.cancel_execution(context, outbox, sequence);
+            }
+            let stored = &self.log[sequence];
+            if stored.tally.get_trusted().is_some()
+                || stored.execution != Execution::NotStarted
+                || !self.log.are_inputs_certified(stored)
+            {
+                continue;
+            }
+            if !input.precedes_request {
+                let cause = self.find_loss_cause(context, stored);
+                self.statements.set_own_cause(context, sequence, cause);
+            }
+            self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
+        }
+    }
+
+    /// Returns the failure of a request with a lost input, once it is decided.
+    pub(super) fn find_loss_failure(
+        &self,
+        context: &Context,
+        sequence: Sequence,
+    ) -> Option<Failure> {
+        let &LostInput { object, precedes_request } = self.lost_inputs.get(&sequence)?;
+        let find_senders = |causes| self.statements.find_senders(sequence, causes);
+        let tally = &self.log[sequence].tally;
+        let failed = tally.find_senders(|outcome| {
+            // Under an idempotency key, that failure yields to the key's earlier outcome.
+            matches!(outcome.result, Err(Failure::ObjectLost(_) | Failure::Repeated { .. }))
+        });
+        let failed = failed.union(find_senders(&[LossCertified]));
+        let all = context.quorums.all();
+        if precedes_request
+            || failed.len() >= context.quorums.weak()
+            || failed.union(find_senders(&[InputLost])) == all
+        {
+            return Some(Failure::ObjectLost(object));
+        }
+        let senders = find_senders(&NoResultCause::ALL).union(tally.get_senders());
+        (senders == all).then_some(Failure::OutcomeLost)
+    }
+
+    fn find_loss_cause(&self, context: &Context, stored: &StoredRequest) -> NoResultCause {
+        if !self.is_repeated(stored.sequence) {
+            return InputLost;
+        }
+        if self.fingerprints.is_object_lost(stored.sequence) {
+            return LossCertified;
+        }
+        // Release 0.2 recorded the checksum of the whole outcome.
+        let write_digests = self.list_overwritten_digests(context, stored);
+        let is_recorded_failure = |input: ObjectVersion| {
+            let result = Err(Failure::ObjectLost(input.object));
+            let outcome = Outcome { result, write_digests: write_digests.clone() };
+            self.fingerprints.is_equal(stored.sequence, &outcome)
+        };
+        if stored.iter_inputs().any(is_recorded_failure) { LossCertified } else { ResultLost }
+    }
+
+    /// Returns the write digests of an outcome that changes nothing. The inputs are certified.
+    fn list_overwritten_digests(&self, context: &Context, stored: &StoredRequest) -> Vec<Digest> {
+        let find_digest = |object| {
+            let input = stored.iter_inputs().find(|input| input.object == object);
+            let entry = input.and_then(|input| self.log.find_entry(context, input));
+            entry.map_or_else(|| Object::default().digest(), |entry| entry.digest)
+        };
+        stored.request.plan.iter_writes().map(find_digest).collect()
+    }
+}

@@ -1,0 +1,82 @@
+//! Counts the replicas' statements of why a request has no result, and repeats this replica's own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selex_types::{
+    Failure, LocalTime, NoResultCause, PeerMessage, ReplicaId, ReplicaSet, Sequence,
+};
+
+use super::{RequestLog, RequestTracker};
+use crate::PeerError;
+use crate::coordinator::{Context, Outbox};
+
+/// Peers that are restarting or behind miss earlier announcements.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_STATEMENTS_PER_MESSAGE: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Statements {
+    /// Each replica's latest statement, this replica's included.
+    by_request: BTreeMap<Sequence, BTreeMap<ReplicaId, NoResultCause>>,
+    announced: BTreeMap<Sequence, NoResultCause>,
+    next_announcement_at: LocalTime,
+}
+
+impl Statements {
+    pub fn set_own_cause(&mut self, context: &Context, sequence: Sequence, cause: NoResultCause) {
+        self.by_request.entry(sequence).or_default().insert(context.config.replica, cause);
+        if self.announced.insert(sequence, cause) != Some(cause) {
+            self.next_announcement_at = context.now;
+        }
+    }
+
+    /// Returns the replicas whose statement about `sequence` is one of `causes`.
+    pub fn find_senders(&self, sequence: Sequence, causes: &[NoResultCause]) -> ReplicaSet {
+        let statements = self.by_request.get(&sequence).into_iter().flatten();
+        statements.filter(|(_, cause)| causes.contains(cause)).map(|(&sender, _)| sender).collect()
+    }
+
+    pub fn send_announcement(&mut self, context: &Context, outbox: &mut Outbox, log: &RequestLog) {
+        if context.now < self.next_announcement_at {
+            return;
+        }
+        self.next_announcement_at = context.now + ANNOUNCEMENT_INTERVAL;
+        let first = context.state.base.position().sequence.next();
+        self.by_request = self.by_request.split_off(&first);
+        // A receipt replaces the statement, but peers still need the statements behind an abort.
+        self.announced.retain(|&sequence, _| {
+            log.get(sequence).is_some_and(|stored| {
+                stored
+                    .tally
+                    .get_trusted()
+                    .is_none_or(|outcome| outcome.result == Err(Failure::Aborted))
+            })
+        });
+        if !self.announced.is_empty() {
+            let oldest = self.announced.iter().take(MAX_STATEMENTS_PER_MESSAGE);
+            let statements = oldest.map(|(&sequence, &cause)| (sequence, cause)).collect();
+            outbox.broadcast(PeerMessage::NoResult(statements), true);
+        }
+    }
+}
+
+impl RequestTracker {
+    pub fn handle_statements(
+        &mut self,
+        sender: ReplicaId,
+        statements: Vec<(Sequence, NoResultCause)>,
+    ) -> Result<(), PeerError> {
+        PeerError::check_limit(
+            "the number of statements",
+            statements.len(),
+            MAX_STATEMENTS_PER_MESSAGE,
+        )?;
+        for (sequence, cause) in statements {
+            if self.log.get(sequence).is_some_and(|stored| !stored.tally.is_certified()) {
+                self.statements.by_request.entry(sequence).or_default().insert(sender, cause);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+use std::cell::Cell;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use selex_types::{
+    Height, NoResultCause, ObjectId, ObjectVersion, PeerMessage, ReplicaId, Sequence,
+};
+
+use super::{Behavior, Rewritten, Sender, send_at_once};
+
+const STATEMENTS_PER_MESSAGE: u64 = 64;
+
+/// States, with one of `causes`, that it has no result for the requests near its latest receipt.
+#[derive(Debug)]
+pub struct FalseNoResult {
+    causes: &'static [NoResultCause],
+    latest_sequence: Cell<Sequence>,
+}
+
+impl FalseNoResult {
+    pub fn new(causes: &'static [NoResultCause]) -> Self {
+        Self { causes, latest_sequence: Cell::default() }
+    }
+}
+
+impl Behavior for FalseNoResult {
+    fn create_message(&self, sender: &mut Sender) -> Option<PeerMessage> {
+        sender.random.random_bool(0.2).then(|| PeerMessage::NoResult(Vec::new()))
+    }
+
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        match &mut message {
+            PeerMessage::Receipts(receipts) => {
+                receipts.iter().for_each(|receipt| self.latest_sequence.set(receipt.sequence));
+            }
+            PeerMessage::NoResult(statements) => {
+                let cause = *self.causes.choose(sender.random)?;
+                let first = self.latest_sequence.get().0.saturating_sub(STATEMENTS_PER_MESSAGE / 2);
+                let numbers = first..first.saturating_add(STATEMENTS_PER_MESSAGE);
+                *statements = numbers.map(|number| (Sequence(number), cause)).collect();
+            }
+            _ => {}
+        }
+        send_at_once(message)
+    }
+}
+
+/// Asks each peer for other initial versions, and states that it lacks them.
+#[derive(Debug)]
+pub struct FalseMissing {
+    object_count: u64,
+    stable_height: Cell<Height>,
+}
+
+impl FalseMissing {
+    pub fn new(object_count: u64) -> Self {
+        Self { object_count, stable_height: Cell::default() }
+    }
+}
+
+impl Behavior for FalseMissing {
+    fn create_message(&self, sender: &mut Sender) -> Option<PeerMessage> {
+        if sender.random.random() {
+            return Some(PeerMessage::MissingQuery(Vec::new()));
+        }
+        let stable_height = self.stable_height.get();
+        Some(PeerMessage::Missing {
+            stable_height,
+            applied_sequence: Sequence(0),
+            versions: Vec::new(),
+        })
+    }
+
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        match &mut message {
+            PeerMessage::Heartbeat(heartbeat) => self.stable_height.set(heartbeat.stable_height),
+            PeerMessage::MissingQuery(versions) | PeerMessage::Missing { versions, .. } => {
+                versions.extend((0..STATEMENTS_PER_MESSAGE / 8).map(|_| ObjectVersion {
+                    object: ObjectId(sender.random.random_range(0..self.object_count)),
+                    version: Sequence(0),
+                }));
+            }
+            _ => {}
+        }
+        send_at_once(message)
+    }
+}

@@ -1,0 +1,141 @@
+//! Objects that are lost after a request on them was accepted, and false reports of losses.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use selex_sim::Operation;
+use selex_sim::byzantine::{Behavior, FalseMissing, Rewritten, Sender, send_at_once};
+use selex_types::{AccessMode, Digest, Failure, IdempotencyKey, PeerMessage, RequestOptions};
+
+use crate::*;
+
+const OTHER_OBJECT: ObjectId = ObjectId(8);
+const DEPENDENT_OBJECT: ObjectId = ObjectId(9);
+
+/// No checkpoint covers the requests of the first seconds.
+fn start_cluster_after_checkpoint(max_faults: usize) -> Cluster {
+    let options = Options { checkpoint_interval_ms: 10_000, ..Options::new(max_faults) };
+    let mut cluster = Cluster::start(options);
+    cluster.wait_for_checkpoint();
+    cluster
+}
+
+fn assert_only_lost(cluster: &mut Cluster, lost: &[ObjectId]) {
+    cluster.wait_for_checkpoint();
+    for object in (5..12).map(ObjectId) {
+        let result = cluster.call_operation(CLIENT, Operation::write(object));
+        assert_eq!(result.err(), lost.contains(&object).then_some(Failure::ObjectLost(object)));
+    }
+    cluster.wait_for_checkpoint();
+    assert_eq!(cluster.get_status(ReplicaId(0)).lost_objects, lost);
+}
+
+#[test]
+fn accepted_request_that_cannot_be_executed_again_loses_its_objects_and_nothing_else() {
+    for max_faults in [1, 3] {
+        let mut cluster = start_cluster_after_checkpoint(max_faults);
+        for objects in [[OBJECT, OTHER_OBJECT], [OTHER_OBJECT, DEPENDENT_OBJECT]].repeat(5) {
+            cluster.call_operation(CLIENT, Operation::new(AccessMode::Write, objects)).unwrap();
+        }
+        cluster.run_for(SECOND);
+        cluster.lose_object(OBJECT);
+        cut_power(&mut cluster);
+        for _ in 0..2 {
+            assert_only_lost(&mut cluster, &[OBJECT, OTHER_OBJECT, DEPENDENT_OBJECT]);
+            cut_power(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn request_without_a_fingerprint_is_not_rejected_after_its_acceptance() {
+    let mut cluster = start_cluster_after_checkpoint(1);
+    let transfer = Operation::new(AccessMode::Write, [OBJECT, OTHER_OBJECT]);
+    cluster.call_operation(CLIENT, transfer).unwrap();
+    cluster.lose_object(OBJECT);
+    cut_power(&mut cluster);
+    assert_only_lost(&mut cluster, &[OBJECT, OTHER_OBJECT]);
+}
+
+#[test]
+fn certified_request_keeps_its_outcome_when_its_input_and_its_output_are_lost() {
+    let mut cluster = start_cluster_after_checkpoint(1);
+    (0..3).for_each(|_| drop(cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap()));
+    cluster.run_for(SECOND);
+    cluster.lose_object(OBJECT);
+    let maintainers = cluster.get_maintainers(OBJECT);
+    restart_replicas(&mut cluster, maintainers, DataLoss::None);
+    assert_only_lost(&mut cluster, &[OBJECT]);
+    assert_ne!(cluster.get_stable_snapshot().find_object(OBJECT).unwrap().digest, Digest::LOST);
+}
+
+#[test]
+fn rejection_for_a_lost_object_is_repeated_after_a_restart() {
+    let mut cluster = start_cluster_after_checkpoint(1);
+    cluster.lose_object(OBJECT);
+    let transfer = Operation::new(AccessMode::Write, [OTHER_OBJECT, OBJECT]);
+    let idempotency_key = Some(IdempotencyKey::from_text("key"));
+    let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+    let request = cluster.prepare_operation(CLIENT, transfer, options);
+    let handle = cluster.send_request(&request, Duration::MAX);
+    assert_eq!(*cluster.wait_for_answer(handle).get_result(), Err(Failure::ObjectLost(OBJECT)));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_stable_snapshot().position().sequence.0, 0);
+    cut_power(&mut cluster);
+    assert_only_lost(&mut cluster, &[OBJECT]);
+}
+
+#[test]
+fn cluster_serves_again_after_losing_objects_under_load() {
+    for (seed, is_restarted) in (1..=6).zip([true, false].into_iter().cycle()) {
+        let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(1) };
+        let mut cluster = Cluster::start(Options { object_count: 200, worker_count: 2, ..options });
+        cluster.wait_for_checkpoint();
+        cluster.run_workload(2 * SECOND, 100);
+        cluster.wait_for_all_answers();
+        cluster.run_for(SECOND);
+        (0..200).step_by(6).for_each(|object| cluster.lose_object(ObjectId(object)));
+        let replicas =
+            if is_restarted { cluster.get_replicas() } else { get_ranked(&cluster, 0..2) };
+        restart_replicas(&mut cluster, replicas, DataLoss::UnsyncedWrites);
+        cluster.run_workload(10 * SECOND, 50);
+        cluster.wait_for_all_answers();
+        cluster.wait_for_checkpoint();
+    }
+}
+
+/// Changes nothing, and counts the messages about missing versions to replica 1.
+#[derive(Debug)]
+struct MissingCounter(Rc<Cell<u64>>);
+
+impl Behavior for MissingCounter {
+    fn rewrite_peer_message(
+        &self,
+        _: &mut Sender,
+        recipient: ReplicaId,
+        message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        let is_counted = recipient == ReplicaId(1)
+            && matches!(message, PeerMessage::Missing { .. } | PeerMessage::MissingQuery(_));
+        self.0.set(self.0.get() + u64::from(is_counted));
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn false_missing_statements_are_not_amplified() {
+    let object_count = 8000;
+    let options = Options { object_count, checkpoint_interval_ms: 10_000, ..Options::new(3) };
+    let (mut cluster, faulty) = (Cluster::start(options), ReplicaId(9));
+    cluster.wait_for_checkpoint();
+    cluster.add_behavior(faulty, FalseMissing::new(object_count));
+    let message_count = Rc::new(Cell::new(0));
+    cluster.add_behavior(ReplicaId(0), MissingCounter(message_count.clone()));
+    cluster.run_for(5 * SECOND);
+    let error_count = cluster.sum_statuses(|status| {
+        let errors = status.peer_errors.iter().filter(|error| error.peer != faulty);
+        u64::from(status.replica != faulty) * errors.map(|error| error.count).sum::<u64>()
+    });
+    assert_eq!(cluster.sum_statuses(|status| status.lost_object_count), 0);
+    assert_eq!((message_count.get(), error_count), (0, 0));
+}

@@ -1,0 +1,118 @@
+//! Executions that exceed their time limit, because of a stall or a hang.
+
+use selex_sim::Operation;
+use selex_sim::byzantine::{FalseNoResult, Traffic, Withhold};
+use selex_types::{AdminCommand, Command, Failure, NoResultCause, Sequence};
+
+use crate::*;
+
+const STALL_DURATION: Duration = Duration::from_secs(10);
+
+fn set_stalling(cluster: &mut Cluster, replicas: ReplicaSet, is_stalling: bool) {
+    replicas.iter().for_each(|replica| cluster.set_stalling(replica, is_stalling));
+}
+
+fn expire_watchdogs(cluster: &mut Cluster, replicas: ReplicaSet) {
+    cluster.run_for(STALL_DURATION);
+    replicas.iter().for_each(|replica| cluster.expire_watchdog(replica));
+}
+
+fn force_abort(cluster: &mut Cluster, client: ClientId) -> bool {
+    let command = Command::Admin(Box::new(AdminCommand::AbortRequest { sequence: Sequence(1) }));
+    let request = cluster.prepare_command(client, command, Default::default());
+    let handle = cluster.send_request(&request, Duration::MAX);
+    cluster.wait_for_answer(handle).get_result().is_ok()
+}
+
+#[test]
+fn accepted_request_is_not_aborted_by_one_liar_and_two_slow_substitutes() {
+    for causes in [&[NoResultCause::Crashed], &[NoResultCause::Hung], &[NoResultCause::Abandoned]] {
+        let mut cluster = start_cluster(1);
+        let (liar, stalled) = (cluster.rank_replicas(OBJECT)[0], get_ranked(&cluster, 2..4));
+        cluster.add_behavior(liar, FalseNoResult::new(causes));
+        cluster.add_behavior(liar, Withhold::drop_all(Traffic::Receipts));
+        set_stalling(&mut cluster, stalled, true);
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        expire_watchdogs(&mut cluster, stalled);
+        set_stalling(&mut cluster, stalled, false);
+        cluster.wait_for_checkpoint();
+    }
+}
+
+#[test]
+fn request_finishes_after_a_stall_of_two_replicas_while_one_is_down() {
+    let mut cluster = start_cluster(1);
+    let stalled = get_ranked(&cluster, 0..2);
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[3], DataLoss::None);
+    set_stalling(&mut cluster, stalled, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    expire_watchdogs(&mut cluster, stalled);
+    set_stalling(&mut cluster, stalled, false);
+    assert!(cluster.wait_for_answer(request).get_result().is_ok());
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn accepted_request_is_not_aborted_when_it_stalls_on_all_replicas_after_a_restart() {
+    let mut cluster = start_cluster(1);
+    let replicas = cluster.get_replicas();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    set_stalling(&mut cluster, replicas, true);
+    cut_power(&mut cluster);
+    expire_watchdogs(&mut cluster, replicas);
+    set_stalling(&mut cluster, replicas, false);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn hang_is_aborted_once_the_last_replica_has_timed_out_too() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let (first, last) = (get_ranked(&cluster, 0..3), get_ranked(&cluster, 3..4));
+    set_stalling(&mut cluster, first.union(last), true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    expire_watchdogs(&mut cluster, first);
+    expire_watchdogs(&mut cluster, last);
+    // The first three are retrying, and could still return.
+    expire_watchdogs(&mut cluster, first);
+    assert_eq!(cluster.get_submission(request).get_answer(), None);
+    assert_eq!(*cluster.wait_for_answer(request).get_result(), Err(Failure::Aborted));
+    set_stalling(&mut cluster, first.union(last), false);
+    cut_power(&mut cluster);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn hang_while_a_replica_is_down_is_reported_until_an_administrator_aborts_it() {
+    let mut cluster = start_cluster(1);
+    let running = get_ranked(&cluster, 0..3);
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[3], DataLoss::None);
+    set_stalling(&mut cluster, running, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    expire_watchdogs(&mut cluster, running);
+    assert!(!force_abort(&mut cluster, OTHER_CLIENT));
+    cluster.run_for(STALL_DURATION);
+    for replica in running.iter() {
+        assert_eq!(cluster.get_status(replica).interrupted_requests, [Sequence(1)]);
+    }
+    assert!(force_abort(&mut cluster, ADMINISTRATOR));
+    assert_eq!(*cluster.wait_for_answer(request).get_result(), Err(Failure::Aborted));
+    // The service would return now, and the request precedes the command in the order.
+    set_stalling(&mut cluster, running, false);
+    restart_replicas(&mut cluster, running, DataLoss::UnsyncedWrites);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn forced_abort_does_not_affect_a_certified_request() {
+    let mut cluster = Cluster::start(Options { checkpoint_interval_ms: 5000, ..Options::new(1) });
+    let replicas = cluster.get_replicas();
+    cluster.wait_for_checkpoint();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(SECOND);
+    set_stalling(&mut cluster, replicas, true);
+    restart_replicas(&mut cluster, replicas, DataLoss::None);
+    expire_watchdogs(&mut cluster, replicas);
+    set_stalling(&mut cluster, replicas, false);
+    assert!(force_abort(&mut cluster, ADMINISTRATOR));
+    cluster.wait_for_checkpoint();
+}

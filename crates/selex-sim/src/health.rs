@@ -88,7 +88,7 @@ impl Cluster {
             start.height,
         );
         self.check_recovered_objects(node, height, start);
-        self.check_recovered_history(node);
+        self.check_recovered_history(node, height);
         self.check_recovered_certificates(node);
     }
 
@@ -131,7 +131,7 @@ impl Cluster {
         }
     }
 
-    fn check_recovered_history(&self, id: NodeId) {
+    fn check_recovered_history(&self, id: NodeId, height: Height) {
         let node = &self.nodes[id];
         let status = node.get_status().expect("the node is running");
         let HistoryRetention { max_age, max_bytes } = self.options.history_retention;
@@ -150,6 +150,9 @@ impl Cluster {
                 next = next.max(end.next());
             }
         }
-        assert!(next > status.stable_sequence, "node {id} reports health without record {next}");
+        assert!(
+            next > self.oracle.get_sequence(height),
+            "node {id} reports health without record {next}"
+        );
     }
 }

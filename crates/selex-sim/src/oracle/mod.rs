@@ -124,6 +124,11 @@ impl Oracle {
         !self.positions.contains_key(&height)
     }
 
+    /// Returns the last sequence of the block at `height`.
+    pub fn get_sequence(&self, height: Height) -> Sequence {
+        self.positions[&height]
+    }
+
     pub fn record_position(&mut self, height: Height, sequence: Sequence) {
         self.positions.insert(height, sequence);
     }
@@ -224,7 +229,7 @@ impl Oracle {
 
     /// Returns the state at `height`. Some replica must trust every outcome up to there.
     pub fn get_entries(&mut self, height: Height) -> Vec<ObjectEntry> {
-        let sequence = self.positions[&height];
+        let sequence = self.get_sequence(height);
         while self.modeled_sequence < sequence {
             self.advance_model();
         }

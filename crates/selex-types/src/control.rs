@@ -98,5 +98,6 @@ impl ControlState {
 
     pub fn create_placement(&self) -> Placement {
         Placement::new(&self.parameters, self.membership.quorums())
+            .with_standbys(self.rules.max_standby_count)
     }
 }

@@ -1,4 +1,4 @@
-//! Which replicas maintain an object, and which of a replica's workers owns it.
+//! Which replicas store an object, and which of a replica's workers owns it.
 //!
 //! Placement decides who does work, never what is true.
 
@@ -27,9 +27,12 @@ pub struct Placement {
     rankings: Vec<ReplicaId>,
     /// The first f + 1 replicas of each ranking.
     preferred: Vec<ReplicaSet>,
+    /// The standbys of each bucket, which follow those in its ranking.
+    standbys: Vec<ReplicaSet>,
 }
 
 impl Placement {
+    /// Creates a placement without standbys.
     pub fn new(parameters: &Parameters, quorums: Quorums) -> Self {
         // Each group of n buckets uses the n rotations of one permutation, so that every replica
         // holds every rank equally often.
@@ -46,7 +49,20 @@ impl Placement {
         let select_preferred =
             |ranking: &[ReplicaId]| ranking[..quorums.weak()].iter().copied().collect();
         let preferred = rankings.chunks(quorums.replica_count).map(select_preferred).collect();
-        Self { quorums, execution: parameters.execution, rankings, preferred }
+        let standbys = vec![ReplicaSet::EMPTY; parameters.bucket_count.into()];
+        Self { quorums, execution: parameters.execution, rankings, preferred, standbys }
+    }
+
+    /// Gives each bucket `max_count` standbys, or f if that is less. The reference modes have none.
+    pub fn with_standbys(mut self, max_count: u8) -> Self {
+        if self.execution == ExecutionMode::Selective {
+            for bucket in self.iter_buckets().filter(|&bucket| bucket != BucketId::SHARED) {
+                let ranking = self.rank_replicas(bucket, ReplicaSet::EMPTY);
+                let candidates = ranking.take(self.quorums.strong()).skip(self.quorums.weak());
+                self.standbys[bucket.index()] = candidates.take(max_count.into()).collect();
+            }
+        }
+        self
     }
 
     pub fn quorums(&self) -> Quorums {
@@ -84,6 +100,12 @@ impl Placement {
             return self.quorums.all();
         }
         self.select_highest_ranked(bucket, demoted)
+    }
+
+    /// Returns the replicas that store outdated copies of the bucket, whoever is demoted.
+    #[inline]
+    pub fn get_standbys(&self, bucket: BucketId) -> ReplicaSet {
+        self.standbys[bucket.index()]
     }
 
     pub fn prefetch_maintainers(&self, object: ObjectId) {

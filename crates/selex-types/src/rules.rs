@@ -28,6 +28,8 @@ pub struct Rules {
     pub logic_version: LogicVersion,
     /// A checkpoint is cut early after this many bytes of blocks.
     pub checkpoint_interval_bytes: u64,
+    /// Each bucket has this many standbys, or f if that is less.
+    pub max_standby_count: u8,
     pub sessions: SessionRules,
     /// How executors are chosen.
     pub selection: SelectionRules,
@@ -94,6 +96,7 @@ impl Rules {
         running_time: Timestamp(0),
         logic_version: LogicVersion::UNVERSIONED,
         checkpoint_interval_bytes: 32 << 20,
+        max_standby_count: u8::MAX,
         sessions: SessionRules {
             max_count: 1024,
             base_count: 64,
@@ -140,6 +143,7 @@ impl Rules {
         }
         if self.revision >= Revision::R2 {
             self.running_time.serialize(writer)?;
+            self.max_standby_count.serialize(writer)?;
         }
         Ok(())
     }
@@ -161,6 +165,7 @@ impl Rules {
         }
         if revision >= Revision::R2 {
             rules.running_time = Timestamp::deserialize_reader(reader)?;
+            rules.max_standby_count = u8::deserialize_reader(reader)?;
         }
         Ok(rules)
     }

@@ -213,6 +213,13 @@ impl Snapshot {
         iter_merged_tables(base, delta).filter(move |entry| entry.version > after)
     }
 
+    /// Returns whether [`Self::iter_changes`] has an entry, without reading a table.
+    pub fn has_changes(&self, bucket: BucketId, after: Sequence) -> bool {
+        get_bucket_partitions(bucket)
+            .iter()
+            .any(|&index| self.table_indexes[index].max_version > after)
+    }
+
     /// Iterates over all objects, bucket by bucket.
     pub fn iter_objects(&self) -> impl Iterator<Item = ObjectEntry> + '_ {
         (0..self.bucket_count()).flat_map(|bucket| self.iter_bucket(BucketId(bucket)))

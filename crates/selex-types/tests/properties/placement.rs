@@ -36,6 +36,20 @@ proptest! {
     }
 
     #[test]
+    fn standbys_are_the_first_substitutes(max_faults in 1..4usize, max_count in 0..5u8) {
+        let parameters = Parameters::new(ExecutionMode::Selective, 0, Bytes::new());
+        let quorums = Quorums { replica_count: 3 * max_faults + 1 };
+        let placement = Placement::new(&parameters, quorums).with_standbys(max_count);
+        prop_assert!(placement.get_standbys(BucketId::SHARED).is_empty());
+        for bucket in placement.iter_buckets().filter(|&bucket| bucket != BucketId::SHARED) {
+            let natural = placement.get_maintainers(bucket, ReplicaSet::EMPTY);
+            let demoted = natural.iter().take(max_faults.min(max_count.into())).collect();
+            let substitutes = placement.get_maintainers(bucket, demoted).difference(natural);
+            prop_assert_eq!(placement.get_standbys(bucket), substitutes);
+        }
+    }
+
+    #[test]
     fn removing_a_worker_moves_only_its_buckets(ids in btree_set(any::<u16>(), 2..6), bucket: u16) {
         let create_worker = |id: u16| WorkerInfo {
             id: WorkerId(id),

@@ -3,6 +3,9 @@
 //! It is the median of what at least 2f + 1 replicas report, so it lies between the times of two
 //! correct ones. A report counts from its arrival, so a delay only makes deadlines earlier. Between
 //! reports it advances with the monotonic clock. The client's wall clock is never read.
+//!
+//! Under overload, a report may wait in queues for longer than a call's timeout, and every attempt
+//! would then expire. So a replica's previous report stays in use as far as that delay explains the difference.
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +14,8 @@ use selex_types::{Quorums, ReplicaId, Timestamp};
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval of requests while the time is unknown or doubtful.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// The monotonic clock is assumed to gain at most one part in this many.
+const DRIFT_DIVISOR: u32 = 1000;
 
 /// The cluster's time at one instant of the monotonic clock.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +34,8 @@ pub(crate) struct ClusterClock {
     quorums: Quorums,
     /// The latest report of each connected replica.
     samples: Vec<Option<TimeSample>>,
+    /// When each replica was first asked for a report that has not yet arrived.
+    unanswered_since: Vec<Option<Instant>>,
     median: Option<TimeSample>,
     requested_at: Instant,
     is_doubtful: bool,
@@ -37,19 +44,33 @@ pub(crate) struct ClusterClock {
 impl ClusterClock {
     pub fn new(quorums: Quorums, now: Instant) -> Self {
         let samples = vec![None; quorums.replica_count];
-        Self { quorums, samples, median: None, requested_at: now, is_doubtful: false }
+        let unanswered_since = vec![None; quorums.replica_count];
+        Self {
+            quorums,
+            samples,
+            unanswered_since,
+            median: None,
+            requested_at: now,
+            is_doubtful: false,
+        }
     }
 
     pub fn get_median(&self) -> Option<TimeSample> {
         self.median
     }
 
-    pub fn record_time(&mut self, replica: ReplicaId, time: Timestamp, now: Instant) {
+    pub fn record_time(&mut self, replica: ReplicaId, mut time: Timestamp, now: Instant) {
+        let requested_at = self.unanswered_since[replica.index()].take();
+        if let Some((previous, requested_at)) = self.samples[replica.index()].zip(requested_at) {
+            let age = now - previous.received_at;
+            time = (previous.time + (age - age / DRIFT_DIVISOR))
+                .clamp(time, time + (now - requested_at));
+        }
         self.samples[replica.index()] = Some(TimeSample { time, received_at: now });
         self.update_median();
     }
 
-    pub fn forget_replica(&mut self, replica: ReplicaId) {
+    pub fn remove_replica(&mut self, replica: ReplicaId) {
         self.samples[replica.index()] = None;
         self.update_median();
     }
@@ -70,6 +91,7 @@ impl ClusterClock {
         if is_due {
             self.requested_at = now;
             self.is_doubtful = false;
+            self.unanswered_since.iter_mut().for_each(|since| *since = since.or(Some(now)));
         }
         is_due
     }
@@ -89,6 +111,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_prompt_report_moves_the_time_back() {
+        const SECOND: Duration = Duration::from_secs(1);
+        for (delay, expected_ms) in [(2 * SECOND, 6993), (Duration::ZERO, 3000)] {
+            let start = Instant::now();
+            let mut clock = ClusterClock::new(Quorums { replica_count: 1 }, start);
+            clock.record_time(ReplicaId(0), Timestamp(0), start);
+            assert!(clock.start_refresh(start + REFRESH_INTERVAL));
+            let now = start + REFRESH_INTERVAL + delay;
+            clock.record_time(ReplicaId(0), Timestamp(0) + 3 * SECOND + delay, now);
+            assert_eq!(clock.get_median().unwrap().get_time(now), Timestamp(expected_ms * 1000));
+        }
+    }
+
+    #[test]
     fn time_needs_a_quorum_and_ignores_a_faulty_report() {
         for faulty_time in [0, u64::MAX] {
             let now = Instant::now();
@@ -99,7 +135,7 @@ mod tests {
             }
             let time = clock.get_median().unwrap().get_time(now + Duration::from_micros(500));
             assert!((1500..=1510).contains(&time.0), "the time is {time}");
-            clock.forget_replica(ReplicaId(1));
+            clock.remove_replica(ReplicaId(1));
             assert!(clock.get_median().is_none());
         }
     }

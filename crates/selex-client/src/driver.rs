@@ -15,12 +15,15 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use crate::clock::TimeSample;
 use crate::queries::{Queries, Responder};
 use crate::tracker::Tracker;
-use crate::{CallResult, PreparedRequest, QueryError, Statistics, Waiter};
+use crate::{CallError, CallResult, PreparedRequest, QueryError, ResultSender, Statistics, Waiter};
 
 /// The queue holds a resubmission of about 100,000 small requests. Polls recover what it drops.
 const LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 32 << 20);
-/// The most commands, and the most events, between two flushes.
-const BATCH_SIZE: usize = 256;
+/// The most commands between two flushes.
+const BATCH_SIZE: usize = 64;
+/// The most events between two flushes, per replica. It exceeds the responses to a batch of commands
+/// and of timeouts, so an overloaded client completes its calls before it starts further ones.
+const EVENT_BATCH_SIZE: usize = 4 * BATCH_SIZE;
 const IDLE_SLEEP: Duration = Duration::from_secs(3600);
 
 /// Each command belongs to a waiting caller, which bounds the channel.
@@ -95,12 +98,17 @@ impl Driver {
                     if count == 0 {
                         return;
                     }
-                    let now = Instant::now();
-                    batch.drain(..).for_each(|command| self.handle_command(command, now));
+                    let (is_backlogged, now) = (count == BATCH_SIZE, Instant::now());
+                    for command in batch.drain(..) {
+                        self.handle_command(command, is_backlogged, now);
+                    }
                 }
-                Some(event) = self.events.next() => self.handle_ready_events(event),
+                Some((replica, event)) = self.events.next() => {
+                    self.handle_event(replica, event, Instant::now());
+                }
                 () = &mut timer => timer.as_mut().reset((Instant::now() + IDLE_SLEEP).into()),
             }
+            self.handle_ready_events();
             self.tracker.handle_timeouts(Instant::now());
             self.flush_outbox();
             *self.shared.statistics.lock() = self.tracker.get_statistics();
@@ -113,8 +121,12 @@ impl Driver {
         }
     }
 
-    fn handle_command(&mut self, command: Command, now: Instant) {
+    /// While `is_backlogged`, it refuses the calls that have waited too long to succeed.
+    fn handle_command(&mut self, command: Command, is_backlogged: bool, now: Instant) {
         match command {
+            Command::Send(_, waiter) if is_backlogged && waiter.is_half_elapsed(now) => {
+                waiter.sender.send_result(Err(CallError::Overloaded { timeout: waiter.timeout }));
+            }
             Command::Send(request, waiter) => self.tracker.submit_request(request, waiter, now),
             Command::Query(replica, _, responder) if replica.index() >= self.peers.len() => {
                 let cause = format!("the cluster has {} replicas", self.peers.len());
@@ -142,10 +154,9 @@ impl Driver {
         }
     }
 
-    fn handle_ready_events(&mut self, (replica, event): (ReplicaId, LinkEvent)) {
+    fn handle_ready_events(&mut self) {
         let now = Instant::now();
-        self.handle_event(replica, event, now);
-        for _ in 0..BATCH_SIZE {
+        for _ in 0..EVENT_BATCH_SIZE * self.peers.len() {
             let Some(Some((replica, event))) = self.events.next().now_or_never() else { break };
             self.handle_event(replica, event, now);
         }

@@ -28,7 +28,6 @@ mod error;
 mod feed;
 mod identity;
 mod pending;
-mod polling;
 mod queries;
 mod refresh;
 mod status;

@@ -36,16 +36,18 @@ pub(crate) struct Pending<S> {
     unsupported: ReplicaSet,
     /// Replicas that were sent the request again since the last retry, after `UnknownRequest`.
     resubmitted: ReplicaSet,
-    pub polled: ReplicaSet,
     /// When the first poll after an answer left.
     pub polled_at: Option<Instant>,
     /// The time of the latest poll of any kind, or else of the submission.
     pub last_polled_at: Instant,
-    pub poll_due_at: Instant,
+    /// `None` while the poll waits for the retry budget.
+    pub poll_due_at: Option<Instant>,
     pub retry_due_at: Option<Instant>,
+    /// Whether a retry waits for the retry budget.
+    pub is_retry_queued: bool,
     pub retried_at: Option<Instant>,
     /// This request's key in the tracker's timers.
-    pub timer: Instant,
+    pub timer: Option<Instant>,
 }
 
 impl<S: ResultSender> Pending<S> {
@@ -73,13 +75,13 @@ impl<S: ResultSender> Pending<S> {
             unauthorized: ReplicaSet::EMPTY,
             unsupported: ReplicaSet::EMPTY,
             resubmitted: ReplicaSet::EMPTY,
-            polled: ReplicaSet::EMPTY,
             polled_at: None,
             last_polled_at: now,
-            poll_due_at,
+            poll_due_at: Some(poll_due_at),
             retry_due_at: None,
+            is_retry_queued: false,
             retried_at: None,
-            timer: now,
+            timer: None,
         }
     }
 
@@ -122,7 +124,7 @@ impl<S: ResultSender> Pending<S> {
     ///
     /// A correct replica's answer can change: from `Ordered` to `SessionExpired`, for example.
     pub fn record_answer(&mut self, replica: ReplicaId, answer: Digest) -> ReplicaSet {
-        self.forget_replica(replica);
+        self.remove_replica(replica);
         let index = self.answers.iter().position(|&(digest, _)| digest == answer);
         let index = index.unwrap_or_else(|| {
             self.answers.push((answer, ReplicaSet::EMPTY));
@@ -132,7 +134,7 @@ impl<S: ResultSender> Pending<S> {
         self.answers[index].1
     }
 
-    pub fn forget_replica(&mut self, replica: ReplicaId) {
+    pub fn remove_replica(&mut self, replica: ReplicaId) {
         self.answers.retain_mut(|(_, senders)| {
             senders.remove(replica);
             !senders.is_empty()
@@ -164,6 +166,7 @@ impl<S: ResultSender> Pending<S> {
     /// Returns the replicas to which the request is sent again now.
     pub fn start_retry(&mut self, now: Instant) -> ReplicaSet {
         self.retry_due_at = None;
+        self.is_retry_queued = false;
         self.retried_at = Some(now);
         self.resubmitted = ReplicaSet::EMPTY;
         self.overloaded = ReplicaSet::EMPTY;
@@ -193,7 +196,7 @@ impl<S: ResultSender> Pending<S> {
 
     pub fn get_next_timeout(&self, quorums: Quorums) -> Instant {
         let timeouts = self.waiters.iter().map(|waiter| waiter.ends_at).chain(self.retry_due_at);
-        timeouts.fold(self.poll_due_at.min(self.get_expiry_poll_time(quorums)), Instant::min)
+        timeouts.chain(self.poll_due_at).fold(self.get_expiry_poll_time(quorums), Instant::min)
     }
 
     /// Interprets an answer other than `Expired` that f + 1 replicas have sent.

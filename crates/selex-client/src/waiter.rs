@@ -56,6 +56,12 @@ impl<S> Waiter<S> {
         Self { sender, timeout, ends_at: now + timeout.min(MAX_TIMEOUT), order_by: None }
     }
 
+    /// Returns whether over half of the time in which the request may be ordered has passed.
+    pub(crate) fn is_half_elapsed(&self, now: Instant) -> bool {
+        self.get_lifetime(now)
+            .is_some_and(|lifetime| lifetime < get_ordering_timeout(self.timeout) / 2)
+    }
+
     /// Returns how long from `now` an attempt for this call may last.
     pub fn get_lifetime(&self, now: Instant) -> Option<Duration> {
         self.order_by.map(|order_by| order_by.saturating_duration_since(now))

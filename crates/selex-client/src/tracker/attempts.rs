@@ -13,9 +13,10 @@ use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
 use crate::pending::Pending;
 use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 
-/// The delay of the retry after the whole cluster has refused a request. An overload lasts seconds,
-/// and earlier retries would only add to it.
-const OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
+/// The longest delay of the retry after the whole cluster has refused a request. A call with less time
+/// left ends at that refusal.
+const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
+const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
 /// A replica counts as shedding load for this long after a refusal.
 const SHEDDING_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -93,13 +94,10 @@ impl<S: ResultSender> Tracker<S> {
         deadline: Timestamp,
         now: Instant,
     ) {
-        let Some(pending) = self.pending.get_mut(&digest) else {
-            return self.policy.handle_late_message(replica, digest);
-        };
+        let Some(pending) = self.pending.get_mut(&digest) else { return };
         if deadline < pending.attempt.deadline {
             return;
         }
-        pending.polled.remove(replica);
         pending.expired.insert(replica);
         if pending.expired.len() >= self.quorums.weak() {
             self.modify_request(digest, |this, pending| this.handle_proven_expiry(pending, now));
@@ -155,15 +153,18 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    /// Postpones the retry, and ends the calls that would wait for it in vain.
+    /// Ends the calls with little time left. The others retry with an exponential backoff.
     fn shed_calls(pending: &mut Pending<S>, now: Instant) {
         // Replicas check the key before their load.
         pending.request.set_key_accepted(true);
-        let retry_at = now + add_jitter(OVERLOAD_BACKOFF, pending.attempt.digest);
-        let is_shed = |waiter: &mut Waiter<S>| waiter.order_by.is_some_and(|end| end <= retry_at);
+        let is_shed = |waiter: &mut Waiter<S>| {
+            waiter.order_by.is_some_and(|end| end <= now + MAX_OVERLOAD_BACKOFF)
+        };
         for Waiter { sender, timeout, .. } in pending.waiters.extract_if(.., is_shed) {
             sender.send_result(Err(CallError::Overloaded { timeout }));
         }
-        pending.retry_due_at = Some(retry_at);
+        let backoff =
+            (now - pending.submitted_at).clamp(MIN_OVERLOAD_BACKOFF, MAX_OVERLOAD_BACKOFF);
+        pending.retry_due_at = Some(now + add_jitter(backoff, pending.attempt.digest));
     }
 }

@@ -5,17 +5,20 @@
 //! | a new request, or a new connection | submit |
 //! | f + 1 matching answers | accept |
 //! | differing answers | poll the other replicas at once |
-//! | too few answers | poll after the delay of [`PollPolicy`] |
+//! | too few answers | poll after as long again as the first answer took |
 //! | no answer for several typical latencies | poll, with backoff |
 //! | `UnknownRequest` | submit to that replica at once, the first time |
 //! | `Overloaded` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
+//!
+//! Polls after silence, and all retries but a request's first, wait in one queue for a [`RetryBudget`].
 
 mod attempts;
+mod budget;
 mod timeouts;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -24,16 +27,22 @@ use selex_types::{
     Timestamp, encode,
 };
 
+use self::budget::RetryBudget;
 use crate::clock::{ClusterClock, TimeSample};
 use crate::pending::Pending;
-use crate::polling::PollPolicy;
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_SILENCE_DELAY: Duration = Duration::from_millis(250);
-/// The most polls and retries that may leave at once despite their pacing.
-const MAX_EARLY_SEND_COUNT: u32 = 8192;
+/// Bounds the time from a request's first answer to its poll for the missing ones.
+const MIN_POLL_DELAY: Duration = Duration::from_millis(15);
+const MAX_POLL_DELAY: Duration = Duration::from_millis(100);
+
+enum Repeat {
+    Retry,
+    Poll,
+}
 
 /// Totals since a client was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,14 +65,16 @@ pub struct Tracker<S> {
     /// The calls that wait for the cluster's time, by their end and their arrival number.
     unsigned: BTreeMap<(Instant, u64), (PreparedRequest, Waiter<S>)>,
     unsigned_count: u64,
-    pending: HashMap<Digest, Pending<S>>,
+    pending: HashMap<Digest, Box<Pending<S>>, foldhash::fast::RandomState>,
     timers: BTreeSet<(Instant, Digest)>,
-    policy: PollPolicy,
     /// A moving average of the time to acceptance.
     typical_latency: Duration,
     last_accepted_at: Option<Instant>,
-    early_send_count: u32,
-    early_sends_refilled_at: Option<Instant>,
+    /// The messages that wait for `retry_budget`, including some of requests that have ended.
+    repeats: VecDeque<(Digest, Repeat)>,
+    retry_budget: RetryBudget,
+    /// These polls are useless after their calls' timeouts, so they do not wait behind `repeats`.
+    expiry_poll_budget: RetryBudget,
     connected: ReplicaSet,
     /// When each replica last refused a request as overloaded.
     overloaded_at: Vec<Option<Instant>>,
@@ -81,13 +92,13 @@ impl<S: ResultSender> Tracker<S> {
             clock: ClusterClock::new(quorums, now),
             unsigned: BTreeMap::new(),
             unsigned_count: 0,
-            pending: HashMap::new(),
+            pending: HashMap::default(),
             timers: BTreeSet::new(),
-            policy: PollPolicy::new(),
             typical_latency: Duration::ZERO,
             last_accepted_at: None,
-            early_send_count: 0,
-            early_sends_refilled_at: None,
+            repeats: VecDeque::new(),
+            retry_budget: RetryBudget::new(now),
+            expiry_poll_budget: RetryBudget::new(now),
             connected: ReplicaSet::EMPTY,
             overloaded_at: vec![None; quorums.replica_count],
             connection_error: String::new(),
@@ -119,7 +130,8 @@ impl<S: ResultSender> Tracker<S> {
     pub fn get_next_timeout(&self) -> Instant {
         let request_timeout = self.timers.first().map(|&(time, _)| time);
         let unsigned_timeout = self.unsigned.keys().next().map(|&(time, _)| time);
-        let timeouts = request_timeout.into_iter().chain(unsigned_timeout);
+        let repeat_timeout = self.repeats.front().map(|_| self.retry_budget.get_next_token_time());
+        let timeouts = [request_timeout, unsigned_timeout, repeat_timeout].into_iter().flatten();
         timeouts.fold(self.clock.get_refresh_time(), Instant::min)
     }
 
@@ -142,7 +154,8 @@ impl<S: ResultSender> Tracker<S> {
         let expires_at = attempts::get_expiry_time(&attempt, time, now);
         let pending = self.pending.entry(attempt.digest).or_insert_with(|| {
             self.outbox.push((self.connected, attempt.frame.clone()));
-            Pending::new(request, attempt.clone(), expires_at, now, now + MIN_SILENCE_DELAY)
+            let poll_due_at = now + MIN_SILENCE_DELAY;
+            Box::new(Pending::new(request, attempt.clone(), expires_at, now, poll_due_at))
         });
         if pending.adopt_attempt(attempt, expires_at) {
             self.outbox.push((self.connected, pending.attempt.frame.clone()));
@@ -169,13 +182,13 @@ impl<S: ResultSender> Tracker<S> {
     /// Discards the time that `replica` reported, and keeps `cause` for error messages.
     pub fn handle_disconnected(&mut self, replica: ReplicaId, cause: &str) {
         self.connected.remove(replica);
-        self.clock.forget_replica(replica);
+        self.clock.remove_replica(replica);
         self.connection_error = format!(" (replica {replica}: {cause})");
     }
 
     /// Discards what the previous holder of the slot has said.
     pub fn handle_replaced(&mut self, replica: ReplicaId) {
-        self.pending.values_mut().for_each(|pending| pending.forget_replica(replica));
+        self.pending.values_mut().for_each(|pending| pending.remove_replica(replica));
     }
 
     /// Handles any message but the response to a query.
@@ -196,28 +209,19 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     fn handle_answer(&mut self, replica: ReplicaId, digest: Digest, answer: Answer, now: Instant) {
-        let Some(pending) = self.pending.get_mut(&digest) else {
-            return self.policy.handle_late_message(replica, digest);
-        };
+        let Some(pending) = self.pending.get_mut(&digest) else { return };
         let senders = pending.record_answer(replica, Digest::of_value("selex answer", &answer));
         if senders.len() >= self.quorums.weak() {
             let result = pending.convert_answer(answer, self.quorums);
             return self.accept_result(digest, senders, result, now);
         }
-        let is_first_answer = pending.first_answer_at.is_none();
         let first_answer_at = *pending.first_answer_at.get_or_insert(now);
         if pending.polled_at.is_none() {
-            let disconnected = self.quorums.all().difference(self.connected);
-            let doubtful = self.policy.get_suspects(now).union(disconnected);
-            let due_at = if pending.has_mismatch() {
-                now
-            } else if senders.union(doubtful).len() >= self.quorums.weak() {
-                now + self.policy.suspect_delay
-            } else {
-                first_answer_at + self.policy.delay
-            };
+            // Executors finish further apart when queues are long, and polls would then only add load.
+            let delay =
+                (first_answer_at - pending.submitted_at).clamp(MIN_POLL_DELAY, MAX_POLL_DELAY);
             pending.poll_due_at =
-                if is_first_answer { due_at } else { pending.poll_due_at.min(due_at) };
+                Some(if pending.has_mismatch() { now } else { first_answer_at + delay });
             update_timer(&mut self.timers, pending, self.quorums);
         }
     }
@@ -230,20 +234,7 @@ impl<S: ResultSender> Tracker<S> {
         now: Instant,
     ) {
         let Some(pending) = self.remove_request(digest) else { return };
-        let answered = pending.get_answered();
-        let wrong_senders = answered.difference(senders);
-        self.policy.suspect_replicas(wrong_senders, now);
-        self.policy.watch_poll(digest, pending.polled.difference(answered), now);
-        let poll_age = pending.polled_at.map(|polled_at| now - polled_at);
-        // A poll that left early, because of a suspect, says nothing about the delay.
-        let was_early =
-            poll_age.zip(pending.first_answer_at).is_some_and(|(age, first_answer_at)| {
-                (now - first_answer_at).saturating_sub(age) < self.policy.delay.mul_f64(0.9)
-            });
-        self.policy.adapt_suspect_delay(poll_age.filter(|_| was_early && wrong_senders.is_empty()));
-        if wrong_senders.is_empty() && !was_early {
-            self.policy.adapt_delay(poll_age);
-        }
+        let wrong_senders = pending.get_answered().difference(senders);
         // An answer that a poll or a retry has just fetched says nothing about the queue. Counting it would
         // postpone the polls of all other requests whose replies were lost.
         let contacted_at =
@@ -252,10 +243,10 @@ impl<S: ResultSender> Tracker<S> {
             self.typical_latency = (self.typical_latency * 63 + (now - pending.submitted_at)) / 64;
             self.last_accepted_at = Some(now);
         } else {
-            self.early_send_count = (self.early_send_count + 2).min(MAX_EARLY_SEND_COUNT);
+            self.retry_budget.record_success(now);
         }
         self.statistics.answered_count += 1;
-        self.statistics.polled_count += u64::from(!pending.polled.is_empty());
+        self.statistics.polled_count += u64::from(pending.last_polled_at > pending.submitted_at);
         self.statistics.wrong_answer_count += wrong_senders.len() as u64;
         pending.notify_waiters(result);
     }
@@ -267,10 +258,7 @@ impl<S: ResultSender> Tracker<S> {
         reason: Refusal,
         now: Instant,
     ) {
-        let Some(pending) = self.pending.get_mut(&digest) else {
-            return self.policy.handle_late_message(replica, digest);
-        };
-        pending.polled.remove(replica);
+        let Some(pending) = self.pending.get_mut(&digest) else { return };
         if pending.record_refusal(replica, reason) {
             let recipient = ReplicaSet::single(replica);
             self.outbox.push((recipient, pending.attempt.frame.clone()));
@@ -287,9 +275,11 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    fn remove_request(&mut self, digest: Digest) -> Option<Pending<S>> {
-        let pending = self.pending.remove(&digest)?;
-        self.timers.remove(&(pending.timer, digest));
+    fn remove_request(&mut self, digest: Digest) -> Option<Box<Pending<S>>> {
+        let mut pending = self.pending.remove(&digest)?;
+        if let Some(timer) = pending.timer.take() {
+            self.timers.remove(&(timer, digest));
+        }
         Some(pending)
     }
 
@@ -298,24 +288,25 @@ impl<S: ResultSender> Tracker<S> {
         let Some(mut pending) = self.remove_request(digest) else { return };
         modify(self, &mut pending);
         if !pending.waiters.is_empty() {
-            pending.timer = pending.get_next_timeout(self.quorums);
-            self.timers.insert((pending.timer, digest));
+            update_timer(&mut self.timers, &mut pending, self.quorums);
             self.pending.insert(digest, pending);
         }
     }
 }
 
+/// Makes the timer of `pending` expire no later than its next timeout.
 fn update_timer<S: ResultSender>(
     timers: &mut BTreeSet<(Instant, Digest)>,
     pending: &mut Pending<S>,
     quorums: Quorums,
 ) {
     let (digest, timer) = (pending.attempt.digest, pending.get_next_timeout(quorums));
-    if timer != pending.timer {
-        timers.remove(&(pending.timer, digest));
-        pending.timer = timer;
+    if pending.timer.is_none_or(|previous| timer < previous) {
+        if let Some(previous) = pending.timer.replace(timer) {
+            timers.remove(&(previous, digest));
+        }
+        timers.insert((timer, digest));
     }
-    timers.insert((timer, digest));
 }
 
 /// Schedules a retry unless one is due, with a backoff that grows with the request's age.

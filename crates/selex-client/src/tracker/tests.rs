@@ -69,12 +69,16 @@ impl Fixture {
     }
 }
 
+fn count_submissions(messages: Vec<ClientMessage>) -> usize {
+    messages.iter().filter(|message| matches!(message, ClientMessage::Submit(_))).count()
+}
+
 #[test]
 fn missing_answer_is_polled_after_the_delay_and_a_mismatch_at_once() {
     let mut fixture = Fixture::new();
     let digest = fixture.submit_request();
     fixture.deliver_answer(0, digest, 1);
-    assert_eq!([9, 1].map(|duration_ms| fixture.advance_clock(duration_ms).len()), [0, 1]);
+    assert_eq!([14, 1].map(|duration_ms| fixture.advance_clock(duration_ms).len()), [0, 1]);
     let digest = fixture.submit_request();
     fixture.deliver_answer(0, digest, 1);
     fixture.deliver_answer(1, digest, 2);
@@ -126,7 +130,7 @@ fn paced_requests_resume_when_the_backlog_is_gone() {
     let digests: Vec<_> = (0..20_000).map(|_| fixture.submit_request()).collect();
     for expected_count in [1, 0] {
         fixture.tracker.handle_refusal(ReplicaId(0), digests[0], Refusal::NotReady, fixture.now);
-        assert_eq!(fixture.advance_clock(1000).len(), expected_count);
+        assert_eq!(count_submissions(fixture.advance_clock(1000)), expected_count);
     }
     for &digest in &digests[2..] {
         (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
@@ -138,8 +142,7 @@ fn paced_requests_resume_when_the_backlog_is_gone() {
     ));
 }
 
-/// Returns the retries of 40,000 requests within 6 s after each was refused twice. The pacing alone
-/// allows none while all are pending.
+/// Returns the retries of 40,000 requests within 6 s after each was refused twice.
 fn count_retries_of_refused_backlog(is_overloaded: bool) -> usize {
     let mut fixture = Fixture::new();
     let digests: Vec<_> = (0..40_000).map(|_| fixture.submit_request()).collect();
@@ -171,10 +174,10 @@ fn count_retries_of_refused_backlog(is_overloaded: bool) -> usize {
 }
 
 #[test]
-fn refused_backlog_is_retried_early_only_if_the_cluster_accepts_it() {
+fn retries_exceed_the_budgets_rate_only_if_the_cluster_accepts_them() {
     assert_eq!(count_retries_of_refused_backlog(false), 40_000);
     let retry_count = count_retries_of_refused_backlog(true);
-    assert!(retry_count <= 6 * 1024, "{retry_count}");
+    assert!(retry_count <= 6 * 4000, "{retry_count}");
 }
 
 #[test]
@@ -196,7 +199,7 @@ fn lost_replies_are_all_polled_once_the_queue_has_drained() {
 
 #[test]
 fn large_backlog_of_lost_requests_does_not_wait_for_its_pacing() {
-    // Pacing alone would postpone every poll by at least 7.5 s.
+    // Without refills by successes, the budget would need 10 s.
     const REQUEST_COUNT: u64 = 40_000;
     let mut fixture = Fixture::new();
     (0..REQUEST_COUNT).for_each(|_| _ = fixture.submit_request());
@@ -242,7 +245,7 @@ fn expiry_is_not_final_after_a_later_attempt_was_signed_elsewhere() {
 }
 
 #[test]
-fn overload_ends_a_short_call_at_once_and_a_long_one_retries_later() {
+fn overload_ends_a_short_call_at_once_and_a_long_one_retries_soon() {
     let mut fixture = Fixture::new();
     for timeout in [2 * SECOND, 30 * SECOND] {
         let digest = fixture.send_request(&fixture.identity.prepare_request(Bytes::new()), timeout);
@@ -252,8 +255,5 @@ fn overload_ends_a_short_call_at_once_and_a_long_one_retries_later() {
     }
     let errors = [0, 1].map(|index| fixture.take_error(index));
     assert_eq!(errors, [Some(CallError::Overloaded { timeout: 2 * SECOND }), None]);
-    let count_submissions = |messages: Vec<ClientMessage>| {
-        messages.iter().filter(|message| matches!(message, ClientMessage::Submit(_))).count()
-    };
-    assert_eq!([1400, 1200].map(|ms| count_submissions(fixture.advance_clock(ms))), [0, 1]);
+    assert_eq!([70, 60].map(|ms| count_submissions(fixture.advance_clock(ms))), [0, 1]);
 }

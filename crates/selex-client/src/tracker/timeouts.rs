@@ -4,21 +4,11 @@ use std::time::{Duration, Instant};
 
 use selex_types::{ClientMessage, ReplicaSet, encode};
 
-use super::{MAX_RETRY_DELAY, MIN_SILENCE_DELAY, Tracker, add_jitter};
+use super::{MIN_SILENCE_DELAY, Repeat, Tracker, add_jitter};
 use crate::pending::Pending;
 use crate::{CallError, ResultSender, Uncertainty, Waiter};
 
 const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
-/// With many outstanding requests, repeated retries and polls are each postponed to stay near this
-/// rate. The decision is repeated at each backoff, so they resume as soon as the backlog is gone.
-const RETRIES_PER_SECOND: u32 = 4000;
-/// A backlog repeats those decisions at most at this rate, which leaves time for the replies.
-const TIMEOUTS_PER_SECOND: u32 = 50_000;
-/// Polls and retries that may leave despite that pacing: this many per `MAX_SILENCE_DELAY`, and two
-/// more for each one that was answered promptly. A backlog whose submissions were lost, refused or
-/// have expired thus drains at the cluster's rate.
-const MIN_EARLY_SEND_COUNT: u32 = 1024;
-const MIN_EARLY_SEND_DELAY: Duration = Duration::from_secs(3);
 
 /// Visiting every request of a large backlog takes longer than the requests' timers. Without this
 /// limit, the driver would have no time left for the replies.
@@ -34,7 +24,7 @@ impl<S: ResultSender> Tracker<S> {
         self.end_unsigned_calls(now);
         for _ in 0..MAX_TIMEOUT_BATCH_LENGTH {
             let Some(&(_, digest)) = self.timers.first().filter(|(time, _)| *time <= now) else {
-                return;
+                break;
             };
             self.modify_request(digest, |this, pending| {
                 this.end_timed_out_calls(pending, now);
@@ -42,6 +32,11 @@ impl<S: ResultSender> Tracker<S> {
                     this.send_due_messages(pending, now);
                 }
             });
+        }
+        for _ in 0..MAX_TIMEOUT_BATCH_LENGTH {
+            let has_token = self.retry_budget.get_next_token_time() <= now;
+            let Some((digest, repeat)) = self.repeats.pop_front_if(|_| has_token) else { break };
+            self.modify_request(digest, |this, pending| this.send_repeat(pending, repeat, now));
         }
     }
 
@@ -71,56 +66,43 @@ impl<S: ResultSender> Tracker<S> {
 
     fn send_due_messages(&mut self, pending: &mut Pending<S>, now: Instant) {
         let digest = pending.attempt.digest;
-        let backlog = Duration::from_secs(self.pending.len() as u64);
-        let pace = add_jitter(backlog / RETRIES_PER_SECOND, digest);
-        let min_timer_delay = backlog / TIMEOUTS_PER_SECOND;
-        if pending.retry_due_at.is_some_and(|due_at| due_at <= now) {
-            // The first retry is not paced, so one client's backlog barely delays the others.
-            let paced = pending.retried_at.filter(|&retried_at| now < retried_at + pace);
-            // Faulty replicas' refusals alone must not use up the early sends.
-            let needs_retry = pending.refusing.len() >= self.quorums.weak();
-            match paced {
-                Some(retried_at) if !(needs_retry && self.take_early_send(retried_at, now)) => {
-                    let next_check_at = now + MAX_RETRY_DELAY.max(min_timer_delay);
-                    pending.retry_due_at = Some(next_check_at.min(retried_at + pace));
-                }
-                _ => self.send_retry(pending, now),
+        if pending.retry_due_at.take_if(|due_at| *due_at <= now).is_some() {
+            // The first retry is not queued, so one identity's backlog barely delays the others.
+            if pending.retried_at.is_none() {
+                self.send_retry(pending, now);
+            } else if !std::mem::replace(&mut pending.is_retry_queued, true) {
+                self.repeats.push_back((digest, Repeat::Retry));
             }
         }
         if pending.get_expiry_poll_time(self.quorums) <= now {
-            pending.expiry_polled_at = Some(now);
-            self.outbox.push((self.connected, pending.attempt.encode_poll()));
-        }
-        if pending.poll_due_at <= now {
-            let is_missing_answers =
-                pending.first_answer_at.is_some() && pending.polled_at.is_none();
-            let silence = now - pending.last_polled_at;
-            let can_poll_help =
-                pending.first_answer_at.is_some() || pending.refusing.len() < self.quorums.strong();
-            if is_missing_answers
-                || (!self.is_probably_queued(pending, now)
-                    && (silence >= pace
-                        || (can_poll_help && self.take_early_send(pending.last_polled_at, now))))
-            {
-                self.send_poll(pending, now);
+            let is_first = pending.expiry_polled_at.replace(now).is_none();
+            if is_first || self.expiry_poll_budget.try_take_token(now) {
+                self.outbox.push((self.connected, pending.attempt.encode_poll()));
             }
-            let delay = (now - pending.submitted_at).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY);
-            pending.poll_due_at = now + add_jitter(delay.max(min_timer_delay), digest);
+        }
+        if pending.poll_due_at.take_if(|due_at| *due_at <= now).is_some() {
+            if pending.first_answer_at.is_some() && pending.polled_at.is_none() {
+                self.send_poll(pending, now);
+            } else if self.can_poll_help(pending, now) {
+                self.repeats.push_back((digest, Repeat::Poll));
+            } else {
+                schedule_poll(pending, now);
+            }
         }
     }
 
-    /// Returns whether a poll or retry that last left at `sent_at` may leave despite the pacing.
-    fn take_early_send(&mut self, sent_at: Instant, now: Instant) -> bool {
-        if now - sent_at < MIN_EARLY_SEND_DELAY {
-            return false;
+    /// Sends a queued message for a token of the budget, unless it is no longer needed.
+    fn send_repeat(&mut self, pending: &mut Pending<S>, repeat: Repeat, now: Instant) {
+        self.end_timed_out_calls(pending, now);
+        match repeat {
+            _ if pending.waiters.is_empty() => return,
+            Repeat::Retry => self.send_retry(pending, now),
+            // An answer has scheduled another poll since.
+            Repeat::Poll if pending.poll_due_at.is_some() => return,
+            Repeat::Poll if self.can_poll_help(pending, now) => self.send_poll(pending, now),
+            Repeat::Poll => return schedule_poll(pending, now),
         }
-        if self.early_sends_refilled_at.is_none_or(|time| now - time >= MAX_SILENCE_DELAY) {
-            self.early_sends_refilled_at = Some(now);
-            self.early_send_count = self.early_send_count.max(MIN_EARLY_SEND_COUNT);
-        }
-        let is_available = self.early_send_count > 0;
-        self.early_send_count -= u32::from(is_available);
-        is_available
+        self.retry_budget.try_take_token(now);
     }
 
     fn send_retry(&mut self, pending: &mut Pending<S>, now: Instant) {
@@ -134,12 +116,14 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    /// Returns whether other requests are being accepted after similar waits.
-    fn is_probably_queued(&self, pending: &Pending<S>, now: Instant) -> bool {
-        pending.first_answer_at.is_none()
-            && now < pending.expires_at
+    /// Returns false for an unanswered request that is refused, or probably waits in the pools because
+    /// others are being accepted after similar waits.
+    fn can_poll_help(&self, pending: &Pending<S>, now: Instant) -> bool {
+        let is_probably_pooled = now < pending.expires_at
             && now - pending.submitted_at < 4 * self.typical_latency
-            && self.last_accepted_at.is_some_and(|time| now - time < MIN_SILENCE_DELAY)
+            && self.last_accepted_at.is_some_and(|time| now - time < MIN_SILENCE_DELAY);
+        let is_refused = self.connected.difference(pending.refusing).is_empty();
+        pending.first_answer_at.is_some() || !(is_probably_pooled || is_refused)
     }
 
     fn send_poll(&mut self, pending: &mut Pending<S>, now: Instant) {
@@ -151,8 +135,14 @@ impl<S: ResultSender> Tracker<S> {
         let skipped = if is_ordered { skipped } else { skipped.union(pending.refusing) };
         let recipients = self.connected.difference(skipped);
         self.outbox.push((recipients, pending.attempt.encode_poll()));
-        pending.polled = pending.polled.union(recipients);
         pending.last_polled_at = now;
         pending.polled_at = pending.polled_at.or(pending.first_answer_at.map(|_| now));
+        schedule_poll(pending, now);
     }
+}
+
+/// Schedules the poll after silence, with a backoff that grows with the request's age.
+fn schedule_poll<S>(pending: &mut Pending<S>, now: Instant) {
+    let delay = (now - pending.submitted_at).clamp(MIN_SILENCE_DELAY, MAX_SILENCE_DELAY);
+    pending.poll_due_at = Some(now + add_jitter(delay, pending.attempt.digest));
 }

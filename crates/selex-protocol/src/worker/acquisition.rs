@@ -68,6 +68,8 @@ struct Acquisition {
     byte_count: usize,
     timeout: Backoff,
     round_backoff: Backoff,
+    /// The last round asked only the likely sources, so another worker may have the version.
+    has_skipped_broadcast: bool,
 }
 
 impl Acquisition {
@@ -181,6 +183,7 @@ impl Acquirer {
             byte_count: 0,
             timeout: Backoff::new(timeout, timeout.max(MAX_DOUBLED_TIMEOUT)),
             round_backoff: ROUND_BACKOFF,
+            has_skipped_broadcast: false,
         };
         // A declared write that changed nothing leaves another version with the same digest.
         if let Some(Ok(verified)) =
@@ -304,6 +307,11 @@ impl Acquirer {
         }
     }
 
+    /// Returns whether the last round for `key` left workers that the next one will ask.
+    pub fn has_skipped_broadcast(&self, key: ObjectVersion) -> bool {
+        self.acquisitions.get(&key).is_some_and(|acquisition| acquisition.has_skipped_broadcast)
+    }
+
     fn end_stage(
         &mut self,
         context: &mut Context,
@@ -339,7 +347,9 @@ impl Acquirer {
         } else {
             // What repair cannot find has usually been superseded and pruned everywhere.
             let remaining = self.sources.list_remaining_workers(asked);
-            if remaining.is_empty() || (acquisition.is_repair && is_first_round) {
+            acquisition.has_skipped_broadcast =
+                acquisition.is_repair && is_first_round && !remaining.is_empty();
+            if remaining.is_empty() || acquisition.has_skipped_broadcast {
                 return self.fail_round(now, key, acquisition);
             }
             for source in remaining {

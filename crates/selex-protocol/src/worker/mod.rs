@@ -264,7 +264,10 @@ impl Worker {
                 }
                 Progress::Unavailable(key) => self.acquirer.cancel_acquisition(key),
                 Progress::RetryDue(key) => {
-                    self.persister.postpone_entries(key);
+                    // A postponed entry starts again with a first round, which does not broadcast.
+                    if !self.acquirer.has_skipped_broadcast(key) {
+                        self.persister.postpone_entries(key);
+                    }
                     if self.is_needed(key) {
                         self.acquirer.retry_acquisition(&mut self.context, key);
                     } else {

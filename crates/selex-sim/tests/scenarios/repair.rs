@@ -163,3 +163,14 @@ fn lost_objects_do_not_block_the_repair_of_other_buckets() {
         );
     }
 }
+
+#[test]
+fn added_worker_repairs_buckets_that_only_their_former_owner_has() {
+    let options = Options { object_count: 400, mean_object_bytes: Some(40_000), ..Options::new(1) };
+    let mut cluster = Cluster::start(options);
+    let [replica, stopped] = [0, 1].map(|rank| cluster.rank_replicas(OBJECT)[rank]);
+    cluster.crash_replica(stopped, DataLoss::None);
+    (0..3).for_each(|_| cluster.add_worker(replica));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_status(replica).incomplete_bucket_count, 0);
+}

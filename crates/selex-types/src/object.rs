@@ -8,8 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::Digest;
 use crate::limits::{MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
+use crate::{Digest, Page};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ObjectError {
@@ -19,27 +19,6 @@ pub enum ObjectError {
     InvalidPageLength { index: usize, byte_count: usize },
     #[error("delta refers to page {index}, which its base does not have")]
     MissingBasePage { index: usize },
-}
-
-/// Up to [`PAGE_BYTES`] bytes with their digest, which is always computed from the bytes.
-#[derive(Clone, Debug)]
-pub struct Page {
-    bytes: Bytes,
-    digest: Digest,
-}
-
-impl Page {
-    pub fn new(bytes: Bytes) -> Self {
-        Self { digest: Digest::of_bytes(&bytes), bytes }
-    }
-
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
-    }
-
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
 }
 
 /// The contents of one object version. Cloning is cheap.
@@ -71,10 +50,13 @@ impl Object {
         let mut byte_count = 0;
         for (index, page) in pages.iter().enumerate() {
             let minimum = if index + 1 == pages.len() { 1 } else { PAGE_BYTES };
-            if !(minimum..=PAGE_BYTES).contains(&page.bytes.len()) {
-                return Err(ObjectError::InvalidPageLength { index, byte_count: page.bytes.len() });
+            if !(minimum..=PAGE_BYTES).contains(&page.bytes().len()) {
+                return Err(ObjectError::InvalidPageLength {
+                    index,
+                    byte_count: page.bytes().len(),
+                });
             }
-            byte_count += page.bytes.len();
+            byte_count += page.bytes().len();
         }
         if byte_count > MAX_SHARED_OBJECT_BYTES {
             return Err(ObjectError::TooLarge { byte_count });
@@ -85,8 +67,8 @@ impl Object {
 
     /// Splits `bytes` into pages without copying them.
     pub fn from_bytes(bytes: Bytes) -> Result<Self, ObjectError> {
-        let pages = bytes.chunks(PAGE_BYTES).map(|chunk| Page::new(bytes.slice_ref(chunk)));
-        Self::from_pages(pages.collect())
+        let pages = bytes.chunks(PAGE_BYTES).map(|chunk| bytes.slice_ref(chunk));
+        Self::from_pages(Page::hash_all(pages.collect()))
     }
 
     pub fn digest(&self) -> Digest {
@@ -98,7 +80,7 @@ impl Object {
     }
 
     pub fn len(&self) -> usize {
-        self.pages.last().map_or(0, |last| (self.pages.len() - 1) * PAGE_BYTES + last.bytes.len())
+        self.pages.last().map_or(0, |last| (self.pages.len() - 1) * PAGE_BYTES + last.bytes().len())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,7 +88,7 @@ impl Object {
     }
 
     pub fn to_vec(&self) -> Vec<u8> {
-        self.pages.iter().map(|page| &page.bytes[..]).collect::<Vec<_>>().concat()
+        self.pages.iter().map(|page| &page.bytes()[..]).collect::<Vec<_>>().concat()
     }
 
     pub fn get_page_digests(&self) -> Vec<Digest> {
@@ -116,7 +98,7 @@ impl Object {
     /// Returns this object relative to a base whose pages have the digests `base`.
     pub fn compute_delta(&self, base: &[Digest]) -> ObjectDelta {
         let pages = self.pages.iter().enumerate().map(|(index, page)| {
-            (base.get(index) != Some(&page.digest)).then(|| page.bytes.clone())
+            (base.get(index) != Some(&page.digest())).then(|| page.bytes().clone())
         });
         ObjectDelta { pages: pages.collect() }
     }
@@ -126,9 +108,12 @@ impl Object {
         if delta.pages.len() > MAX_SHARED_OBJECT_BYTES / PAGE_BYTES {
             return Err(ObjectError::TooLarge { byte_count: delta.pages.len() * PAGE_BYTES });
         }
-        let pages = delta.pages.into_iter().enumerate().map(|(index, bytes)| match bytes {
-            Some(bytes) => Ok(Page::new(bytes)),
-            None => self.pages.get(index).cloned().ok_or(ObjectError::MissingBasePage { index }),
+        let is_sent = Vec::from_iter(delta.pages.iter().map(Option::is_some));
+        let mut sent_pages =
+            Page::hash_all(delta.pages.into_iter().flatten().collect()).into_iter();
+        let pages = is_sent.into_iter().enumerate().map(|(index, is_sent)| {
+            let page = if is_sent { sent_pages.next() } else { self.pages.get(index).cloned() };
+            page.ok_or(ObjectError::MissingBasePage { index })
         });
         Self::from_pages(pages.collect::<Result<_, _>>()?)
     }

@@ -2,7 +2,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Object, ObjectDelta};
+use selex_types::{Object, ObjectDelta, Page};
 
 use crate::create_config;
 
@@ -30,6 +30,24 @@ fn create_object(contents: &[u8]) -> Object {
 
 proptest! {
     #![proptest_config(create_config())]
+
+    #[test]
+    fn pages_that_are_hashed_together_have_their_blake3_digests(
+        seed: [u8; 32],
+        lengths in vec(prop_oneof![9 => Just(PAGE_BYTES), 1 => 0..2 * PAGE_BYTES], 0..50),
+    ) {
+        let mut stream = blake3::Hasher::new_keyed(&seed).finalize_xof();
+        let contents = Vec::from_iter(lengths.into_iter().map(|length| {
+            let mut bytes = vec![0; length];
+            stream.fill(&mut bytes);
+            Bytes::from(bytes)
+        }));
+        let pages = Page::hash_all(contents.clone());
+        prop_assert!(pages.iter().map(Page::bytes).eq(&contents));
+        for page in pages {
+            prop_assert_eq!(blake3::hash(page.bytes()), page.digest().0);
+        }
+    }
 
     #[test]
     fn object_keeps_its_bytes(contents in generate_contents()) {

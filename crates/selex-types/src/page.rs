@@ -1,0 +1,111 @@
+//! Pages and their digests.
+//!
+//! BLAKE3 hashes the 1 KiB chunks of one input in SIMD lanes. A page fills only half of the 16 lanes
+//! of AVX-512, and its parent nodes fewer, so [`Page::hash_all`] gives each lane a whole page
+//! (journal/worker-cpu-time.md).
+
+use blake3::platform::Platform;
+use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN};
+use bytes::Bytes;
+
+use crate::Digest;
+use crate::limits::PAGE_BYTES;
+
+const LANE_COUNT: usize = 16;
+const CHUNKS_PER_PAGE: usize = PAGE_BYTES / CHUNK_LEN;
+const _: () = assert!(PAGE_BYTES.is_power_of_two() && CHUNKS_PER_PAGE > 1);
+
+/// This and the following flags are from section 2 of the BLAKE3 specification.
+const INITIALIZATION_VECTOR: [u32; 8] = [
+    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+];
+const CHUNK_START: u8 = 1;
+const CHUNK_END: u8 = 2;
+const PARENT: u8 = 4;
+const ROOT: u8 = 8;
+
+type ChainingValues = [[u8; OUT_LEN]; LANE_COUNT];
+
+/// Up to [`PAGE_BYTES`] bytes with their digest, which is always computed from the bytes.
+#[derive(Clone, Debug)]
+pub struct Page {
+    bytes: Bytes,
+    digest: Digest,
+}
+
+impl Page {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { digest: Digest::of_bytes(&bytes), bytes }
+    }
+
+    /// Returns [`Page::new`] of each of `contents`, in less time.
+    pub fn hash_all(contents: Vec<Bytes>) -> Vec<Self> {
+        let mut digests = hash_full_pages(&contents).into_iter();
+        let create_page = |bytes: Bytes| {
+            let digest = if bytes.len() == PAGE_BYTES { digests.next() } else { None };
+            Self { digest: digest.unwrap_or_else(|| Digest::of_bytes(&bytes)), bytes }
+        };
+        contents.into_iter().map(create_page).collect()
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+}
+
+/// Returns the digests of the full pages in `contents`. It stops at a batch that would fill fewer
+/// lanes than the chunks of a single page do.
+fn hash_full_pages(contents: &[Bytes]) -> Vec<Digest> {
+    let pages = Vec::from_iter(contents.iter().filter(|bytes| bytes.len() == PAGE_BYTES));
+    let hash_batch = |batch: &[&Bytes]| {
+        let lanes = std::array::from_fn(|lane| &batch[lane.min(batch.len() - 1)][..]);
+        hash_subtrees(&lanes, 0, CHUNKS_PER_PAGE).map(Digest).into_iter().take(batch.len())
+    };
+    // Padding a batch is free only if the processor runs all of its lanes at once.
+    let is_padding_free = Platform::detect().simd_degree() >= LANE_COUNT;
+    let min_page_count = if is_padding_free { CHUNKS_PER_PAGE } else { LANE_COUNT };
+    let batches = pages.chunks(LANE_COUNT).take_while(|batch| batch.len() >= min_page_count);
+    batches.flat_map(hash_batch).collect()
+}
+
+/// Hashes the subtree of `chunk_count` chunks from `first_chunk` on, in each of `pages`.
+fn hash_subtrees(
+    pages: &[&[u8]; LANE_COUNT],
+    first_chunk: usize,
+    chunk_count: usize,
+) -> ChainingValues {
+    if chunk_count == 1 {
+        let chunks = pages.map(|page| &page.as_chunks::<CHUNK_LEN>().0[first_chunk]);
+        return compress_nodes(&chunks, first_chunk as u64, CHUNK_START, CHUNK_END);
+    }
+    let half_count = chunk_count / 2;
+    let left = hash_subtrees(pages, first_chunk, half_count);
+    let right = hash_subtrees(pages, first_chunk + half_count, half_count);
+    let children: [_; LANE_COUNT] = std::array::from_fn(|lane| [left[lane], right[lane]]);
+    let blocks = children.each_ref().map(|pair| &pair.as_flattened().as_chunks::<BLOCK_LEN>().0[0]);
+    compress_nodes(&blocks, 0, PARENT, if chunk_count == CHUNKS_PER_PAGE { ROOT } else { 0 })
+}
+
+fn compress_nodes<const NODE_BYTES: usize>(
+    nodes: &[&[u8; NODE_BYTES]; LANE_COUNT],
+    counter: u64,
+    first_block_flags: u8,
+    last_block_flags: u8,
+) -> ChainingValues {
+    let mut values = ChainingValues::default();
+    Platform::detect().hash_many(
+        nodes,
+        &INITIALIZATION_VECTOR,
+        counter,
+        IncrementCounter::No,
+        0,
+        first_block_flags,
+        last_block_flags,
+        values.as_flattened_mut(),
+    );
+    values
+}

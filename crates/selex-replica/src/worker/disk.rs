@@ -1,10 +1,12 @@
 //! The threads that call the blocking object store.
 //!
 //! One thread runs the changes in order, across sessions. The others run loads by priority, and
-//! the scrubber's steps. One more warms the page cache after a start. All of them end when the last handle is dropped.
+//! the scrubber's steps. All of them end when the last handle is dropped.
+//!
+//! A load from the page cache costs less than the two wake-ups of a hand-off, so the session's own
+//! thread tries each load first.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -12,14 +14,13 @@ use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 use selex_faults::{FaultSwitch, SLOW_DISK_BYTES_PER_SECOND, SLOW_DISK_SYNC_DELAY};
 use selex_protocol::worker::{Input, LoadId, LoadPurpose, LoadResult, StoreOperation, StoreResult};
 use selex_store::{Loaded, ObjectStore, StoreError};
-use selex_types::{LocalTime, ObjectEntry, ObjectId, ObjectVersion, WorkerEvent};
+use selex_types::{LocalTime, ObjectEntry, ObjectId, ObjectVersion, Sequence, WorkerEvent};
 use tokio::sync::mpsc;
 
 /// At four steps a second, the scrubber verifies 10 GB in 80 minutes.
 const SCRUB_STEP_BYTES: u64 = 512 << 10;
-
-/// How often warming looks for a moment without loads.
-const WARMING_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// What one step of the session loads itself, in about 0.3 ms. Further loads go to the threads.
+const MAX_INLINE_LOAD_BYTES: usize = 1 << 20;
 
 type Job = Box<dyn FnOnce(&ObjectStore) + Send>;
 
@@ -46,15 +47,10 @@ pub struct DiskThreads {
     foreground_loads: Sender<Job>,
     serving_loads: Sender<Job>,
     background_loads: Sender<Job>,
-    pending_load_count: Arc<AtomicUsize>,
 }
 
 impl DiskThreads {
-    pub fn spawn(
-        store: ObjectStore,
-        execution_thread_count: usize,
-        cache_bytes: u64,
-    ) -> std::io::Result<Self> {
+    pub fn spawn(store: ObjectStore, execution_thread_count: usize) -> std::io::Result<Self> {
         let store = Arc::new(store);
         let spawn_thread = |name: String, receive_job: Box<dyn Fn() -> Option<Job> + Send>| {
             let store = store.clone();
@@ -80,25 +76,7 @@ impl DiskThreads {
             spawn_thread(format!("disk-read-{index}"), Box::new(receive_job))?;
         }
         let [foreground_loads, serving_loads, background_loads] = channels.map(|(queue, _)| queue);
-        let pending_load_count = Arc::<AtomicUsize>::default();
-        let (warmed, load_count) = (store.clone(), pending_load_count.clone());
-        std::thread::Builder::new().name("disk-warm".into()).spawn(move || {
-            warmed.warm_page_cache(cache_bytes, || {
-                let is_running = || Arc::strong_count(&warmed) > 1;
-                while load_count.load(Ordering::Relaxed) > 0 && is_running() {
-                    std::thread::sleep(WARMING_POLL_INTERVAL);
-                }
-                is_running()
-            })
-        })?;
-        Ok(Self {
-            store,
-            changes,
-            foreground_loads,
-            serving_loads,
-            background_loads,
-            pending_load_count,
-        })
+        Ok(Self { store, changes, foreground_loads, serving_loads, background_loads })
     }
 
     pub fn create_client(&self, faults: FaultSwitch) -> DiskClient {
@@ -108,6 +86,7 @@ impl DiskThreads {
             faults,
             completion_sender,
             completions,
+            new_loads: Vec::new(),
             is_scrubbing: false,
             scrub_pass: None,
             scrub_request_number: 0,
@@ -122,6 +101,7 @@ pub struct DiskClient {
     faults: FaultSwitch,
     completion_sender: mpsc::UnboundedSender<Result<Completion, StoreError>>,
     completions: mpsc::UnboundedReceiver<Result<Completion, StoreError>>,
+    new_loads: Vec<(LoadId, ObjectVersion, LoadPurpose)>,
     is_scrubbing: bool,
     /// The pass that the next step continues.
     scrub_pass: Option<ScrubPass>,
@@ -130,18 +110,42 @@ pub struct DiskClient {
 }
 
 impl DiskClient {
-    pub fn start_load(&self, id: LoadId, key: ObjectVersion, purpose: LoadPurpose) {
+    /// The load runs in the next [`Self::poll_results`], so that it delays no message of this step.
+    pub fn start_load(
+        &mut self,
+        context: &mut Context,
+        id: LoadId,
+        key: ObjectVersion,
+        purpose: LoadPurpose,
+    ) {
+        self.new_loads.push((id, key, purpose));
+        context.waker().wake_by_ref();
+    }
+
+    fn run_new_loads(&mut self, inputs: &mut Vec<Input>) {
+        let mut remaining_bytes = MAX_INLINE_LOAD_BYTES;
+        for (id, key, purpose) in std::mem::take(&mut self.new_loads) {
+            let oldest = if purpose == LoadPurpose::Serving { key.version } else { Sequence(0) };
+            let Some(loaded) = self.threads.store.try_load_version(key, oldest, remaining_bytes)
+            else {
+                self.submit_load(id, key, purpose);
+                continue;
+            };
+            if let Loaded::Found { object, .. } = &loaded {
+                remaining_bytes -= object.len();
+            }
+            inputs.push(Input::Loaded { id, result: convert_loaded(loaded) });
+        }
+    }
+
+    fn submit_load(&self, id: LoadId, key: ObjectVersion, purpose: LoadPurpose) {
         let queue = match purpose {
             LoadPurpose::Foreground => &self.threads.foreground_loads,
             LoadPurpose::Serving => &self.threads.serving_loads,
             LoadPurpose::Repair => &self.threads.background_loads,
         };
-        let pending_count = self.threads.pending_load_count.clone();
-        pending_count.fetch_add(1, Ordering::Relaxed);
         self.submit_job(queue, move |store| {
-            let result = load_version(store, key, purpose);
-            pending_count.fetch_sub(1, Ordering::Relaxed);
-            Ok(Completion::Input(Input::Loaded { id, result: result? }))
+            Ok(Completion::Input(Input::Loaded { id, result: load_version(store, key, purpose)? }))
         });
     }
 
@@ -211,6 +215,7 @@ impl DiskClient {
         context: &mut Context,
         inputs: &mut Vec<Input>,
     ) -> Result<(), StoreError> {
+        self.run_new_loads(inputs);
         while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
             match completion? {
                 Completion::Input(input) => inputs.push(input),
@@ -242,11 +247,15 @@ fn load_version(
     if purpose == LoadPurpose::Serving && store.get_digests(&[key]) == [None] {
         return Ok(LoadResult::Absent);
     }
-    Ok(match store.load_version(key)? {
+    store.load_version(key).map(convert_loaded)
+}
+
+fn convert_loaded(loaded: Loaded) -> LoadResult {
+    match loaded {
         Loaded::Found { version, object } => LoadResult::Found { version, object },
         Loaded::Absent => LoadResult::Absent,
         Loaded::Damaged => LoadResult::Damaged,
-    })
+    }
 }
 
 /// Runs `operation` under the injected fault `slow_disk`.

@@ -104,7 +104,7 @@ impl WorkerDriver {
             faults,
             endpoint,
             listener,
-            disk: DiskThreads::spawn(store, thread_count.into(), settings.cache_bytes)
+            disk: DiskThreads::spawn(store, thread_count.into())
                 .context("cannot start the disk threads")?,
         })
     }

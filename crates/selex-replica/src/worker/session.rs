@@ -170,7 +170,9 @@ impl<'a> Session<'a> {
                     let attempt = self.driver.crash_log.begin_attempt(execution.task())?;
                     self.executor.submit(execution, attempt, self.driver.faults.get_faults().slow);
                 }
-                Action::Load { id, key, purpose } => self.disk.start_load(id, key, purpose),
+                Action::Load { id, key, purpose } => {
+                    self.disk.start_load(context, id, key, purpose)
+                }
                 Action::Store(operation) => self.disk.start_operation(operation),
             }
         }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 pub use bulk::BulkLoader;
 use parking_lot::{Mutex, RwLock};
+use selex_types::limits::PAGE_BYTES;
 use selex_types::{BucketId, Digest, Object, ObjectId, ObjectVersion, Page, Sequence};
 
 use self::index::Index;
@@ -29,8 +30,6 @@ use crate::journal::Journal;
 
 /// The least that a version counts for against a scrub's budget: about the cost of one random read.
 const MIN_SCRUB_BYTES: u64 = 16 << 10;
-/// A load may have to wait for one read of this size.
-const WARMING_CHUNK_BYTES: usize = 256 << 10;
 const FORMAT: &str = "selex objects 1";
 
 /// The result of [`ObjectStore::load_version`].
@@ -89,16 +88,34 @@ impl ObjectStore {
             let Some(stored) = self.shared.index.read().find_version(at_most).cloned() else {
                 return Ok(Loaded::Absent);
             };
-            let (pages, damaged_indexes) = self.read_pages(&stored)?;
-            if let Ok(object) = Object::from_pages(pages)
-                && object.digest() == stored.digest
-            {
-                return Ok(Loaded::Found { version: stored.sequence, object });
-            }
+            let contents = self.shared.reader.read_pages(&stored.list_extents())?;
+            let damaged_indexes = match verify_contents(&stored, contents) {
+                Ok(loaded) => return Ok(loaded),
+                Err(damaged_indexes) => damaged_indexes,
+            };
             if self.remove_damage(at_most.object, &stored, &damaged_indexes)? {
                 return Ok(Loaded::Damaged);
             }
         }
+    }
+
+    /// Returns what [`Self::load_version`] would, or `None` if the version has more than `max_bytes`,
+    /// is damaged, or cannot be read without waiting for the device or for a change.
+    /// A version before `oldest` counts as absent.
+    pub fn try_load_version(
+        &self,
+        at_most: ObjectVersion,
+        oldest: Sequence,
+        max_bytes: usize,
+    ) -> Option<Loaded> {
+        let stored = self.shared.index.try_read()?.find_version(at_most).cloned();
+        let Some(stored) = stored.filter(|stored| stored.sequence >= oldest) else {
+            return Some(Loaded::Absent);
+        };
+        if stored.pages.len() * PAGE_BYTES > max_bytes {
+            return None;
+        }
+        verify_contents(&stored, self.shared.reader.read_cached_pages(&stored.list_extents())?).ok()
     }
 
     /// Returns the digest of each of these exact versions that is stored, without I/O. A version
@@ -175,28 +192,6 @@ impl ObjectStore {
         Ok(damaged_objects)
     }
 
-    /// Reads up to `byte_limit` of the segments into the page cache, newest first, and returns how
-    /// much it read. `wait_for_turn` is called before each read, and stops it by returning false.
-    pub fn warm_page_cache(&self, byte_limit: u64, mut wait_for_turn: impl FnMut() -> bool) -> u64 {
-        let index = self.shared.index.read();
-        let lengths: Vec<_> =
-            index.segments().iter().rev().map(|(&id, usage)| (id, usage.file_bytes)).collect();
-        drop(index);
-        let chunks = lengths.into_iter().flat_map(|(segment, length)| {
-            (0..length).step_by(WARMING_CHUNK_BYTES).map(move |offset| (segment, offset))
-        });
-        let (mut buffer, mut byte_count) = (vec![0; WARMING_CHUNK_BYTES], 0);
-        for (segment, offset) in chunks {
-            if byte_count >= byte_limit || !wait_for_turn() {
-                break;
-            }
-            // A segment may have been removed since, and a load reports any damage.
-            byte_count +=
-                self.shared.reader.read_bytes(segment, offset, &mut buffer).unwrap_or(0) as u64;
-        }
-        byte_count
-    }
-
     pub fn get_statistics(&self) -> StoreStatistics {
         let index = self.shared.index.read();
         let usage = index.sum_usage();
@@ -210,20 +205,6 @@ impl ObjectStore {
 
     fn apply_change<R>(&self, change: impl FnOnce(&mut Writer) -> Result<R>) -> Result<R> {
         self.writer.lock().apply_change(change)
-    }
-
-    /// Returns the intact pages of `stored`, and the indexes of the others.
-    fn read_pages(&self, stored: &StoredVersion) -> Result<(Vec<Page>, Vec<usize>)> {
-        let (mut pages, mut damaged_indexes) = (Vec::with_capacity(stored.pages.len()), Vec::new());
-        let extents: Vec<_> = stored.pages.iter().map(|page| page.extent).collect();
-        let contents = self.shared.reader.read_pages(&extents)?;
-        for (index, (expected, bytes)) in stored.pages.iter().zip(contents).enumerate() {
-            match bytes.map(|bytes| Page::new(bytes.into())) {
-                Some(page) if page.digest() == expected.digest => pages.push(page),
-                _ => damaged_indexes.push(index),
-            }
-        }
-        Ok((pages, damaged_indexes))
     }
 
     /// Removes `stored` and the versions that share one of its damaged pages. Returns false if
@@ -247,5 +228,21 @@ impl ObjectStore {
             writer.sync()?;
             Ok(true)
         })
+    }
+}
+
+/// Returns `stored` if its pages have `contents`, and otherwise the indexes of those that differ.
+fn verify_contents(
+    stored: &StoredVersion,
+    contents: Vec<Vec<u8>>,
+) -> std::result::Result<Loaded, Vec<usize>> {
+    let pages = Page::hash_all(contents.into_iter().map(Into::into).collect());
+    let is_damaged = |&index: &usize| pages[index].digest() != stored.pages[index].digest;
+    let damaged_indexes = Vec::from_iter((0..pages.len()).filter(is_damaged));
+    match Object::from_pages(pages) {
+        Ok(object) if damaged_indexes.is_empty() && object.digest() == stored.digest => {
+            Ok(Loaded::Found { version: stored.sequence, object })
+        }
+        _ => Err(damaged_indexes),
     }
 }

@@ -10,7 +10,7 @@ use std::time::Instant;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
-use rustix::io::preadv;
+use rustix::io::{ReadWriteFlags, preadv2};
 use selex_types::limits::PAGE_BYTES;
 
 use super::pacing::WritePacer;
@@ -24,7 +24,7 @@ const MAX_UNSYNCED_SEGMENT_COUNT: usize = 8;
 /// Reading across a gap of this size, such as a page that a later version replaced, is cheaper than
 /// another request to the device.
 const MAX_GAP_BYTES: u64 = 2 * PAGE_BYTES as u64;
-const MAX_OPEN_SEGMENT_COUNT: usize = 256;
+const MAX_OPEN_SEGMENT_COUNT: usize = 2048;
 
 /// A segment's file number. Numbers that the index may refer to are never reused.
 pub(super) type SegmentId = u32;
@@ -151,49 +151,30 @@ impl SegmentReader {
         Self { directory, open_files: Mutex::default(), max_open_count }
     }
 
-    /// Returns what [`Self::read_page`] returns for each of `extents`, with one call for each run of
-    /// neighbors. Each page has its own allocation, since versions share pages one by one.
-    pub fn read_pages(&self, extents: &[Extent]) -> Result<Vec<Option<Vec<u8>>>> {
-        let mut sorted: Vec<(usize, Extent)> = extents.iter().copied().enumerate().collect();
-        sorted.sort_unstable_by_key(|(_, extent)| (extent.segment, extent.offset));
-        let are_neighbors = |(_, left): &(usize, Extent), (_, right): &(usize, Extent)| {
-            let gap_bytes = u64::from(right.offset).checked_sub(left.get_end());
-            left.segment == right.segment && gap_bytes.is_some_and(|gap| gap <= MAX_GAP_BYTES)
-        };
-        let mut pages = vec![None; extents.len()];
-        for run in sorted.chunk_by(are_neighbors) {
-            match self.read_run(run) {
-                Some(buffers) => {
-                    buffers.into_iter().for_each(|(index, bytes)| pages[index] = Some(bytes))
-                }
+    /// Returns the bytes at each of `extents`, with one call for each run of neighbors. An unreadable
+    /// page is empty. Each page has its own allocation, since versions share pages one by one.
+    pub fn read_pages(&self, extents: &[Extent]) -> Result<Vec<Vec<u8>>> {
+        let mut pages = vec![Vec::new(); extents.len()];
+        for run in sort_extents(extents).chunk_by(are_neighbors) {
+            let file = self.open_segment(run[0].1.segment);
+            if !file.is_ok_and(|file| read_run(&file, run, ReadWriteFlags::empty(), &mut pages)) {
                 // Single reads tell which of the pages are damaged.
-                None => {
-                    for &(index, extent) in run {
-                        pages[index] = self.read_page(extent)?;
-                    }
+                for &(index, extent) in run {
+                    pages[index] = self.read_page(extent)?.unwrap_or_default();
                 }
             }
         }
         Ok(pages)
     }
 
-    /// Returns `None` unless one call reads all of the run's pages.
-    fn read_run(&self, run: &[(usize, Extent)]) -> Option<Vec<(usize, Vec<u8>)>> {
-        let (_, first) = *run.first()?;
-        let (mut buffers, mut end) = (Vec::with_capacity(run.len()), u64::from(first.offset));
-        for &(index, extent) in run {
-            if u64::from(extent.offset) > end {
-                buffers.push((None, vec![0; (u64::from(extent.offset) - end) as usize]));
-            }
-            buffers.push((Some(index), vec![0; extent.length.into()]));
-            end = extent.get_end();
-        }
-        let mut slices: Vec<_> =
-            buffers.iter_mut().map(|(_, bytes)| IoSliceMut::new(bytes)).collect();
-        let file = self.open_segment(first.segment).ok()?;
-        let byte_count = preadv(&file, &mut slices, first.offset.into()).ok()?;
-        let pages = buffers.into_iter().filter_map(|(index, bytes)| Some((index?, bytes)));
-        (byte_count as u64 == end - u64::from(first.offset)).then(|| pages.collect())
+    /// Returns the bytes at each of `extents`, if all are in the page cache and their files are open.
+    pub fn read_cached_pages(&self, extents: &[Extent]) -> Option<Vec<Vec<u8>>> {
+        let mut pages = vec![Vec::new(); extents.len()];
+        let is_complete = sort_extents(extents).chunk_by(are_neighbors).all(|run| {
+            let file = self.find_open_segment(run[0].1.segment);
+            file.is_some_and(|file| read_run(&file, run, ReadWriteFlags::NOWAIT, &mut pages))
+        });
+        is_complete.then_some(pages)
     }
 
     /// Returns the bytes at `extent`, or `None` if they are missing or the device cannot read them.
@@ -208,21 +189,16 @@ impl SegmentReader {
         }
     }
 
-    pub fn read_bytes(
-        &self,
-        segment: SegmentId,
-        offset: u64,
-        buffer: &mut [u8],
-    ) -> io::Result<usize> {
-        self.open_segment(segment)?.read_at(buffer, offset)
-    }
-
     pub fn remove_segment(&self, segment: SegmentId) -> Result<()> {
         self.directory.remove_file(segment, EXTENSION)?;
         // Closing the last handle frees the file's blocks, which is too slow to do under the lock.
         let file = self.open_files.lock().remove(&segment);
         drop(file);
         Ok(())
+    }
+
+    fn find_open_segment(&self, segment: SegmentId) -> Option<Arc<File>> {
+        self.open_files.try_lock()?.get(&segment).cloned()
     }
 
     fn open_segment(&self, segment: SegmentId) -> io::Result<Arc<File>> {
@@ -239,4 +215,40 @@ impl SegmentReader {
         open_files.insert(segment, file.clone());
         Ok(file)
     }
+}
+
+/// Returns `extents` in their order on disk, each with its index.
+fn sort_extents(extents: &[Extent]) -> Vec<(usize, Extent)> {
+    let mut sorted = Vec::from_iter(extents.iter().copied().enumerate());
+    sorted.sort_unstable_by_key(|(_, extent)| (extent.segment, extent.offset));
+    sorted
+}
+
+fn are_neighbors((_, left): &(usize, Extent), (_, right): &(usize, Extent)) -> bool {
+    let gap_bytes = u64::from(right.offset).checked_sub(left.get_end());
+    left.segment == right.segment && gap_bytes.is_some_and(|gap| gap <= MAX_GAP_BYTES)
+}
+
+/// Reads each extent of `run` into `pages` at its index. Returns whether one call read all of them.
+fn read_run(
+    file: &File,
+    run: &[(usize, Extent)],
+    flags: ReadWriteFlags,
+    pages: &mut [Vec<u8>],
+) -> bool {
+    let start = u64::from(run[0].1.offset);
+    let (mut buffers, mut end) = (Vec::with_capacity(run.len()), start);
+    for &(index, extent) in run {
+        if u64::from(extent.offset) > end {
+            buffers.push((None, vec![0; (u64::from(extent.offset) - end) as usize]));
+        }
+        buffers.push((Some(index), vec![0; extent.length.into()]));
+        end = extent.get_end();
+    }
+    let mut slices: Vec<_> = buffers.iter_mut().map(|(_, bytes)| IoSliceMut::new(bytes)).collect();
+    let byte_count = preadv2(file, &mut slices, start, flags);
+    for (index, bytes) in buffers.into_iter().filter_map(|(index, bytes)| Some((index?, bytes))) {
+        pages[index] = bytes;
+    }
+    byte_count == Ok((end - start) as usize)
 }

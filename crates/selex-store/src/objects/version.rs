@@ -36,6 +36,10 @@ impl StoredVersion {
             .map(|(_, extent)| extent)
     }
 
+    pub fn list_extents(&self) -> Vec<Extent> {
+        self.pages.iter().map(|page| page.extent).collect()
+    }
+
     pub fn has_extent(&self, index: usize, extent: Extent) -> bool {
         self.pages.get(index).is_some_and(|page| page.extent == extent)
     }

@@ -214,14 +214,33 @@ fn locked_directory_and_unknown_format_are_refused() {
 }
 
 #[test]
-fn warming_ends_at_the_data_or_the_limit_or_on_request() {
+fn load_that_does_not_wait_returns_only_intact_versions_within_its_limit() {
     let directory = tempdir().unwrap();
     let store = open_store(&directory);
-    // Five segments of eight pages each.
-    (0..40).for_each(|object| {
-        store.write_version(create_key(object, 0), &create_object(&[1])).unwrap()
-    });
-    assert_eq!(store.warm_page_cache(u64::MAX, || true), 40 * PAGE);
-    assert_eq!(store.warm_page_cache(16 * PAGE, || true), 16 * PAGE);
-    assert_eq!(store.warm_page_cache(u64::MAX, || false), 0);
+    let (key, object) = (create_key(1, 5), create_object(&[1, 2]));
+    store.write_version(key, &object).unwrap();
+    for other in [create_key(1, 4), create_key(1, 6)] {
+        assert_eq!(store.try_load_version(other, other.version, 0), Some(Loaded::Absent));
+    }
+    assert_eq!(
+        store.try_load_version(key, key.version, object.len()),
+        None,
+        "the segment is not open"
+    );
+    let expected = store.load_version(key).unwrap();
+    assert_eq!(store.try_load_version(key, key.version, object.len() - 1), None);
+
+    let mut paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension() == Some("pages".as_ref())).unwrap();
+    // Some file systems, such as tmpfs, lack the flag.
+    let (file, flags) = (fs::File::open(&path).unwrap(), rustix::io::ReadWriteFlags::NOWAIT);
+    let probe = rustix::io::preadv2(file, &mut [std::io::IoSliceMut::new(&mut [0])], 0, flags);
+    assert_eq!(
+        store.try_load_version(key, key.version, object.len()),
+        probe.ok().map(|_| expected)
+    );
+
+    fs::write(&path, vec![9; object.len()]).unwrap();
+    assert_eq!(store.try_load_version(key, key.version, object.len()), None);
+    assert_eq!(store.load_version(key).unwrap(), Loaded::Damaged);
 }

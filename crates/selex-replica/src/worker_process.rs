@@ -1,25 +1,25 @@
 //! A separate worker process. It stays connected to its coordinator, and starts each connection
 //! with a fresh state machine over the same store.
+//!
+//! One thread runs the state machine and all connections, so no message waits for a second wake-up.
 
-use std::convert::Infallible;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use anyhow::Context;
 use selex_config::{ProcessId, WorkerSettings};
 use selex_service::ServiceFactory;
-use selex_transport::{Connection, Endpoint, Priority, Purpose};
-use selex_types::{Member, WorkerCommand, WorkerCounters, WorkerEvent, WorkerInfo, decode, encode};
-use tokio::sync::{mpsc, watch};
+use selex_transport::{Connection, Endpoint, FrameReceiver, FrameSender, Priority, Purpose};
+use selex_types::{Member, WorkerCommand, WorkerCounters, WorkerEvent, decode, encode};
+use tokio::sync::watch;
+use tokio::time::Interval;
 
 use crate::WorkerArguments;
 use crate::monitoring::{MonitoringServer, Report};
 use crate::process::{Process, run_on_threads};
-use crate::worker::WorkerDriver;
+use crate::worker::{CoordinatorLink, WorkerDriver};
 use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
-/// The main thread runs the worker's state machine, and the others its connections.
-const PROTOCOL_THREAD_COUNT: u16 = 3;
 
 /// Runs a worker until a local error.
 pub fn run_worker(arguments: WorkerArguments, factory: ServiceFactory) -> anyhow::Result<()> {
@@ -31,7 +31,7 @@ pub fn run_worker(arguments: WorkerArguments, factory: ServiceFactory) -> anyhow
     arguments.process.override_worker_settings(&mut settings)?;
     let id = ProcessId::worker(replica, worker);
     let process = Process::prepare(&arguments.process, id, cluster, factory)?;
-    run_on_threads(PROTOCOL_THREAD_COUNT, serve_coordinator(process, settings, coordinator))
+    run_on_threads(1, serve_coordinator(process, settings, coordinator))
 }
 
 #[derive(Clone)]
@@ -83,39 +83,39 @@ async fn serve_connection(
 ) -> anyhow::Result<anyhow::Error> {
     tracing::info!("connected to the coordinator");
     status.send_modify(|status| status.failure = None);
-    let (command_sender, commands) = mpsc::unbounded_channel();
-    let (event_sender, events) = mpsc::unbounded_channel();
-    let link = run_link(connection, driver.get_info(), command_sender, events, status.clone());
-    let link = tokio::spawn(link);
-    driver.run(commands, event_sender).await?;
-    let Err(error) = link.await?;
-    Ok(error)
+    let (sender, receiver) = connection.split(LIMITS);
+    if let Err(error) = sender.send(encode(&driver.get_info()), Priority::Immediate) {
+        return Ok(error.into());
+    }
+    let heartbeat_timer = create_timer(HEARTBEAT_INTERVAL);
+    let mut link = RemoteLink { sender, receiver, heartbeat_timer, status, failure: None };
+    driver.run(&mut link).await?;
+    Ok(link.failure.expect("a worker runs until its link fails"))
 }
 
-async fn run_link(
-    connection: Connection,
-    info: WorkerInfo,
-    commands: mpsc::UnboundedSender<Vec<WorkerCommand>>,
-    mut events: mpsc::UnboundedReceiver<Vec<WorkerEvent>>,
-    status: watch::Sender<LinkStatus>,
-) -> anyhow::Result<Infallible> {
-    let (sender, mut receiver) = connection.split(LIMITS);
-    sender.send(encode(&info), Priority::Immediate)?;
-    let mut heartbeat_timer = create_timer(HEARTBEAT_INTERVAL);
-    loop {
-        tokio::select! {
-            frame = receiver.receive() => commands.send(decode(&frame?)?)?,
-            batch = events.recv() => {
-                let batch = batch.context("the worker has stopped")?;
-                send_batch(&sender, &batch)?;
-                for event in batch {
-                    if let WorkerEvent::Counters(counters) = event {
-                        status.send_modify(|status| status.counters = counters);
-                    }
-                }
-            }
-            _ = heartbeat_timer.tick() => {
-                sender.send(encode::<[WorkerEvent]>(&[]), Priority::Immediate)?;
+struct RemoteLink<'a> {
+    sender: FrameSender,
+    receiver: FrameReceiver,
+    heartbeat_timer: Interval,
+    status: &'a watch::Sender<LinkStatus>,
+    failure: Option<anyhow::Error>,
+}
+
+impl CoordinatorLink for RemoteLink<'_> {
+    fn poll_commands(&mut self, context: &mut Context) -> Poll<Option<Vec<WorkerCommand>>> {
+        while self.heartbeat_timer.poll_tick(context).is_ready() {
+            _ = self.sender.send(encode::<[WorkerEvent]>(&[]), Priority::Immediate);
+        }
+        let frame = ready!(self.receiver.poll_receive(context));
+        let commands = frame.map_err(anyhow::Error::from).and_then(|frame| Ok(decode(&frame)?));
+        Poll::Ready(commands.map_err(|error| self.failure = Some(error)).ok())
+    }
+
+    fn send_events(&mut self, events: Vec<WorkerEvent>) {
+        _ = send_batch(&self.sender, &events);
+        for event in events {
+            if let WorkerEvent::Counters(counters) = event {
+                self.status.send_modify(|status| status.counters = counters);
             }
         }
     }

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
 use crate::process::{CriticalTasks, Process, run_on_threads};
-use crate::worker::WorkerDriver;
+use crate::worker::{EmbeddedLink, WorkerDriver};
 use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
 
 /// The driver's table of connected workers.
@@ -91,14 +91,9 @@ pub(super) async fn start_embedded_worker(
 async fn run_embedded_worker(mut worker: WorkerDriver, events: EventSender) -> anyhow::Result<()> {
     let link = WorkerLinkId { worker: EMBEDDED_WORKER, generation: 0 };
     let (commands, command_receiver) = mpsc::unbounded_channel();
-    let (batch_sender, mut batches) = mpsc::unbounded_channel();
     events.send_worker_event(link, WorkerLinkEvent::Joined { info: worker.get_info(), commands });
-    tokio::spawn(async move {
-        while let Some(batch) = batches.recv().await {
-            events.send_worker_event(link, WorkerLinkEvent::Events(batch));
-        }
-    });
-    worker.run(command_receiver, batch_sender).await
+    let send_events = |batch| events.send_worker_event(link, WorkerLinkEvent::Events(batch));
+    worker.run(&mut EmbeddedLink { commands: command_receiver, send_events }).await
 }
 
 #[derive(Clone)]

@@ -1,8 +1,9 @@
 //! Runs a worker's state machine with a real store, execution threads and links to other workers.
 //!
 //! The state machine and all its links are one task on the ambient Tokio runtime. It talks to its
-//! coordinator through channels, whether that is in this process or behind a connection.
+//! coordinator through a [`CoordinatorLink`], whether that is in this process or behind a connection.
 
+mod coordinator_link;
 mod crash_log;
 mod disk;
 mod executor;
@@ -26,10 +27,10 @@ use selex_protocol::worker::WorkerConfig;
 use selex_service::{Service, ServiceFactory};
 use selex_store::ObjectStore;
 use selex_transport::{Endpoint, Listener};
-use selex_types::{SecretKey, WorkerAddress, WorkerCommand, WorkerEvent, WorkerInfo};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use selex_types::{SecretKey, WorkerAddress, WorkerInfo};
 
 use crate::listening::select_listen_address;
+pub use coordinator_link::{CoordinatorLink, EmbeddedLink};
 use crash_log::CrashLog;
 use disk::DiskThreads;
 use session::Session;
@@ -113,14 +114,10 @@ impl WorkerDriver {
         self.info.clone()
     }
 
-    /// Runs a worker without tasks, cache or hold jobs until `commands` closes. It may be called
+    /// Runs a worker without tasks, cache or persist jobs until `link` ends. It may be called
     /// again for a new link to the coordinator. After an error, the process must stop.
-    pub async fn run(
-        &mut self,
-        commands: UnboundedReceiver<Vec<WorkerCommand>>,
-        events: UnboundedSender<Vec<WorkerEvent>>,
-    ) -> anyhow::Result<()> {
-        let mut session = Session::new(self, commands, events)?;
+    pub async fn run(&mut self, link: &mut dyn CoordinatorLink) -> anyhow::Result<()> {
+        let mut session = Session::new(self, link)?;
         std::future::poll_fn(|context| session.poll_step(context)).await
     }
 }

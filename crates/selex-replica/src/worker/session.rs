@@ -8,15 +8,14 @@ use anyhow::Context as _;
 use futures::FutureExt;
 use selex_protocol::worker::{Action, Input, Peer, Worker};
 use selex_types::{LocalTime, WorkerCommand, WorkerEvent};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
 
-use super::WorkerDriver;
 use super::disk::DiskClient;
 use super::executor::Executor;
 use super::faults::FaultInjector;
 use super::inbound::InboundConnections;
 use super::outbound::OutboundLinks;
+use super::{CoordinatorLink, WorkerDriver};
 use crate::coalescing::count_request;
 
 /// How often counters are reported and the scrubber takes a step.
@@ -27,8 +26,7 @@ const MAX_INPUT_COUNT_PER_STEP: usize = 32;
 pub struct Session<'a> {
     driver: &'a mut WorkerDriver,
     worker: Worker,
-    commands: UnboundedReceiver<Vec<WorkerCommand>>,
-    events: UnboundedSender<Vec<WorkerEvent>>,
+    coordinator: &'a mut dyn CoordinatorLink,
     executor: Executor,
     disk: DiskClient,
     inbound: InboundConnections,
@@ -42,8 +40,7 @@ pub struct Session<'a> {
 impl<'a> Session<'a> {
     pub fn new(
         driver: &'a mut WorkerDriver,
-        commands: UnboundedReceiver<Vec<WorkerCommand>>,
-        events: UnboundedSender<Vec<WorkerEvent>>,
+        coordinator: &'a mut dyn CoordinatorLink,
     ) -> anyhow::Result<Self> {
         let faults = FaultInjector::new(driver.faults.clone(), driver.config.address.replica);
         let executor = Executor::spawn(
@@ -56,8 +53,7 @@ impl<'a> Session<'a> {
         maintenance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
             worker: Worker::new(driver.config.clone()),
-            commands,
-            events,
+            coordinator,
             executor: executor.context("cannot start the execution threads")?,
             disk: driver.disk.create_client(driver.faults.clone()),
             inbound: InboundConnections::new(faults.clone()),
@@ -89,8 +85,8 @@ impl<'a> Session<'a> {
             // After the counters, so that they include the damage that the pass found.
             events.extend(self.disk.take_scrub_event());
         }
-        if !events.is_empty() && self.events.send(events).is_err() {
-            return Poll::Ready(Ok(()));
+        if !events.is_empty() {
+            self.coordinator.send_events(events);
         }
         self.arm_timer(context);
         Poll::Pending
@@ -98,7 +94,7 @@ impl<'a> Session<'a> {
 
     /// Returns false once the coordinator is gone.
     fn receive_commands(&mut self, context: &mut Context) -> anyhow::Result<bool> {
-        while let Poll::Ready(batch) = self.commands.poll_recv(context) {
+        while let Poll::Ready(batch) = self.coordinator.poll_commands(context) {
             let Some(batch) = batch else { return Ok(false) };
             for command in batch {
                 match &command {
@@ -115,7 +111,7 @@ impl<'a> Session<'a> {
                             .check_implemented(max_version)
                             .map_err(anyhow::Error::msg)?;
                         if let Some(record) = self.driver.crash_log.find_refusal(task)? {
-                            _ = self.events.send(vec![WorkerEvent::Refused {
+                            self.coordinator.send_events(vec![WorkerEvent::Refused {
                                 sequence: task.sequence,
                                 record,
                             }]);

@@ -9,7 +9,7 @@ use selex_testing::IncrementService;
 use selex_transport::{Limits, Priority, Purpose, TransportError};
 use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
 use selex_types::*;
-use tokio::sync::mpsc;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::*;
 
@@ -44,7 +44,9 @@ impl TestWorker {
         let info = WorkerInfo { address, ..driver.get_info() };
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let (event_sender, events) = mpsc::unbounded_channel();
-        tokio::spawn(async move { driver.run(command_receiver, event_sender).await.unwrap() });
+        let send_events = move |batch| drop(event_sender.send(batch));
+        let mut link = EmbeddedLink { commands: command_receiver, send_events };
+        tokio::spawn(async move { driver.run(&mut link).await.unwrap() });
         Self { info, faults, commands, events }
     }
 

@@ -267,6 +267,8 @@ impl Acquirer {
                 context.outbox.counters.fetched_bytes += byte_count as u64;
                 return self.finish_acquisition(verified);
             }
+            // The client did not cause these bytes.
+            acquisition.byte_count -= byte_count;
             self.sources.get_ranking(is_repair).record_invalid_response(source, context.now);
             context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
         }

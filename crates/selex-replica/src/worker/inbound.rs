@@ -33,9 +33,9 @@ const REQUEST_COST: Duration = Duration::from_micros(20);
 const BYTE_COST: Duration = Duration::from_nanos(1);
 const BURST: Duration = Duration::from_millis(50);
 const RATE_RETRY_DELAY: Duration = Duration::from_millis(1);
-const MAX_UNSENT_BYTES: usize = 32 << 20;
-const CONNECTION_LIMITS: Limits =
-    Limits::new(MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + MAX_FETCH_RESPONSE_BYTES);
+const MAX_UNSENT_BYTES: usize = 2 * MAX_FETCH_RESPONSE_BYTES;
+/// A connection is not read while its queue is half full. The last MiB is for refusals.
+const CONNECTION_LIMITS: Limits = Limits::new(MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + (1 << 20));
 /// One more connection replaces the key's oldest.
 const MAX_CONNECTION_COUNT_PER_WORKER: usize = 1;
 const MAX_CONNECTION_COUNT_PER_ADMINISTRATOR: usize = 16;
@@ -195,8 +195,8 @@ impl InboundConnections {
         let (requester, sender) = (connection.requester, connection.sender.clone());
         let related = self.connections.values().filter(|other| other.requester == requester);
         let unsent_bytes: usize = related.map(|other| other.sender.get_queued_bytes()).sum();
-        if let FetchMessage::Response { delta, .. } = &mut message
-            && unsent_bytes > MAX_UNSENT_BYTES
+        if unsent_bytes + get_encoded_length(&message) > MAX_UNSENT_BYTES
+            && let FetchMessage::Response { delta, .. } = &mut message
         {
             *delta = None;
         }

@@ -61,7 +61,8 @@ pub enum Action {
         recipient: Peer,
         message: FetchMessage,
     },
-    /// Queue the execution for the next free thread, then give [`Input::Executed`].
+    /// Queue the execution, then give [`Input::Executed`]. A free thread takes the one with the lowest
+    /// [`Rank`](super::Rank). No two unanswered executions have the same rank.
     Execute(Execution),
     /// Read the newest stored version of `key.object` that is at most `key.version`, then give
     /// [`Input::Loaded`]. Loads may run in any order, also relative to [`Action::Store`].

@@ -38,6 +38,7 @@ pub use interface::*;
 use memory::Memory;
 use outbox::Outbox;
 use persistence::Persister;
+pub use scheduler::Rank;
 use scheduler::Scheduler;
 use serving::Server;
 use speculation::{Confirmation, Outputs, Speculations};

@@ -21,16 +21,23 @@ const PREFETCH_BYTES: usize = 96 << 20;
 /// The least that an input counts for until it arrives. It bounds the concurrent acquisitions.
 const MIN_RESERVED_BYTES: usize = 64 << 10;
 /// Short tasks are queued for the threads up to this cost per thread, so that their results can
-/// come back in batches. It is also how long an older task can wait behind them.
+/// come back in batches.
 const QUEUED_COST_US_PER_THREAD: u64 = 1500;
 /// The least that a task counts for against that cost.
 const MIN_COST_US: u32 = 25;
 
 /// The order in which tasks are admitted and started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
+pub struct Rank {
     is_ordinary: bool,
     sequence: Sequence,
+}
+
+impl Rank {
+    pub fn of_task(task: &Task) -> Self {
+        let is_ordinary = !task.plan.iter_writes().any(|object| object.is_shared());
+        Self { is_ordinary, sequence: task.sequence }
+    }
 }
 
 struct PendingTask {
@@ -125,8 +132,7 @@ impl Scheduler {
         if self.is_pending(sequence) {
             return;
         }
-        let is_ordinary = !task.plan.iter_writes().any(|object| object.is_shared());
-        let rank = Rank { is_ordinary, sequence };
+        let rank = Rank::of_task(&task);
         self.missing_inputs.extend(iter_input_keys(&task).map(|key| (key, sequence)));
         self.backlog.insert(rank);
         let progress = TaskProgress { received_at: now, ready_at: now, acquired_bytes: 0 };
@@ -344,9 +350,9 @@ impl Scheduler {
         }
     }
 
-    /// A few executions are queued ahead, so that a thread never waits for the state machine.
+    /// One execution per thread is queued ahead, so that no thread waits for the state machine.
     fn can_start_execution(&self) -> bool {
-        self.running.len() < self.thread_count + self.thread_count.div_ceil(3)
+        self.running.len() < 2 * self.thread_count
             || self.running_cost_us < QUEUED_COST_US_PER_THREAD * self.thread_count as u64
     }
 

@@ -2,21 +2,22 @@
 //!
 //! At its low priority a thread can be preempted anywhere and for long, so the protocol threads must
 //! never wait for one. Results therefore return through wait-free rings and an eventfd, instead of
-//! a channel or a waker, which take locks.
+//! a channel or a waker, which take locks around system calls. The job queue is locked only for one
+//! insertion or removal.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst, fence};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::thread::{JoinHandle, Thread};
 use std::time::Duration;
 
-use crossbeam_queue::SegQueue;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::time::{ClockId, clock_gettime};
 use selex_faults::SLOW_EXECUTION_FACTOR;
-use selex_protocol::worker::{Execution, ExecutionOutput, Input};
+use selex_protocol::worker::{Execution, ExecutionOutput, Input, Rank};
 use selex_service::Service;
 use selex_types::{Attempt, Sequence};
 use tokio::io::Interest;
@@ -38,7 +39,7 @@ struct Job {
 }
 
 struct Shared {
-    jobs: SegQueue<Job>,
+    jobs: Mutex<BTreeMap<Rank, Box<Job>>>,
     /// One per thread.
     is_parked: Vec<AtomicBool>,
     /// Never read: readiness is edge-triggered, and each write is an edge.
@@ -46,6 +47,12 @@ struct Shared {
     /// The event has been written since the driver last began to collect results.
     is_announced: AtomicBool,
     is_stopped: AtomicBool,
+}
+
+impl Shared {
+    fn lock_jobs(&self) -> MutexGuard<'_, BTreeMap<Rank, Box<Job>>> {
+        self.jobs.lock().expect("the map does not panic")
+    }
 }
 
 pub struct Executor {
@@ -64,7 +71,7 @@ impl Executor {
     ) -> io::Result<Self> {
         let event = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let shared = Arc::new(Shared {
-            jobs: SegQueue::new(),
+            jobs: Mutex::default(),
             is_parked: (0..thread_count).map(|_| AtomicBool::new(false)).collect(),
             event: event.clone(),
             is_announced: AtomicBool::new(false),
@@ -87,8 +94,10 @@ impl Executor {
     }
 
     pub fn submit(&self, execution: Execution, attempt: Attempt, is_slow: bool) {
-        self.shared.jobs.push(Job { execution, attempt, is_slow });
-        fence(SeqCst);
+        let rank = Rank::of_task(execution.task());
+        let job = Box::new(Job { execution, attempt, is_slow });
+        let replaced = self.shared.lock_jobs().insert(rank, job);
+        assert!(replaced.is_none(), "two executions have {rank:?}");
         if let Some(index) = self.shared.is_parked.iter().position(|flag| flag.swap(false, SeqCst))
         {
             self.threads[index].0.unpark();
@@ -149,7 +158,7 @@ impl ExecutionThread {
                 std::thread::sleep(Duration::from_millis(1));
                 continue;
             }
-            let job = self.shared.jobs.pop();
+            let job = self.shared.lock_jobs().pop_first().map(|(_, job)| *job);
             let cost_us = job.as_ref().map_or(u32::MAX, |job| job.execution.task().plan.cost_us);
             deferred_cost_us = deferred_cost_us.map(|deferred| deferred.saturating_add(cost_us));
             if deferred_cost_us.take_if(|deferred| *deferred > MAX_DEFERRED_COST_US).is_some() {
@@ -188,8 +197,7 @@ impl ExecutionThread {
     fn wait_for_job(&self) {
         let is_parked = &self.shared.is_parked[self.index];
         is_parked.store(true, SeqCst);
-        fence(SeqCst);
-        if self.shared.jobs.is_empty() {
+        if self.shared.lock_jobs().is_empty() {
             std::thread::park();
         }
         is_parked.store(false, SeqCst);

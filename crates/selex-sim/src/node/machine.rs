@@ -1,9 +1,9 @@
 //! How long a worker's executions, disk operations and messages take.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use selex_protocol::worker::{LoadId, StoreOperation};
+use selex_protocol::worker::{Execution, LoadId, Rank, StoreOperation};
 use selex_types::{ObjectVersion, ReplicaId, Timestamp, WorkerAddress, WorkerId};
 
 use super::{NodeId, WorkerStep};
@@ -17,6 +17,8 @@ const WRITE_CHUNK_BYTES: u64 = 256 << 10;
 #[derive(Default)]
 pub(crate) struct Machine {
     threads: Vec<WorkQueue>,
+    pub queued_executions: BTreeMap<Rank, Execution>,
+    pub running_count: usize,
     disk: WorkQueue,
     outbound: WorkQueue,
     inbound: WorkQueue,
@@ -29,6 +31,14 @@ pub(crate) struct Machine {
 impl Machine {
     pub fn new(thread_count: usize) -> Self {
         Self { threads: vec![WorkQueue::default(); thread_count], ..Self::default() }
+    }
+
+    /// Returns the execution that a free thread starts.
+    pub fn start_execution(&mut self) -> Option<Execution> {
+        let has_free_thread = self.running_count < self.threads.len();
+        let next = self.queued_executions.first_entry().filter(|_| has_free_thread)?;
+        self.running_count += 1;
+        Some(next.remove())
     }
 
     /// Queues work on the thread that is free first, and returns when it finishes.

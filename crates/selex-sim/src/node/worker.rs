@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use selex_protocol::coordinator;
-use selex_protocol::worker::{Action, Execution, Input, LoadId, Peer, Worker, WorkerConfig};
+use selex_protocol::worker::{Action, Execution, Input, LoadId, Peer, Rank, Worker, WorkerConfig};
 use selex_types::{
     FetchMessage, LocalTime, ObjectVersion, WorkerAddress, WorkerCommand, WorkerCounters,
     WorkerEvent, WorkerId,
@@ -169,6 +169,19 @@ impl Cluster {
             self.schedule_on_worker(node, worker, delay, WorkerStep::Timeout);
         }
         actions.into_iter().for_each(|action| self.perform_worker_action(node, worker, action));
+        self.start_executions(node, worker);
+    }
+
+    fn start_executions(&mut self, node: NodeId, worker: WorkerId) {
+        let now = self.now();
+        while let Some(execution) = self.get_machine(node, worker).start_execution() {
+            let behaviors = self.nodes[node].behaviors.iter();
+            let factor: u32 = behaviors.map(|behavior| behavior.get_slowdown()).product();
+            let duration = factor * Duration::from_micros(get_cpu_us(execution.task()).into());
+            let end = self.get_machine(node, worker).enqueue_execution(now, duration);
+            let step = WorkerStep::FinishExecution(execution);
+            self.schedule_on_worker(node, worker, end.duration_since(now), step);
+        }
     }
 
     fn complete_step(&mut self, node: NodeId, worker: WorkerId, step: WorkerStep) -> Option<Input> {
@@ -194,6 +207,7 @@ impl Cluster {
                 return None;
             }
             WorkerStep::FinishExecution(execution) => {
+                self.get_machine(node, worker).running_count -= 1;
                 let is_shared =
                     execution.task().plan.iter_writes().any(|object| object.is_shared());
                 self.usage.execution_count += u64::from(!is_shared);
@@ -259,17 +273,8 @@ impl Cluster {
                 if !self.nodes[node].attempts.begin_attempt(worker, execution.task()) {
                     return;
                 }
-                let behaviors = self.nodes[node].behaviors.iter();
-                let factor: u32 = behaviors.map(|behavior| behavior.get_slowdown()).product();
-                let duration = factor * Duration::from_micros(get_cpu_us(execution.task()).into());
-                let end = self.get_machine(node, worker).enqueue_execution(now, duration);
-                let delay = end.duration_since(now);
-                self.schedule_on_worker(
-                    node,
-                    worker,
-                    delay,
-                    WorkerStep::FinishExecution(execution),
-                );
+                let rank = Rank::of_task(execution.task());
+                self.get_machine(node, worker).queued_executions.insert(rank, execution);
             }
             Action::Load { id, key, .. } => self.start_load(node, worker, id, key),
             Action::Store(operation) => self.queue_store_operation(node, worker, operation),

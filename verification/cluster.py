@@ -1,7 +1,8 @@
-"""Runs ten replicas and a gateway on loopback with the commands of docs/operations.md."""
+"""Runs replicas and a gateway on loopback with the commands of docs/operations.md."""
 
 import asyncio
 import json
+import os
 import re
 import shutil
 import signal
@@ -41,14 +42,33 @@ async def send_http_request(
         writer.close()
 
 
+def create_clock_environment(offset_s: int) -> dict[str, str]:
+    """Returns the environment of a process whose system clock is `offset_s` ahead."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    if not library:
+        raise FileNotFoundError("a clock offset needs the Debian package libfaketime")
+    settings = {"FAKETIME": f"{offset_s:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    return os.environ | settings | {"LD_PRELOAD": str(library)}
+
+
 class Cluster:
-    def __init__(self, program: str, work_directory: Path, directory: Path | None = None) -> None:
+    def __init__(
+        self,
+        program: str,
+        work_directory: Path,
+        directory: Path | None = None,
+        replica_count: int = len(REPLICAS),
+    ) -> None:
         """`directory` is that of an existing cluster. By default, it is in `work_directory`."""
+        self.replicas = range(replica_count)
+        self.fault_limit = (replica_count - 1) // 3
+        # The most that any replica's system clock has been ahead of this machine's.
+        self.max_clock_offset_s = 0
         self.program = program
         self.work_directory = work_directory
         self.directory = directory or work_directory / "cluster"
         self.archive = work_directory / "archive"
-        self.replica_directories = dict.fromkeys(REPLICAS, self.directory)
+        self.replica_directories = dict.fromkeys(self.replicas, self.directory)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.administrative_calls: list[Call] = []
         # While this socket is bound, Linux assigns its port to no other socket, even between two
@@ -75,12 +95,18 @@ class Cluster:
             raise ChildProcessError(f"{command} failed: {result.stderr}{result.stdout}")
         return result.stdout
 
-    def start_replicas(self, replicas: Iterable[int]) -> None:
+    def start_replicas(self, replicas: Iterable[int], clock_offset_s: int = 0) -> None:
+        self.max_clock_offset_s = max(self.max_clock_offset_s, clock_offset_s)
+        environment = create_clock_environment(clock_offset_s) if clock_offset_s else None
         for replica in replicas:
             arguments = ["--cluster", self.replica_directories[replica], "--replica", replica]
             arguments += ["--execution-thread-count", 2]
             self.start_process(
-                f"replica-{replica}", "replica", *arguments, "--enable-fault-injection"
+                f"replica-{replica}",
+                "replica",
+                *arguments,
+                "--enable-fault-injection",
+                environment=environment,
             )
 
     def kill_replicas(self, replicas: Iterable[int]) -> None:
@@ -144,6 +170,7 @@ class Cluster:
         await self.run_command(
             "archive", "--output", self.archive, "--until-sequence", last_sequence
         )
+        await self.run_program("audit", "--archive", self.archive)
         output = await self.run_program("history", "--archive", self.archive)
         return [json.loads(line) for line in output.splitlines()]
 
@@ -158,15 +185,15 @@ class Cluster:
         self.replica_directories[replica] = output_directory
         self.start_replicas([replica])
 
-    async def wait_until_repaired(self) -> None:
+    async def wait_until_repaired(self, poll_interval_s: float = 0.5) -> None:
         """Waits until `selex status` shows that no replica uses a tolerated fault."""
         while True:
-            await asyncio.sleep(0.5)
+            await asyncio.sleep(poll_interval_s)
             try:
                 status = json.loads(await self.run_command("status", "--json"))
             except ChildProcessError:
                 continue
-            if status["tolerated_fault_count"] == FAULT_LIMIT:
+            if status["tolerated_fault_count"] == self.fault_limit:
                 return
 
     def list_exited_processes(self) -> list[str]:
@@ -176,7 +203,11 @@ class Cluster:
             if process.poll() is not None and not name.startswith("retired")
         ]
 
-    def start_process(self, name: str, *arguments: object) -> None:
+    def start_process(
+        self, name: str, *arguments: object, environment: dict[str, str] | None = None
+    ) -> None:
         with open(self.work_directory / f"{name}.log", "ab") as log:
             command = [self.program, *map(str, arguments)]
-            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(
+                command, stdout=log, stderr=log, env=environment
+            )

@@ -6,6 +6,7 @@ import dataclasses
 import json
 import os
 import random
+import subprocess
 import sys
 import time
 from collections import Counter
@@ -14,7 +15,7 @@ from pathlib import Path
 
 from book import write_import
 from checker import Call, StatusSample, find_status_violations, find_violations
-from cluster import FAULT_LIMIT, REPLICAS, Cluster
+from cluster import Cluster
 from model import Model
 from monitors import Monitors
 from risk import Json
@@ -57,20 +58,27 @@ async def report_disk_stalls(path: Path) -> None:
         await asyncio.sleep(0.1)
 
 
-async def run_scenario(cluster: Cluster, scenario: Scenario, options: Options) -> History:
+async def run_scenario(
+    cluster: Cluster,
+    scenario: Scenario,
+    options: Options,
+    timeout_s: float | None = SCENARIO_TIMEOUT_S,
+) -> History:
     seed = options.seed
     write_import(seed, cluster.work_directory / "import")
-    await cluster.run_command("init", "--import", cluster.work_directory / "import")
-    cluster.start_replicas(REPLICAS)
+    await cluster.run_command(
+        "init", "--replicas", len(cluster.replicas), "--import", cluster.work_directory / "import"
+    )
+    cluster.start_replicas(cluster.replicas)
 
     async def inject_faults() -> None:
         await asyncio.sleep(2)
         await cluster.administer_cluster("logic", "set", 2)
-        victims = random.Random(seed).sample(REPLICAS, FAULT_LIMIT)
+        victims = random.Random(seed).sample(cluster.replicas, cluster.fault_limit)
         print(f"seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
         monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))
         try:
-            await asyncio.wait_for(scenario(cluster, victims), SCENARIO_TIMEOUT_S)
+            await asyncio.wait_for(scenario(cluster, victims), timeout_s)
         finally:
             monitor.cancel()
 
@@ -108,12 +116,22 @@ async def record_history(
     failures += [f"unanswered: {len(unfinished)} requests or repetitions"] if unfinished else []
     failures += [f"process exited: {name}" for name in cluster.list_exited_processes()]
     calls = traffic.calls + cluster.administrative_calls
-    records = await cluster.read_archive(max(call.sequence for call in calls))
     try:
-        last_sequence = records[-1]["sequence"]
-        await asyncio.wait_for(monitors.wait_for_changes(last_sequence), DRAIN_TIMEOUT_S)
-    except TimeoutError:
-        failures.append(f"change feed: it stopped at {monitors.next_sequence}: {follower}")
+        records = await cluster.read_archive(max(call.sequence for call in calls))
+    except (ChildProcessError, subprocess.TimeoutExpired) as error:
+        return History(calls, failures=[*failures, f"archive: {error}"])
+    # Unlike the first reader, this one needs the replicas' whole history after the faults.
+    late_monitors = Monitors(cluster, len(restored.records) + 1)
+    late_follower = asyncio.create_task(late_monitors.follow_changes())
+    for reader, task in ((monitors, follower), (late_monitors, late_follower)):
+        try:
+            await asyncio.wait_for(
+                reader.wait_for_changes(records[-1]["sequence"]), DRAIN_TIMEOUT_S
+            )
+        except TimeoutError:
+            failures.append(f"change feed: it stopped at {reader.next_sequence}: {task}")
+    if late_monitors.changes != monitors.changes:
+        failures.append("change feed: it has other changes when it is read again")
     changes = restored.changes + monitors.changes
     return History(calls, restored.records + records, changes, monitors.status_samples, failures)
 

@@ -4,16 +4,28 @@ import os
 from argparse import Namespace
 from pathlib import Path
 
+import pytest
+
+import recovery
 from cluster import Cluster
 from run import check_history, run_scenario
 from scenarios import inject_no_fault
 
 DEBUG_BUILD = Path(__file__).parents[1] / "target/debug/selex"
+PROGRAM = os.environ.get("SELEX", str(DEBUG_BUILD))
 
 
 def test_every_reply_equals_that_of_the_model(tmp_path: Path) -> None:
-    cluster = Cluster(os.environ.get("SELEX", str(DEBUG_BUILD)), tmp_path / "run")
+    cluster = Cluster(PROGRAM, tmp_path / "run")
     options = Namespace(seed=1, rate=100)
     history = check_history(cluster, options.seed, run_scenario(cluster, inject_no_fault, options))
     statuses = {outcome.get("status") for call in history.calls for outcome in call.outcomes}
     assert statuses >= {"applied", "insufficient_margin", "insufficient_position", "outside_band"}
+
+
+@pytest.mark.parametrize(
+    "faults", ["rollback wipe_in_outage rollback wipe", "clocks_ahead clocks_correct"]
+)
+def test_faults_at_the_first_report_of_health_lose_nothing(tmp_path: Path, faults: str) -> None:
+    options = ["--replicas=4", "--rate=100", "--repair-bytes-per-second=1000000"]
+    recovery.main([*faults.split(), *options, f"--program={PROGRAM}", f"--output={tmp_path}/run"])

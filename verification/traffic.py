@@ -39,6 +39,7 @@ ABANDONMENT_TIMEOUTS_S = (0.005, 0.02, 0.05, 0.3, 1.5)
 
 class Traffic:
     def __init__(self, cluster: Cluster, seed: str, rate_per_s: float) -> None:
+        self.cluster = cluster
         self.generator = random.Random(seed)
         self.operations = OperationGenerator(self.generator)
         self.routes = Routes(cluster)
@@ -152,10 +153,8 @@ class Traffic:
         if isinstance(outcome, str):
             # Only these failures can be reported before the timeout has ended.
             is_early = outcome in ("overloaded", "disconnected") or call.route == "command"
-            call.failure, call.deadline_us = (
-                outcome,
-                int((time.time() + is_early * timeout_s) * 1e6),
-            )
+            deadline_s = time.time() + self.cluster.max_clock_offset_s + is_early * timeout_s
+            call.failure, call.deadline_us = outcome, int(deadline_s * 1e6)
         else:
             call.accepted_at = time.monotonic()
             call.outcomes.append(outcome)

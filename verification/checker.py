@@ -10,7 +10,7 @@ from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import pairwise, zip_longest
+from itertools import accumulate, pairwise, zip_longest
 
 from book import OWNER
 from ledger import Ledger
@@ -208,13 +208,15 @@ def _find_unanswered_attempts(
     """
     unanswered: dict[str, list[int]] = defaultdict(list)
     calls: dict[int, list[Call]] = defaultdict(list)
+    accepted = sorted((call.accepted_at, call.sequence) for call in executed.values())
+    max_sequences = list(accumulate((sequence for _, sequence in accepted), max, initial=0))
     for record in filter(lambda record: "error" in record, records):
         sequences = unanswered[str([record.get(it) for it in ("client", "operation", "error")])]
         if not (call := executed.get(record["sequence"])):
             sequences.append(record["sequence"])
         elif call.idempotency_key and call.attempt_count > len(call.outcomes):
-            preceding = (it.sequence for it in executed.values() if it.accepted_at < call.sent_at)
-            for sequence in sequences[bisect(sequences, max(preceding, default=0)) :]:
+            sequence_at_send = max_sequences[bisect(accepted, (call.sent_at, 0))]
+            for sequence in sequences[bisect(sequences, sequence_at_send) :]:
                 calls[sequence].append(call)
     return calls
 

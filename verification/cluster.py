@@ -166,7 +166,7 @@ class Cluster:
 
     async def read_archive(self, last_sequence: int) -> list[Json]:
         """Ends the archive with `last_sequence` or later, and returns its records."""
-        self.kill_processes(["archive"])
+        self.kill_processes({"archive"} & self.processes.keys())
         await self.run_command(
             "archive", "--output", self.archive, "--until-sequence", last_sequence
         )

@@ -56,7 +56,6 @@ class FaultSchedule:
                 victims = self.generator.sample(others, cluster.fault_limit)
                 await self._inject_disk_fault(fault, victims)
                 await self._wait_until_healthy(f"{fault} {victims}")
-        cluster.start_archiver()
 
     async def _wait_until_healthy(self, step: str) -> None:
         print(step, end=": ", flush=True)

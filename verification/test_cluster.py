@@ -24,8 +24,8 @@ def test_every_reply_equals_that_of_the_model(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "faults", ["rollback wipe_in_outage rollback wipe", "clocks_ahead clocks_correct"]
+    "faults", ["rollback wipe_in_outage --rounds=3", "clocks_ahead clocks_correct"]
 )
 def test_faults_at_the_first_report_of_health_lose_nothing(tmp_path: Path, faults: str) -> None:
-    options = ["--replicas=4", "--rate=100", "--repair-bytes-per-second=1000000"]
-    recovery.main([*faults.split(), *options, f"--program={PROGRAM}", f"--output={tmp_path}/run"])
+    options = ["--replicas=4", f"--program={PROGRAM}", f"--output={tmp_path}/run"]
+    recovery.main([*faults.split(), *options])

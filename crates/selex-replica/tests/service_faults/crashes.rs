@@ -91,7 +91,9 @@ pub fn administrator_aborts_a_hang_while_one_replica_is_down() {
     let mut cluster = TestCluster::start(1000);
     cluster.processes.kill(ReplicaId(3)).unwrap();
     let error = cluster.call([HANG, 0], Duration::from_secs(40)).unwrap_err();
-    assert!(matches!(error, CallError::OutcomeUnknown(_)), "{error:?}");
+    assert!(!error.is_final(), "{error:?}");
+    let message = "crashed or hung the service sequence=1 ";
+    assert!(cluster.read_logs()[..3].iter().all(|log| log.contains(message)));
     cluster.call_admin(AdminCommand::AbortRequest { sequence: Sequence(1) }, TIMEOUT).unwrap();
     assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
 }

@@ -10,7 +10,8 @@ use selex_config::{ClusterConfig, ClusterDirectory, ProcessId, WorkerSettings};
 use selex_faults::FaultSwitch;
 use selex_service::ServiceFactory;
 use selex_types::{SecretKey, WorkerAddress};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle, RuntimeFlavor};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::arguments::ProcessArguments;
@@ -112,3 +113,23 @@ pub(crate) fn run_on_threads(
 
 /// Tasks whose error or panic ends the process.
 pub(crate) type CriticalTasks<T> = JoinSet<anyhow::Result<T>>;
+
+/// Adds `task` to `tasks`. In a runtime with several threads it gets a thread of its own with `name`,
+/// so that it neither queues behind the connections nor moves between their threads.
+pub(crate) fn spawn_critical_task<T: Send + 'static>(
+    tasks: &mut CriticalTasks<T>,
+    name: &'static str,
+    task: impl Future<Output = anyhow::Result<T>> + Send + 'static,
+) -> anyhow::Result<()> {
+    let runtime = Handle::current();
+    if runtime.runtime_flavor() == RuntimeFlavor::CurrentThread {
+        tasks.spawn(task);
+        return Ok(());
+    }
+    let (sender, result) = oneshot::channel();
+    let run_task = move || drop(sender.send(runtime.block_on(task)));
+    std::thread::Builder::new().name(name.into()).spawn(run_task)?;
+    tasks
+        .spawn(async move { result.await.with_context(|| format!("the {name} thread panicked"))? });
+    Ok(())
+}

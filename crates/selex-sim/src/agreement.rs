@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, Input};
+use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, OrderingInput};
 use selex_types::{
     Block, BlockPayload, Digest, Height, Membership, Position, ReplicaId, ReplicaSet,
     StableCheckpoint, Timestamp,
@@ -130,9 +130,8 @@ impl Cluster {
             return None;
         }
         let ancestors = self.get_ancestors(node).to_vec();
-        let payload = self.call_coordinator(node, |coordinator, now| {
-            coordinator.propose(now, time, &ancestors)
-        })?;
+        let payload =
+            self.call_ordering(node, |ordering, now| ordering.propose(now, time, &ancestors))?;
         self.get_process(node).participant.has_work = !payload.is_empty();
         (is_due || !payload.is_empty()).then(|| self.rewrite_proposal(node, payload))
     }
@@ -162,8 +161,8 @@ impl Cluster {
         block: &Block,
         ancestors: &[Block],
     ) -> Result<bool, String> {
-        let verdict = self.call_coordinator(voter, |coordinator, now| {
-            coordinator.check_block(now, &DecodedBlock::new(block), ancestors)
+        let verdict = self.call_ordering(voter, |ordering, now| {
+            ordering.check_block(now, &DecodedBlock::new(block), ancestors)
         });
         match verdict.expect("a voter is running") {
             BlockVerdict::Valid { unverified } => {
@@ -230,7 +229,7 @@ impl Cluster {
         self.schedule_on_node(node, delay, NodeEvent::DeliverBlocks);
         if starts_voting {
             self.get_process(node).participant.is_voting = true;
-            self.give_input(node, Input::Voting(true));
+            self.handle_ordering_input(node, OrderingInput::Voting(true));
         }
     }
 
@@ -247,11 +246,12 @@ impl Cluster {
 
     pub(crate) fn apply_block(&mut self, node: NodeId, block: Block) {
         let height = block.height;
-        self.give_input(node, Input::Block(block));
+        self.handle_ordering_input(node, OrderingInput::Block(block));
         if self.oracle.needs_position(height)
-            && let Some(status) = self.nodes[node].get_status()
+            && let Some(process) = &self.nodes[node].process
         {
-            self.oracle.record_position(status.applied_height, status.applied_sequence);
+            let position = process.ordering.get_position();
+            self.oracle.record_position(position.height, position.sequence);
         }
     }
 

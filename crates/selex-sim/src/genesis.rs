@@ -1,6 +1,7 @@
 //! The shape of a simulated cluster, and its initial state.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -58,6 +59,8 @@ pub struct Options {
     pub keyed_share: f64,
     /// The most that a replica's clock is ahead.
     pub max_clock_skew_ms: u64,
+    /// The longest way of an event between a coordinator's two halves.
+    pub max_exchange_delay: Duration,
     pub agreement: AgreementKind,
     pub history_retention: HistoryRetention,
     pub hardware: Hardware,
@@ -81,6 +84,7 @@ impl Options {
             client_weights: vec![1; 4],
             keyed_share: 0.0,
             max_clock_skew_ms: 0,
+            max_exchange_delay: Duration::from_micros(200),
             agreement: AgreementKind::Model,
             history_retention: HistoryRetention::default(),
             hardware: Hardware::UNLIMITED,

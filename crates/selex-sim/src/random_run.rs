@@ -108,6 +108,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         cache_bytes: if random.random() { 1 << 20 } else { 1 << 10 },
         keyed_share: 0.2,
         max_clock_skew_ms: if random.random() { 0 } else { 100 },
+        max_exchange_delay: Duration::from_micros(if random.random() { 200 } else { 30_000 }),
         // These states are so small that substitutes would otherwise never wait.
         tuning: Tuning {
             max_prompt_copy_count: if random.random() { 0 } else { 256 },

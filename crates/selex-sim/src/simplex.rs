@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::Rng;
 use selex_agreement::state_machine::{Action, Command, Node, Write};
 use selex_agreement::{Config, Timeouts, Verdict};
-use selex_protocol::coordinator::{AgreementCommand, Input};
+use selex_protocol::coordinator::{AgreementCommand, OrderingInput};
 use selex_types::{Block, Membership, Position, ReplicaId, Timestamp, WallTime};
 
 use crate::genesis::CLUSTER;
@@ -158,7 +158,7 @@ impl Cluster {
         // Simulated time has whole microseconds.
         self.schedule_simplex_step(node, delay + Duration::from_nanos(999));
         if is_voting != was_voting {
-            self.give_input(node, Input::Voting(is_voting));
+            self.handle_ordering_input(node, OrderingInput::Voting(is_voting));
         }
         for action in actions {
             // A replaced replica halts at the block that removes it.
@@ -184,9 +184,8 @@ impl Cluster {
             }
             Action::Deliver(block) => self.deliver_simplex_block(node, block),
             Action::Propose { time, ancestors, .. } => {
-                let payload = self.call_coordinator(node, |coordinator, now| {
-                    coordinator.propose(now, time, &ancestors)
-                });
+                let payload = self
+                    .call_ordering(node, |ordering, now| ordering.propose(now, time, &ancestors));
                 let payload = self.rewrite_proposal(node, payload.expect("the node is running"));
                 self.get_simplex(node).node.handle_payload(payload);
                 self.schedule_simplex_step(node, Duration::ZERO);

@@ -41,12 +41,15 @@ struct Network {
 
 struct Replica<'a> {
     id: ReplicaId,
-    coordinator: Coordinator,
+    ordering: OrderingHalf,
+    tracking: TrackingHalf,
+    tracking_events: Option<TrackingEvents>,
     network: &'a Network,
     /// Each with the step in which it is due.
     worker_events: VecDeque<(usize, (WorkerId, WorkerEvent))>,
     jobs: VecDeque<(usize, JoinHandle<JobOutput>)>,
-    cpu_time: Duration,
+    /// Of the ordering half and of the tracking half.
+    cpu_times: [Duration; 2],
 }
 
 fn main() {
@@ -79,23 +82,21 @@ impl<'a> Replica<'a> {
             tuning: Tuning::default(),
             nonce_seed: 0,
         };
-        let mut coordinator = Coordinator::new(
-            config,
-            Arc::new(PlanService),
-            Some(genesis),
-            Default::default(),
-            get_time(0),
-        )
-        .expect("the initial state is decodable");
-        coordinator.handle_input(get_time(0), Input::Voting(true));
+        let (service, snapshot) = (Arc::new(PlanService), Some(genesis.snapshot.clone()));
+        let mut ordering =
+            OrderingHalf::new(config.clone(), service.clone(), snapshot, get_time(0))
+                .expect("the initial state is decodable");
+        let mut tracking =
+            TrackingHalf::new(config, service, Some(genesis), Default::default(), get_time(0));
+        ordering.handle_input(get_time(0), OrderingInput::Voting(true));
         for worker in (0..WORKER_COUNT).map(WorkerId) {
             let key = workload::create_key("worker", u32::from(id.0) << 16 | u32::from(worker.0));
             let worker = selex_types::WorkerAddress { replica: id, worker };
             let info = WorkerInfo::create_signed(CLUSTER, &key, worker, "", 8);
-            coordinator.handle_input(get_time(0), Input::WorkerJoined(info));
+            tracking.handle_input(get_time(0), Input::WorkerJoined(info));
         }
-        let (worker_events, jobs, cpu_time) = Default::default();
-        Self { id, coordinator, network, worker_events, jobs, cpu_time }
+        let (worker_events, jobs, cpu_times, tracking_events) = Default::default();
+        Self { id, ordering, tracking, tracking_events, network, worker_events, jobs, cpu_times }
     }
 
     fn run_steps(mut self, requests: &[Request]) {
@@ -103,25 +104,31 @@ impl<'a> Replica<'a> {
         for step in 0..STEP_COUNT {
             let batch = requests.by_ref().take(REQUESTS_PER_STEP).collect();
             if step == WARM_UP_STEP_COUNT {
-                self.cpu_time = Duration::ZERO;
+                self.cpu_times = Default::default();
             }
             let inputs = self.collect_inputs(step);
             let proposal =
                 (step % STEPS_PER_BLOCK == 1).then(|| DecodedBlock::new(&self.get_block()));
             self.network.barrier.wait();
             let started_at = get_thread_time();
-            let actions = self.run_step(step, inputs, batch, proposal.as_ref());
-            self.cpu_time += get_thread_time() - started_at;
+            let events = self.run_ordering_step(step, batch, proposal.as_ref());
+            let ordered_at = get_thread_time();
+            for input in inputs.into_iter().chain(events.map(Input::Ordering)) {
+                self.tracking.handle_input(get_time(step as u32), input);
+            }
+            let actions = self.tracking.drain_actions();
+            self.cpu_times[0] += ordered_at - started_at;
+            self.cpu_times[1] += get_thread_time() - ordered_at;
             actions.into_iter().for_each(|action| self.perform_action(step, action));
             self.network.barrier.wait();
         }
         let request_count = (STEP_COUNT - WARM_UP_STEP_COUNT) * REQUESTS_PER_STEP;
-        let counters = self.coordinator.get_status().counters;
+        let counters = self.tracking.get_status().counters;
         println!(
-            "replica {}{}: {:.2} µs per request; {} certified, {} escalated, {} checkpoints",
+            "replica {}{}: {:.2?} µs per request in ordering and tracking; {} certified, {} escalated, {} checkpoints",
             self.id,
             if self.id == LEADER { " (leader)" } else { "" },
-            self.cpu_time.as_secs_f64() * 1e6 / request_count as f64,
+            self.cpu_times.map(|time| time.as_secs_f64() * 1e6 / request_count as f64),
             counters.certified_request_count,
             counters.escalated_request_count,
             counters.stable_checkpoint_count,
@@ -142,29 +149,33 @@ impl<'a> Replica<'a> {
     }
 
     #[inline(never)]
-    fn run_step(
+    fn run_ordering_step(
         &mut self,
         step: usize,
-        inputs: Vec<Input>,
         requests: Vec<VerifiedRequest>,
         proposal: Option<&DecodedBlock>,
-    ) -> Vec<Action> {
-        let (coordinator, now) = (&mut self.coordinator, get_time(step as u32));
-        inputs.into_iter().for_each(|input| coordinator.handle_input(now, input));
+    ) -> Option<OrderingEvents> {
+        let (ordering, now) = (&mut self.ordering, get_time(step as u32));
+        let events = self.tracking_events.take().map(OrderingInput::Tracking);
+        let tick = step.is_multiple_of(STEPS_PER_TICK).then_some(OrderingInput::Tick);
+        events.into_iter().chain(tick).for_each(|input| ordering.handle_input(now, input));
         let submissions = requests.into_iter().map(|request| (ConnectionId(1), request));
-        coordinator.handle_input(now, Input::Submit(submissions.collect()));
-        proposal.inspect(|block| drop(coordinator.check_block(now, block, &[])));
+        ordering.handle_input(now, OrderingInput::Submit(submissions.collect()));
+        proposal.inspect(|block| drop(ordering.check_block(now, block, &[])));
         match step % STEPS_PER_BLOCK {
             0 if self.id == LEADER => {
-                let height = coordinator.get_applied_height().next();
-                let payload = coordinator.propose(now, now.block, &[]);
+                let height = ordering.get_position().height.next();
+                let payload = ordering.propose(now, now.block, &[]);
                 let block = Block { height, time: now.block, digest: Digest::ZERO, payload };
                 *self.network.latest_block.lock().unwrap() = Some(block);
             }
-            3 => self.coordinator.handle_input(now, Input::Block(self.get_block())),
+            3 => self.ordering.handle_input(now, OrderingInput::Block(self.get_block())),
             _ => {}
         }
-        self.coordinator.drain_actions()
+        self.ordering.drain_actions().into_iter().find_map(|action| match action {
+            OrderingAction::SendToTracking(events) => Some(events),
+            _ => None,
+        })
     }
 
     fn get_block(&self) -> Block {
@@ -214,6 +225,7 @@ impl<'a> Replica<'a> {
                     Input::HistoryWritten(HistoryWritten { entries, free_bytes: 0 }),
                 );
             }
+            Action::SendToOrdering(events) => self.tracking_events = Some(events),
             Action::Halt(reason) => panic!("replica {} halted: {reason}", self.id),
             _ => {}
         }

@@ -63,7 +63,7 @@ impl Announcer {
     fn publish_directory(&mut self, context: &Context, outbox: &mut Outbox) {
         let (demoted, suspected) =
             (context.state.control.get_demoted(), context.suspicion.suspected);
-        let administrator_keys = context.state.registry.get_administrator_keys();
+        let administrator_keys = context.administrator_keys.as_slice();
         let is_current = self.directory.as_ref().is_some_and(|directory| {
             (directory.demoted, directory.suspected) == (demoted, suspected)
                 && directory.membership.epoch == context.config.membership.epoch

@@ -1,12 +1,36 @@
-//! What every component may read. Only the [`Coordinator`](super::Coordinator) changes it.
+//! What every component of the tracking half may read. Only the [`TrackingHalf`](super::TrackingHalf) changes it.
 
-use selex_types::{BucketId, LocalTime, LogicVersion, Now, Quorums, ReplicaSet, Timestamp};
+use std::sync::Arc;
+
+use selex_types::{
+    BucketId, ControlState, LocalTime, LogicVersion, Now, Placement, Position, PublicKey, Quorums,
+    ReplicaSet, Snapshot, Timestamp,
+};
 
 use super::CoordinatorConfig;
 use super::detector::Suspicion;
 use super::peers::Peers;
-use super::state::ReplicatedState;
 use super::workers::Workers;
+
+/// The ordering half's replicated state after the last block that it has reported.
+pub(crate) struct TrackedState {
+    pub position: Position,
+    pub control: ControlState,
+    pub placement: Placement,
+    /// The stable checkpoint.
+    pub base: Arc<Snapshot>,
+}
+
+impl TrackedState {
+    pub fn new(base: Arc<Snapshot>) -> Self {
+        Self {
+            position: base.position(),
+            control: base.control().clone(),
+            placement: base.control().create_placement(),
+            base,
+        }
+    }
+}
 
 pub(crate) struct Context {
     /// Its membership is kept current.
@@ -24,7 +48,8 @@ pub(crate) struct Context {
     pub is_voting: bool,
     /// The last applied block was recent.
     pub is_caught_up: bool,
-    pub state: ReplicatedState,
+    pub state: TrackedState,
+    pub administrator_keys: Vec<PublicKey>,
     pub peers: Peers,
     pub workers: Workers,
     pub suspicion: Suspicion,
@@ -37,7 +62,7 @@ impl Context {
     pub fn new(
         config: CoordinatorConfig,
         max_logic_version: LogicVersion,
-        state: ReplicatedState,
+        state: TrackedState,
         now: Now,
     ) -> Self {
         let quorums = config.membership.quorums();
@@ -52,6 +77,7 @@ impl Context {
             is_voting: false,
             is_caught_up: false,
             state,
+            administrator_keys: Vec::new(),
             peers: Peers::new(quorums),
             workers: Workers::default(),
             suspicion: Suspicion::default(),

@@ -1,20 +1,20 @@
-//! What a driver gives the coordinator, and what it does for it.
+//! What a driver gives the tracking half, and what it does for it.
 
 use std::time::Duration;
 
 use selex_types::{
-    Block, ClusterId, Digest, Height, HistoryWrite, HistoryWritten, Membership, Parameters,
-    PeerMessage, Position, PublicKey, ReplicaId, ReplicaSet, RequestId, SecretKey, ServerMessage,
-    StableCheckpoint, Timestamp, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
+    ClusterId, ControlState, Height, HistoryWrite, HistoryWritten, Membership, Parameters,
+    PeerMessage, Position, PublicKey, ReplicaId, ReplicaSet, SecretKey, Sequence, ServerMessage,
+    Snapshot, StableCheckpoint, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
 };
 
 use super::{
-    HistoryRead, HistoryReadOutput, HistoryRetention, Job, JobOutput, UnverifiedRequest,
-    VerifiedRequest,
+    HistoryRead, HistoryReadOutput, HistoryRetention, Job, JobOutput, OrderingEvents,
+    TrackingEvents,
 };
 use crate::Tuning;
 
-/// How often the driver gives [`Input::Tick`].
+/// How often the driver gives each half a tick.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
@@ -34,6 +34,14 @@ pub struct CoordinatorConfig {
     pub nonce_seed: u128,
 }
 
+impl CoordinatorConfig {
+    /// Returns the placeholder for the state of a replica with an empty disk.
+    pub(super) fn create_empty_snapshot(&self) -> Snapshot {
+        let control = ControlState::new(self.parameters.clone(), self.membership.clone());
+        Snapshot::create_genesis(control, Sequence(0), [], [])
+    }
+}
+
 /// One client connection. The driver never reuses an identifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -50,16 +58,6 @@ pub struct Asker {
 #[derive(Debug)]
 pub enum Input {
     Tick,
-    /// A longer batch takes less time per request.
-    Submit(Vec<(ConnectionId, VerifiedRequest)>),
-    Poll {
-        connection: ConnectionId,
-        id: RequestId,
-        request_digest: Digest,
-        deadline: Timestamp,
-    },
-    /// A connection asks for [`ServerMessage::Time`].
-    GetTime(ConnectionId),
     Peer {
         sender: ReplicaId,
         message: PeerMessage,
@@ -69,11 +67,7 @@ pub enum Input {
         sender: ReplicaId,
         error: crate::PeerError,
     },
-    /// A final block. Blocks come in order, after the stable checkpoint that the coordinator
-    /// started from or after the latest [`AgreementCommand::SkipTo`]; others are ignored.
-    Block(Block),
-    /// Whether agreement has caught up and votes.
-    Voting(bool),
+    Ordering(OrderingEvents),
     /// A worker without tasks, cache or hold jobs has connected.
     WorkerJoined(WorkerInfo),
     WorkerLeft(WorkerId),
@@ -103,7 +97,7 @@ pub enum Action {
         worker: WorkerId,
         command: WorkerCommand,
     },
-    Agreement(AgreementCommand),
+    SendToOrdering(TrackingEvents),
     /// Connect to these members from now on, accept no other keys, and store the membership.
     SetMembership(Membership),
     /// Run the job off the protocol thread, then give [`Input::JobFinished`].
@@ -127,22 +121,11 @@ pub enum AgreementCommand {
     AvoidLeaders(ReplicaSet),
     /// Blocks up to this height may be discarded.
     Prune(Height),
-    /// Deliver the blocks after `position`, with [`super::Coordinator::list_memberships`].
+    /// Deliver the blocks after `position`, with [`super::OrderingHalf::list_memberships`].
     SkipTo {
         position: Position,
         memberships: Vec<Membership>,
     },
     /// The membership orders blocks from its first height on. A known one may be repeated.
     ScheduleMembership(Membership),
-}
-
-/// Whether to vote for a proposed block.
-#[derive(Debug)]
-pub enum BlockVerdict {
-    /// Valid if [`super::are_requests_signed`] holds for `unverified`, which were not in the pool.
-    Valid { unverified: Vec<UnverifiedRequest> },
-    /// Every correct replica finds the block invalid.
-    Invalid(String),
-    /// This replica has too much unfinished work to vote for the block now.
-    Abstain,
 }

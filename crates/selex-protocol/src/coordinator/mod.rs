@@ -1,10 +1,12 @@
 //! The coordinator: everything a replica does with digests, and nothing with object bytes.
 //!
-//! [`Coordinator`] only routes. Each sub-protocol is a component with private state:
+//! It is two state machines, which can run on two threads and exchange batches of events.
+//! [`OrderingHalf`] has `admission`, which pools requests, proposes blocks and checks proposals, and
+//! the replicated `state`. [`TrackingHalf`] follows the ordered requests. It only routes: each of its
+//! sub-protocols is a component with private state.
 //!
 //! | Component | Job |
 //! |---|---|
-//! | `admission` | Pools requests, proposes blocks and judges proposals |
 //! | `tracker` | Executes and certifies ordered requests, and starts substitutes |
 //! | `checkpointer` | Builds checkpoints and votes on them |
 //! | `history` | Keeps ordered requests and outcomes on disk, and serves them |
@@ -21,14 +23,16 @@
 mod admission;
 mod announcer;
 mod checkpointer;
+mod clock;
 mod context;
 mod detector;
+mod exchange;
 mod history;
 mod interface;
 mod job;
-mod logic_version;
 mod loss_detector;
 mod monitor;
+mod ordering;
 mod outbox;
 mod peers;
 mod prefetching;
@@ -42,25 +46,23 @@ mod testing;
 mod tracker;
 mod workers;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use selex_service::Service;
-use selex_types::{
-    Block, ControlState, DecodeError, Height, LocalTime, Now, Sequence, ServerMessage, Snapshot,
-    StableCheckpoint, StoredHistory,
-};
+use selex_types::{Height, Now, StableCheckpoint, StoredHistory};
 
-use admission::{Admission, PlannedRequest};
+use admission::PlannedRequest;
 pub use admission::{
     DecodedBlock, InvalidRequest, LOADED_BLOCK_INTERVAL, UnverifiedRequest, VerifiedRequest,
     are_requests_signed, verify_requests,
 };
 use announcer::Announcer;
 use checkpointer::Checkpointer;
-use context::Context;
+use clock::TimerClock;
+use context::{Context, TrackedState};
 use detector::{FailureDetector, Observation};
+pub use exchange::{OrderingEvents, TrackingEvents};
+use exchange::{OrderingStatus, Progress, TrackingEvent};
 use history::History;
 pub use history::{HistoryRead, HistoryReadOutput, HistoryRetention};
 pub use interface::*;
@@ -68,26 +70,25 @@ pub use job::{Job, JobOutput};
 use loss_detector::LossDetector;
 pub use monitor::TrafficReport;
 use monitor::{ProgressMonitor, RecoveryMonitor, TrafficMonitor};
+pub use ordering::{BlockVerdict, OrderingAction, OrderingHalf, OrderingInput};
 use outbox::{Event, Outbox};
 use replicator::{Replicator, ScrubTracker};
-use state::ReplicatedState;
 pub use state::{RecordReplayer, ReplayTask, check_outcome};
 use state_sync::StateSync;
 use tracker::{RequestLog, RequestTracker};
 
-/// The local clock advances by at most this much between two inputs, so that a pause of this
-/// replica does not look like a timeout of all the others.
-const MAX_CLOCK_STEP: Duration = Duration::from_millis(30);
-
-/// The state machine of one replica's coordinator.
-pub struct Coordinator {
+/// The state machine that has ordered requests executed, certified and checkpointed.
+pub struct TrackingHalf {
     context: Context,
     outbox: Outbox,
-    last_input_at: LocalTime,
-    /// The applied blocks after the stable checkpoint, to apply again after a state sync.
-    blocks: VecDeque<Block>,
+    clock: TimerClock,
+    /// The ordering half's latest status.
+    ordering: Box<OrderingStatus>,
+    /// The installed checkpoints that the ordering half has not yet adopted.
+    unconfirmed_install_count: u32,
+    /// That of the last [`exchange::Progress`].
+    reported_height: Height,
 
-    admission: Admission,
     tracker: RequestTracker,
     checkpointer: Checkpointer,
     history: History,
@@ -102,31 +103,29 @@ pub struct Coordinator {
     traffic: TrafficMonitor,
 }
 
-impl Coordinator {
-    /// Starts from the stable checkpoint on disk. Without one, the coordinator gets a checkpoint
-    /// from its peers and then emits [`AgreementCommand::SkipTo`].
+impl TrackingHalf {
+    /// Starts from the stable checkpoint on disk. Without one, it gets one from its peers.
     pub fn new(
         config: CoordinatorConfig,
         service: Arc<dyn Service>,
         stable: Option<StableCheckpoint>,
         history: StoredHistory,
         now: Now,
-    ) -> Result<Self, DecodeError> {
+    ) -> Self {
         let has_state = stable.is_some();
-        let stable = stable.unwrap_or_else(|| {
-            let control = ControlState::new(config.parameters.clone(), config.membership.clone());
-            StableCheckpoint::from_genesis(Snapshot::create_genesis(control, Sequence(0), [], []))
-        });
-        let state = ReplicatedState::decode(stable.snapshot.clone())?;
+        let stable = stable
+            .unwrap_or_else(|| StableCheckpoint::from_genesis(config.create_empty_snapshot()));
+        let state = TrackedState::new(stable.snapshot.clone());
         let context = Context {
             has_state,
             ..Context::new(config, service.get_max_logic_version(), state, now)
         };
         let mut coordinator = Self {
             outbox: Outbox::new(context.get_peer_ids()),
-            last_input_at: now.local,
-            blocks: VecDeque::new(),
-            admission: Admission::new(service.clone()),
+            clock: TimerClock::new(now.local),
+            ordering: Box::default(),
+            unconfirmed_install_count: 0,
+            reported_height: context.state.position.height,
             tracker: RequestTracker::new(&context, history.fingerprints),
             checkpointer: Checkpointer::new(stable),
             history: History::new(
@@ -150,34 +149,22 @@ impl Coordinator {
         if has_state {
             coordinator.anchor_history();
         }
-        let demoted = coordinator.context.state.control.get_demoted();
-        coordinator.outbox.send_to_agreement(AgreementCommand::AvoidLeaders(demoted));
         coordinator.queue_repairs();
-        Ok(coordinator)
+        coordinator
     }
 
     /// Handles one input. [`Self::drain_actions`] returns its effects.
     pub fn handle_input(&mut self, now: Now, input: Input) {
-        self.advance_clock(now);
-        let Self { context, outbox, admission, .. } = self;
+        let Self { context, outbox, .. } = self;
+        context.now = self.clock.advance_to(now.local);
+        context.block_clock = now.block;
         match input {
             Input::Tick => self.handle_tick(),
-            Input::Submit(mut submissions) => {
-                self.history.refuse_over_share(outbox, &mut submissions);
-                admission.handle_submissions(context, outbox, submissions)
+            Input::Ordering(events) => {
+                events.0.into_iter().for_each(|event| self.handle_ordering_event(event))
             }
-            Input::Poll { connection, id, request_digest, deadline } => {
-                admission.handle_poll(context, outbox, connection, (id, request_digest, deadline));
-            }
-            Input::GetTime(connection) if context.is_voting => {
-                let time = context.block_clock.max(context.state.position.time);
-                outbox.send_to_client(connection, ServerMessage::Time(time));
-            }
-            Input::GetTime(_) => {}
             Input::Peer { sender, message } => self.handle_peer_message(sender, message),
             Input::PeerError { sender, error } => outbox.reject_input(sender, error),
-            Input::Block(block) => self.handle_block(block),
-            Input::Voting(is_voting) => context.is_voting = is_voting,
             Input::WorkerJoined(info) => self.handle_worker_joined(info),
             Input::WorkerLeft(worker) => self.handle_worker_left(worker),
             Input::WorkerEvents(events) => self.handle_worker_events(events),
@@ -189,37 +176,19 @@ impl Coordinator {
         self.route_events();
     }
 
-    /// Returns the submitted requests whose signatures must be checked, and answers the others.
-    /// One that is pooled or was ordered counts as a poll.
-    pub fn filter_new_requests(
-        &mut self,
-        now: Now,
-        connection: ConnectionId,
-        requests: Vec<UnverifiedRequest>,
-    ) -> Vec<UnverifiedRequest> {
-        self.advance_clock(now);
-        let Self { context, outbox, admission, .. } = self;
-        let new_requests = admission.filter_new_requests(context, outbox, connection, requests);
-        self.route_events();
-        new_requests
-    }
-
     /// Returns the effects of the calls since the last drain, in the order to carry them out.
     pub fn drain_actions(&mut self) -> Vec<Action> {
-        self.outbox.drain()
-    }
-
-    /// Returns the height of the last applied block.
-    pub fn get_applied_height(&self) -> Height {
-        self.context.state.position.height
-    }
-
-    fn advance_clock(&mut self, now: Now) {
-        let context = &mut self.context;
-        context.now =
-            context.now + now.local.duration_since(self.last_input_at).min(MAX_CLOCK_STEP);
-        context.block_clock = now.block;
-        self.last_input_at = now.local;
+        let Self { context, outbox, tracker, .. } = self;
+        let height = context.state.position.height;
+        if std::mem::replace(&mut self.reported_height, height) != height
+            || !outbox.progress.finished.is_empty()
+        {
+            let load_corrections_us = tracker.get_log().compute_load_corrections(context);
+            let progress =
+                Progress { height, load_corrections_us, ..std::mem::take(&mut outbox.progress) };
+            outbox.send_to_ordering(TrackingEvent::Progress(progress));
+        }
+        outbox.drain()
     }
 
     fn handle_tick(&mut self) {
@@ -229,8 +198,7 @@ impl Coordinator {
         self.update_monitors();
         let (recovery, nonce) = (self.get_recovery_status(), self.recovery.get_unordered_nonce());
         self.announcer.send_announcements(&self.context, &mut self.outbox, recovery, nonce);
-        let window_cost_us = self.admission.get_window_cost_us(&self.context);
-        self.tracker.handle_tick(&self.context, &mut self.outbox, window_cost_us);
+        self.tracker.handle_tick(&self.context, &mut self.outbox, self.ordering.window_cost_us);
         self.route_events();
         self.detector.report_peers(&self.context, &mut self.outbox);
         self.advance_checkpoints();
@@ -239,7 +207,7 @@ impl Coordinator {
         self.advance_loss_detection();
         self.state_sync.request_certificates(&self.context, &mut self.outbox);
         self.advance_transfer();
-        self.admission.handle_tick(&self.context, &mut self.outbox, self.tracker.get_log());
+        self.send_conditions();
     }
 
     /// Delivers the components' events, and publishes the failure detector's conclusions.
@@ -248,17 +216,6 @@ impl Coordinator {
             match event {
                 Event::Observed(peer, observation) => {
                     self.detector.record_observation(&self.context, peer, observation);
-                }
-                Event::Executed { client, declared_us, measured_us } => {
-                    self.admission.record_execution(
-                        client,
-                        declared_us,
-                        measured_us,
-                        self.context.now,
-                    );
-                }
-                Event::Subscribed { sequence, connection, has_polled } => {
-                    self.tracker.add_subscriber(&mut self.outbox, sequence, connection, has_polled);
                 }
             }
         }

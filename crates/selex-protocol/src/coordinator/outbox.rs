@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
-    ClientId, CoordinatorCounters, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
-    ReplicaSet, Sequence, ServerMessage, StageHistograms, WorkerCommand, WorkerId,
-    get_encoded_length,
+    CoordinatorCounters, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
+    ReplicaSet, ServerMessage, StageHistograms, WorkerCommand, WorkerId, get_encoded_length,
 };
 
+use super::exchange::{Progress, TrackingEvent, TrackingEvents};
 use super::{Action, AgreementCommand, Asker, ConnectionId, Observation};
 use crate::PeerError;
 
@@ -18,16 +18,14 @@ const MAX_RECEIPT_BATCH_BYTES: usize = 1 << 20;
 pub(crate) enum Event {
     /// For the failure detector.
     Observed(ReplicaId, Observation),
-    /// For admission: what this replica's execution of a request cost, beside its charge.
-    Executed { client: ClientId, declared_us: u32, measured_us: u64 },
-    /// For the request tracker: `connection` waits for the reply to an ordered request.
-    Subscribed { sequence: Sequence, connection: ConnectionId, has_polled: bool },
 }
 
 #[derive(Default)]
 pub(crate) struct Outbox {
     pub counters: CoordinatorCounters,
     pub stages: StageHistograms,
+    /// For the ordering half, with the next batch of events.
+    pub progress: Progress,
     peer_error_counts: BTreeMap<(ReplicaId, &'static str), u64>,
     events: VecDeque<Event>,
     /// Every replica but this one.
@@ -36,7 +34,7 @@ pub(crate) struct Outbox {
     receipts: Vec<Receipt>,
     /// Peers that wait for a receipt that may still be queued.
     waiting_peers: ReplicaSet,
-    has_work: bool,
+    ordering_events: Vec<TrackingEvent>,
 }
 
 impl Outbox {
@@ -97,7 +95,11 @@ impl Outbox {
     }
 
     pub fn send_to_agreement(&mut self, command: AgreementCommand) {
-        self.push(Action::Agreement(command));
+        self.send_to_ordering(TrackingEvent::Agreement(command));
+    }
+
+    pub fn send_to_ordering(&mut self, event: TrackingEvent) {
+        self.ordering_events.push(event);
     }
 
     /// Queues a receipt for all peers. It leaves with other traffic unless a peer waits for it.
@@ -127,10 +129,6 @@ impl Outbox {
         self.waiting_peers = self.waiting_peers.union(peers.intersection(self.peers));
     }
 
-    pub fn notify_work(&mut self) {
-        self.has_work = true;
-    }
-
     pub fn drain(&mut self) -> Vec<Action> {
         let receipts = std::mem::take(&mut self.receipts);
         self.send_receipts(self.peers, receipts, false);
@@ -138,8 +136,9 @@ impl Outbox {
         if !waiting_peers.is_empty() {
             self.push(Action::FlushPeers(waiting_peers));
         }
-        if std::mem::take(&mut self.has_work) {
-            self.send_to_agreement(AgreementCommand::NotifyWork);
+        if !self.ordering_events.is_empty() {
+            let events = TrackingEvents(std::mem::take(&mut self.ordering_events));
+            self.push(Action::SendToOrdering(events));
         }
         let successor = Vec::with_capacity(self.actions.len());
         std::mem::replace(&mut self.actions, successor)

@@ -1,33 +1,17 @@
 //! Questions that one replica answers by itself.
 
-use selex_types::{Now, Query, QueryResponse, RecoveryStatus, ReplicaStatus};
+use selex_types::{Query, QueryResponse, RecoveryStatus, ReplicaStatus};
 
-use super::history::ChangeQuery;
 use super::monitor::list_unrecovered_replicas;
-use super::{Asker, Coordinator};
+use super::{Asker, TrackingHalf};
 
-impl Coordinator {
-    /// Answers a query. `None` means that an [`super::Action::SendToClient`] has the answer later.
-    pub fn answer_query(&mut self, now: Now, asker: Asker, query: Query) -> Option<QueryResponse> {
-        self.advance_clock(now);
-        let administrator_keys = self.context.state.registry.get_administrator_keys();
-        let is_administrator = asker.key.is_some_and(|key| administrator_keys.contains(&key));
+impl TrackingHalf {
+    /// Answers an authorized query. `None` means that a component sends the response later.
+    pub(super) fn answer_query(&mut self, asker: Asker, query: Query) -> Option<QueryResponse> {
         Some(match query {
             Query::Status => QueryResponse::Status(Box::new(self.get_status())),
             Query::Membership => QueryResponse::Membership(self.context.config.membership.clone()),
-            Query::Changes { client, after } => {
-                let record = self.context.state.registry.get(client);
-                let Some(record) = record
-                    .filter(|record| !record.is_revoked && Some(record.profile.key) == asker.key)
-                else {
-                    return Some(QueryResponse::Unauthorized);
-                };
-                let (roles, applied) = (record.profile.roles, self.context.state.position.sequence);
-                let query = ChangeQuery { asker, client, roles, after, applied };
-                self.history.serve_changes(&mut self.outbox, query, self.context.now);
-                return None;
-            }
-            _ if !is_administrator => QueryResponse::Unauthorized,
+            Query::Changes { .. } => unreachable!("it arrives as a ChangeQuery"),
             Query::Sync(request) => QueryResponse::Sync(self.replicator.serve_sync(
                 &self.context,
                 self.checkpointer.get_stable(),
@@ -44,7 +28,7 @@ impl Coordinator {
                     key,
                 ),
             },
-            Query::Clock => QueryResponse::Clock(now.block),
+            Query::Clock => QueryResponse::Clock(self.context.block_clock),
             Query::Scrub => QueryResponse::ScrubStarted {
                 request_number: self.scrubs.request_scrub(&self.context, &mut self.outbox),
             },
@@ -68,7 +52,7 @@ impl Coordinator {
     }
 
     pub(super) fn update_monitors(&mut self) {
-        let pooled_count = self.admission.count_pooled_requests() as u64;
+        let pooled_count = self.ordering.pooled_request_count;
         let waiting_count = pooled_count + self.tracker.get_log().uncertified_count;
         self.progress.handle_tick(&self.context, &self.outbox, waiting_count);
         self.traffic.handle_tick(&self.context);
@@ -121,7 +105,7 @@ impl Coordinator {
             repairing: self.replicator.get_repairing().union(unrecovered),
             stored_request_count: self.tracker.get_log().len() as u64,
             uncertified_request_count: self.tracker.get_log().uncertified_count,
-            pooled_request_count: self.admission.count_pooled_requests() as u64,
+            pooled_request_count: self.ordering.pooled_request_count,
             worker_count: self.context.workers.len() as u16,
             history: self.history.get_status(),
             counters: self.outbox.counters,

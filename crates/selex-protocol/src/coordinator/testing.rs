@@ -11,7 +11,7 @@ use selex_types::{
     Signature, Snapshot, Timestamp, WorkerId, WorkerInfo,
 };
 
-use super::{Context, CoordinatorConfig, PlannedRequest, ReplicatedState};
+use super::{Context, CoordinatorConfig, PlannedRequest, TrackedState};
 use crate::Tuning;
 
 pub(super) const MILLISECOND: Duration = Duration::from_millis(1);
@@ -39,8 +39,7 @@ pub(super) fn create_context(worker_count: u16) -> Context {
     let control = ControlState::new(config.parameters.clone(), config.membership.clone());
     let genesis = Arc::new(Snapshot::create_genesis(control, Sequence(0), [], []));
     let now = Now { local: LocalTime(1 << 50), block: Timestamp(1 << 50) };
-    let mut context =
-        Context::new(config, LogicVersion::INITIAL, ReplicatedState::decode(genesis).unwrap(), now);
+    let mut context = Context::new(config, LogicVersion::INITIAL, TrackedState::new(genesis), now);
     for id in (0..worker_count).map(WorkerId) {
         let key = create_key(0).public_key();
         context.workers.insert(WorkerInfo {

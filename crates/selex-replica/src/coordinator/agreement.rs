@@ -1,4 +1,4 @@
-//! Connects agreement to the driver.
+//! Connects agreement to the ordering half's driver.
 //!
 //! Agreement starts from a checkpoint. A replica without one starts it only once it has synced a
 //! checkpoint, so no block is delivered that the state machine cannot apply.
@@ -6,30 +6,49 @@
 use std::mem::discriminant;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use selex_agreement::{
-    Agreement, Application, BlockClockReading, Config, Handle, Status, Timeouts, Verdict,
-};
-use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, Input};
+use selex_agreement::{Agreement, Application, Config, Handle, Status, Timeouts, Verdict};
+use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, OrderingInput};
 use selex_types::{Block, Height, LocalTime, Membership, Now, Position, Timestamp, WallTime};
 use tokio::sync::oneshot;
 
-use super::events::{AgreementCall, ControlEvent, EventSender};
+use super::events::{AgreementEvent, EventSender};
 use super::peers::PeerLinks;
-use crate::process::{CriticalTasks, Process};
+use crate::process::{CriticalTasks, Process, spawn_critical_task};
 
 /// Empty until agreement has started.
-pub(super) type HandleSlot = Arc<OnceLock<Handle>>;
+#[derive(Clone, Default)]
+pub(super) struct HandleSlot(Arc<OnceLock<Handle>>);
+
+impl HandleSlot {
+    pub fn get(&self) -> Option<&Handle> {
+        self.0.get()
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.get().map(Handle::get_status).unwrap_or_default()
+    }
+
+    /// The system clock stands in for the block clock until agreement has synchronized that.
+    pub fn read_clocks(&self) -> Now {
+        let local = LocalTime::now();
+        let block =
+            self.get_status().block_clock.map(|reading| reading.get_time(local.to_instant()));
+        Now { local, block: block.unwrap_or_else(|| Timestamp(WallTime::now().0)) }
+    }
+}
 
 pub(super) struct AgreementLink {
     process: Process,
     directory: PathBuf,
     peers: PeerLinks,
     events: EventSender,
-    handle: HandleSlot,
+    pub slot: HandleSlot,
+    task: CriticalTasks<()>,
     /// The latest command of each kind from before the start.
     early_commands: Vec<AgreementCommand>,
     acknowledged_height: Height,
@@ -48,30 +67,26 @@ impl AgreementLink {
             directory,
             peers: peers.clone(),
             events: events.clone(),
-            handle: HandleSlot::default(),
+            slot: HandleSlot::default(),
+            task: CriticalTasks::new(),
             early_commands: Vec::new(),
             acknowledged_height: Height(0),
             is_equivocating: false,
         }
     }
 
-    pub fn get_slot(&self) -> HandleSlot {
-        self.handle.clone()
-    }
-
-    pub fn get_status(&self) -> Status {
-        self.handle.get().map(Handle::get_status).unwrap_or_default()
-    }
-
-    pub fn read_clocks(&self) -> Now {
-        read_clocks(self.get_status().block_clock)
+    /// Returns agreement's error once it has stopped.
+    pub fn check_running(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        match self.task.poll_join_next(context) {
+            Poll::Ready(Some(result)) => result?,
+            _ => Ok(()),
+        }
     }
 
     pub fn start_agreement(
         &mut self,
         position: Position,
         memberships: Vec<Membership>,
-        tasks: &mut CriticalTasks<ControlEvent>,
     ) -> anyhow::Result<()> {
         let agreement = Agreement::open(Config {
             cluster: self.process.cluster.id,
@@ -82,24 +97,20 @@ impl AgreementLink {
             memberships,
             timeouts: Timeouts::default(),
         })?;
-        self.handle.get_or_init(|| agreement.get_handle());
+        self.slot.0.get_or_init(|| agreement.get_handle());
         let task = agreement.run(self.peers.clone(), DriverApplication(self.events.clone()));
-        tasks.spawn(async {
+        spawn_critical_task(&mut self.task, "agreement", async {
             task.await?;
             anyhow::bail!("agreement has stopped")
-        });
+        })?;
         let commands = std::mem::take(&mut self.early_commands);
-        commands.into_iter().try_for_each(|command| self.perform_command(command, tasks))
+        commands.into_iter().try_for_each(|command| self.perform_command(command))
     }
 
-    pub fn perform_command(
-        &mut self,
-        command: AgreementCommand,
-        tasks: &mut CriticalTasks<ControlEvent>,
-    ) -> anyhow::Result<()> {
-        let Some(handle) = self.handle.get() else {
+    pub fn perform_command(&mut self, command: AgreementCommand) -> anyhow::Result<()> {
+        let Some(handle) = self.slot.get() else {
             if let AgreementCommand::SkipTo { position, memberships } = command {
-                return self.start_agreement(position, memberships, tasks);
+                return self.start_agreement(position, memberships);
             }
             self.early_commands.retain(|early| discriminant(early) != discriminant(&command));
             self.early_commands.push(command);
@@ -124,7 +135,7 @@ impl AgreementLink {
     /// Asks for a proposal if this replica leads. On a follower, unverified requests must not count
     /// as work, because agreement suspects a leader that leaves work waiting.
     pub fn notify_unverified_work(&self) {
-        if let Some(handle) = self.handle.get()
+        if let Some(handle) = self.slot.get()
             && handle.get_status().leader == Some(self.process.id.replica)
         {
             handle.notify_work();
@@ -133,7 +144,7 @@ impl AgreementLink {
 
     /// Call it after the commands that the blocks up to `height` caused.
     pub fn acknowledge_blocks(&mut self, height: Height) {
-        if let Some(handle) = self.handle.get().filter(|_| height > self.acknowledged_height) {
+        if let Some(handle) = self.slot.get().filter(|_| height > self.acknowledged_height) {
             self.acknowledged_height = height;
             handle.acknowledge_blocks(height);
         }
@@ -141,19 +152,11 @@ impl AgreementLink {
 
     pub fn apply_injected_faults(&mut self) {
         let is_equivocating = self.process.faults.get_faults().equivocate;
-        if let Some(handle) = self.handle.get().filter(|_| is_equivocating != self.is_equivocating)
-        {
+        if let Some(handle) = self.slot.get().filter(|_| is_equivocating != self.is_equivocating) {
             self.is_equivocating = is_equivocating;
             handle.set_equivocating(is_equivocating);
         }
     }
-}
-
-/// The system clock stands in for the block clock until agreement has synchronized that.
-pub(super) fn read_clocks(block_clock: Option<BlockClockReading>) -> Now {
-    let local = LocalTime::now();
-    let block = block_clock.map(|reading| reading.get_time(local.to_instant()));
-    Now { local, block: block.unwrap_or_else(|| Timestamp(WallTime::now().0)) }
 }
 
 /// Queues agreement's calls for the driver, in order.
@@ -167,28 +170,29 @@ impl Application for DriverApplication {
         ancestors: Vec<Block>,
     ) -> BoxFuture<'static, Bytes> {
         let (payload, receiver) = oneshot::channel();
-        self.0.send_control_event(ControlEvent::Call(AgreementCall::Propose {
-            time,
-            ancestors,
-            payload,
-        }));
+        self.0.send_agreement_event(AgreementEvent::Propose { time, ancestors, payload });
         receiver.map(Result::unwrap_or_default).boxed()
     }
 
     fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
         let (height, (verdict, receiver)) = (block.height, oneshot::channel());
+        let (events, verified) = (self.0.clone(), OrderingInput::SignaturesVerified(block.digest));
         let block = Arc::new(DecodedBlock::new(&block));
-        self.0.send_control_event(ControlEvent::Call(AgreementCall::CheckBlock {
+        self.0.send_agreement_event(AgreementEvent::CheckBlock {
             block: block.clone(),
             ancestors,
             verdict,
-        }));
+        });
         let future = async move {
             // This task frees the decoded requests, so that the driver's thread need not.
             let _block = block;
             let reason = match receiver.await {
+                Ok((BlockVerdict::Valid { unverified }, _)) if unverified.is_empty() => {
+                    return Verdict::Valid;
+                }
                 Ok((BlockVerdict::Valid { unverified }, checker)) => {
                     if checker.are_requests_signed(unverified).await {
+                        events.send_agreement_event(AgreementEvent::Input(verified));
                         return Verdict::Valid;
                     }
                     "a request has an invalid signature".into()
@@ -203,6 +207,6 @@ impl Application for DriverApplication {
     }
 
     fn deliver(&mut self, block: Block) {
-        self.0.send_control_event(ControlEvent::Input(Input::Block(block)));
+        self.0.send_agreement_event(AgreementEvent::Input(OrderingInput::Block(block)));
     }
 }

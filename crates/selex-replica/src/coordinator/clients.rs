@@ -6,7 +6,6 @@
 //! which slows its client through TCP. It also stops while its messages and their replies have
 //! cost more of the coordinator's time than has passed, at the estimates below.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -34,8 +33,6 @@ const SHARED_BUDGET_BYTES: usize = 8 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 /// A reader queues its messages once they count for this much.
 const BATCH_BYTES: usize = 32 << 10;
-/// Beyond this many unsent bytes in all, the connection that has the most is closed.
-const MAX_UNSENT_BYTES: usize = 256 << 20;
 const MESSAGE_COST: Duration = Duration::from_micros(2);
 const BYTE_COST_NS: u64 = 4;
 /// A large payload is decoded and planned on the threads that also run agreement. So each byte beyond
@@ -80,6 +77,14 @@ impl ClientConnection {
         let _ = self.sender.send(frame, Priority::Immediate);
     }
 
+    pub fn get_unsent_bytes(&self) -> usize {
+        self.sender.get_queued_bytes()
+    }
+
+    pub fn close(&self) {
+        self.close_signal.notify_one();
+    }
+
     /// Explains why the connection closes. The reply names the frame by the digest of its bytes.
     fn reject_frame(&self, frame: &[u8], reason: &impl ToString) {
         let answer = Answer::Invalid(reason.to_string());
@@ -87,26 +92,6 @@ impl ClientConnection {
             request_digest: Digest::of_bytes(frame),
             answer,
         });
-    }
-}
-
-/// The driver's table of open connections.
-#[derive(Default)]
-pub(super) struct ClientTable(pub HashMap<ConnectionId, Arc<ClientConnection>>);
-
-impl ClientTable {
-    pub fn enforce_unsent_limit(&self) {
-        let get_unsent_bytes = |client: &&Arc<ClientConnection>| client.sender.get_queued_bytes();
-        let mut total_bytes: usize = self.0.values().map(|client| get_unsent_bytes(&client)).sum();
-        if total_bytes <= MAX_UNSENT_BYTES {
-            return;
-        }
-        let mut clients: Vec<_> = self.0.values().collect();
-        clients.sort_by_cached_key(get_unsent_bytes);
-        while let Some(client) = clients.pop().filter(|_| total_bytes > MAX_UNSENT_BYTES) {
-            total_bytes = total_bytes.saturating_sub(get_unsent_bytes(&client));
-            client.close_signal.notify_one();
-        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The driver's queues. Each source has its own, so that none delays another for long.
+//! The drivers' queues. Each source has its own, so that none delays another for long.
 //!
 //! The channels are unbounded, and their senders enforce the bounds: client and peer events carry
 //! permits for their bytes, agreement has a delivery window, and worker events answer commands.
@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_protocol::coordinator::{
-    BlockVerdict, DecodedBlock, Input, InvalidRequest, UnverifiedRequest,
+    BlockVerdict, DecodedBlock, Input, InvalidRequest, OrderingEvents, OrderingInput,
+    TrackingEvents, UnverifiedRequest,
 };
 use selex_types::{
     Block, Digest, PeerMessage, Query, ReplicaId, RequestId, Timestamp, WorkerCommand, WorkerEvent,
@@ -22,12 +23,12 @@ use selex_protocol::coordinator::ConnectionId;
 
 /// Events that are never delayed behind others.
 pub(super) enum ControlEvent {
-    Call(AgreementCall),
     Input(Input),
     RequestReport(oneshot::Sender<Report>),
 }
 
-pub(super) enum AgreementCall {
+pub(super) enum AgreementEvent {
+    Input(OrderingInput),
     Propose {
         time: Timestamp,
         ancestors: Vec<Block>,
@@ -89,32 +90,76 @@ pub(super) enum WorkerLinkEvent {
     Left,
 }
 
+/// What the ordering half's driver sends to the tracking half's.
+pub(super) enum OrderingMessage {
+    Opened(Arc<ClientConnection>),
+    /// The permits are those of the queries among the events.
+    Events {
+        events: OrderingEvents,
+        _permits: Vec<Arc<ClientPermit>>,
+    },
+    Closed(ConnectionId),
+}
+
 /// Sending fails only while the process exits, so errors are ignored.
 #[derive(Clone)]
 pub(super) struct EventSender {
-    control: UnboundedSender<ControlEvent>,
-    peers: UnboundedSender<PeerEvent>,
+    agreement: UnboundedSender<AgreementEvent>,
     clients: UnboundedSender<ClientEvent>,
+    control: UnboundedSender<ControlEvent>,
+    ordering: UnboundedSender<OrderingMessage>,
+    peers: UnboundedSender<PeerEvent>,
     workers: UnboundedSender<(WorkerLinkId, WorkerLinkEvent)>,
 }
 
-pub(super) struct Inbox {
-    pub control: UnboundedReceiver<ControlEvent>,
-    pub peers: UnboundedReceiver<PeerEvent>,
+pub(super) struct OrderingInbox {
+    pub agreement: UnboundedReceiver<AgreementEvent>,
     pub clients: UnboundedReceiver<ClientEvent>,
+    /// It wakes no one: its events matter only for the next call, request or tick.
+    pub tracking: std::sync::mpsc::Receiver<TrackingEvents>,
+}
+
+pub(super) struct TrackingInbox {
+    pub control: UnboundedReceiver<ControlEvent>,
+    pub ordering: UnboundedReceiver<OrderingMessage>,
+    pub peers: UnboundedReceiver<PeerEvent>,
     pub workers: UnboundedReceiver<(WorkerLinkId, WorkerLinkEvent)>,
 }
 
-pub(super) fn create_queues() -> (EventSender, Inbox) {
-    let (control, peers) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-    let (clients, workers) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+pub(super) fn create_queues(
+    tracking: std::sync::mpsc::Receiver<TrackingEvents>,
+) -> (EventSender, OrderingInbox, TrackingInbox) {
+    let (agreement, clients) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let (control, ordering) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let (peers, workers) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     (
-        EventSender { control: control.0, peers: peers.0, clients: clients.0, workers: workers.0 },
-        Inbox { control: control.1, peers: peers.1, clients: clients.1, workers: workers.1 },
+        EventSender {
+            agreement: agreement.0,
+            clients: clients.0,
+            control: control.0,
+            ordering: ordering.0,
+            peers: peers.0,
+            workers: workers.0,
+        },
+        OrderingInbox { agreement: agreement.1, clients: clients.1, tracking },
+        TrackingInbox {
+            control: control.1,
+            ordering: ordering.1,
+            peers: peers.1,
+            workers: workers.1,
+        },
     )
 }
 
 impl EventSender {
+    pub fn send_agreement_event(&self, event: AgreementEvent) {
+        drop(self.agreement.send(event));
+    }
+
+    pub fn send_to_tracking(&self, message: OrderingMessage) {
+        drop(self.ordering.send(message));
+    }
+
     pub fn send_control_event(&self, event: ControlEvent) {
         drop(self.control.send(event));
     }
@@ -135,14 +180,5 @@ impl EventSender {
         let (sender, receiver) = oneshot::channel();
         self.send_control_event(ControlEvent::RequestReport(sender));
         receiver.await.ok()
-    }
-}
-
-impl Inbox {
-    pub fn is_empty(&self) -> bool {
-        self.control.is_empty()
-            && self.peers.is_empty()
-            && self.clients.is_empty()
-            && self.workers.is_empty()
     }
 }

@@ -1,18 +1,21 @@
 //! A coordinator's process.
 //!
-//! One task, the [`driver::Driver`], owns the state machine. Agreement, the mesh and each client or
-//! worker connection run as tasks of the same runtime, decode their input, and queue it as
-//! [`events`]. With one thread, none of these hand-offs needs a system call. With several, the
-//! driver has a thread to itself, and the runtime and signature checks each get half of them.
+//! Each half of the state machine has a task that drives it. Agreement, the mesh and each client or
+//! worker connection are further tasks, which decode their input and queue it as [`events`]. With one
+//! thread, none of these hand-offs needs a system call. With several, each half and agreement have a
+//! thread to themselves, and the connections and the signature checks each get half as many.
 //! An embedded worker has its own thread and runtime.
 
 mod agreement;
+mod client_table;
 mod clients;
-mod driver;
 mod events;
 mod ingress;
+mod ordering;
 mod outputs;
 mod peers;
+mod rounds;
+mod tracking;
 mod verifier;
 mod workers;
 
@@ -23,7 +26,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use selex_config::{ClusterConfig, ProcessId, ReplicaSettings};
 use selex_protocol::Tuning;
-use selex_protocol::coordinator::{Coordinator, CoordinatorConfig, HistoryRetention};
+use selex_protocol::coordinator::{
+    CoordinatorConfig, HistoryRetention, OrderingHalf, TrackingHalf,
+};
 use selex_service::ServiceFactory;
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::{Endpoint, Listener, Mesh};
@@ -33,10 +38,13 @@ use crate::ReplicaArguments;
 use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY};
 use crate::listening::select_listen_address;
 use crate::monitoring::MonitoringServer;
-use crate::process::{CriticalTasks, Process, run_on_threads};
+use crate::process::{CriticalTasks, Process, run_on_threads, spawn_critical_task};
 use agreement::AgreementLink;
-use driver::Driver;
+use client_table::ClientTable;
+use ordering::OrderingDriver;
 use outputs::Outputs;
+use rounds::run_rounds;
+use tracking::TrackingDriver;
 use verifier::Verifier;
 
 /// How many cores of execution one protocol thread serves in a process that embeds its worker.
@@ -64,15 +72,16 @@ pub fn run_replica(arguments: ReplicaArguments, factory: ServiceFactory) -> anyh
         None => core_count,
     });
     run_on_threads(thread_count, async move {
-        start_driver(process, settings, thread_count).await?.run().await
+        let mut drivers = start_drivers(process, settings, thread_count).await?;
+        drivers.join_next().await.expect("the drivers were started")?
     })
 }
 
-async fn start_driver(
+async fn start_drivers(
     process: Process,
     settings: ReplicaSettings,
     thread_count: u16,
-) -> anyhow::Result<Driver> {
+) -> anyhow::Result<CriticalTasks<()>> {
     let (replica, cluster) = (process.id.replica, process.cluster.clone());
     let endpoint = Endpoint::new(cluster.id, Some(&process.key));
     let listeners = Listeners::bind(&endpoint, &cluster, &settings, process.id).await?;
@@ -86,10 +95,13 @@ async fn start_driver(
         .map_err(anyhow::Error::msg)
         .context("the service's settings in cluster.toml are invalid")?;
     let config = create_coordinator_config(&process, &settings);
-    let coordinator =
-        Coordinator::new(config, service.clone(), stable, history, agreement::read_clocks(None))?;
+    let now = agreement::HandleSlot::default().read_clocks();
+    let snapshot = stable.as_ref().map(|stable| stable.snapshot.clone());
+    let ordering = OrderingHalf::new(config.clone(), service.clone(), snapshot, now)?;
+    let tracking = TrackingHalf::new(config, service.clone(), stable, history, now);
 
-    let (events, inbox) = events::create_queues();
+    let (ordering_sender, tracking_events) = std::sync::mpsc::channel();
+    let (events, ordering_inbox, tracking_inbox) = events::create_queues(tracking_events);
     let mut tasks = CriticalTasks::new();
     if let Some(worker_settings) = settings.embedded_worker.clone() {
         workers::start_embedded_worker(&process, worker_settings, &events, &mut tasks).await?;
@@ -99,19 +111,41 @@ async fn start_driver(
     let agreement_directory = data_directory.join(AGREEMENT_DIRECTORY);
     let mut agreement = AgreementLink::new(&process, agreement_directory, &peers, &events);
     if let Some(position) = position {
-        agreement.start_agreement(position, coordinator.list_memberships(), &mut tasks)?;
+        agreement.start_agreement(position, ordering.list_memberships())?;
     }
-    tasks.spawn(peers.clone().receive_frames(mesh_receiver, agreement.get_slot(), events.clone()));
+    tasks.spawn(peers.clone().receive_frames(
+        mesh_receiver,
+        agreement.slot.clone(),
+        events.clone(),
+    ));
     let worker_timeout = Duration::from_millis(settings.worker_timeout_ms.into());
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
     tasks.spawn(peers::accept_connections(listeners.peer, mesh, acceptor));
     tasks.spawn(clients::accept_connections(listeners.client, service, events.clone()));
     let verifier = Verifier::new(cluster.id, thread_count)?;
+    let (slot, clients) = (agreement.slot.clone(), ClientTable::new(peers.clone()));
+    let driver =
+        OrderingDriver::new(ordering, ordering_inbox, verifier, agreement, clients, events.clone());
+    let mut drivers = CriticalTasks::new();
+    spawn_critical_task(&mut drivers, "ordering", run_rounds(driver))?;
     if let Some(server) = listeners.monitoring {
         server.start(process.faults.clone(), move || events.clone().request_report());
     }
-    let outputs = Outputs::new(process, endpoint, peers, agreement, store, history_store, tasks);
-    Ok(Driver::new(coordinator, inbox, verifier, outputs))
+    let outputs = Outputs {
+        clients: ClientTable::new(peers.clone()),
+        peers,
+        agreement: slot,
+        workers: Default::default(),
+        tasks,
+        ordering: ordering_sender,
+        process,
+        endpoint,
+        store,
+        history_store: Arc::new(history_store),
+    };
+    let driver = TrackingDriver::new(tracking, tracking_inbox, outputs);
+    spawn_critical_task(&mut drivers, "tracking", run_rounds(driver))?;
+    Ok(drivers)
 }
 
 fn create_coordinator_config(process: &Process, settings: &ReplicaSettings) -> CoordinatorConfig {

@@ -1,15 +1,14 @@
-//! Performs the state machine's actions.
+//! Performs the tracking half's actions.
 
 use std::sync::Arc;
 
-use selex_faults::Delivery;
-use selex_protocol::coordinator::{Action, ConnectionId, Input};
+use selex_protocol::coordinator::{Action, Input, TrackingEvents};
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::Endpoint;
-use selex_types::{ReplicaStatus, ServerMessage, StableCheckpoint, WallTime};
+use selex_types::{QueryResponse, ReplicaStatus, ServerMessage, StableCheckpoint, WallTime};
 
-use super::agreement::AgreementLink;
-use super::clients::ClientTable;
+use super::agreement::HandleSlot;
+use super::client_table::ClientTable;
 use super::events::ControlEvent;
 use super::peers::PeerLinks;
 use super::workers::WorkerTable;
@@ -17,32 +16,19 @@ use crate::process::{CriticalTasks, Process};
 
 pub(super) struct Outputs {
     pub peers: PeerLinks,
-    pub agreement: AgreementLink,
+    pub agreement: HandleSlot,
     pub clients: ClientTable,
     pub workers: WorkerTable,
     /// A task that succeeds yields an event for the driver.
     pub tasks: CriticalTasks<ControlEvent>,
-    process: Process,
-    endpoint: Endpoint,
-    store: Arc<CheckpointStore>,
-    history_store: Arc<HistoryStore>,
+    pub ordering: std::sync::mpsc::Sender<TrackingEvents>,
+    pub process: Process,
+    pub endpoint: Endpoint,
+    pub store: Arc<CheckpointStore>,
+    pub history_store: Arc<HistoryStore>,
 }
 
 impl Outputs {
-    pub fn new(
-        process: Process,
-        endpoint: Endpoint,
-        peers: PeerLinks,
-        agreement: AgreementLink,
-        store: Arc<CheckpointStore>,
-        history_store: HistoryStore,
-        tasks: CriticalTasks<ControlEvent>,
-    ) -> Self {
-        let (clients, workers) = Default::default();
-        let history_store = Arc::new(history_store);
-        Self { peers, agreement, clients, workers, tasks, process, endpoint, store, history_store }
-    }
-
     pub fn perform_actions(&mut self, actions: Vec<Action>) -> anyhow::Result<()> {
         actions.into_iter().try_for_each(|action| self.perform_action(action))?;
         self.workers.flush_commands();
@@ -55,13 +41,18 @@ impl Outputs {
                 self.peers.send_message(recipients, message, is_urgent);
             }
             Action::FlushPeers(recipients) => self.peers.mesh.flush(recipients),
-            Action::SendToClient { connection, message } => {
-                self.send_to_client(connection, message)
+            Action::SendToClient { connection, mut message } => {
+                if let ServerMessage::QueryResponse {
+                    response: QueryResponse::Status(status),
+                    ..
+                } = &mut message
+                {
+                    self.complete_status(status);
+                }
+                self.clients.send_message(connection, message)
             }
             Action::SendToWorker { worker, command } => self.workers.queue_command(worker, command),
-            Action::Agreement(command) => {
-                self.agreement.perform_command(command, &mut self.tasks)?
-            }
+            Action::SendToOrdering(events) => drop(self.ordering.send(events)),
             Action::SetMembership(membership) => {
                 tracing::info!(epoch = membership.epoch, "adopted a membership");
                 self.peers.mesh.set_membership(&membership);
@@ -99,19 +90,6 @@ impl Outputs {
     ) {
         let store = self.history_store.clone();
         self.tasks.spawn_blocking(move || Ok(ControlEvent::Input(operation(&store)?)));
-    }
-
-    pub fn send_to_client(&self, connection: ConnectionId, message: ServerMessage) {
-        let Some(client) = self.clients.0.get(&connection) else { return };
-        let Some(context) = self.peers.get_fault_context() else {
-            return client.send_message(&message);
-        };
-        if let Some(Delivery { message, delay }) =
-            context.rewrite_client_message(connection.0, message)
-        {
-            let client = client.clone();
-            self.peers.delay_line.send_after(delay, move || client.send_message(&message));
-        }
     }
 
     /// Fills in what the state machine cannot know.

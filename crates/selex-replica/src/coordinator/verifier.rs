@@ -1,9 +1,9 @@
 //! Checks the signatures of requests in batches, which are several times cheaper per signature.
 //!
-//! Requests wait until a batch is full, the next proposal or vote, or a few ticks, so batching
-//! needs no timer of its own. Short batches, which is all of them at low rates, are checked on the
-//! calling thread and cost no wake-up. Longer ones go to a pool of threads, which is apart from the
-//! runtime, so that agreement and the links never queue behind signature checks.
+//! A coordinator with threads to spare starts a batch whenever none is running, so batches grow with
+//! the rate and no request waits for a timer. One that shares its cores with execution collects the
+//! requests until the next proposal or vote. The pool of threads is apart from the runtime, so that
+//! agreement and the links never queue behind signature checks.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -21,16 +21,24 @@ use super::clients::ClientPermit;
 
 /// A larger batch is hardly cheaper per signature.
 const BATCH_LENGTH: usize = 256;
+/// A shorter batch does not start beside a running one.
+const MIN_PARALLEL_BATCH_LENGTH: usize = 64;
+/// A block's unpooled requests are checked without a wake-up of the pool, up to this many.
 const MAX_INLINE_BATCH_LENGTH: usize = 24;
+/// How long requests wait for a proposal or a vote.
+const MAX_WAITING_TICK_COUNT: u32 = 4;
 /// Bounds how long a vote waits behind clients' requests.
 const MAX_PENDING_BATCHES_PER_THREAD: usize = 3;
 
 pub(super) struct Verifier {
     checker: SignatureChecker,
+    is_continuous: bool,
+    /// The ticks since the last batch.
+    waiting_tick_count: u32,
     requests: Vec<UnverifiedRequest>,
     /// One per request.
     permits: Vec<Arc<ClientPermit>>,
-    /// The batches that the driver has not yet taken, in the order of their arrival.
+    /// The batches that the driver has not yet taken.
     pub pending: FuturesOrdered<oneshot::Receiver<VerifiedBatch>>,
 }
 
@@ -44,15 +52,23 @@ impl Verifier {
             .build()?;
         let checker = SignatureChecker { cluster, pool: Arc::new(pool) };
         let (requests, permits, pending) = Default::default();
-        Ok(Self { checker, requests, permits, pending })
+        Ok(Self {
+            checker,
+            is_continuous: protocol_thread_count > 1,
+            waiting_tick_count: 0,
+            requests,
+            permits,
+            pending,
+        })
     }
 
     pub fn get_checker(&self) -> SignatureChecker {
         self.checker.clone()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+    /// Returns whether requests wait for [`Self::verify_before_block`].
+    pub fn is_waiting_for_block(&self) -> bool {
+        !self.is_continuous && !self.requests.is_empty()
     }
 
     /// Returns whether the driver should leave further requests in their queue.
@@ -69,16 +85,44 @@ impl Verifier {
         }
     }
 
-    /// Moves the waiting requests to `pending`.
-    pub fn start_batch(&mut self) {
-        if self.is_empty() {
-            return;
+    pub fn start_batch_if_due(&mut self) {
+        if self.is_continuous
+            && (self.pending.is_empty() || self.requests.len() >= MIN_PARALLEL_BATCH_LENGTH)
+        {
+            self.start_batch();
         }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.waiting_tick_count += 1;
+        if self.waiting_tick_count >= MAX_WAITING_TICK_COUNT {
+            self.start_batch();
+        }
+    }
+
+    /// Checks the requests that wait for a proposal or a vote, on the calling thread.
+    pub fn verify_before_block(&mut self) -> VerifiedBatch {
+        if self.is_continuous {
+            Vec::new()
+        } else {
+            self.take_batch().map_or_else(Vec::new, |check| check())
+        }
+    }
+
+    fn start_batch(&mut self) {
+        if let Some(check) = self.take_batch() {
+            self.pending.push_back(self.checker.spawn_check(check));
+        }
+    }
+
+    /// Returns the check of the waiting requests, if there are any.
+    fn take_batch(&mut self) -> Option<impl FnOnce() -> VerifiedBatch + use<>> {
+        self.waiting_tick_count = 0;
         let cluster = self.checker.cluster;
         let (requests, permits) = (take(&mut self.requests), take(&mut self.permits));
-        self.pending.push_back(self.checker.run_check(requests.len(), move || {
+        (!requests.is_empty()).then_some(move || {
             permits.into_iter().zip(verify_requests(cluster, requests)).collect()
-        }));
+        })
     }
 }
 
@@ -92,27 +136,24 @@ impl SignatureChecker {
     /// Checks the requests of a proposed block that this replica had not received.
     pub async fn are_requests_signed(self, requests: Vec<UnverifiedRequest>) -> bool {
         let cluster = self.cluster;
+        if requests.len() <= MAX_INLINE_BATCH_LENGTH {
+            return are_requests_signed(cluster, &requests);
+        }
         let check_batch = |batch: Vec<UnverifiedRequest>| {
-            self.run_check(batch.len(), move || are_requests_signed(cluster, &batch))
+            self.spawn_check(move || are_requests_signed(cluster, &batch))
         };
-        let batches = futures::stream::iter(requests).chunks(BATCH_LENGTH);
+        let batches = futures::stream::iter(requests).chunks(MIN_PARALLEL_BATCH_LENGTH);
         let results =
             batches.map(check_batch).buffer_unordered(2 * self.pool.current_num_threads());
         results.all(|result| std::future::ready(result.unwrap_or(false))).await
     }
 
-    fn run_check<T: Send + 'static>(
+    fn spawn_check<T: Send + 'static>(
         &self,
-        request_count: usize,
         check: impl FnOnce() -> T + Send + 'static,
     ) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
-        let run_and_send = move || drop(sender.send(check()));
-        if request_count <= MAX_INLINE_BATCH_LENGTH {
-            run_and_send();
-        } else {
-            self.pool.spawn(run_and_send);
-        }
+        self.pool.spawn(move || drop(sender.send(check())));
         receiver
     }
 }

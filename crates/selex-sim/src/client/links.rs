@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selex_protocol::coordinator::{
-    ConnectionId, Input, InvalidRequest, UnverifiedRequest, VerifiedRequest, verify_requests,
+    ConnectionId, InvalidRequest, OrderingInput, UnverifiedRequest, VerifiedRequest,
+    verify_requests,
 };
 use selex_types::{
     Answer, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, Request, RequestBody,
@@ -114,12 +115,14 @@ impl Cluster {
 
     /// Does what a replica's driver does with a submission.
     pub(crate) fn handle_submitted(&mut self, node: NodeId, submitted: Submitted) {
-        let new_requests = self.call_coordinator(node, |coordinator, now| {
-            coordinator.filter_new_requests(now, CONNECTION, vec![submitted.unverified])
+        let new_requests = self.call_ordering(node, |ordering, now| {
+            ordering.filter_new_requests(now, CONNECTION, vec![submitted.unverified])
         });
         match submitted.verified {
             _ if new_requests.is_none_or(|requests| requests.is_empty()) => {}
-            Ok(request) => self.give_input(node, Input::Submit(vec![(CONNECTION, request)])),
+            Ok(request) => {
+                self.handle_ordering_input(node, OrderingInput::Submit(vec![(CONNECTION, request)]))
+            }
             Err(invalid) => self.send_to_client(node, CONNECTION, invalid.into_reply()),
         }
     }
@@ -186,14 +189,14 @@ impl Cluster {
                         continue;
                     }
                     (&ClientMessage::Poll { id, request_digest, deadline }, _) => {
-                        NodeEvent::Input(Input::Poll {
+                        NodeEvent::OrderingInput(OrderingInput::Poll {
                             connection: CONNECTION,
                             id,
                             request_digest,
                             deadline,
                         })
                     }
-                    _ => NodeEvent::Input(Input::GetTime(CONNECTION)),
+                    _ => NodeEvent::OrderingInput(OrderingInput::GetTime(CONNECTION)),
                 };
                 self.schedule_on_node(node, delay, event);
             }

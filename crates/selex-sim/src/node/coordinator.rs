@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_protocol::coordinator::{Action, Coordinator, CoordinatorConfig, Input, TICK_INTERVAL};
+use selex_protocol::coordinator::{
+    Action, CoordinatorConfig, Input, OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL,
+    TrackingHalf,
+};
 use selex_types::{Now, PeerMessage, ServerMessage, StableCheckpoint, WorkerCommand};
 
 use super::{NodeEvent, NodeId, Process};
@@ -37,13 +40,16 @@ impl Cluster {
         let history = state.disks.history.open();
         let participant = Participant::new(checkpoint.as_ref());
         let position = checkpoint.as_ref().map(|checkpoint| checkpoint.snapshot.position());
-        let coordinator =
-            Coordinator::new(config, Arc::new(DigestService), checkpoint, history, now)
-                .expect("a saved checkpoint is decodable");
-        let memberships = coordinator.list_memberships();
+        let snapshot = checkpoint.as_ref().map(|checkpoint| checkpoint.snapshot.clone());
+        let ordering = OrderingHalf::new(config.clone(), Arc::new(DigestService), snapshot, now)
+            .expect("a saved checkpoint is decodable");
+        let tracking = TrackingHalf::new(config, Arc::new(DigestService), checkpoint, history, now);
+        let memberships = ordering.list_memberships();
         state.process = Some(Process {
             id,
-            coordinator,
+            ordering,
+            tracking,
+            exchange_times: Default::default(),
             start,
             participant,
             simplex: None,
@@ -69,6 +75,7 @@ impl Cluster {
             self.catch_up_on_blocks(node);
         }
         self.give_input(node, Input::Tick);
+        self.handle_ordering_input(node, OrderingInput::Tick);
     }
 
     pub(crate) fn give_input(&mut self, node: NodeId, input: Input) {
@@ -78,24 +85,57 @@ impl Cluster {
         if matches!(input, Input::WorkerJoined(_) | Input::WorkerLeft(_)) {
             self.get_process(node).start = self.create_start();
         }
-        self.call_coordinator(node, |coordinator, now| coordinator.handle_input(now, input));
-    }
-
-    /// Calls the coordinator unless it is stopped, and performs its actions.
-    pub(crate) fn call_coordinator<T>(
-        &mut self,
-        node: NodeId,
-        call: impl FnOnce(&mut Coordinator, Now) -> T,
-    ) -> Option<T> {
         let now = self.read_clocks(node);
-        let coordinator = &mut self.nodes[node].process.as_mut()?.coordinator;
-        let result = call(coordinator, now);
-        for action in coordinator.drain_actions() {
+        let Some(Process { tracking, .. }) = &mut self.nodes[node].process else { return };
+        tracking.handle_input(now, input);
+        for action in tracking.drain_actions() {
             if self.nodes[node].process.is_some() {
                 self.perform_action(node, action);
             }
         }
+    }
+
+    pub(crate) fn handle_ordering_input(&mut self, node: NodeId, input: OrderingInput) {
+        self.call_ordering(node, |ordering, now| ordering.handle_input(now, input));
+    }
+
+    /// Calls the ordering half unless the node is stopped, and performs its actions.
+    pub(crate) fn call_ordering<T>(
+        &mut self,
+        node: NodeId,
+        call: impl FnOnce(&mut OrderingHalf, Now) -> T,
+    ) -> Option<T> {
+        let now = self.read_clocks(node);
+        let ordering = &mut self.nodes[node].process.as_mut()?.ordering;
+        let result = call(ordering, now);
+        for action in ordering.drain_actions() {
+            match action {
+                OrderingAction::SendToClient { connection, message } => {
+                    self.perform_action(node, Action::SendToClient { connection, message })
+                }
+                OrderingAction::Agreement(command) => {
+                    if self.has_simplex() {
+                        self.command_simplex(node, command.clone());
+                    }
+                    self.handle_agreement_command(node, command);
+                }
+                OrderingAction::SendToTracking(events) => {
+                    self.send_between_halves(node, NodeEvent::Input(Input::Ordering(events)))
+                }
+                OrderingAction::Halt(message) => panic!("node {node} halted: {message}"),
+            }
+        }
         Some(result)
+    }
+
+    /// Delivers `event` after a delay that keeps the events of its direction in order.
+    fn send_between_halves(&mut self, node: NodeId, event: NodeEvent) {
+        let (now, delay) = (self.now(), self.draw_delay(self.options.max_exchange_delay));
+        let direction = usize::from(matches!(event, NodeEvent::OrderingInput(_)));
+        let arrival = &mut self.get_process(node).exchange_times[direction];
+        *arrival = (now + delay).max(*arrival);
+        let delay = arrival.duration_since(now);
+        self.schedule_on_node(node, delay, event);
     }
 
     fn perform_action(&mut self, node: NodeId, action: Action) {
@@ -124,12 +164,10 @@ impl Cluster {
                 }
                 self.send_command(node, worker, command);
             }
-            Action::Agreement(command) => {
-                if self.has_simplex() {
-                    self.command_simplex(node, command.clone());
-                }
-                self.handle_agreement_command(node, command);
-            }
+            Action::SendToOrdering(events) => self.send_between_halves(
+                node,
+                NodeEvent::OrderingInput(OrderingInput::Tracking(events)),
+            ),
             Action::SetMembership(membership) => self.nodes[node].disks.membership = membership,
             Action::RunJob(job) => {
                 let delay = self.draw_delay(MAX_JOB_DURATION);

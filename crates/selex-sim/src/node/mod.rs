@@ -10,7 +10,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_protocol::coordinator::{Coordinator, Input, Job};
+use selex_protocol::coordinator::{Input, Job, OrderingHalf, OrderingInput, TrackingHalf};
 use selex_types::{
     HistoryWrite, LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey, ReplicaId,
     ReplicaSet, ReplicaStatus, SecretKey, StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
@@ -39,6 +39,7 @@ pub(crate) enum NodeEvent {
     Tick,
     ExpireWatchdog,
     Input(Input),
+    OrderingInput(OrderingInput),
     Submitted(crate::client::Submitted),
     DeliverBlocks,
     Simplex(SimplexEvent),
@@ -85,7 +86,10 @@ pub(crate) struct Node {
 /// A running coordinator with the workers that are connected to it.
 pub(crate) struct Process {
     pub id: ProcessId,
-    coordinator: Coordinator,
+    pub ordering: OrderingHalf,
+    tracking: TrackingHalf,
+    /// When the latest events arrive at the tracking half, and at the ordering half.
+    exchange_times: [Timestamp; 2],
     pub start: crate::health::Start,
     pub participant: Participant,
     /// Present with the production agreement, once the node has a checkpoint.
@@ -110,7 +114,7 @@ impl Node {
 
     pub fn get_status(&self) -> Option<ReplicaStatus> {
         let process = self.process.as_ref()?;
-        let mut status = process.coordinator.get_status();
+        let mut status = process.tracking.get_status();
         status.worker_counters = Default::default();
         process.workers.values().for_each(|worker| status.worker_counters += worker.get_counters());
         Some(status)
@@ -238,6 +242,7 @@ impl Cluster {
             NodeEvent::ExpireWatchdog => self.expire_watchdog(self.nodes[node].replica),
             NodeEvent::Tick => self.handle_tick(node),
             NodeEvent::Input(input) => self.give_input(node, input),
+            NodeEvent::OrderingInput(input) => self.handle_ordering_input(node, input),
             NodeEvent::Submitted(submitted) => self.handle_submitted(node, submitted),
             NodeEvent::DeliverBlocks => self.deliver_blocks(node),
             NodeEvent::Simplex(event) => self.handle_simplex_event(node, event),
@@ -264,7 +269,8 @@ impl NodeEvent {
     fn is_from_network(&self) -> bool {
         matches!(
             self,
-            Self::Input(Input::Peer { .. } | Input::Poll { .. })
+            Self::Input(Input::Peer { .. })
+                | Self::OrderingInput(OrderingInput::Poll { .. })
                 | Self::Submitted(_)
                 | Self::Simplex(SimplexEvent::Frame(..))
                 | Self::Worker { step: WorkerStep::Arrival(..), .. }

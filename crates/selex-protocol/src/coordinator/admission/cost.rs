@@ -13,7 +13,8 @@ use std::time::Duration;
 use selex_types::{ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId};
 
 use super::PlannedRequest;
-use crate::coordinator::{Context, Outbox};
+use crate::coordinator::exchange::OrderingEvent;
+use crate::coordinator::ordering::{Context, Outbox};
 use crate::{PeerError, RandomHashMap};
 
 /// The coordinators' time for each of a request's charged bytes, which have a fixed part too.
@@ -26,13 +27,6 @@ const MAX_STATED_CLIENT_COUNT: usize = 64;
 const STATEMENT_LIFETIME: Duration = Duration::from_secs(30);
 /// Statements are repeated at this interval, and sent at once when they name a further client.
 const STATEMENT_INTERVAL: Duration = Duration::from_millis(500);
-
-pub(super) struct Estimate {
-    /// The time of one execution.
-    pub cost_us: u64,
-    /// The share of the whole cluster's time.
-    pub time_ns: u64,
-}
 
 #[derive(Default)]
 pub(super) struct CostModel {
@@ -75,7 +69,7 @@ impl CostModel {
                 .collect();
             factors.sort_by_key(|&(_, factor)| std::cmp::Reverse(factor));
             factors.truncate(MAX_STATED_CLIENT_COUNT);
-            outbox.broadcast(PeerMessage::CostFactors(factors), false);
+            outbox.send_to_tracking(OrderingEvent::Broadcast(PeerMessage::CostFactors(factors)));
         }
         if std::mem::take(&mut self.has_new_statements) {
             self.confirm_factors(context.quorums.weak());
@@ -112,7 +106,7 @@ impl CostModel {
             ExecutionMode::Full => 1.0,
             _ => active_count as f64 / quorums.weak() as f64,
         };
-        self.thread_count = context.peers.get_median_thread_count() as f64;
+        self.thread_count = context.conditions.median_thread_count as f64;
         self.capacity = parallelism * self.thread_count;
     }
 
@@ -140,18 +134,23 @@ impl CostModel {
         }
     }
 
-    pub fn estimate_request(&self, request: &PlannedRequest) -> Estimate {
-        let client = request.request.body.id.client;
+    /// Returns by how much the declared costs of `client` are raised.
+    pub fn get_factor(&self, client: ClientId) -> f64 {
         let own_factor = self.clients.get(&client).map_or(1.0, MeanCosts::get_factor);
         let confirmed_factor = self.confirmed_factors.get(&client).copied().unwrap_or(1).max(1);
+        own_factor.max(confirmed_factor.into())
+    }
+
+    /// Returns the request's share of the whole cluster's time.
+    pub fn estimate_time_ns(&self, request: &PlannedRequest) -> u64 {
         let cost_us =
-            request.get_charged_cost_us() as f64 * own_factor.max(confirmed_factor.into());
+            request.get_charged_cost_us() as f64 * self.get_factor(request.request.body.id.client);
         // Every replica executes a write to a shared object.
         let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
         let capacity = if is_shared_write { self.thread_count } else { self.capacity };
         let execution_ns = (cost_us * 1e3 / capacity.max(1.0)) as u64;
         let ordering_ns = request.get_charged_bytes() as u64 * ORDERING_NS_PER_BYTE;
-        Estimate { cost_us: cost_us as u64, time_ns: execution_ns.max(ordering_ns) }
+        execution_ns.max(ordering_ns)
     }
 }
 

@@ -1,14 +1,14 @@
 //! Decides which requests are ordered, and when.
 //!
 //! It pools clients' requests, fills this replica's proposals, and judges other replicas' proposals.
-//! It reads the [`RequestLog`] for the unfinished work, and never changes it.
 //!
 //! | Step | Modules |
 //! |---|---|
 //! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool` |
-//! | Bound the unfinished work | `cost`, `window`, `isolation`, `chains`, `pacing` |
+//! | Bound the unfinished work | `backlog`, `cost`, `window`, `isolation`, `chains`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `voting` |
 
+mod backlog;
 mod chains;
 mod cost;
 mod isolation;
@@ -24,18 +24,22 @@ mod verification;
 mod voting;
 mod window;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use selex_service::Service;
-use selex_types::{ClientId, LocalTime, ReplicaId, Stage};
+use selex_types::{ClientId, LocalTime, ReplicaId, Sequence, Stage};
 
+use super::exchange::{ExecutionCost, Progress};
+use super::ordering::{Context, Outbox};
 use super::state::{OrderedRequest, session};
-use super::{Context, Outbox, RequestLog};
 use crate::PeerError;
 pub use pacing::LOADED_BLOCK_INTERVAL;
 pub use planning::DecodedBlock;
+pub(super) use planning::PlannedBlock;
 pub(super) use pool::Subscribers;
+pub(super) use proposing::ProposalContents;
 pub use verification::*;
 
 pub(super) struct Admission {
@@ -50,7 +54,9 @@ pub(super) struct Admission {
     wait_correction: shedding::WaitCorrection,
     pacing: pacing::Pacing,
     light_client_seen_at: Option<LocalTime>,
-    planned_blocks: planning::BlockCache,
+    /// The blocks whose requests are the proposed ones of `backlog`.
+    unapplied_blocks: VecDeque<Arc<PlannedBlock>>,
+    backlog: backlog::Backlog,
 }
 
 impl Admission {
@@ -67,7 +73,8 @@ impl Admission {
             wait_correction: Default::default(),
             pacing: Default::default(),
             light_client_seen_at: None,
-            planned_blocks: Default::default(),
+            unapplied_blocks: VecDeque::new(),
+            backlog: Default::default(),
         }
     }
 
@@ -75,9 +82,9 @@ impl Admission {
         self.pool.len()
     }
 
-    pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox, log: &RequestLog) {
+    pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
         self.costs.handle_tick(context, outbox);
-        self.update_pacing(context, outbox, log);
+        self.update_pacing(context, outbox);
         self.drop_expired_requests(context, outbox);
         self.recent_reads.remove_old_reads(context.now);
         if self.pool.len() > 0 {
@@ -90,9 +97,11 @@ impl Admission {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
+        block: &PlannedBlock,
         request: &PlannedRequest,
         ordered: &OrderedRequest,
     ) -> Subscribers {
+        self.backlog.apply_oldest(ordered.decision.is_ok().then_some(ordered.sequence));
         if !session::is_reply_retained(&context.state.control.rules.sessions, request) {
             let read = (ordered.sequence, ordered.result_slot.clone());
             let byte_count = request.get_charged_bytes();
@@ -105,27 +114,34 @@ impl Admission {
             period.cost_us += request.get_charged_cost_us();
             period.time_ns += match &pooled {
                 Some(pooled) => pooled.demand.time_ns,
-                None => self.costs.estimate_request(request).time_ns,
+                None => self.costs.estimate_time_ns(request),
             };
         }
         let Some(pooled) = pooled else { return Subscribers::default() };
         let block_age = context.block_clock.duration_since(context.state.position.time);
         let received_at = pooled.request.received_at.unwrap_or(pooled.arrived_at);
         let wait = context.now.duration_since(received_at).saturating_sub(block_age);
-        outbox.stages.record_duration(Stage::Pool, wait);
+        // Only the proposer has both ends of these stages on one clock.
+        if let Some(proposed_at) = block.proposed_at {
+            outbox.stages.record_duration(Stage::Pool, proposed_at.duration_since(received_at));
+            outbox
+                .stages
+                .record_duration(Stage::Agreement, context.now.duration_since(proposed_at));
+        }
         self.wait_correction.record_wait(&pooled, wait);
         pooled.subscribers
     }
 
-    /// Records what this replica's execution of one of `client`'s requests cost.
-    pub fn record_execution(
-        &mut self,
-        client: ClientId,
-        declared_us: u32,
-        measured_us: u64,
-        now: LocalTime,
-    ) {
-        self.costs.record_execution(client, declared_us, measured_us, now);
+    pub fn record_progress(&mut self, context: &Context, progress: &Progress) {
+        progress.finished.iter().for_each(|&sequence| self.backlog.finish_request(sequence));
+        for &ExecutionCost { client, declared_us, measured_us } in &progress.execution_costs {
+            self.costs.record_execution(client, declared_us, measured_us, context.now);
+        }
+    }
+
+    /// Removes the requests that a stable checkpoint through `last` covers from the backlog.
+    pub fn finish_through(&mut self, last: Sequence) {
+        self.backlog.finish_through(last);
     }
 
     pub fn handle_cost_factors(

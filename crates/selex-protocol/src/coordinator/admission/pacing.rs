@@ -6,7 +6,8 @@ use selex_types::LocalTime;
 
 use super::Admission;
 use super::window::Sample;
-use crate::coordinator::{AgreementCommand, Context, Outbox, RequestLog};
+use crate::coordinator::AgreementCommand;
+use crate::coordinator::ordering::{Context, Outbox};
 
 /// Each block costs every replica CPU time, so blocks are spaced more widely as executors get
 /// busier: pairs of utilization in percent and block interval (journal/block-pacing.md).
@@ -43,14 +44,9 @@ pub(super) struct Period {
 
 impl Admission {
     /// Ends the period if it is due.
-    pub(super) fn update_pacing(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        log: &RequestLog,
-    ) {
+    pub(super) fn update_pacing(&mut self, context: &Context, outbox: &mut Outbox) {
         let period = &mut self.pacing.period;
-        period.min_backlog_us = period.min_backlog_us.min(log.uncertified_cost_us);
+        period.min_backlog_us = period.min_backlog_us.min(self.backlog.get_ordered_cost_us());
         let elapsed = context.now.duration_since(period.start);
         if elapsed < PACING_PERIOD {
             return;
@@ -58,15 +54,15 @@ impl Admission {
         let next = Period {
             start: context.now,
             min_backlog_us: u64::MAX,
-            certified_count: outbox.counters.certified_request_count,
-            certification_wait_us: outbox.counters.certification_wait_us,
+            certified_count: context.conditions.certified_count,
+            certification_wait_us: context.conditions.certification_wait_us,
             ..Period::default()
         };
         let wait_us = (next.certification_wait_us - period.certification_wait_us)
             .checked_div(next.certified_count - period.certified_count);
         let period = std::mem::replace(period, next);
         // A period in which all executions are stuck says nothing about the delay.
-        if let Some(wait_us) = wait_us.or((log.uncertified_count == 0).then_some(0)) {
+        if let Some(wait_us) = wait_us.or((self.backlog.get_ordered_cost_us() == 0).then_some(0)) {
             let mean_cost_us = period.cost_us / period.request_count.max(1);
             let sample = Sample {
                 throughput: period.time_ns as f64 / elapsed.as_nanos() as f64,

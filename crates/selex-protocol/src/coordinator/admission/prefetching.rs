@@ -4,9 +4,9 @@ use selex_types::{Digest, Session, prefetch};
 use smallvec::SmallVec;
 
 use super::{Admission, PlannedRequest};
+use crate::coordinator::ordering::Context;
 use crate::coordinator::prefetching::GROUP_LENGTH;
 pub(super) use crate::coordinator::prefetching::Group;
-use crate::coordinator::{Context, RequestLog};
 
 impl Admission {
     /// Prefetches `requests`, and what classifying them reads. Returns their sessions.
@@ -52,7 +52,6 @@ impl Admission {
     pub fn prefetch_inputs<'a>(
         &self,
         context: &'a Context,
-        log: &RequestLog,
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
     ) {
         let sessions = self.prefetch_clients(context, requests.clone());
@@ -66,8 +65,5 @@ impl Admission {
         let objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();
         objects.iter().for_each(|&object| context.state.placement.prefetch_maintainers(object));
         context.state.base.prefetch_objects(&objects);
-        let versions =
-            objects.iter().filter_map(|&object| context.state.find_recent_version(object));
-        versions.filter_map(|version| log.get(version)).for_each(prefetch);
     }
 }

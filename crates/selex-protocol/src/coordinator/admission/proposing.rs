@@ -5,22 +5,19 @@
 //! executors. So two kinds of request stop at shorter windows: those of a heavy client while light
 //! clients are active, and those with a low priority.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES};
-use selex_types::{Block, ClientId, Digest, ExecutionMode, Report, Signed, StartNonce, Timestamp};
+use selex_types::{Block, BlockPayload, Report, Signed, StartNonce, Timestamp};
 
-use super::chains::Chains;
-use super::cost::CostModel;
 use super::planning::PlannedBlock;
 use super::pool::{Class, Visit};
 use super::requests::find_new_request_client;
 use super::{Admission, PlannedRequest};
+use crate::coordinator::ordering::Context;
 use crate::coordinator::state::demotion::is_report_effective;
-use crate::coordinator::{Context, RequestLog};
-use crate::{HashMap, RandomHashMap};
 
 /// A client is heavy while it has more than the window divided by this, per unit of its weight.
 const HEAVY_CLIENT_DIVISOR: u64 = 16;
@@ -37,22 +34,13 @@ const MAX_PROPOSED_INEFFECTIVE_BYTES: usize = MAX_CLIENT_MESSAGE_BYTES;
 const MAX_REPORTS_PER_REPORTER: usize = 2;
 const REPORT_BYTES_RESERVE: usize = 64 << 10;
 
-/// Work that is ordered or proposed, and not yet certified.
+/// What a proposal has besides requests. It comes from the tracking half.
 #[derive(Default)]
-struct Backlog {
-    time_ns: u64,
-    client_times_ns: RandomHashMap<ClientId, u64>,
-    chains: Chains,
-}
-
-impl Backlog {
-    fn add_request(&mut self, costs: &CostModel, request: &PlannedRequest) {
-        let estimate = costs.estimate_request(request);
-        self.time_ns += estimate.time_ns;
-        *self.client_times_ns.entry(request.request.body.id.client).or_default() +=
-            estimate.time_ns;
-        self.chains.add_request(&request.plan, estimate.cost_us);
-    }
+pub(crate) struct ProposalContents {
+    pub reports: Vec<Signed<Report>>,
+    pub load_corrections_us: Vec<i32>,
+    /// These are proposed once.
+    pub start_nonces: Vec<StartNonce>,
 }
 
 /// The backlog at which a proposer stops taking one kind of request.
@@ -73,39 +61,50 @@ impl Limit {
 }
 
 impl Admission {
-    /// Returns the payload of a block at `block_time` that follows `ancestors`, the blocks not yet
-    /// applied.
-    pub fn propose<'a>(
+    /// Returns a block at `time` that follows `ancestors`, the blocks not yet applied, unless it
+    /// would be empty. It becomes the last unapplied block.
+    pub fn propose(
         &mut self,
         context: &Context,
-        log: &RequestLog,
-        reports: impl Iterator<Item = &'a Signed<Report>>,
-        start_nonces: Vec<StartNonce>,
-        block_time: Timestamp,
+        contents: &mut ProposalContents,
+        time: Timestamp,
         ancestors: &[Block],
-    ) -> Bytes {
+    ) -> Option<Arc<PlannedBlock>> {
         if !context.has_state {
-            return Bytes::new();
+            return None;
         }
-        let ancestors = self.plan_ancestors(context, ancestors);
-        let mut block = PlannedBlock {
-            reports: select_reports(context, reports, &ancestors),
-            requests: self.select_requests(context, log, block_time, &ancestors),
-            load_corrections_us: Vec::new(),
+        self.follow_ancestors(context, ancestors);
+        let requests = self.select_requests(context, time);
+        let entries = BlockPayload {
+            reports: select_reports(context, &contents.reports, &self.unapplied_blocks),
+            requests: requests.iter().map(|planned| &planned.request).collect(),
+            load_corrections_us: match requests.is_empty() {
+                true => Vec::new(),
+                false => contents.load_corrections_us.clone(),
+            },
+            start_nonces: std::mem::take(&mut contents.start_nonces),
+        };
+        let payload = Some(entries.encode()).filter(|payload| !payload.is_empty())?;
+        let BlockPayload { reports, load_corrections_us, start_nonces, .. } = entries;
+        let proposed_at = Some(context.now);
+        let block = PlannedBlock {
+            time,
+            payload,
+            proposed_at,
+            reports,
+            requests,
+            load_corrections_us,
             start_nonces,
         };
-        if !block.requests.is_empty() {
-            block.load_corrections_us = log.compute_load_corrections(context);
-        }
-        self.planned_blocks.encode_block(block)
+        self.unapplied_blocks.push_back(Arc::new(block));
+        self.unapplied_blocks.back().cloned()
     }
 
+    /// Adds the requests that it returns to the backlog.
     fn select_requests(
         &mut self,
         context: &Context,
-        log: &RequestLog,
         block_time: Timestamp,
-        ancestors: &[Arc<PlannedBlock>],
     ) -> Vec<Arc<PlannedRequest>> {
         let mut requests = Vec::new();
         if self.pool.len() == 0 {
@@ -121,14 +120,11 @@ impl Admission {
         let light_time_ns = limit.time_ns / HEAVY_CLIENT_DIVISOR;
         let has_light_clients =
             self.light_client_seen_at.is_some_and(|time| context.now < time + LIGHT_CLIENT_TIMEOUT);
-        let mut backlog = self.compute_backlog(context, log, ancestors);
-        let proposed: HashMap<Digest, ()> = (ancestors.iter())
-            .flat_map(|ancestor| ancestor.requests.iter().map(|request| (request.digest, ())))
-            .collect();
+        let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
         let (mut byte_count, mut ineffective_bytes) = (REPORT_BYTES_RESERVE, 0);
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
-            if proposed.contains_key(&request.digest) || request.get_deadline() < block_time {
+            if backlog.is_proposed(request.digest) || request.get_deadline() < block_time {
                 return Visit::Continue;
             }
             if demand.class == Class::Low {
@@ -139,13 +135,13 @@ impl Admission {
                 Class::Normal => limit.time_ns,
                 Class::Low => low_limit.time_ns,
             };
-            if backlog.time_ns >= class_time_ns
+            if backlog.get_time_ns() >= class_time_ns
                 || requests.len() == MAX_PROPOSED_REQUEST_COUNT
                 || byte_count + request.byte_count > MAX_BLOCK_BYTES
             {
                 return Visit::Stop;
             }
-            let client_time_ns = backlog.client_times_ns.get(&demand.client).copied().unwrap_or(0);
+            let client_time_ns = backlog.get_client_time_ns(demand.client);
             let is_heavy =
                 has_light_clients && client_time_ns > light_time_ns * u64::from(demand.weight);
             let shorter_limit = match demand.class {
@@ -156,15 +152,26 @@ impl Admission {
             if is_heavy && demand.class == Class::Normal {
                 self.isolation.record_request(tuning.heavy_client_window);
             }
-            let start_us = backlog.chains.get_start_us(&request.plan);
-            if shorter_limit
-                .is_some_and(|limit| backlog.time_ns >= limit.time_ns || start_us > limit.chain_us)
+            let start_us = if request
+                .plan
+                .accesses
+                .iter()
+                .any(|access| reserved_objects.contains(&access.object))
             {
+                u64::MAX
+            } else {
+                (backlog.get_chains().get_wait_us(&request.plan) as f64
+                    * self.costs.get_factor(demand.client)) as u64
+            };
+            if shorter_limit.is_some_and(|limit| {
+                backlog.get_time_ns() >= limit.time_ns || start_us > limit.chain_us
+            }) {
                 return Visit::SkipLane;
             }
             if start_us > limit.chain_us {
                 if context.now.duration_since(pooled.arrived_at) > RESERVATION_AGE {
-                    backlog.chains.reserve_objects(&request.plan);
+                    reserved_objects
+                        .extend(request.plan.iter_writes().filter(|object| !object.is_shared()));
                 }
                 return Visit::SkipLane;
             }
@@ -174,35 +181,15 @@ impl Admission {
                 }
                 ineffective_bytes += request.byte_count;
             }
-            backlog.add_request(&self.costs, request);
+            backlog.push_proposed(request.clone(), self.costs.estimate_time_ns(request));
             byte_count += request.byte_count;
             requests.push(request.clone());
             Visit::Continue
         });
-        let times_ns = &backlog.client_times_ns;
-        if times_ns.len() > 1 && times_ns.values().any(|&time_ns| time_ns <= light_time_ns) {
+        if backlog.has_client_within(light_time_ns) {
             self.light_client_seen_at = Some(context.now);
         }
         requests
-    }
-
-    /// Returns the unfinished work of the log and of `ancestors`.
-    fn compute_backlog(
-        &self,
-        context: &Context,
-        log: &RequestLog,
-        ancestors: &[Arc<PlannedBlock>],
-    ) -> Backlog {
-        // In full mode f + 1 replicas certify a request, but this one must still execute it.
-        let is_full = context.config.parameters.execution == ExecutionMode::Full;
-        let unfinished = (log.iter_open())
-            .filter(|stored| !stored.tally.is_certified() || (is_full && stored.is_running()));
-        let unapplied = ancestors.iter().flat_map(|ancestor| &ancestor.requests);
-        let mut backlog = Backlog::default();
-        for request in unfinished.map(|stored| &stored.request).chain(unapplied) {
-            backlog.add_request(&self.costs, request);
-        }
-        backlog
     }
 
     /// Returns the cost of the uncertified work at which a proposer stops, at the latest.
@@ -216,7 +203,8 @@ impl Admission {
 
     /// Returns the share of the nominal window that the delay and the checkpoints leave open.
     pub(super) fn get_window_scale(&self, context: &Context) -> f64 {
-        self.window.get_scale() * (4.0 - 4.0 * context.checkpoint_backlog).clamp(0.0, 1.0)
+        self.window.get_scale()
+            * (4.0 - 4.0 * context.conditions.checkpoint_backlog).clamp(0.0, 1.0)
     }
 }
 
@@ -224,12 +212,12 @@ pub(super) fn get_max_report_count(context: &Context) -> usize {
     MAX_REPORTS_PER_REPORTER * context.quorums.replica_count
 }
 
-fn select_reports<'a>(
+fn select_reports(
     context: &Context,
-    reports: impl Iterator<Item = &'a Signed<Report>>,
-    ancestors: &[Arc<PlannedBlock>],
+    reports: &[Signed<Report>],
+    ancestors: &VecDeque<Arc<PlannedBlock>>,
 ) -> Vec<Signed<Report>> {
-    let reports = reports.filter(|report| {
+    let reports = reports.iter().filter(|report| {
         is_report_effective(&context.state.control, &report.body, context.state.position.time)
             && !ancestors.iter().any(|ancestor| ancestor.reports.contains(report))
     });

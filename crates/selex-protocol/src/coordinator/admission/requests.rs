@@ -10,9 +10,11 @@ use selex_types::{
 use super::pool::PooledRequest;
 use super::recent_reads::RecentReads;
 use super::{Admission, PlannedRequest, UnverifiedRequest, VerifiedRequest};
+use crate::coordinator::ConnectionId;
+use crate::coordinator::exchange::{OrderingEvent, Subscription};
+use crate::coordinator::ordering::{Context, Outbox};
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::state::session::{Disposition, classify_request, find_request};
-use crate::coordinator::{ConnectionId, Context, Event, Outbox};
 
 /// The pool is scanned for expired requests at most this often.
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_millis(20);
@@ -134,7 +136,8 @@ impl Admission {
         request: &PlannedRequest,
         disposition: &Disposition,
     ) {
-        if self.pool.find_attempt(request.digest, &request.request).is_some() {
+        self.backlog.apply_oldest(None);
+        if self.is_pooled(request) {
             self.drop_request(outbox, request.digest, disposition);
         }
     }
@@ -156,8 +159,10 @@ impl Admission {
         }
     }
 
-    /// Removes the pooled requests that an adopted checkpoint has settled.
-    pub fn purge_pool(&mut self, context: &Context, outbox: &mut Outbox) {
+    /// Empties the backlog, and removes the pooled requests that an adopted checkpoint has settled.
+    pub fn handle_installed_state(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.backlog = Default::default();
+        self.unapplied_blocks.clear();
         // The log no longer has the reads that the checkpoint covers.
         self.recent_reads = RecentReads::default();
         let settled: Vec<_> = (self.pool.iter())
@@ -206,8 +211,7 @@ impl Admission {
                 ServerMessage::Refusal { request_digest, reason: Refusal::UnknownRequest }
             }
             Disposition::Refused(reason) => {
-                outbox.counters.refused_request_count +=
-                    u64::from(*reason != Refusal::Unauthorized);
+                outbox.refused_request_count += u64::from(*reason != Refusal::Unauthorized);
                 ServerMessage::Refusal { request_digest, reason: *reason }
             }
             Disposition::Answered(answer) => {
@@ -215,7 +219,15 @@ impl Admission {
             }
             &Disposition::Duplicate(sequence, ref slot) => {
                 let Some(result) = slot.0.get().cloned() else {
-                    return outbox.emit(Event::Subscribed { sequence, connection, has_polled });
+                    let result_slot = slot.clone();
+                    let subscription = Subscription {
+                        connection,
+                        has_polled,
+                        request_digest,
+                        sequence,
+                        result_slot,
+                    };
+                    return outbox.send_to_tracking(OrderingEvent::Subscribed(subscription));
                 };
                 ServerMessage::Reply {
                     request_digest,

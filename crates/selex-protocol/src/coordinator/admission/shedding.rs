@@ -15,7 +15,7 @@ use selex_types::{
 use super::pool::{Class, Demand, PooledRequest};
 use super::{Admission, PlannedRequest};
 use crate::RandomHashMap;
-use crate::coordinator::Context;
+use crate::coordinator::ordering::Context;
 
 /// The share of the time to its deadline that every request may wait.
 const MIN_WAIT_SHARE: f64 = 1.0 / 8.0;
@@ -32,6 +32,9 @@ const WAIT_WEIGHT: f64 = 1.0 / 256.0;
 const WAIT_DECAY_PER_PERIOD: f64 = 0.95;
 /// Bounds what a stall, or one client's blocked requests, can do to the other clients' estimates.
 const MAX_WAIT_FACTOR: f64 = 5.0;
+
+/// An administrator that is over its share can still send commands of this size, to revoke a client.
+const MAX_EXEMPT_COMMAND_BYTES: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct ForbiddenRequestLimits(RandomHashMap<ClientId, RateLimiter>);
@@ -75,7 +78,7 @@ impl Admission {
             (_, RequestPriority::Normal) => Class::Normal,
             (_, RequestPriority::Low) => Class::Low,
         };
-        let time_ns = self.costs.estimate_request(request).time_ns;
+        let time_ns = self.costs.estimate_time_ns(request);
         Demand { client: body.id.client, class, weight: profile.weight.max(1), time_ns }
     }
 
@@ -91,6 +94,7 @@ impl Admission {
         self.pool.estimate_wait(demand).mul_f64(self.wait_correction.get_factor())
             > max_wait.mul_f64(self.get_window_scale(context))
             || !self.pool.has_space(demand, context.state.registry.get_client_count())
+            || is_over_history_share(context, request)
             || self.is_forbidden_too_often(context, record, request)
     }
 
@@ -115,6 +119,14 @@ impl Admission {
         let limiter = limiter.or_insert_with(|| RateLimiter::new(FORBIDDEN_REQUEST_BURST));
         !limiter.try_charge(context.now, FORBIDDEN_REQUEST_INTERVAL)
     }
+}
+
+/// Returns whether the client has used up its share of the records that an archiver lacks.
+fn is_over_history_share(context: &Context, request: &PlannedRequest) -> bool {
+    let body = &request.request.body;
+    context.conditions.over_share_clients.contains(&body.id.client)
+        && (matches!(body.command, Command::Service(_))
+            || request.byte_count > MAX_EXEMPT_COMMAND_BYTES)
 }
 
 /// Returns the share of its remaining time that an attempt may wait. It is below 0.82, so a client

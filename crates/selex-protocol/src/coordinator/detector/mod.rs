@@ -99,10 +99,6 @@ impl FailureDetector {
         }
     }
 
-    pub fn iter_reports(&self) -> impl Iterator<Item = &Signed<Report>> {
-        self.reports.values()
-    }
-
     pub fn is_responsive(&self, context: &Context, peer: ReplicaId) -> bool {
         self.faults[peer.index()].get_silence(context.now) < context.config.tuning.suspicion_silence
     }

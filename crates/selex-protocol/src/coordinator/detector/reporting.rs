@@ -5,6 +5,7 @@ use std::time::Duration;
 use selex_types::{PeerMessage, ReplicaId, Report, Signed};
 
 use super::FailureDetector;
+use crate::coordinator::exchange::TrackingEvent;
 use crate::coordinator::state::demotion::{is_expired, is_report_effective};
 use crate::coordinator::{Context, Outbox};
 
@@ -59,6 +60,6 @@ impl FailureDetector {
     /// Keeps a report whose signature is verified, for a proposal.
     pub fn pool_report(&mut self, outbox: &mut Outbox, report: Signed<Report>) {
         self.reports.insert((report.body.reporter, report.body.subject), report);
-        outbox.notify_work();
+        outbox.send_to_ordering(TrackingEvent::Reports(self.reports.values().cloned().collect()));
     }
 }

@@ -1,12 +1,8 @@
 //! Tracks the archiver's position, and protects the records that it lacks.
 
-use selex_types::{Command, HistoryItem, Refusal, Sequence, ServerMessage};
+use selex_types::{ClientId, HistoryItem, Sequence};
 
 use super::{History, count_bytes};
-use crate::coordinator::{ConnectionId, Outbox, VerifiedRequest};
-
-/// An administrator that is over its share can still send commands of this size, to revoke a client.
-const MAX_EXEMPT_COMMAND_BYTES: usize = 2048;
 
 impl History {
     /// Protects the records after `archived` for an archiver, or with `None` stops that.
@@ -18,24 +14,9 @@ impl History {
         self.set_archived_sequence(archived.map(|last| last.min(certified.sequence()).max(known)));
     }
 
-    /// Removes and refuses the requests of clients that have used up their share of the records
-    /// that an archiver lacks.
-    pub fn refuse_over_share(
-        &self,
-        outbox: &mut Outbox,
-        submissions: &mut Vec<(ConnectionId, VerifiedRequest)>,
-    ) {
-        let refused = submissions.extract_if(.., |(_, request)| {
-            let body = &request.0.request.body;
-            self.shares.is_over_share(&body.id.client)
-                && (matches!(body.command, Command::Service(_))
-                    || request.0.byte_count > MAX_EXEMPT_COMMAND_BYTES)
-        });
-        for (connection, request) in refused {
-            let (request_digest, reason) = (request.0.digest, Refusal::Overloaded);
-            outbox.counters.refused_request_count += 1;
-            outbox.send_to_client(connection, ServerMessage::Refusal { request_digest, reason });
-        }
+    /// Lists the clients that have used up their share of the records that an archiver lacks.
+    pub fn list_over_share_clients(&self) -> Vec<ClientId> {
+        self.shares.get_over_share_clients().to_vec()
     }
 
     /// Takes the archiver's position from the peers, since this replica may have been down or have

@@ -276,7 +276,7 @@ impl History {
             max_bytes,
             archived_sequence,
             archive_lag_percent: (100.0 * age_ratio.max(size_ratio)).min(100.0) as u8,
-            over_share_client_count: self.shares.count_over_share_clients() as u32,
+            over_share_client_count: self.shares.get_over_share_clients().len() as u32,
         }
     }
 

@@ -20,12 +20,12 @@ pub(super) struct ClientShares {
 }
 
 impl ClientShares {
-    pub fn is_over_share(&self, client: &ClientId) -> bool {
+    fn is_over_share(&self, client: &ClientId) -> bool {
         self.over_share_clients.contains(client)
     }
 
-    pub fn count_over_share_clients(&self) -> usize {
-        self.over_share_clients.len()
+    pub fn get_over_share_clients(&self) -> &[ClientId] {
+        &self.over_share_clients
     }
 
     /// Counts new `chunks`, with which the archiver lacks `unarchived_bytes`.

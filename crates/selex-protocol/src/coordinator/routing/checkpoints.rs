@@ -5,10 +5,11 @@ use std::sync::Arc;
 use selex_types::{ClientTable, PersistJobId, ReplicaId, StableCheckpoint, SyncResponse};
 
 use crate::PeerError;
+use crate::coordinator::exchange::TrackingEvent;
 use crate::coordinator::job::{Changes, Output, PreparedCheckpoint};
-use crate::coordinator::{Action, AgreementCommand, Coordinator, Job, JobOutput, ReplicatedState};
+use crate::coordinator::{Action, Job, JobOutput, TrackedState, TrackingHalf};
 
-impl Coordinator {
+impl TrackingHalf {
     pub(crate) fn advance_checkpoints(&mut self) {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
         checkpointer.build_next_snapshot(context, outbox, tracker.get_log());
@@ -121,9 +122,9 @@ impl Coordinator {
         }
         outbox.push(Action::RunJob(Job::drop_value(superseded)));
         tracker.discard_through(context, outbox, position.sequence);
-        context.state.advance_base(snapshot);
+        context.state.base = snapshot.clone();
+        outbox.send_to_ordering(TrackingEvent::Stabilized(snapshot));
         outbox.counters.stable_checkpoint_count += 1;
-        self.blocks.retain(|block| block.height > position.height);
         self.announce_stable_checkpoint(previous, changes);
     }
 
@@ -139,26 +140,20 @@ impl Coordinator {
             (checkpoint.snapshot.position(), context.state.control.get_demoted());
         tracing::info!(height = %position.height, "installing the peers' stable checkpoint");
         tracker.reset(context, outbox, position.sequence);
-        let is_skipping = !context.has_state || context.state.position.height < position.height;
-        context.state = ReplicatedState::new(checkpoint.snapshot.clone(), client_tables);
+        context.is_caught_up &= context.state.position.height >= position.height;
+        context.state = TrackedState::new(checkpoint.snapshot.clone());
+        outbox
+            .send_to_ordering(TrackingEvent::Installed(checkpoint.snapshot.clone(), client_tables));
+        // The ordering half counts the requests after the checkpoint as unfinished again.
+        outbox.progress.finished.clear();
+        self.unconfirmed_install_count += 1;
         context.has_state = true;
         checkpointer.reset(checkpoint.clone());
         outbox.counters.state_sync_count += 1;
 
         self.update_membership();
-        if is_skipping {
-            self.context.is_caught_up = false;
-            let memberships = self.list_memberships();
-            self.outbox.send_to_agreement(AgreementCommand::SkipTo { position, memberships });
-        }
         self.handle_demotion_changes(demoted);
         self.announce_stable_checkpoint(checkpoint, changes);
-        self.admission.purge_pool(&self.context, &mut self.outbox);
-        for block in std::mem::take(&mut self.blocks) {
-            if block.height > position.height {
-                self.apply_block(block, true);
-            }
-        }
     }
 
     fn announce_stable_checkpoint(&mut self, previous: StableCheckpoint, changes: Arc<Changes>) {

@@ -2,9 +2,9 @@
 
 use selex_types::{CheckpointHeader, HistoryWritten};
 
-use crate::coordinator::Coordinator;
+use crate::coordinator::TrackingHalf;
 
-impl Coordinator {
+impl TrackingHalf {
     /// Tells the history about the stable checkpoint, from which this replica would restart.
     pub(crate) fn anchor_history(&mut self) {
         let stable = self.checkpointer.get_stable();

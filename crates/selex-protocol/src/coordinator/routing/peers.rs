@@ -8,8 +8,9 @@ use selex_types::{
 };
 
 use crate::PeerError;
+use crate::coordinator::exchange::TrackingEvent;
 use crate::coordinator::peers::SIGNATURE_COST_BYTES;
-use crate::coordinator::{Coordinator, Observation};
+use crate::coordinator::{Observation, TrackingHalf};
 
 /// What each kind of work costs a peer's budget, beyond the size of the response.
 const RECEIPT_QUERY_COST_BYTES: usize = 128;
@@ -17,7 +18,7 @@ const STATEMENT_COST_BYTES: usize = 128;
 const LOOKUP_COST_BYTES: usize = 1024;
 const SYNC_REQUEST_COST_BYTES: usize = 1024;
 
-impl Coordinator {
+impl TrackingHalf {
     pub(crate) fn handle_peer_message(&mut self, sender: ReplicaId, message: PeerMessage) {
         if self.context.get_peer_ids().contains(sender)
             && let Err(error) = self.route_peer_message(sender, message)
@@ -90,7 +91,7 @@ impl Coordinator {
                 self.history.handle_checkpoint(outbox, sender, header);
             }
             PeerMessage::CostFactors(factors) => {
-                self.admission.handle_cost_factors(sender, factors)?
+                outbox.send_to_ordering(TrackingEvent::CostFactors(sender, factors))
             }
             PeerMessage::SyncRequest(request) => self.handle_sync_request(sender, request)?,
             PeerMessage::SyncResponse(response) => self.handle_sync_response(sender, response)?,

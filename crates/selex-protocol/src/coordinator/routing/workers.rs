@@ -6,9 +6,9 @@ use selex_types::{FaultKind, WorkerEvent, WorkerId, WorkerInfo};
 
 use crate::PeerError;
 use crate::coordinator::prefetching::handle_in_groups;
-use crate::coordinator::{Coordinator, Observation};
+use crate::coordinator::{Observation, TrackingHalf};
 
-impl Coordinator {
+impl TrackingHalf {
     pub(crate) fn handle_worker_joined(&mut self, info: WorkerInfo) {
         let worker = info.id;
         self.handle_worker_left(worker);

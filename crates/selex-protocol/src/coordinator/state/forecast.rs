@@ -4,7 +4,10 @@
 //! of a rejected request, and a request that appears twice. A wrong prediction wastes an execution,
 //! and has no other effect.
 
-use selex_types::{AccessMode, Caller, Command, ControlState, ObjectId, Sequence, Timestamp};
+use selex_types::{
+    AccessMode, Caller, Command, ControlState, ObjectId, Plan, ReplicaRecord, Rules, Sequence,
+    Timestamp,
+};
 
 use super::selector::{Balancer, select_executors};
 use super::session::{Disposition, classify_request};
@@ -20,9 +23,35 @@ pub(crate) struct Prediction {
     pub assignment: Assignment,
 }
 
+impl Prediction {
+    /// Returns whether `state` has not reached the request, and has the inputs that precede it.
+    pub fn is_consistent_with(&self, state: &ReplicatedState, plan: &Plan) -> bool {
+        let applied = state.position.sequence;
+        let mut inputs = plan.accesses.iter().zip(&self.assignment.inputs);
+        self.sequence > applied
+            && inputs.all(|(access, &input)| {
+                input > Some(applied) || input == state.find_version(access.object)
+            })
+    }
+}
+
+/// The parts of a predicted state in which an error would affect all later predictions.
+pub(crate) struct StateSummary {
+    sequence: Sequence,
+    replicas: Vec<ReplicaRecord>,
+    rules: Rules,
+}
+
+impl StateSummary {
+    pub fn describes(&self, state: &ReplicatedState) -> bool {
+        self.sequence == state.position.sequence
+            && self.replicas == state.control.replicas
+            && self.rules == state.control.rules
+    }
+}
+
 /// The state's changes by the blocks that were given so far.
-pub(crate) struct Forecast<'a> {
-    state: &'a ReplicatedState,
+pub(crate) struct Forecast {
     control: ControlState,
     sequence: Sequence,
     time: Timestamp,
@@ -30,16 +59,25 @@ pub(crate) struct Forecast<'a> {
     balancer: Balancer,
 }
 
-impl<'a> Forecast<'a> {
-    pub fn new(state: &'a ReplicatedState) -> Self {
+impl Forecast {
+    pub fn new(state: &ReplicatedState) -> Self {
         Self {
-            state,
             control: state.control.clone(),
             sequence: state.position.sequence,
             time: state.position.time,
             versions: HashMap::default(),
             balancer: Balancer::default(),
         }
+    }
+
+    pub fn summarize_state(&self) -> StateSummary {
+        let ControlState { replicas, rules, .. } = &self.control;
+        StateSummary { sequence: self.sequence, replicas: replicas.clone(), rules: rules.clone() }
+    }
+
+    /// Drops the versions that `state` now has itself.
+    pub fn remove_applied(&mut self, state: &ReplicatedState) {
+        self.versions.retain(|_, version| *version > state.position.sequence);
     }
 
     /// Starts the next block, whose requests cost `cost_us`.
@@ -50,8 +88,12 @@ impl<'a> Forecast<'a> {
     }
 
     /// Adds the block's next request. Returns `None` if the service will not execute it.
-    pub fn predict_request(&mut self, request: &PlannedRequest) -> Option<Prediction> {
-        let (state, time, body) = (self.state, self.time, &request.request.body);
+    pub fn predict_request(
+        &mut self,
+        state: &ReplicatedState,
+        request: &PlannedRequest,
+    ) -> Option<Prediction> {
+        let (time, body) = (self.time, &request.request.body);
         let record = state.registry.get(body.id.client)?;
         let is_new = matches!(
             classify_request(&self.control.rules.sessions, Some(record), request, time, time),

@@ -25,14 +25,14 @@ use selex_types::{
 use super::PlannedRequest;
 use crate::HashMap;
 pub use administration::apply_admin_command;
-pub(super) use forecast::{Forecast, Prediction};
+pub(super) use forecast::{Forecast, Prediction, StateSummary};
 pub use registry::Registry;
 pub use replay::{RecordReplayer, ReplayTask, check_outcome};
 use selector::Balancer;
 pub(super) use selector::{AVOID_REPLICA, Assignment, Inputs};
 use session::Disposition;
 
-pub(super) struct ReplicatedState {
+pub(crate) struct ReplicatedState {
     /// The last applied block and request.
     pub position: Position,
     pub control: ControlState,
@@ -47,9 +47,11 @@ pub(super) struct ReplicatedState {
 }
 
 /// A request that was given a sequence number.
-pub(super) struct OrderedRequest {
+pub(crate) struct OrderedRequest {
     pub sequence: Sequence,
     pub caller: Caller,
+    pub logic_version: LogicVersion,
+    pub running_time: Timestamp,
     pub result_slot: ResultSlot,
     /// The assignment, or the result if the order alone decides it.
     pub decision: Result<Assignment, RequestResult>,
@@ -57,7 +59,7 @@ pub(super) struct OrderedRequest {
 
 /// The order's part of a checkpoint. The outcomes complete it later.
 #[derive(Debug)]
-pub(super) struct Cut {
+pub(crate) struct Cut {
     pub position: Position,
     pub control: ControlState,
     /// The client partitions that changed since the previous cut.
@@ -134,7 +136,9 @@ impl ReplicatedState {
         let caller = Caller { client, roles: record.profile.roles };
         self.position.sequence = sequence;
         let decision = self.decide_request(caller, request);
-        Ok(OrderedRequest { sequence, caller, result_slot, decision })
+        let (logic_version, running_time) =
+            (self.control.rules.logic_version, self.get_running_time());
+        Ok(OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision })
     }
 
     /// Applies the request at the present position. Returns its assignment, or its result if the
@@ -189,7 +193,7 @@ impl ReplicatedState {
     }
 
     /// Returns the running time of the last applied block's requests.
-    pub fn get_running_time(&self) -> Timestamp {
+    fn get_running_time(&self) -> Timestamp {
         self.control.rules.get_running_time(self.position.time)
     }
 

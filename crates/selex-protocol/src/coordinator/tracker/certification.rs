@@ -165,6 +165,7 @@ impl RequestTracker {
         let stored = &self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("a certified outcome is trusted");
         self.fingerprints.record_certified(sequence, outcome);
+        stored.report_if_finished(context, outbox);
         let wait = context.now.duration_since(stored.timing.ordered_at);
         if let Some(executed_at) = stored.timing.executed_at {
             outbox.stages.record_duration(Stage::Reply, context.now.duration_since(executed_at));

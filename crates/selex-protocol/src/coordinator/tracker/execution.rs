@@ -12,9 +12,19 @@ use smallvec::{SmallVec, smallvec};
 use super::log::{Execution, Purpose};
 use super::{RequestTracker, StoredRequest};
 use crate::coordinator::admission::PlannedRequest;
-use crate::coordinator::{Context, Event, Outbox};
+use crate::coordinator::exchange::ExecutionCost;
+use crate::coordinator::{Context, Outbox};
 
 impl StoredRequest {
+    /// Tells admission if the request no longer counts as unfinished work. In full mode f + 1
+    /// replicas certify a request, but this one must still execute it.
+    pub(super) fn report_if_finished(&self, context: &Context, outbox: &mut Outbox) {
+        let is_full = context.config.parameters.execution == ExecutionMode::Full;
+        if self.tally.is_certified() && !(is_full && self.is_running()) {
+            outbox.progress.finished.push(self.sequence);
+        }
+    }
+
     /// Returns the request's task without locations, unless it is not for the service.
     pub(super) fn create_task(&self, mode: TaskMode) -> Option<Task> {
         let Self { sequence, block_time, running_time, caller, logic_version, .. } = *self;
@@ -106,6 +116,7 @@ impl RequestTracker {
         if let Execution::Running(worker, _) = std::mem::replace(&mut stored.execution, next) {
             self.loads.remove_load(worker, stored.get_charged_cost_us());
         }
+        stored.report_if_finished(context, outbox);
         self.end_speculation(sequence);
         self.resolve_waiting_workers(context, outbox, sequence);
     }
@@ -148,7 +159,7 @@ impl RequestTracker {
         }
         let Some(stored) = stored else { return };
         let is_first = !matches!(stored.execution, Execution::Finished(_));
-        outbox.emit(Event::Executed {
+        outbox.progress.execution_costs.push(ExecutionCost {
             client: stored.caller.client,
             declared_us: stored.charge.cost_us,
             measured_us: selex_types::compute_cost_us(usage.cpu_us.into(), usage.acquired_bytes),

@@ -187,10 +187,6 @@ impl RequestLog {
         self.chunks.iter().flatten().skip(self.discarded_count)
     }
 
-    pub fn find_oldest_open(&self) -> Option<Sequence> {
-        self.open.first()
-    }
-
     pub fn iter_open(&self) -> impl Iterator<Item = &StoredRequest> {
         self.open.iter().map(|sequence| &self[sequence])
     }

@@ -27,7 +27,8 @@ use selex_types::{
     Answer, LocalTime, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage,
 };
 
-use super::{Action, ConnectionId, Context, Job, Outbox};
+use super::exchange::Subscription;
+use super::{Action, Context, Job, Outbox};
 use early_receipts::EarlyReceipts;
 use fingerprints::Fingerprints;
 pub(super) use log::{RequestLog, StoredRequest};
@@ -104,20 +105,14 @@ impl RequestTracker {
         self.free_discarded_chunks(outbox);
     }
 
-    /// Replies to `connection` once the request at `sequence` has a result.
-    pub fn add_subscriber(
-        &mut self,
-        outbox: &mut Outbox,
-        sequence: Sequence,
-        connection: ConnectionId,
-        has_polled: bool,
-    ) {
-        let stored = &mut self.log[sequence];
-        let Some(result) = stored.result_slot.0.get().cloned() else {
-            return stored.subscribers.add(connection, has_polled);
+    /// Replies once the request has a result. One that has left the log has it.
+    pub fn add_subscriber(&mut self, outbox: &mut Outbox, subscription: Subscription) {
+        let Subscription { connection, has_polled, request_digest, sequence, result_slot } =
+            subscription;
+        let Some(result) = result_slot.0.get().cloned() else {
+            return self.log[sequence].subscribers.add(connection, has_polled);
         };
-        let (request_digest, answer) =
-            (stored.request.digest, Answer::Ordered { sequence, result });
+        let answer = Answer::Ordered { sequence, result };
         outbox.send_to_client(connection, ServerMessage::Reply { request_digest, answer });
     }
 

@@ -1,11 +1,32 @@
-//! Prefetches what handling a group of outcomes reads.
+//! Prefetches what handling a group of requests or outcomes reads.
 
 use selex_types::{Command, Outcome, Sequence, prefetch};
 
 use super::{RequestLog, RequestTracker};
-use crate::coordinator::prefetching::GROUP_LENGTH;
+use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
+use crate::coordinator::state::Assignment;
+use crate::coordinator::{Context, PlannedRequest};
 
 impl RequestTracker {
+    /// Prefetches what storing `requests` and creating this replica's tasks for them reads.
+    pub fn prefetch_tasks<'a>(
+        &self,
+        context: &Context,
+        requests: impl Iterator<Item = (&'a PlannedRequest, &'a Assignment)> + Clone,
+    ) {
+        requests.clone().for_each(|(request, _)| prefetch(request));
+        for (request, assignment) in requests.clone() {
+            prefetch(&request.plan.accesses[..]);
+            assignment.inputs.iter().filter_map(|&input| self.log.get(input?)).for_each(prefetch);
+        }
+        let own = requests
+            .filter(|(_, assignment)| assignment.executors.contains(context.config.replica));
+        let objects =
+            own.flat_map(|(request, _)| &request.plan.accesses).map(|access| access.object);
+        let objects: Group<_> = objects.filter(|object| !object.is_shared()).collect();
+        context.state.base.prefetch_objects(&objects);
+    }
+
     /// Prefetches outcomes, and what counting each for its request reads.
     pub fn prefetch_tallies<'a>(
         &self,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::{AdminCommand, BucketId, Command, Outcome, ReplicaSet, Sequence, Stage};
+use selex_types::{AdminCommand, BucketId, Command, Outcome, ReplicaSet, Sequence};
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose, StoredRequest, Timing};
@@ -22,7 +22,8 @@ impl RequestTracker {
         subscribers: Subscribers,
         is_late: bool,
     ) {
-        let OrderedRequest { sequence, caller, result_slot, decision } = ordered;
+        let OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision } =
+            ordered;
         if let (Command::Admin(command), Err(Ok(_))) = (&request.request.body.command, &decision)
             && let AdminCommand::AbortRequest { sequence } = **command
             && let Some(stored) = self.log.get_mut(sequence)
@@ -43,9 +44,6 @@ impl RequestTracker {
             }
         };
         let agreement_time = context.block_clock.duration_since(context.state.position.time);
-        if !is_late {
-            outbox.stages.record_duration(Stage::Agreement, agreement_time);
-        }
         if context.is_ready()
             && agreement_time < context.now.duration_since(context.started_at.local)
         {
@@ -66,10 +64,10 @@ impl RequestTracker {
         self.log.push(StoredRequest {
             sequence,
             block_time: context.state.position.time,
-            running_time: context.state.get_running_time(),
+            running_time,
             caller,
             is_abort_forced: false,
-            logic_version: context.state.control.rules.logic_version,
+            logic_version,
             charge: request.get_charge(),
             request,
             assignment,

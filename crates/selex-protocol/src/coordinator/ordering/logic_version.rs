@@ -6,11 +6,12 @@
 
 use selex_types::{AdminCommand, Command, LogicVersion};
 
-use super::{Context, PlannedRequest};
+use super::Context;
+use crate::coordinator::PlannedRequest;
 
 impl Context {
     /// Returns whether the logic versions let this replica propose or vote for `request`.
-    pub(super) fn is_logic_version_supported(&self, request: &PlannedRequest) -> bool {
+    pub(crate) fn is_logic_version_supported(&self, request: &PlannedRequest) -> bool {
         let body = &request.request.body;
         let is_administrator = || {
             let record = self.state.registry.get(body.id.client);

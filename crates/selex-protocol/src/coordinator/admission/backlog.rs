@@ -1,0 +1,180 @@
+//! The work that is proposed or ordered, and not yet certified.
+//!
+//! Its sums change with each request, so neither a proposal nor a vote visits the earlier requests.
+//! Only a block that leaves the chain unapplied makes it count them again.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use selex_types::{ClientId, Digest, Sequence};
+
+use super::PlannedRequest;
+use super::chains::{Chains, Link};
+use crate::{HashMap, RandomHashMap};
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// The requests of the unapplied blocks, in order.
+    proposed: VecDeque<Item>,
+    /// How often each digest is among them.
+    proposed_counts: RandomHashMap<Digest, u64>,
+    ordered: HashMap<Sequence, Item>,
+    time_ns: u64,
+    cost_us: u64,
+    ordered_cost_us: u64,
+    client_times_ns: RandomHashMap<ClientId, u64>,
+    chains: Chains,
+}
+
+struct Item {
+    request: Arc<PlannedRequest>,
+    time_ns: u64,
+    link: Option<Link>,
+}
+
+impl Backlog {
+    /// Returns the cluster's estimated time for all requests.
+    pub fn get_time_ns(&self) -> u64 {
+        self.time_ns
+    }
+
+    pub fn get_client_time_ns(&self, client: ClientId) -> u64 {
+        self.client_times_ns.get(&client).copied().unwrap_or(0)
+    }
+
+    /// Returns whether there are several clients, one of which has at most `time_ns`.
+    pub fn has_client_within(&self, time_ns: u64) -> bool {
+        let mut times_ns = self.client_times_ns.values();
+        times_ns.len() > 1 && times_ns.any(|&client_time_ns| client_time_ns <= time_ns)
+    }
+
+    /// Returns the declared cost of all requests.
+    pub fn get_cost_us(&self) -> u64 {
+        self.cost_us
+    }
+
+    pub fn get_ordered_cost_us(&self) -> u64 {
+        self.ordered_cost_us
+    }
+
+    pub fn get_chains(&self) -> &Chains {
+        &self.chains
+    }
+
+    pub fn is_proposed(&self, digest: Digest) -> bool {
+        self.proposed_counts.contains_key(&digest)
+    }
+
+    /// Appends a request of the newest unapplied block, for which the cluster needs `time_ns`.
+    /// Returns the declared cost of the longest chain that ends with it.
+    pub fn push_proposed(&mut self, request: Arc<PlannedRequest>, time_ns: u64) -> u64 {
+        let cost_us = request.get_charged_cost_us();
+        self.time_ns += time_ns;
+        self.cost_us += cost_us;
+        *self.client_times_ns.entry(request.request.body.id.client).or_default() += time_ns;
+        *self.proposed_counts.entry(request.digest).or_default() += 1;
+        let (chain_us, link) = self.chains.add_request(&request.plan, cost_us);
+        self.proposed.push_back(Item { request, time_ns, link });
+        chain_us
+    }
+
+    /// Removes the last `request_count` proposed requests.
+    pub fn discard_proposed(&mut self, request_count: usize) {
+        if request_count == 0 {
+            return;
+        }
+        for item in self.proposed.split_off(self.proposed.len() - request_count) {
+            subtract_from_entry(&mut self.proposed_counts, item.request.digest, 1);
+            self.subtract_item(item);
+        }
+        // Those requests have displaced the earlier writes of their objects.
+        self.chains = Chains::default();
+        let mut ordered: Vec<_> = self.ordered.iter_mut().collect();
+        ordered.sort_unstable_by_key(|(sequence, _)| **sequence);
+        for item in ordered.into_iter().map(|(_, item)| item).chain(&mut self.proposed) {
+            (_, item.link) =
+                self.chains.add_request(&item.request.plan, item.request.get_charged_cost_us());
+        }
+    }
+
+    /// Takes the oldest proposed request, whose block is being applied. With a `sequence` it stays
+    /// until [`Self::finish_request`]. Without one it needs no execution.
+    pub fn apply_oldest(&mut self, sequence: Option<Sequence>) {
+        let item = self.proposed.pop_front().expect("a final block's requests are proposed");
+        subtract_from_entry(&mut self.proposed_counts, item.request.digest, 1);
+        match sequence {
+            Some(sequence) => {
+                self.ordered_cost_us += item.request.get_charged_cost_us();
+                self.ordered.insert(sequence, item);
+            }
+            None => self.subtract_item(item),
+        }
+    }
+
+    /// Does nothing for a request that is already finished.
+    pub fn finish_request(&mut self, sequence: Sequence) {
+        if let Some(item) = self.ordered.remove(&sequence) {
+            self.ordered_cost_us -= item.request.get_charged_cost_us();
+            self.subtract_item(item);
+        }
+    }
+
+    pub fn finish_through(&mut self, last: Sequence) {
+        let covered: Vec<_> =
+            self.ordered.keys().copied().filter(|&sequence| sequence <= last).collect();
+        covered.into_iter().for_each(|sequence| self.finish_request(sequence));
+    }
+
+    fn subtract_item(&mut self, Item { request, time_ns, link }: Item) {
+        self.time_ns -= time_ns;
+        self.cost_us -= request.get_charged_cost_us();
+        subtract_from_entry(&mut self.client_times_ns, request.request.body.id.client, time_ns);
+        if let Some(link) = link {
+            self.chains.finish_write(&request.plan, link);
+        }
+    }
+}
+
+/// Removes the entry once it is 0.
+fn subtract_from_entry<K: Hash + Eq>(sums: &mut RandomHashMap<K, u64>, key: K, amount: u64) {
+    if let Entry::Occupied(mut entry) = sums.entry(key) {
+        *entry.get_mut() -= amount;
+        if *entry.get() == 0 {
+            entry.remove();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{ObjectId, RequestNumber};
+
+    use super::*;
+    use crate::coordinator::testing::create_planned_request;
+
+    #[test]
+    fn discarded_block_leaves_the_chains_and_sums_of_the_earlier_requests() {
+        let (mut backlog, client) = (Backlog::default(), ClientId(1));
+        let requests = [0, 1, 2].map(|number| {
+            Arc::new(create_planned_request(client, RequestNumber(number), ObjectId(7)))
+        });
+        let cost_us = requests[0].get_charged_cost_us();
+        let chains_us = requests.clone().map(|request| backlog.push_proposed(request, 5));
+        assert_eq!(chains_us, [cost_us, 2 * cost_us, 3 * cost_us]);
+        backlog.apply_oldest(Some(Sequence(1)));
+        backlog.discard_proposed(1);
+        assert_eq!(
+            requests.each_ref().map(|request| backlog.is_proposed(request.digest)),
+            [false, true, false]
+        );
+        assert_eq!(backlog.get_chains().get_wait_us(&requests[0].plan), 2 * cost_us);
+        assert_eq!((backlog.get_client_time_ns(client), backlog.get_cost_us()), (10, 2 * cost_us));
+        backlog.apply_oldest(Some(Sequence(2)));
+        backlog.finish_through(Sequence(2));
+        backlog.finish_request(Sequence(2));
+        assert_eq!(backlog.get_chains().get_wait_us(&requests[0].plan), 0);
+        assert_eq!((backlog.get_time_ns(), backlog.get_ordered_cost_us()), (0, 0));
+    }
+}

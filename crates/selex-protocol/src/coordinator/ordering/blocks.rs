@@ -1,0 +1,168 @@
+//! Proposed and final blocks, and the checkpoints that replace them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use selex_types::{Block, ClientTable, Membership, Now, ReplicaSet, Snapshot, Timestamp};
+
+use super::{BlockVerdict, OrderingAction, OrderingHalf, Speculator};
+use crate::coordinator::admission::{PlannedBlock, Subscribers};
+use crate::coordinator::exchange::{AppliedBlock, OrderingEvent};
+use crate::coordinator::prefetching::GROUP_LENGTH;
+use crate::coordinator::state::{OrderedRequest, ReplicatedState};
+use crate::coordinator::{AgreementCommand, DecodedBlock, PlannedRequest};
+
+/// A block is late if it arrives this long after its time, or this far behind f + 1 peers.
+const MAX_BLOCK_AGE: Duration = Duration::from_secs(2);
+const MAX_HEIGHT_LAG: u64 = 32;
+
+impl OrderingHalf {
+    /// Returns the payload of a block at `time` that follows `ancestors`, the blocks not yet applied.
+    pub fn propose(&mut self, now: Now, time: Timestamp, ancestors: &[Block]) -> Bytes {
+        self.advance_clock(now);
+        let contents = &mut self.proposal_contents;
+        let Some(block) = self.admission.propose(&self.context, contents, time, ancestors) else {
+            return Bytes::new();
+        };
+        self.speculator.set_proposal(block.clone(), None);
+        block.payload.clone()
+    }
+
+    /// Decides whether to vote for `block`, which follows `ancestors`.
+    pub fn check_block(
+        &mut self,
+        now: Now,
+        block: &DecodedBlock,
+        ancestors: &[Block],
+    ) -> BlockVerdict {
+        self.advance_clock(now);
+        let verdict = self.admission.check_block(&self.context, block, ancestors);
+        if let BlockVerdict::Valid { unverified } = &verdict
+            && let Some(planned) = self.admission.iter_unapplied_blocks().next_back()
+        {
+            let unverified_block = (!unverified.is_empty()).then_some(block.digest);
+            self.speculator.set_proposal(planned.clone(), unverified_block);
+        }
+        verdict
+    }
+
+    /// Returns the membership of the next block to apply, and any later one that is ordered.
+    pub fn list_memberships(&self) -> Vec<Membership> {
+        let control = &self.context.state.control;
+        std::iter::once(&control.membership).chain(&control.next_membership).cloned().collect()
+    }
+
+    pub(super) fn handle_block(&mut self, block: Block) {
+        let context = &self.context;
+        if !context.has_state || block.height != context.state.position.height.next() {
+            return;
+        }
+        let delay = context.block_clock.duration_since(block.time);
+        let is_late = delay > MAX_BLOCK_AGE
+            || block.height.0 + MAX_HEIGHT_LAG < context.conditions.quorum_height.0;
+        self.apply_block(block, is_late);
+        if !is_late {
+            self.admission.record_block(delay);
+        }
+    }
+
+    /// Discards what a stable checkpoint of applied blocks makes unnecessary.
+    pub(super) fn advance_base(&mut self, snapshot: Arc<Snapshot>) {
+        let position = snapshot.position();
+        self.context.state.advance_base(snapshot);
+        self.admission.finish_through(position.sequence);
+        self.blocks.retain(|block| block.height > position.height);
+    }
+
+    /// Replaces the state with a checkpoint from peers, and applies the later blocks again.
+    pub(super) fn install_state(&mut self, snapshot: Arc<Snapshot>, tables: Vec<ClientTable>) {
+        let (context, position) = (&mut self.context, snapshot.position());
+        let demoted = context.state.control.get_demoted();
+        let is_skipping = !context.has_state || context.state.position.height < position.height;
+        context.state = ReplicatedState::new(snapshot, tables);
+        context.has_state = true;
+        self.tracked_height = position.height;
+        self.speculator = Speculator::default();
+        self.outbox.send_to_tracking(OrderingEvent::Installed);
+        if is_skipping {
+            self.context.is_caught_up = false;
+            let memberships = self.list_memberships();
+            self.outbox.send_to_agreement(AgreementCommand::SkipTo { position, memberships });
+        }
+        self.avoid_demoted_leaders(demoted);
+        self.admission.handle_installed_state(&self.context, &mut self.outbox);
+        for block in std::mem::take(&mut self.blocks) {
+            if block.height > position.height {
+                self.apply_block(block, true);
+            }
+        }
+    }
+
+    /// Tells agreement the demoted replicas, if they differ from `previous`.
+    pub(super) fn avoid_demoted_leaders(&mut self, previous: ReplicaSet) {
+        let demoted = self.context.state.control.get_demoted();
+        if demoted != previous {
+            self.outbox.send_to_agreement(AgreementCommand::AvoidLeaders(demoted));
+        }
+    }
+
+    fn apply_block(&mut self, block: Block, is_late: bool) {
+        let planned = (self.context.check_logic_version())
+            .and_then(|()| self.admission.begin_final_block(&self.context, &block));
+        let planned = match planned {
+            Ok(planned) => planned,
+            Err(reason) => return self.outbox.push(OrderingAction::Halt(reason)),
+        };
+        self.context.is_caught_up = !is_late;
+        let state = &mut self.context.state;
+        let demoted = state.control.get_demoted();
+        let had_next_membership = state.control.next_membership.is_some();
+        state.begin_block(&block);
+        for report in &planned.reports {
+            state.apply_report(self.context.config.cluster, report);
+        }
+        state.correct_loads(&planned.load_corrections_us, planned.sum_cost_us());
+        let requests = self.apply_requests(&planned);
+        let state = &mut self.context.state;
+        if !had_next_membership && let Some(next) = state.control.next_membership.clone() {
+            self.outbox.send_to_agreement(AgreementCommand::ScheduleMembership(next));
+        }
+        let applied = AppliedBlock {
+            cut: state.end_block(),
+            position: state.position,
+            control: state.control.clone(),
+            requests,
+            start_nonces: planned.start_nonces.clone(),
+            is_late,
+        };
+        self.outbox.send_to_tracking(OrderingEvent::Applied(Box::new(applied)));
+        self.avoid_demoted_leaders(demoted);
+        self.speculator.record_applied(&self.context, &planned);
+        self.blocks.push_back(block);
+    }
+
+    fn apply_requests(
+        &mut self,
+        block: &PlannedBlock,
+    ) -> Vec<(Arc<PlannedRequest>, OrderedRequest, Subscribers)> {
+        let Self { context, outbox, admission, .. } = self;
+        let mut requests = Vec::with_capacity(block.requests.len());
+        for group in block.requests.chunks(GROUP_LENGTH) {
+            admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
+            for mut request in group.iter().cloned() {
+                match context.state.apply_request(&mut request) {
+                    Ok(ordered) => {
+                        let subscribers = admission
+                            .handle_ordered_request(context, outbox, block, &request, &ordered);
+                        requests.push((request, ordered, subscribers));
+                    }
+                    Err(disposition) => {
+                        admission.handle_skipped_request(outbox, &request, &disposition)
+                    }
+                }
+            }
+        }
+        requests
+    }
+}

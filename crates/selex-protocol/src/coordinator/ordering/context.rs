@@ -1,0 +1,53 @@
+//! What admission may read. Only the [`OrderingHalf`](super::OrderingHalf) changes it.
+
+use selex_types::{LocalTime, LogicVersion, Now, Quorums, Timestamp};
+
+use crate::coordinator::CoordinatorConfig;
+use crate::coordinator::exchange::Conditions;
+use crate::coordinator::state::ReplicatedState;
+
+pub(crate) struct Context {
+    /// Its membership is that of the start.
+    pub config: CoordinatorConfig,
+    pub quorums: Quorums,
+    /// The newest version that this build of the service implements.
+    pub max_logic_version: LogicVersion,
+    /// See [`Now::block`].
+    pub block_clock: Timestamp,
+    /// Monotonic, and without this replica's pauses.
+    pub now: LocalTime,
+    /// `false` from an empty disk until a checkpoint is installed; `state` is a placeholder.
+    pub has_state: bool,
+    pub is_voting: bool,
+    /// The last applied block was recent.
+    pub is_caught_up: bool,
+    pub state: ReplicatedState,
+    /// The latest from the tracking half.
+    pub conditions: Conditions,
+}
+
+impl Context {
+    pub fn new(
+        config: CoordinatorConfig,
+        max_logic_version: LogicVersion,
+        state: ReplicatedState,
+        now: Now,
+    ) -> Self {
+        Self {
+            quorums: config.membership.quorums(),
+            config,
+            max_logic_version,
+            block_clock: now.block,
+            now: now.local,
+            has_state: true,
+            is_voting: false,
+            is_caught_up: false,
+            state,
+            conditions: Conditions { median_thread_count: 1, ..Conditions::default() },
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_voting && self.is_caught_up
+    }
+}

@@ -1,0 +1,56 @@
+//! What a driver gives the ordering half, and what it does for it.
+
+use selex_types::{Block, Digest, Query, RequestId, ServerMessage, Timestamp};
+
+use crate::coordinator::{
+    AgreementCommand, Asker, ConnectionId, OrderingEvents, TrackingEvents, UnverifiedRequest,
+    VerifiedRequest,
+};
+
+#[derive(Debug)]
+pub enum OrderingInput {
+    Tick,
+    /// A longer batch takes less time per request.
+    Submit(Vec<(ConnectionId, VerifiedRequest)>),
+    Poll {
+        connection: ConnectionId,
+        id: RequestId,
+        request_digest: Digest,
+        deadline: Timestamp,
+    },
+    /// A connection asks for [`ServerMessage::Time`].
+    GetTime(ConnectionId),
+    /// Its response is an action of either half.
+    Query(Asker, Query),
+    /// A final block. Blocks come in order, after the stable checkpoint that the coordinator
+    /// started from or after the latest [`AgreementCommand::SkipTo`]; others are ignored.
+    Block(Block),
+    /// Whether agreement has caught up and votes.
+    Voting(bool),
+    /// The requests that [`BlockVerdict::Valid`] listed for the block with this digest are signed.
+    SignaturesVerified(Digest),
+    Tracking(TrackingEvents),
+}
+
+#[derive(Debug)]
+pub enum OrderingAction {
+    SendToClient {
+        connection: ConnectionId,
+        message: ServerMessage,
+    },
+    Agreement(AgreementCommand),
+    SendToTracking(OrderingEvents),
+    /// This build cannot apply a final block. Stop the process with this message.
+    Halt(String),
+}
+
+/// Whether to vote for a proposed block.
+#[derive(Debug)]
+pub enum BlockVerdict {
+    /// Valid if [`super::are_requests_signed`] holds for `unverified`, which were not in the pool.
+    Valid { unverified: Vec<UnverifiedRequest> },
+    /// Every correct replica finds the block invalid.
+    Invalid(String),
+    /// This replica has too much unfinished work to vote for the block now.
+    Abstain,
+}

@@ -1,0 +1,175 @@
+//! The half of the coordinator that agreement calls: admission and the replicated state.
+//!
+//! It never waits for the tracking half, and its work for a block is in proportion to that block.
+
+mod blocks;
+mod context;
+mod interface;
+mod logic_version;
+mod outbox;
+mod queries;
+mod speculation;
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::sync::Arc;
+
+use selex_service::Service;
+use selex_types::{Block, DecodeError, Height, Now, ReplicaSet, ServerMessage, Snapshot};
+
+use super::admission::{Admission, ProposalContents};
+use super::clock::TimerClock;
+use super::exchange::{OrderingEvent, OrderingStatus, TrackingEvent};
+use super::state::ReplicatedState;
+use super::{ConnectionId, CoordinatorConfig, UnverifiedRequest};
+pub(super) use context::Context;
+pub use interface::*;
+pub(super) use outbox::Outbox;
+use speculation::Speculator;
+
+/// The state machine that decides what is ordered, and derives the replicated state from it.
+pub struct OrderingHalf {
+    context: Context,
+    outbox: Outbox,
+    clock: TimerClock,
+    /// The applied blocks after the stable checkpoint, to apply again after a state sync.
+    blocks: VecDeque<Block>,
+    tracked_height: Height,
+    proposal_contents: ProposalContents,
+    admission: Admission,
+    speculator: Speculator,
+}
+
+impl OrderingHalf {
+    /// Starts from the stable checkpoint on disk. Without one, it waits for the tracking half to
+    /// get one from the peers, and then emits [`super::AgreementCommand::SkipTo`].
+    pub fn new(
+        config: CoordinatorConfig,
+        service: Arc<dyn Service>,
+        stable: Option<Arc<Snapshot>>,
+        now: Now,
+    ) -> Result<Self, DecodeError> {
+        let has_state = stable.is_some();
+        let stable = stable.unwrap_or_else(|| Arc::new(config.create_empty_snapshot()));
+        let state = ReplicatedState::decode(stable)?;
+        let mut half = Self {
+            tracked_height: state.position.height,
+            context: Context {
+                has_state,
+                ..Context::new(config, service.get_max_logic_version(), state, now)
+            },
+            outbox: Outbox::default(),
+            clock: TimerClock::new(now.local),
+            blocks: VecDeque::new(),
+            proposal_contents: ProposalContents::default(),
+            admission: Admission::new(service),
+            speculator: Speculator::default(),
+        };
+        half.avoid_demoted_leaders(ReplicaSet::EMPTY);
+        Ok(half)
+    }
+
+    /// Handles one input. [`Self::drain_actions`] returns its effects.
+    pub fn handle_input(&mut self, now: Now, input: OrderingInput) {
+        self.advance_clock(now);
+        let Self { context, outbox, admission, .. } = self;
+        match input {
+            OrderingInput::Tick => self.handle_tick(),
+            OrderingInput::Submit(submissions) => {
+                admission.handle_submissions(context, outbox, submissions)
+            }
+            OrderingInput::Poll { connection, id, request_digest, deadline } => {
+                admission.handle_poll(context, outbox, connection, (id, request_digest, deadline));
+            }
+            OrderingInput::GetTime(connection) if context.is_voting => {
+                let time = context.block_clock.max(context.state.position.time);
+                outbox.send_to_client(connection, ServerMessage::Time(time));
+            }
+            OrderingInput::GetTime(_) => {}
+            OrderingInput::Query(asker, query) => self.authorize_query(asker, query),
+            OrderingInput::Block(block) => self.handle_block(block),
+            OrderingInput::Voting(is_voting) => {
+                context.is_voting = is_voting;
+                outbox.send_to_tracking(OrderingEvent::Voting(is_voting));
+            }
+            OrderingInput::SignaturesVerified(digest) => self.speculator.record_verified(digest),
+            OrderingInput::Tracking(events) => {
+                events.0.into_iter().for_each(|event| self.handle_tracking_event(event))
+            }
+        }
+    }
+
+    /// Returns the submitted requests whose signatures must be checked, and answers the others.
+    /// One that is pooled or was ordered counts as a poll.
+    pub fn filter_new_requests(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        requests: Vec<UnverifiedRequest>,
+    ) -> Vec<UnverifiedRequest> {
+        self.advance_clock(now);
+        let Self { context, outbox, admission, .. } = self;
+        admission.filter_new_requests(context, outbox, connection, requests)
+    }
+
+    /// Returns the effects of the calls since the last drain, in the order to carry them out. It
+    /// first speculates on the latest proposal, so answer agreement before this call.
+    pub fn drain_actions(&mut self) -> Vec<OrderingAction> {
+        self.speculator.predict_proposal(&self.context, &mut self.outbox, &self.admission);
+        self.outbox.drain()
+    }
+
+    /// Returns the last applied block and request.
+    pub fn get_position(&self) -> selex_types::Position {
+        self.context.state.position
+    }
+
+    /// Returns the last block that both halves have handled. Acknowledging only that to agreement
+    /// bounds the events between them.
+    pub fn get_tracked_height(&self) -> Height {
+        self.tracked_height
+    }
+
+    fn advance_clock(&mut self, now: Now) {
+        self.context.now = self.clock.advance_to(now.local);
+        self.context.block_clock = now.block;
+    }
+
+    fn handle_tick(&mut self) {
+        let Self { context, outbox, admission, .. } = self;
+        admission.handle_tick(context, outbox);
+        let status = OrderingStatus {
+            administrator_keys: context.state.registry.get_administrator_keys().to_vec(),
+            pooled_request_count: admission.count_pooled_requests() as u64,
+            window_cost_us: admission.get_window_cost_us(context),
+            refused_request_count: take(&mut outbox.refused_request_count),
+            stages: take(&mut outbox.stages),
+        };
+        outbox.send_to_tracking(OrderingEvent::Status(Box::new(status)));
+    }
+
+    fn handle_tracking_event(&mut self, event: TrackingEvent) {
+        let Self { context, outbox, admission, .. } = self;
+        match event {
+            TrackingEvent::Progress(progress) => {
+                self.tracked_height = progress.height;
+                admission.record_progress(context, &progress);
+                self.proposal_contents.load_corrections_us = progress.load_corrections_us;
+            }
+            TrackingEvent::Conditions(conditions) => context.conditions = conditions,
+            TrackingEvent::Reports(reports) => {
+                self.proposal_contents.reports = reports;
+                outbox.notify_work();
+            }
+            TrackingEvent::StartNonces(nonces) => self.proposal_contents.start_nonces = nonces,
+            TrackingEvent::CostFactors(sender, factors) => {
+                if let Err(error) = admission.handle_cost_factors(sender, factors) {
+                    outbox.send_to_tracking(OrderingEvent::PeerError(sender, error));
+                }
+            }
+            TrackingEvent::Stabilized(snapshot) => self.advance_base(snapshot),
+            TrackingEvent::Installed(snapshot, tables) => self.install_state(snapshot, tables),
+            TrackingEvent::Agreement(command) => outbox.send_to_agreement(command),
+        }
+    }
+}

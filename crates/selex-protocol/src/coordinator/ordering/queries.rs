@@ -1,0 +1,34 @@
+//! Checks a query against the registry. The tracking half has the answers.
+
+use selex_types::{Query, QueryResponse, ServerMessage};
+
+use super::OrderingHalf;
+use crate::coordinator::Asker;
+use crate::coordinator::exchange::OrderingEvent;
+use crate::coordinator::history::ChangeQuery;
+
+impl OrderingHalf {
+    pub(super) fn authorize_query(&mut self, asker: Asker, query: Query) {
+        let state = &self.context.state;
+        let event = match query {
+            Query::Status | Query::Membership => Some(OrderingEvent::Query(asker, query)),
+            Query::Changes { client, after } => (state.registry.get(client))
+                .filter(|record| !record.is_revoked && Some(record.profile.key) == asker.key)
+                .map(|record| {
+                    let (roles, applied) = (record.profile.roles, state.position.sequence);
+                    OrderingEvent::ChangeQuery(ChangeQuery { asker, client, roles, after, applied })
+                }),
+            _ => (asker.key)
+                .is_some_and(|key| state.registry.get_administrator_keys().contains(&key))
+                .then_some(OrderingEvent::Query(asker, query)),
+        };
+        match event {
+            Some(event) => self.outbox.send_to_tracking(event),
+            None => {
+                let (query_id, response) = (asker.query_id, QueryResponse::Unauthorized);
+                let message = ServerMessage::QueryResponse { query_id, response };
+                self.outbox.send_to_client(asker.connection, message);
+            }
+        }
+    }
+}

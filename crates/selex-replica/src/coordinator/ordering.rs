@@ -1,0 +1,223 @@
+//! The task that owns the coordinator's ordering half. It serves agreement before the clients.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::StreamExt;
+use selex_protocol::coordinator::{
+    Asker, OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL,
+};
+use selex_types::Now;
+use tokio::time::Interval;
+
+use super::agreement::AgreementLink;
+use super::client_table::ClientTable;
+use super::clients::ClientPermit;
+use super::events::{
+    AgreementEvent, ClientBatch, ClientEvent, EventSender, OrderingInbox, OrderingMessage,
+};
+use super::rounds::Driver;
+use super::verifier::{VerifiedBatch, Verifier};
+use crate::coalescing::count_request;
+use crate::worker_link::create_timer;
+
+const MAX_CLIENT_MESSAGE_COUNT: usize = 256;
+
+pub(super) struct OrderingDriver {
+    half: OrderingHalf,
+    inbox: OrderingInbox,
+    verifier: Verifier,
+    agreement: AgreementLink,
+    clients: ClientTable,
+    events: EventSender,
+    /// Those of the queries in the next batch of events.
+    query_permits: Vec<Arc<ClientPermit>>,
+    timer: Interval,
+    /// When the current round or call began.
+    now: Now,
+    is_voting: bool,
+}
+
+impl Driver for OrderingDriver {
+    fn poll_round(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
+        self.agreement.check_running(context)?;
+        self.now = self.agreement.slot.read_clocks();
+        let mut event_count = 0;
+        while let Ok(events) = self.inbox.tracking.try_recv() {
+            self.handle_input(OrderingInput::Tracking(events));
+            event_count += 1;
+        }
+        event_count += self.poll_verifier(context)? + self.poll_agreement(context)?;
+        event_count += self.poll_clients(context);
+        if self.timer.poll_tick(context).is_ready() {
+            self.handle_tick();
+            event_count += 1;
+        }
+        if event_count == 0 {
+            return Poll::Pending;
+        }
+        self.verifier.start_batch_if_due();
+        Poll::Ready(self.perform_actions())
+    }
+
+    fn has_queued_events(&self) -> bool {
+        !(self.inbox.agreement.is_empty() && self.inbox.clients.is_empty())
+    }
+}
+
+impl OrderingDriver {
+    pub fn new(
+        half: OrderingHalf,
+        inbox: OrderingInbox,
+        verifier: Verifier,
+        agreement: AgreementLink,
+        clients: ClientTable,
+        events: EventSender,
+    ) -> Self {
+        Self {
+            now: agreement.slot.read_clocks(),
+            half,
+            inbox,
+            verifier,
+            agreement,
+            clients,
+            events,
+            query_permits: Vec::new(),
+            timer: create_timer(TICK_INTERVAL),
+            is_voting: false,
+        }
+    }
+
+    fn perform_actions(&mut self) -> anyhow::Result<()> {
+        for action in self.half.drain_actions() {
+            match action {
+                OrderingAction::SendToClient { connection, message } => {
+                    self.clients.send_message(connection, message)
+                }
+                OrderingAction::Agreement(command) => self.agreement.perform_command(command)?,
+                OrderingAction::SendToTracking(events) => {
+                    let _permits = std::mem::take(&mut self.query_permits);
+                    self.events.send_to_tracking(OrderingMessage::Events { events, _permits });
+                }
+                OrderingAction::Halt(reason) => anyhow::bail!(reason),
+            }
+        }
+        self.query_permits.clear();
+        self.agreement.acknowledge_blocks(self.half.get_tracked_height());
+        Ok(())
+    }
+
+    fn handle_input(&mut self, input: OrderingInput) {
+        self.half.handle_input(self.now, input);
+    }
+
+    fn handle_tick(&mut self) {
+        let is_voting = self.agreement.slot.get_status().is_voting;
+        if std::mem::replace(&mut self.is_voting, is_voting) != is_voting {
+            self.handle_input(OrderingInput::Voting(is_voting));
+        }
+        self.verifier.handle_tick();
+        self.handle_input(OrderingInput::Tick);
+        self.agreement.apply_injected_faults();
+    }
+
+    fn poll_agreement(&mut self, context: &mut Context) -> anyhow::Result<usize> {
+        let mut event_count = 0;
+        while let Poll::Ready(Some(event)) = self.inbox.agreement.poll_recv(context) {
+            self.now = self.agreement.slot.read_clocks();
+            self.handle_agreement_event(event);
+            self.perform_actions()?;
+            event_count += 1;
+        }
+        Ok(event_count)
+    }
+
+    fn handle_agreement_event(&mut self, event: AgreementEvent) {
+        if !matches!(event, AgreementEvent::Input(_)) {
+            let batch = self.verifier.verify_before_block();
+            self.handle_verified_batch(batch);
+        }
+        match event {
+            AgreementEvent::Propose { time, ancestors, payload } if !payload.is_closed() => {
+                drop(payload.send(self.half.propose(self.now, time, &ancestors)));
+            }
+            AgreementEvent::CheckBlock { block, ancestors, verdict } if !verdict.is_closed() => {
+                let result = self.half.check_block(self.now, &block, &ancestors);
+                drop(block);
+                drop(verdict.send((result, self.verifier.get_checker())));
+            }
+            AgreementEvent::Propose { .. } | AgreementEvent::CheckBlock { .. } => {}
+            AgreementEvent::Input(input) => self.handle_input(input),
+        }
+    }
+
+    fn poll_verifier(&mut self, context: &mut Context) -> anyhow::Result<usize> {
+        let mut batch_count = 0;
+        while let Poll::Ready(Some(batch)) = self.verifier.pending.poll_next_unpin(context) {
+            self.handle_verified_batch(batch?);
+            batch_count += 1;
+        }
+        Ok(batch_count)
+    }
+
+    fn poll_clients(&mut self, context: &mut Context) -> usize {
+        let mut message_count = 0;
+        while message_count < MAX_CLIENT_MESSAGE_COUNT
+            && !self.verifier.is_saturated()
+            && let Poll::Ready(Some(event)) = self.inbox.clients.poll_recv(context)
+        {
+            message_count += 1;
+            match event {
+                ClientEvent::Opened(client) => {
+                    self.events.send_to_tracking(OrderingMessage::Opened(client.clone()));
+                    self.clients.insert_connection(client);
+                }
+                ClientEvent::Closed(connection) => {
+                    self.events.send_to_tracking(OrderingMessage::Closed(connection));
+                    self.clients.remove_connection(connection);
+                }
+                ClientEvent::Messages { batch, permit } => {
+                    message_count += batch.count_messages();
+                    self.handle_client_batch(batch, Arc::new(permit));
+                }
+            }
+        }
+        if message_count > 0 && self.verifier.is_waiting_for_block() {
+            self.agreement.notify_unverified_work();
+        }
+        message_count
+    }
+
+    fn handle_client_batch(&mut self, batch: ClientBatch, permit: Arc<ClientPermit>) {
+        let (connection, key) = (permit.connection.id, permit.connection.key);
+        for request in self.half.filter_new_requests(self.now, connection, batch.requests) {
+            count_request();
+            self.verifier.add_request(request, permit.clone());
+        }
+        for invalid in batch.invalid_requests {
+            self.clients.send_message(connection, invalid.into_reply());
+        }
+        for (id, request_digest, deadline) in batch.polls {
+            self.handle_input(OrderingInput::Poll { connection, id, request_digest, deadline });
+        }
+        if batch.is_time_requested {
+            self.handle_input(OrderingInput::GetTime(connection));
+        }
+        self.query_permits.extend((!batch.queries.is_empty()).then_some(permit));
+        for (query_id, query) in batch.queries {
+            self.handle_input(OrderingInput::Query(Asker { connection, query_id, key }, query));
+        }
+    }
+
+    fn handle_verified_batch(&mut self, batch: VerifiedBatch) {
+        let mut submissions = Vec::with_capacity(batch.len());
+        for (permit, result) in batch {
+            let connection = permit.connection.id;
+            match result {
+                Ok(request) => submissions.push((connection, request)),
+                Err(invalid) => self.clients.send_message(connection, invalid.into_reply()),
+            }
+        }
+        self.handle_input(OrderingInput::Submit(submissions));
+    }
+}

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::connection_limit::ConnectionPermit;
 use crate::endpoint::HANDSHAKE_TIMEOUT;
+use crate::liveness::Liveness;
 use crate::queue::{Overflow, Queue};
 use crate::writer::Writer;
 use crate::{FrameReceiver, FrameSender, Purpose};
@@ -28,7 +29,8 @@ pub struct Limits {
     /// The bound of the send queue. [`Priority::Bulk`](crate::Priority::Bulk) frames have a second
     /// queue of this size.
     pub max_queue_bytes: usize,
-    /// The connection closes after this long without a byte from the peer. At least 2 s.
+    /// The connection closes after this long without a byte from the peer. At least 2 s. For
+    /// [`Purpose::Fetch`], it starts when a frame is sent.
     pub idle_timeout: Duration,
 }
 
@@ -101,9 +103,11 @@ impl Connection {
         }
         let stream = Arc::new(Mutex::new(self.stream));
         let (failure_sender, failure_receiver) = oneshot::channel();
-        let receiver = FrameReceiver::new(stream.clone(), limits, failure_receiver);
+        let liveness = Arc::new(Liveness::new(self.purpose, limits.idle_timeout));
+        let receiver =
+            FrameReceiver::new(stream.clone(), limits, liveness.clone(), failure_receiver);
         let permit = self.listener_permit;
-        (Writer::new(stream, queue, self.sent_bytes, permit, failure_sender), receiver)
+        (Writer::new(stream, queue, liveness, self.sent_bytes, permit, failure_sender), receiver)
     }
 }
 

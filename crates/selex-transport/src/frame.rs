@@ -85,6 +85,10 @@ impl Decoder {
         }
         Ok(None)
     }
+
+    pub fn has_partial_frame(&self) -> bool {
+        !self.whole.is_empty() || !self.fragments.is_empty()
+    }
 }
 
 fn take_prefix<'a>(input: &mut &'a [u8], max_bytes: usize) -> &'a [u8] {

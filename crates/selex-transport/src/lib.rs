@@ -21,6 +21,7 @@ mod frame;
 pub mod fuzzing;
 mod link;
 mod listener;
+mod liveness;
 mod mesh;
 mod queue;
 mod receiver;

@@ -13,7 +13,7 @@ use tokio::time::Interval;
 
 use crate::connection::Stream;
 use crate::frame::Decoder;
-use crate::writer::{HEARTBEAT_INTERVAL, create_heartbeat_timer};
+use crate::liveness::Liveness;
 use crate::{Limits, TransportError};
 
 /// The inbound half of a connection. Dropping it, or its first error, closes the connection.
@@ -25,25 +25,18 @@ struct Input {
     limits: Limits,
     writer_failure: oneshot::Receiver<TransportError>,
     idle_timer: Interval,
-    /// Ticks are counted instead of time, so a pause of this process does not look like silence.
-    silent_tick_count: u32,
+    liveness: Arc<Liveness>,
 }
 
 impl FrameReceiver {
     pub(crate) fn new(
         stream: Arc<Mutex<Stream>>,
         limits: Limits,
+        liveness: Arc<Liveness>,
         writer_failure: oneshot::Receiver<TransportError>,
     ) -> Self {
-        let (decoder, idle_timer) = (Decoder::default(), create_heartbeat_timer());
-        Self(Some(Input {
-            stream,
-            decoder,
-            limits,
-            writer_failure,
-            idle_timer,
-            silent_tick_count: 0,
-        }))
+        let (decoder, idle_timer) = (Decoder::default(), liveness.create_timer());
+        Self(Some(Input { stream, decoder, limits, writer_failure, idle_timer, liveness }))
     }
 
     /// Returns the next frame. Cancel-safe.
@@ -75,9 +68,9 @@ impl Input {
                 }
                 _ => return Poll::Ready(Err(TransportError::Closed)),
             };
-            self.silent_tick_count = 0;
             let mut unread = available;
             let frame = self.decoder.decode_frame(&mut unread, self.limits.max_frame_bytes)?;
+            self.liveness.record_read(frame.is_some() || self.decoder.has_partial_frame());
             let consumed_bytes = available.len() - unread.len();
             Pin::new(&mut *stream).consume(consumed_bytes);
             if let Some(frame) = frame {
@@ -93,11 +86,12 @@ impl Input {
         if let Poll::Ready(failure) = Pin::new(&mut self.writer_failure).poll(context) {
             return Poll::Ready(failure.unwrap_or(TransportError::Closed));
         }
-        while HEARTBEAT_INTERVAL * self.silent_tick_count <= self.limits.idle_timeout {
+        loop {
             ready!(self.idle_timer.poll_tick(context));
-            self.silent_tick_count += 1;
+            if let Err(error) = self.liveness.handle_receiver_tick() {
+                return Poll::Ready(error);
+            }
         }
-        Poll::Ready(TransportError::IdleTimeout(self.limits.idle_timeout))
     }
 }
 

@@ -13,16 +13,15 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
+use tokio::time::{Instant, Interval, Sleep};
 
 use crate::TransportError;
 use crate::connection::{ACCEPTANCE, Stream};
 use crate::connection_limit::ConnectionPermit;
 use crate::frame::{SegmentKind, encode_header};
+use crate::liveness::Liveness;
 use crate::queue::{Batch, Queue, QueueStatus};
 
-/// A heartbeat leaves after one to two intervals without a write.
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const BATCH_BYTES: usize = 256 << 10;
 const FRAGMENT_BYTES: usize = 64 << 10;
 /// A longer body is encrypted from its own buffer, instead of being copied next to the headers.
@@ -49,15 +48,7 @@ struct Output {
     long_bodies: Vec<(usize, Bytes)>,
     deferral_timer: Pin<Box<Sleep>>,
     heartbeat_timer: Interval,
-    has_written_since_tick: bool,
-}
-
-/// Returns a timer that ticks once after a pause of the process, however long that was.
-pub(crate) fn create_heartbeat_timer() -> Interval {
-    let mut timer =
-        tokio::time::interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
-    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    timer
+    liveness: Arc<Liveness>,
 }
 
 /// Takes a token from a token bucket that is full at `burst_restored_at`, and waits if it is empty.
@@ -73,6 +64,7 @@ impl Writer {
     pub fn new(
         stream: Arc<Mutex<Stream>>,
         queue: Arc<Queue>,
+        liveness: Arc<Liveness>,
         sent_bytes: Arc<AtomicU64>,
         listener_permit: Option<ConnectionPermit>,
         failure: oneshot::Sender<TransportError>,
@@ -85,8 +77,8 @@ impl Writer {
             buffer: if listener_permit.is_some() { ACCEPTANCE.to_vec() } else { Vec::new() },
             long_bodies: Vec::new(),
             deferral_timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-            heartbeat_timer: create_heartbeat_timer(),
-            has_written_since_tick: false,
+            heartbeat_timer: liveness.create_timer(),
+            liveness,
         };
         Self { output, failure, listener_permit }
     }
@@ -142,7 +134,8 @@ impl Output {
                 }
                 QueueStatus::Waiting(_) => {
                     ready!(self.heartbeat_timer.poll_tick(context));
-                    if !std::mem::take(&mut self.has_written_since_tick) {
+                    if self.liveness.handle_writer_tick() {
+                        self.liveness.record_write(false);
                         self.append_segment(SegmentKind::Heartbeat, Bytes::new());
                         return Poll::Ready(true);
                     }
@@ -150,7 +143,7 @@ impl Output {
             }
         }
         self.append_batch();
-        self.has_written_since_tick = true;
+        self.liveness.record_write(true);
         Poll::Ready(true)
     }
 

@@ -56,7 +56,8 @@ async fn pace_short_write(burst_restored_at: &mut Instant) {
     let now = Instant::now();
     *burst_restored_at = now.max(*burst_restored_at) + SHORT_WRITE_INTERVAL;
     if *burst_restored_at > now + SHORT_WRITE_INTERVAL * SHORT_WRITE_BURST_COUNT {
-        tokio::time::sleep(SHORT_WRITE_INTERVAL).await;
+        // Tokio rounds a deadline up to its next tick, and ticks once per `SHORT_WRITE_INTERVAL`.
+        tokio::time::sleep_until(now).await;
     }
 }
 

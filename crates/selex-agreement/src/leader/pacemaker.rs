@@ -1,8 +1,8 @@
 //! The timing of the current view.
 //!
-//! A leader proposes when it has work, at most once per block interval. Without work it proposes an
-//! empty block: soon if the cluster was recently busy, so that followers can keep a short timeout,
-//! and otherwise after the idle interval.
+//! A leader proposes when it has work, at a mean rate of at most one block per block interval.
+//! Without work it proposes an empty block: soon if the cluster was recently busy, so that followers
+//! can keep a short timeout, and otherwise after the idle interval.
 //!
 //! A leader with work also proposes for the views within the lookahead. Only the current view has a
 //! timeout.
@@ -26,6 +26,8 @@ use crate::engine::{TERM_LENGTH, get_leader, get_next_term_start, get_term};
 use crate::wire::{Header, Position};
 
 const INITIAL_BLOCK_INTERVAL: Duration = Duration::from_millis(4);
+/// Tokio's timers fire up to this late. Such a delay of one proposal does not postpone the next.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
 
 pub struct Pacemaker {
     pub suspicion: Suspicion,
@@ -169,7 +171,9 @@ impl Pacemaker {
         now: Instant,
     ) {
         self.record_proposal(view, started_at);
-        self.last_proposal_at = started_at;
+        let delay =
+            started_at.saturating_duration_since(self.last_proposal_at + self.block_interval);
+        self.last_proposal_at = started_at - delay.min(MAX_TIMER_DELAY);
         if has_payload {
             self.record_activity(now);
         }

@@ -1,10 +1,12 @@
 //! The task that connects a [`Node`] to time, the disk, the network and the application.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
-use selex_types::WallTime;
+use selex_types::{Activity, ActivityRecorder, WallTime};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -20,18 +22,19 @@ pub struct Agreement {
     read_wall_clock: Box<dyn Fn() -> WallTime + Send>,
     mailbox: Arc<Mailbox>,
     status: watch::Sender<Status>,
+    activities: ActivityRecorder,
 }
 
 /// The operations in progress, at most one of each kind.
 #[derive(Default)]
 struct Operations {
-    write: Option<BoxFuture<'static, Result<(), Error>>>,
+    write: Option<BoxFuture<'static, Result<Duration, Error>>>,
     payload: Option<BoxFuture<'static, Bytes>>,
     verdict: Option<BoxFuture<'static, Verdict>>,
 }
 
 enum Completion {
-    Write,
+    Write(Duration),
     Payload(Bytes),
     Verdict(Verdict),
 }
@@ -51,11 +54,18 @@ impl Agreement {
     ) -> Result<Self, Error> {
         let node = Node::recover(config, disk.as_mut(), seed, Instant::now().into_std())?;
         let status = watch::Sender::new(node.get_status());
-        Ok(Self { node, disk, read_wall_clock, mailbox: Arc::default(), status })
+        Ok(Self {
+            node,
+            disk,
+            read_wall_clock,
+            mailbox: Arc::default(),
+            status,
+            activities: ActivityRecorder::default(),
+        })
     }
 
     pub fn get_handle(&self) -> Handle {
-        Handle::new(self.mailbox.clone(), self.status.subscribe())
+        Handle::new(self.mailbox.clone(), self.status.subscribe(), self.activities.clone())
     }
 
     /// Runs as one task of any tokio runtime, until [`Handle::stop`] or an error.
@@ -67,6 +77,7 @@ impl Agreement {
         let mut operations = Operations::default();
         let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now()));
         self.update_time();
+        let mut step_started_at = Instant::now();
         while self.pass_inputs()? {
             for action in self.node.process_inputs()? {
                 operations.perform_action(action, self.disk.as_mut(), &network, &mut application);
@@ -81,15 +92,20 @@ impl Agreement {
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }
+            self.activities.record_duration(Activity::AgreementStep, step_started_at.elapsed());
             let completion = tokio::select! {
                 biased;
                 completion = operations.wait_for_completion() => Some(completion?),
                 () = self.mailbox.wait_for_input() => None,
                 () = &mut timer => None,
             };
+            step_started_at = Instant::now();
             self.update_time();
             match completion {
-                Some(Completion::Write) => self.node.handle_write_completion(),
+                Some(Completion::Write(duration)) => {
+                    self.activities.record_duration(Activity::AgreementSync, duration);
+                    self.node.handle_write_completion();
+                }
                 Some(Completion::Payload(payload)) => self.node.handle_payload(payload),
                 Some(Completion::Verdict(verdict)) => self.node.handle_verdict(verdict),
                 None => {}
@@ -120,7 +136,7 @@ impl Operations {
     async fn wait_for_completion(&mut self) -> Result<Completion, Error> {
         tokio::select! {
             biased;
-            result = wait_for_operation(&mut self.write) => result.map(|()| Completion::Write),
+            result = wait_for_operation(&mut self.write) => result.map(Completion::Write),
             payload = wait_for_operation(&mut self.payload) => Ok(Completion::Payload(payload)),
             verdict = wait_for_operation(&mut self.verdict) => Ok(Completion::Verdict(verdict)),
         }
@@ -135,7 +151,10 @@ impl Operations {
     ) {
         match action {
             Action::Send(recipients, frame, urgency) => network.send(recipients, frame, urgency),
-            Action::Write(write) => self.write = Some(disk.write(write)),
+            Action::Write(write) => {
+                let (started_at, completion) = (Instant::now(), disk.write(write));
+                self.write = Some(Box::pin(completion.map_ok(move |()| started_at.elapsed())));
+            }
             Action::Deliver(block) => application.deliver(block),
             Action::Propose { height, time, ancestors } => {
                 self.payload = Some(application.propose(height, time, ancestors));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_types::{Height, Membership, ReplicaId, ReplicaSet};
+use selex_types::{ActivityRecorder, Height, Membership, ReplicaId, ReplicaSet};
 use tokio::sync::watch;
 
 use crate::mailbox::Mailbox;
@@ -15,6 +15,7 @@ use crate::{BlockClockReading, BlockId};
 pub struct Handle {
     mailbox: Arc<Mailbox>,
     status: watch::Receiver<Status>,
+    activities: ActivityRecorder,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,8 +59,12 @@ pub enum Command {
 }
 
 impl Handle {
-    pub(crate) fn new(mailbox: Arc<Mailbox>, status: watch::Receiver<Status>) -> Self {
-        Self { mailbox, status }
+    pub(crate) fn new(
+        mailbox: Arc<Mailbox>,
+        status: watch::Receiver<Status>,
+        activities: ActivityRecorder,
+    ) -> Self {
+        Self { mailbox, status, activities }
     }
 
     /// Accepts a message that `sender` passed to its [`Network`](crate::Network).
@@ -117,6 +122,11 @@ impl Handle {
     /// Ends the agreement task.
     pub fn stop(&self) {
         self.mailbox.request_stop();
+    }
+
+    /// Returns the durations of agreement's syncs and steps.
+    pub fn get_activities(&self) -> &ActivityRecorder {
+        &self.activities
     }
 
     pub fn get_status(&self) -> Status {

@@ -1,6 +1,7 @@
 //! The vocabulary that all selex crates share: identifiers, objects, requests, checkpoints and
 //! wire messages. Everything here is plain data with one canonical (Borsh) encoding.
 
+mod activity;
 mod attempt;
 mod backoff;
 mod batch_verification;
@@ -43,6 +44,7 @@ mod time;
 mod trust;
 mod worker_message;
 
+pub use activity::*;
 pub use attempt::*;
 pub use backoff::*;
 pub use batch_verification::*;

@@ -124,34 +124,51 @@ fn get_bound_us(index: usize) -> u64 {
     (FIRST_BOUND_US + FIRST_BOUND_US / 2 * (index as u64 % 2)) << (index / 2)
 }
 
-/// One histogram per [`Stage`], since the coordinator started.
-#[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-pub struct StageHistograms([DurationHistogram; Stage::ALL.len()]);
+/// Defines `$name`, which has one histogram for each value of `$key::ALL`.
+macro_rules! define_histograms {
+    ($(#[$documentation:meta])* $name:ident, $key:ident) => {
+        $(#[$documentation])*
+        #[derive(
+            Clone, Debug, Default, PartialEq, Eq,
+            BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+        )]
+        pub struct $name([DurationHistogram; $key::ALL.len()]);
 
-impl StageHistograms {
-    /// Counts one request's time in `stage`.
-    pub fn record_duration(&mut self, stage: Stage, duration: Duration) {
-        self.0[stage as usize].record_duration(duration);
-    }
+        impl $name {
+            /// Counts one duration in the histogram of `key`.
+            pub fn record_duration(&mut self, key: $key, duration: Duration) {
+                self.0[key as usize].record_duration(duration);
+            }
 
-    /// Adds what `later` has counted since it was `earlier`.
-    pub fn add_growth(&mut self, later: &Self, earlier: &Self) {
-        for (total, (later, earlier)) in self.0.iter_mut().zip(later.0.iter().zip(&earlier.0)) {
-            total.add_growth(later, earlier);
+            /// Adds what `later` has counted since it was `earlier`.
+            pub fn add_growth(&mut self, later: &Self, earlier: &Self) {
+                for (index, total) in self.0.iter_mut().enumerate() {
+                    total.add_growth(&later.0[index], &earlier.0[index]);
+                }
+            }
+
+            /// Returns the histogram of `key`.
+            pub fn get_histogram(&self, key: $key) -> &DurationHistogram {
+                &self.0[key as usize]
+            }
+
+            /// Iterates over each histogram, with its name.
+            pub fn iter(&self) -> impl Iterator<Item = (&'static str, &DurationHistogram)> {
+                $key::ALL.iter().map(|&(key, name)| (name, &self.0[key as usize]))
+            }
+
+            /// Returns a copy of each histogram, with its name.
+            pub fn to_vec(&self) -> Vec<(&'static str, DurationHistogram)> {
+                self.iter().map(|(name, histogram)| (name, *histogram)).collect()
+            }
         }
-    }
+    };
+}
+pub(crate) use define_histograms;
 
-    /// Returns the histogram of `stage`.
-    pub fn get_histogram(&self, stage: Stage) -> &DurationHistogram {
-        &self.0[stage as usize]
-    }
-
-    /// Iterates over each stage's name and histogram.
-    pub fn iter(&self) -> impl Iterator<Item = (&'static str, &DurationHistogram)> {
-        Stage::ALL.iter().map(|&(stage, name)| (name, &self.0[stage as usize]))
-    }
+define_histograms! {
+    /// One histogram per [`Stage`], since the coordinator started.
+    StageHistograms, Stage
 }
 
 #[cfg(test)]

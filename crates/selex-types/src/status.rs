@@ -61,6 +61,8 @@ pub struct ReplicaStatus {
     pub worker_counters: WorkerCounters,
     /// The time that requests spent in each stage.
     pub stages: StageHistograms,
+    /// The durations of agreement's syncs, and of each thread's steps.
+    pub activities: crate::ActivityHistograms,
     /// Input from peers that was dropped.
     pub peer_errors: Vec<PeerErrorCount>,
 }

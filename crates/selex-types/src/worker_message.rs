@@ -263,6 +263,8 @@ pub enum WorkerEvent {
     /// A worker of this replica served bytes that do not match their digest.
     WrongBytes(ReplicaId),
     Counters(WorkerCounters),
+    /// The durations of the worker's steps since the previous such event.
+    StepDurations(Box<crate::DurationHistogram>),
     /// The answer to [`WorkerCommand::FindVersion`].
     Absent(ObjectVersion),
     /// Every stored version has been verified in the last `duration_us`, after the request of this

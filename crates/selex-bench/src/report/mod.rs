@@ -4,10 +4,10 @@
 //! and shared updates, by their scheduled send time.
 
 mod counters;
+mod histograms;
 mod plots;
 mod recovery;
 mod replicas;
-mod stages;
 mod summary;
 mod timeline;
 mod waits;
@@ -22,9 +22,9 @@ use crate::capacity::Capacity;
 use crate::recording::{Interval, Recording, RequestKind, RequestState, convert_to_s};
 use crate::workload::Workload;
 use counters::CounterTotals;
+pub use histograms::{ActivityReport, QuantileReport, StageReport};
 pub(crate) use recovery::Recovery;
 pub use replicas::ReplicaReport;
-pub use stages::StageReport;
 pub use timeline::{FaultReport, PhaseReport, SecondReport};
 pub(crate) use waits::Waits;
 
@@ -71,6 +71,7 @@ pub struct Report {
     /// Requests with a timeout that were refused, expired or timed out.
     pub failed_count: u64,
     pub stage_ms: StageReport,
+    pub activity_ms: ActivityReport,
     pub check: CheckReport,
     /// Failures that are not wrong answers, such as a process that exited by itself.
     pub errors: Vec<String>,
@@ -132,6 +133,7 @@ impl Report {
             accepted_count,
             unanswered_count: requests.len() as u64 - accepted_count - failed_count,
             failed_count,
+            activity_ms: ActivityReport::compute(&recording.statuses, WHOLE_RUN),
             stage_ms: StageReport::compute(&recording.statuses, WHOLE_RUN),
             check: CheckReport::default(),
             errors: recording.errors.clone(),

@@ -70,7 +70,8 @@ impl Display for Report {
                 "capacity   {capacity_per_s:.0}/s, saturated {saturated_per_s:.0}/s"
             )?;
         }
-        writeln!(formatter, "stages     {}", self.stage_ms)?;
+        writeln!(formatter, "stages     p50/p99 ms: {}", self.stage_ms)?;
+        writeln!(formatter, "activities p50/p99/max ms: {}", self.activity_ms)?;
         self.write_work(formatter)?;
         self.write_resources(formatter)?;
         self.write_verdict(formatter)

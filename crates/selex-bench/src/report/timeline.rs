@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::counters::CounterTotals;
-use super::{Recovery, StageReport, Waits, compute_ratio};
+use super::{ActivityReport, Recovery, StageReport, Waits, compute_ratio};
 use crate::recording::{
     Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, RequestState,
     convert_to_s, convert_to_us,
@@ -33,6 +33,7 @@ pub struct PhaseReport {
     pub failure_p99_ms: f64,
     pub cold_p99_ms: f64,
     pub stage_ms: StageReport,
+    pub activity_ms: ActivityReport,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -112,6 +113,7 @@ impl PhaseReport {
             refused_share: compute_ratio(refused_count, offered_count),
             failed_share: compute_ratio(failed_count, offered_count),
             failure_p99_ms: failures.get_quantile_ms(0.99),
+            activity_ms: ActivityReport::compute(&recording.statuses, phase),
             stage_ms: StageReport::compute(&recording.statuses, phase),
             cold_p99_ms: cold.get_quantile_ms(0.99),
         }

@@ -112,6 +112,7 @@ impl TrackingHalf {
             stages: self.outbox.stages.clone(),
             peer_errors: self.outbox.list_peer_errors(),
             worker_counters: self.context.workers.sum_counters(),
+            activities: self.context.workers.activities.clone(),
         }
     }
 }

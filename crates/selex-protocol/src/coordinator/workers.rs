@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{BucketId, Placement, WorkerCounters, WorkerId, WorkerInfo, find_bucket_owner};
+use selex_types::{
+    Activity, ActivityHistograms, BucketId, DurationHistogram, Placement, WorkerCounters, WorkerId,
+    WorkerInfo, find_bucket_owner,
+};
 
 struct Worker {
     info: WorkerInfo,
@@ -15,6 +18,7 @@ pub(crate) struct Workers {
     /// Empty until buckets are assigned, and while there are no workers.
     owners: Vec<WorkerId>,
     departed_counters: WorkerCounters,
+    pub activities: ActivityHistograms,
 }
 
 impl Workers {
@@ -78,6 +82,10 @@ impl Workers {
 
     pub fn set_counters(&mut self, worker: WorkerId, counters: WorkerCounters) {
         self.workers.entry(worker).and_modify(|worker| worker.counters = counters);
+    }
+
+    pub fn add_step_durations(&mut self, durations: &DurationHistogram) {
+        self.activities.add_durations(Activity::WorkerStep, durations);
     }
 
     pub fn sum_counters(&self) -> WorkerCounters {

@@ -97,6 +97,9 @@ impl Outputs {
         status.progress.voters = self.agreement.get_status().voters;
         let block_clock = self.agreement.read_clocks().block;
         status.progress.clock_difference_s = block_clock.0.abs_diff(WallTime::now().0) / 1_000_000;
+        if let Some(handle) = self.agreement.get_slot().get() {
+            handle.get_activities().add_durations_to(&mut status.activities);
+        }
         let counters = &mut status.counters;
         counters.network_sent_bytes = self.endpoint.get_sent_bytes();
         counters.disk_written_bytes = self.store.get_written_bytes()

@@ -7,8 +7,8 @@
 //! | `GET /metrics` | OpenMetrics text |
 //! | `PUT /faults` | replaces the injected faults; 403 without `--enable-fault-injection` |
 
+mod histograms;
 mod report;
-mod stages;
 
 use std::sync::Arc;
 use std::time::Duration;

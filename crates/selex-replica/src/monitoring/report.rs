@@ -8,11 +8,10 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use selex_protocol::coordinator::TrafficReport;
 use selex_types::{
-    HistoryStatus, PeerErrorCount, ReplicaSet, ReplicaStatus, StageHistograms, Timestamp,
-    WorkerCounters,
+    HistoryStatus, PeerErrorCount, ReplicaSet, ReplicaStatus, Timestamp, WorkerCounters,
 };
 
-use super::stages::StageMetric;
+use super::histograms::HistogramFamily;
 
 /// A metric's name, description and value.
 type Sample = (&'static str, &'static str, u64);
@@ -24,7 +23,7 @@ pub(crate) struct Report {
     counters: Vec<Sample>,
     worker_counters: WorkerCounters,
     peer_errors: Vec<PeerErrorCount>,
-    stages: Option<StageHistograms>,
+    histograms: Vec<(&'static str, &'static str, HistogramFamily)>,
     traffic: TrafficReport,
 }
 
@@ -38,7 +37,7 @@ impl Report {
             counters: Vec::new(),
             worker_counters,
             peer_errors: Vec::new(),
-            stages: None,
+            histograms: Vec::new(),
             traffic: TrafficReport::default(),
         }
     }
@@ -75,7 +74,7 @@ impl Report {
             counters,
             worker_counters: status.worker_counters,
             peer_errors: status.peer_errors.clone(),
-            stages: Some(status.stages.clone()),
+            histograms: list_histograms(status),
             traffic,
         }
     }
@@ -96,9 +95,8 @@ impl Report {
             peer_errors.get_or_create(&labels).inc_by(*count);
         }
         registry.register("peer_error", "Input from peers that was dropped", peer_errors);
-        if let Some(stages) = self.stages.clone() {
-            let help = "Time that requests spent in each stage";
-            registry.register("request_stage_seconds", help, StageMetric(stages));
+        for (name, help, family) in &self.histograms {
+            registry.register(*name, *help, family.clone());
         }
         register_traffic(registry, &self.traffic);
         let worker_registry = registry.sub_registry_with_prefix("worker");
@@ -150,6 +148,15 @@ fn list_status_gauges(status: &ReplicaStatus) -> Vec<Sample> {
         ("uncertified_requests", "Requests without an outcome.", status.uncertified_request_count),
         ("pooled_requests", "Requests that wait to be ordered.", status.pooled_request_count),
         ("workers", "Connected workers.", status.worker_count.into()),
+    ]
+}
+
+fn list_histograms(status: &ReplicaStatus) -> Vec<(&'static str, &'static str, HistogramFamily)> {
+    let stages = HistogramFamily { label: "stage", histograms: status.stages.to_vec() };
+    let activities = HistogramFamily { label: "activity", histograms: status.activities.to_vec() };
+    vec![
+        ("request_stage_seconds", "Time that requests spent in each stage", stages),
+        ("activity_seconds", "Durations of log syncs, and of each thread's steps", activities),
     ]
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use futures::FutureExt;
 use selex_protocol::worker::{Action, Input, Peer, Worker};
-use selex_types::{LocalTime, WorkerCommand, WorkerEvent};
+use selex_types::{DurationHistogram, LocalTime, WorkerCommand, WorkerEvent};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
 
 use super::disk::DiskClient;
@@ -35,6 +35,7 @@ pub struct Session<'a> {
     maintenance_timer: Interval,
     inputs: Vec<Input>,
     actions: Vec<Action>,
+    step_durations: Box<DurationHistogram>,
 }
 
 impl<'a> Session<'a> {
@@ -62,12 +63,14 @@ impl<'a> Session<'a> {
             maintenance_timer,
             inputs: Vec::new(),
             actions: Vec::new(),
+            step_durations: Box::default(),
             driver,
         })
     }
 
     /// Handles all that is ready. It is ready itself when the session has ended.
     pub fn poll_step(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
+        let started_at = Instant::now();
         if !self.receive_commands(context)? {
             return Poll::Ready(Ok(()));
         }
@@ -81,6 +84,7 @@ impl<'a> Session<'a> {
         while self.maintenance_timer.poll_tick(context).is_ready() {
             self.disk.start_scrub_step();
             self.executor.check_timeouts(MAINTENANCE_INTERVAL);
+            events.push(WorkerEvent::StepDurations(std::mem::take(&mut self.step_durations)));
             events.push(self.create_counters_event());
             // After the counters, so that they include the damage that the pass found.
             events.extend(self.disk.take_scrub_event());
@@ -89,6 +93,7 @@ impl<'a> Session<'a> {
             self.coordinator.send_events(events);
         }
         self.arm_timer(context);
+        self.step_durations.record_duration(started_at.elapsed());
         Poll::Pending
     }
 

@@ -100,6 +100,7 @@ impl TrackingHalf {
                 outbox.reject_input(peer, PeerError::WrongBytes);
                 outbox.observe(peer, Observation::Fault(FaultKind::WrongBytes));
             }
+            WorkerEvent::StepDurations(durations) => context.workers.add_step_durations(&durations),
             WorkerEvent::Counters(counters) => context.workers.set_counters(worker, counters),
         }
     }

@@ -1,21 +1,24 @@
-//! The stages of requests as one Prometheus histogram with a `stage` label.
+//! Named histograms as one Prometheus histogram with a label.
 
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
-use selex_types::StageHistograms;
+use selex_types::DurationHistogram;
 
-#[derive(Debug)]
-pub(super) struct StageMetric(pub StageHistograms);
+#[derive(Clone, Debug)]
+pub(super) struct HistogramFamily {
+    pub label: &'static str,
+    pub histograms: Vec<(&'static str, DurationHistogram)>,
+}
 
-impl EncodeMetric for StageMetric {
+impl EncodeMetric for HistogramFamily {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
-        self.0.iter().try_for_each(|(name, histogram)| {
+        self.histograms.iter().try_for_each(|(name, histogram)| {
             // The encoder writes `f64::MAX` as `+Inf`.
             let buckets: Vec<_> = (histogram.iter_buckets())
                 .map(|(bound, count)| (bound.map_or(f64::MAX, |bound| bound.as_secs_f64()), count))
                 .collect();
             let (sum_s, count) = (histogram.get_sum().as_secs_f64(), histogram.get_count());
-            let labels = [("stage", name)];
+            let labels = [(self.label, *name)];
             encoder
                 .encode_family(&labels)?
                 .encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
@@ -32,7 +35,7 @@ mod tests {
     use std::time::Duration;
 
     use prometheus_client::registry::Registry;
-    use selex_types::Stage;
+    use selex_types::{Stage, StageHistograms};
 
     use super::*;
 
@@ -42,7 +45,11 @@ mod tests {
         stages.record_duration(Stage::Queue, Duration::from_millis(2));
         stages.record_duration(Stage::Queue, Duration::from_secs(100));
         let (mut registry, mut text) = (Registry::default(), String::new());
-        registry.register("stage", "", StageMetric(stages));
+        registry.register(
+            "stage",
+            "",
+            HistogramFamily { label: "stage", histograms: stages.to_vec() },
+        );
         prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
         for (bound, count) in [("0.0015", 0), ("0.003", 1), ("+Inf", 2)] {
             let line = format!("stage_bucket{{le=\"{bound}\",stage=\"queue\"}} {count}\n");

@@ -107,14 +107,15 @@ impl Cluster {
 
     /// The seed may differ: it then selects only the traffic.
     fn check_workload(&self, workload: &Workload) -> anyhow::Result<()> {
-        let convert_to_us = |cost: Cost| [cost.min_ms, cost.max_ms].map(|ms| (ms * 1e3).round());
+        let convert_to_us =
+            |cost: Cost| ([cost.min_ms, cost.max_ms].map(|ms| (ms * 1e3).round()), cost.sleep);
         let cost = self.generator.get_simulated_cost(&self.config.parameters.service);
         let actual = (&self.state.table, convert_to_us(cost.unwrap_or(workload.cost)));
         let expected = (&workload.state, convert_to_us(workload.cost));
         ensure!(
             actual == expected,
-            "the cluster has the state and the cost in microseconds {}, but the workload has {}; \
-             create the cluster from this workload",
+            "the cluster has the state and the cost in microseconds, with `cost.sleep`, {}, but \
+             the workload has {}; create the cluster from this workload",
             serde_json::to_string(&actual)?,
             serde_json::to_string(&expected)?,
         );
@@ -139,10 +140,11 @@ impl Cluster {
         self.iter_client_addresses().all(|address| address.ip().is_loopback())
     }
 
-    pub fn start_processes(&mut self) -> anyhow::Result<()> {
+    pub fn start_processes(&mut self, cost: Cost) -> anyhow::Result<()> {
         let options = LocalClusterOptions {
             enable_fault_injection: true,
             cores: self.cores.replicas.clone(),
+            environment: vec![("SELEX_SLEEPING_EXECUTIONS".into(), cost.sleep.to_string())],
             ..LocalClusterOptions::default()
         };
         self.processes = Some(LocalCluster::start(self.directory.clone(), options)?);

@@ -44,25 +44,39 @@ impl Faults {
 
 /// The faults of one process, shared by its threads. The default switch is disabled.
 #[derive(Clone, Debug, Default)]
-pub struct FaultSwitch(Option<Arc<RwLock<Faults>>>);
+pub struct FaultSwitch {
+    faults: Option<Arc<RwLock<Faults>>>,
+    has_sleeping_executions: bool,
+}
 
 impl FaultSwitch {
     pub fn new(is_enabled: bool) -> Self {
-        Self(is_enabled.then(Arc::default))
+        Self { faults: is_enabled.then(Arc::default), has_sleeping_executions: false }
+    }
+
+    /// Makes executions sleep for the rest of their declared cost, unless the switch is disabled.
+    /// Workers on few cores then load a coordinator as those of a large cluster do. It only slows a
+    /// real service, so turn it on for measurements alone. See journal/measuring-on-many-machines.md.
+    pub fn with_sleeping_executions(self, is_requested: bool) -> Self {
+        Self { has_sleeping_executions: is_requested && self.is_enabled(), ..self }
+    }
+
+    pub fn has_sleeping_executions(&self) -> bool {
+        self.has_sleeping_executions
     }
 
     pub fn is_enabled(&self) -> bool {
-        self.0.is_some()
+        self.faults.is_some()
     }
 
     pub fn get_faults(&self) -> Faults {
-        let Some(faults) = &self.0 else { return Faults::default() };
+        let Some(faults) = &self.faults else { return Faults::default() };
         *faults.read().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Has no effect on a disabled switch.
     pub fn set_faults(&self, faults: Faults) {
-        if let Some(current) = &self.0 {
+        if let Some(current) = &self.faults {
             *current.write().unwrap_or_else(PoisonError::into_inner) = faults;
         }
     }

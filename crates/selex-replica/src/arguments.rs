@@ -66,6 +66,9 @@ pub(crate) struct ProcessArguments {
     /// Let anyone who reaches the metrics address make this process faulty. For tests only
     #[arg(long)]
     pub enable_fault_injection: bool,
+    /// Make each execution sleep for the rest of its declared cost. Needs --enable-fault-injection
+    #[arg(long, env = "SELEX_SLEEPING_EXECUTIONS")]
+    pub sleeping_executions: bool,
     /// Exit when this process, which must be the parent, exits
     #[arg(long, hide = true)]
     pub parent_process_id: Option<i32>,

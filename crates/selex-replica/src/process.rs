@@ -60,12 +60,17 @@ impl Process {
                  raise it to {RECOMMENDED_OPEN_FILE_COUNT}"
             );
         }
+        ensure!(
+            arguments.enable_fault_injection || !arguments.sleeping_executions,
+            "--sleeping-executions is for tests only, and needs --enable-fault-injection"
+        );
         if arguments.enable_fault_injection {
             tracing::warn!("fault injection is enabled");
         }
         let directory = arguments.get_directory();
         let key = directory.load_process_key(id)?;
-        let faults = FaultSwitch::new(arguments.enable_fault_injection);
+        let faults = FaultSwitch::new(arguments.enable_fault_injection)
+            .with_sleeping_executions(arguments.sleeping_executions);
         Ok(Self { id, directory, cluster: Arc::new(cluster), key, service_factory, faults })
     }
 

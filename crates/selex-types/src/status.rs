@@ -190,6 +190,8 @@ define_counters! {
         damaged_object_count,
         /// Messages from other workers that were malformed or unsolicited.
         rejected_fetch_message_count,
+        /// Executions that slept for their declared cost, under `--sleeping-executions`.
+        sleeping_execution_count,
         /// Bytes sent to other workers.
         network_sent_bytes,
         /// Bytes written to the object store.

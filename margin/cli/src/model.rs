@@ -128,12 +128,18 @@ impl Generator for MarginModel {
 
     fn create_settings(&self, cost: Cost) -> anyhow::Result<Bytes> {
         let instrument_count = self.0.description().instrument_count;
-        Ok(Settings::calibrate(cost.min_ms, cost.max_ms, instrument_count)?.encode())
+        let mut settings = Settings::calibrate(cost.min_ms, cost.max_ms, instrument_count)?;
+        if cost.sleep {
+            settings.iterations_per_ms = 0;
+        }
+        Ok(settings.encode())
     }
 
     fn get_simulated_cost(&self, settings: &[u8]) -> Option<Cost> {
-        let Settings { min_cost_us, max_cost_us, .. } = Settings::decode(settings).ok()?;
-        Some(Cost { min_ms: f64::from(min_cost_us) / 1e3, max_ms: f64::from(max_cost_us) / 1e3 })
+        let Settings { min_cost_us, max_cost_us, iterations_per_ms, .. } =
+            Settings::decode(settings).ok()?;
+        let [min_ms, max_ms] = [min_cost_us, max_cost_us].map(|cost_us| f64::from(cost_us) / 1e3);
+        Some(Cost { min_ms, max_ms, sleep: max_cost_us > 0 && iterations_per_ms == 0 })
     }
 
     fn describe_state(&self) -> String {

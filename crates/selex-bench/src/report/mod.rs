@@ -63,6 +63,8 @@ pub struct Report {
     pub seed: u64,
     pub execution: ExecutionMode,
     pub pinned: bool,
+    /// Executions slept for their cost, so the figures leave out their CPU time.
+    pub sleeping_executions: bool,
     pub roofline_per_s: f64,
     pub measured_cost_ms: f64,
     pub sent_count: u64,
@@ -119,48 +121,52 @@ impl Report {
         let get_per_request =
             |name| compute_ratio(counters.get_combined_total(name), mix_count) as u64;
         let send_delays = Waits::from_durations(requests.iter().map(|sample| sample.send_delay_us));
-        Self {
-            workload: run.workload.name.clone(),
-            seed: run.workload.seed,
-            execution: run.execution,
-            pinned: run.is_pinned,
-            roofline_per_s: run.roofline_per_s,
-            measured_cost_ms: compute_ratio(
-                counters.get_total("execution_cpu_us"),
-                execution_count,
-            ) / 1e3,
-            sent_count: requests.len() as u64,
-            accepted_count,
-            unanswered_count: requests.len() as u64 - accepted_count - failed_count,
-            failed_count,
-            activity_ms: ActivityReport::compute(&recording.statuses, WHOLE_RUN),
-            stage_ms: StageReport::compute(&recording.statuses, WHOLE_RUN),
-            check: CheckReport::default(),
-            errors: recording.errors.clone(),
-            executions_per_request: compute_ratio(execution_count, mix_count),
-            cross_object_share: compute_ratio(
-                counters.get_total("cross_object_request_count"),
-                ordered_count,
-            ),
-            network_bytes_per_request: get_per_request("network_sent_bytes"),
-            disk_bytes_per_request: get_per_request("disk_written_bytes"),
-            capacity: recording.capacity,
-            polled_share: compute_ratio(recording.polled_count, accepted_count),
-            wrong_answer_count: recording.wrong_answer_count,
-            send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
-            generator_cpu_s: convert_to_s(recording.generator_cpu_us),
-            phases: Vec::from_iter(
-                recording.phases.iter().map(|&phase| PhaseReport::compute(recording, phase)),
-            ),
-            faults: Vec::from_iter(
-                recording.faults.iter().map(|(fault, is_injected)| {
+        let mut report =
+            Self {
+                workload: run.workload.name.clone(),
+                seed: run.workload.seed,
+                execution: run.execution,
+                pinned: run.is_pinned,
+                sleeping_executions: counters.get_total("worker_sleeping_execution_count") > 0,
+                roofline_per_s: run.roofline_per_s,
+                measured_cost_ms: compute_ratio(
+                    counters.get_total("execution_cpu_us"),
+                    execution_count,
+                ) / 1e3,
+                sent_count: requests.len() as u64,
+                accepted_count,
+                unanswered_count: requests.len() as u64 - accepted_count - failed_count,
+                failed_count,
+                activity_ms: ActivityReport::compute(&recording.statuses, WHOLE_RUN),
+                stage_ms: StageReport::compute(&recording.statuses, WHOLE_RUN),
+                check: CheckReport::default(),
+                errors: recording.errors.clone(),
+                executions_per_request: compute_ratio(execution_count, mix_count),
+                cross_object_share: compute_ratio(
+                    counters.get_total("cross_object_request_count"),
+                    ordered_count,
+                ),
+                network_bytes_per_request: get_per_request("network_sent_bytes"),
+                disk_bytes_per_request: get_per_request("disk_written_bytes"),
+                capacity: recording.capacity,
+                polled_share: compute_ratio(recording.polled_count, accepted_count),
+                wrong_answer_count: recording.wrong_answer_count,
+                send_delay_p99_ms: send_delays.get_quantile_ms(0.99),
+                generator_cpu_s: convert_to_s(recording.generator_cpu_us),
+                phases: Vec::from_iter(
+                    recording.phases.iter().map(|&phase| PhaseReport::compute(recording, phase)),
+                ),
+                faults: Vec::from_iter(recording.faults.iter().map(|(fault, is_injected)| {
                     FaultReport::compute(recording, fault, *is_injected)
-                }),
-            ),
-            counters,
-            replicas: ReplicaReport::compute_all(recording, run.replica_count),
-            seconds: SecondReport::compute_all(recording),
+                })),
+                counters,
+                replicas: ReplicaReport::compute_all(recording, run.replica_count),
+                seconds: SecondReport::compute_all(recording),
+            };
+        if run.workload.cost.sleep && execution_count > 0 && !report.sleeping_executions {
+            report.errors.push("cost.sleep is set, but no worker has --sleeping-executions".into());
         }
+        report
     }
 
     /// Writes the report to `path`, and its plots beside it.

@@ -53,12 +53,13 @@ impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
         writeln!(
             formatter,
-            "workload   {}, seed {}, {} execution, {}, roofline {:.0}/s",
+            "workload   {}, seed {}, {} execution, {}, roofline {:.0}/s{}",
             self.workload,
             self.seed,
             format!("{:?}", self.execution).to_lowercase(),
             if self.pinned { "pinned" } else { "not pinned" },
-            self.roofline_per_s
+            self.roofline_per_s,
+            if self.sleeping_executions { ", executions sleep" } else { "" },
         )?;
         self.phases.iter().try_for_each(|phase| writeln!(formatter, "phase      {phase}"))?;
         self.faults.iter().try_for_each(|fault| writeln!(formatter, "fault      {fault}"))?;

@@ -105,7 +105,7 @@ impl<'a> Bench<'a> {
         report_progress(Progress::Stage(format!("{verb} {replica_count} replicas of {path}")));
         if starts_processes {
             injector.prepare_rollbacks()?;
-            cluster.start_processes()?;
+            cluster.start_processes(workload.cost)?;
         } else {
             cluster.cores = cluster.cores.into_unpinned();
         }

@@ -54,6 +54,9 @@ pub struct Workload {
 pub struct Cost {
     pub min_ms: f64,
     pub max_ms: f64,
+    /// The service only declares the cost, and workers with `--sleeping-executions` sleep for it.
+    #[serde(default)]
+    pub sleep: bool,
 }
 
 /// A period of Poisson arrivals. It has exactly one of `load` and `rate`.

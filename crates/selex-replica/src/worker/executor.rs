@@ -12,11 +12,11 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::thread::{JoinHandle, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::time::{ClockId, clock_gettime};
-use selex_faults::SLOW_EXECUTION_FACTOR;
+use selex_faults::{FaultSwitch, SLOW_EXECUTION_FACTOR};
 use selex_protocol::worker::{Execution, ExecutionOutput, Input, Rank};
 use selex_service::Service;
 use selex_types::{Attempt, Sequence};
@@ -36,6 +36,7 @@ struct Job {
     execution: Execution,
     attempt: Attempt,
     is_slow: bool,
+    sleeps: bool,
 }
 
 struct Shared {
@@ -60,6 +61,7 @@ pub struct Executor {
     threads: Vec<(Thread, rtrb::Consumer<(ExecutionOutput, u32)>)>,
     watchdogs: Vec<Watchdog>,
     event: AsyncFd<Arc<OwnedFd>>,
+    pub sleeping_execution_count: u64,
 }
 
 impl Executor {
@@ -78,7 +80,13 @@ impl Executor {
             is_stopped: AtomicBool::new(false),
         });
         let event = register_event(event)?;
-        let mut executor = Self { shared, threads: Vec::new(), watchdogs: Vec::new(), event };
+        let mut executor = Self {
+            shared,
+            threads: Vec::new(),
+            watchdogs: Vec::new(),
+            event,
+            sleeping_execution_count: 0,
+        };
         for index in 0..thread_count {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
             let (shared, service) = (executor.shared.clone(), service.clone());
@@ -93,9 +101,11 @@ impl Executor {
         Ok(executor)
     }
 
-    pub fn submit(&self, execution: Execution, attempt: Attempt, is_slow: bool) {
+    pub fn submit(&mut self, execution: Execution, attempt: Attempt, faults: &FaultSwitch) {
+        let (is_slow, sleeps) = (faults.get_faults().slow, faults.has_sleeping_executions());
+        self.sleeping_execution_count += u64::from(sleeps);
         let rank = Rank::of_task(execution.task());
-        let job = Box::new(Job { execution, attempt, is_slow });
+        let job = Box::new(Job { execution, attempt, is_slow, sleeps });
         let replaced = self.shared.lock_jobs().insert(rank, job);
         assert!(replaced.is_none(), "two executions have {rank:?}");
         if let Some(index) = self.shared.is_parked.iter().position(|flag| flag.swap(false, SeqCst))
@@ -174,12 +184,18 @@ impl ExecutionThread {
         }
     }
 
-    fn run_job(&mut self, Job { execution, attempt, is_slow }: Job) {
+    fn run_job(&mut self, Job { execution, attempt, is_slow, sleeps }: Job) {
+        let declared_cost = Duration::from_micros(execution.task().plan.cost_us.into());
+        let started_at = sleeps.then(Instant::now);
         let start = get_thread_cpu_time();
         let output =
             self.guard.run_task(execution.task(), attempt, || execution.run(&*self.service));
         let mut cpu_time = get_thread_cpu_time() - start;
-        if is_slow {
+        if let Some(started_at) = started_at {
+            cpu_time =
+                cpu_time.max(declared_cost) * if is_slow { SLOW_EXECUTION_FACTOR } else { 1 };
+            std::thread::sleep(cpu_time.saturating_sub(started_at.elapsed()));
+        } else if is_slow {
             cpu_time *= SLOW_EXECUTION_FACTOR;
             while get_thread_cpu_time() - start < cpu_time {}
         }

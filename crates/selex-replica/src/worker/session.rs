@@ -169,7 +169,7 @@ impl<'a> Session<'a> {
                 Action::Execute(execution) => {
                     count_request();
                     let attempt = self.driver.crash_log.begin_attempt(execution.task())?;
-                    self.executor.submit(execution, attempt, self.driver.faults.get_faults().slow);
+                    self.executor.submit(execution, attempt, &self.driver.faults);
                 }
                 Action::Load { id, key, purpose } => {
                     self.disk.start_load(context, id, key, purpose)
@@ -186,6 +186,7 @@ impl<'a> Session<'a> {
         counters.rejected_fetch_message_count =
             self.inbound.rejected_count + self.outbound.rejected_count;
         counters.disk_written_bytes = self.disk.get_written_bytes();
+        counters.sleeping_execution_count = self.executor.sleeping_execution_count;
         WorkerEvent::Counters(counters)
     }
 

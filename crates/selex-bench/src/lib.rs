@@ -39,6 +39,6 @@ pub use determinism::check_determinism;
 pub use generator::{ClientTemplate, Generator, GeneratorFactory, StateParameters};
 pub use progress::{Progress, SecondProgress};
 pub use report::Report;
-pub use run::{Bench, BenchOptions, Load, UncheckedReport, check_histories};
+pub use run::{Bench, BenchOptions, Load, UncheckedReport, check_histories, merge_measurements};
 pub use share::Share;
 pub use workload::{Workload, WorkloadError};

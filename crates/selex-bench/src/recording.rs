@@ -91,6 +91,8 @@ pub struct RequestSample {
     pub send_delay_us: u32,
     /// From the scheduled send time until acceptance or failure, or until the run gave up.
     pub wait_us: u32,
+    /// From the first reply until the acceptance. This is part of `wait_us`.
+    pub quorum_wait_us: u32,
     pub state: RequestState,
     pub was_refused: bool,
     pub names_hot_object: bool,
@@ -108,6 +110,15 @@ pub enum RequestState {
 impl RequestSample {
     pub fn is_accepted(&self) -> bool {
         self.state == RequestState::Accepted
+    }
+
+    /// Returns the time from the actual send time until the acceptance.
+    pub fn get_last_reply_us(&self) -> u32 {
+        self.wait_us.saturating_sub(self.send_delay_us)
+    }
+
+    pub fn get_first_reply_us(&self) -> u32 {
+        self.get_last_reply_us().saturating_sub(self.quorum_wait_us)
     }
 
     pub fn get_end_us(&self) -> u64 {

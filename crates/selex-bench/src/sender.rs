@@ -32,6 +32,8 @@ const MAX_SLEEP: Duration = Duration::from_millis(20);
 pub struct Completion {
     pub record: RequestRecord,
     pub was_refused: bool,
+    /// The time from the first reply until the acceptance.
+    pub quorum_wait: Duration,
     /// Why the client stopped retrying before any timeout.
     pub error: Option<CallError>,
 }
@@ -93,6 +95,8 @@ impl RequestSender {
         self.outstanding_count.fetch_sub(1, Ordering::Relaxed);
         let was_refused = matches!(&result, Some(Ok(accepted)) if accepted.was_refused);
         let was_refused = was_refused || matches!(result, Some(Err(CallError::Overloaded { .. })));
+        let accepted = result.as_ref().and_then(|result| result.as_ref().ok());
+        let quorum_wait = accepted.map_or(Duration::ZERO, |accepted| accepted.quorum_wait);
         let mut failure = None;
         let (answer, error) = match result {
             Some(Ok(accepted)) => (Some((accepted.sequence, Ok(accepted.reply))), None),
@@ -123,7 +127,7 @@ impl RequestSender {
             }),
             failure,
         };
-        Completion { record, was_refused, error }
+        Completion { record, was_refused, quorum_wait, error }
     }
 
     /// Blocks until each request's time and hands it to the runtime, until `stop` is cancelled.
@@ -180,7 +184,7 @@ impl RequestSender {
     ) {
         loop {
             let completion = self.send_call(&call, self.get_timeout_at(&request)).await;
-            let sample = self.create_sample(&request, &completion.record, completion.was_refused);
+            let sample = self.create_sample(&request, &completion);
             let is_reported = results.send((sample, completion)).is_ok();
             let delay_us = request.duplicate_delay_us.take();
             let Some(delay_us) = delay_us.filter(|_| is_reported && sample.is_accepted()) else {
@@ -205,12 +209,8 @@ impl RequestSender {
         self.clock.get_timestamp() + delay
     }
 
-    fn create_sample(
-        &self,
-        request: &ScheduledRequest,
-        record: &RequestRecord,
-        was_refused: bool,
-    ) -> RequestSample {
+    fn create_sample(&self, request: &ScheduledRequest, completion: &Completion) -> RequestSample {
+        let &Completion { ref record, was_refused, quorum_wait, .. } = completion;
         let get_delay_us = |timestamp: WallTime| {
             let time_us = self.clock.convert_to_run_time(timestamp);
             time_us.saturating_sub(request.scheduled_us).try_into().unwrap_or(u32::MAX)
@@ -221,6 +221,7 @@ impl RequestSender {
             scheduled_us: request.scheduled_us,
             send_delay_us: get_delay_us(record.sent_at),
             wait_us: get_delay_us(accepted_at.unwrap_or_else(|| self.clock.get_timestamp())),
+            quorum_wait_us: quorum_wait.as_micros().try_into().unwrap_or(u32::MAX),
             state: match (accepted_at, record.failure) {
                 (Some(_), _) => RequestState::Accepted,
                 (None, Some(_)) => RequestState::Failed,

@@ -23,7 +23,7 @@ use crate::{
 const MAX_ENVELOPE_BYTES: usize = 256;
 
 /// A reply that f + 1 replicas have sent.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Accepted {
     /// The request's position in the total order. For a repeated idempotency key, it and `reply`
     /// are those of the first request.
@@ -32,6 +32,15 @@ pub struct Accepted {
     pub reply: Bytes,
     /// f + 1 replicas refused the request at first, because of overload or catch-up.
     pub was_refused: bool,
+    /// The time from the first replica's reply until f + 1 matched. Comparisons ignore it.
+    pub quorum_wait: Duration,
+}
+
+impl PartialEq for Accepted {
+    fn eq(&self, other: &Self) -> bool {
+        (self.sequence, &self.reply, self.was_refused)
+            == (other.sequence, &other.reply, other.was_refused)
+    }
 }
 
 /// The settings of a [`Client`].

@@ -200,14 +200,20 @@ impl<S: ResultSender> Pending<S> {
     }
 
     /// Interprets an answer other than `Expired` that f + 1 replicas have sent.
-    pub fn convert_answer(&self, answer: Answer, quorums: Quorums) -> CallResult {
+    pub fn convert_answer(&self, answer: Answer, quorums: Quorums, now: Instant) -> CallResult {
         if matches!(answer, Answer::Ordered { .. }) {
             self.request.set_key_accepted(true);
         }
         match answer {
             Answer::Ordered { sequence, result: Ok(reply) }
             | Answer::Ordered { result: Err(Failure::Repeated { sequence, reply }), .. } => {
-                Ok(Accepted { sequence, reply, was_refused: self.was_refused(quorums) })
+                let quorum_wait = now - self.first_answer_at.unwrap_or(now);
+                Ok(Accepted {
+                    sequence,
+                    reply,
+                    was_refused: self.was_refused(quorums),
+                    quorum_wait,
+                })
             }
             Answer::Ordered { result: Err(Failure::ObjectLost(table)), .. }
                 if table.is_key_table() =>

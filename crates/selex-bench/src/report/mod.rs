@@ -81,6 +81,8 @@ pub struct Report {
     pub cross_object_share: f64,
     pub network_bytes_per_request: u64,
     pub disk_bytes_per_request: u64,
+    /// Object bytes that all workers fetched.
+    pub fetched_bytes_per_request: u64,
     #[serde(flatten)]
     pub capacity: Option<Capacity>,
     /// The share of requests whose reply the client had to poll for.
@@ -148,6 +150,10 @@ impl Report {
                 ),
                 network_bytes_per_request: get_per_request("network_sent_bytes"),
                 disk_bytes_per_request: get_per_request("disk_written_bytes"),
+                fetched_bytes_per_request: compute_ratio(
+                    counters.get_total("worker_fetched_bytes"),
+                    mix_count,
+                ) as u64,
                 capacity: recording.capacity,
                 polled_share: compute_ratio(recording.polled_count, accepted_count),
                 wrong_answer_count: recording.wrong_answer_count,

@@ -84,12 +84,13 @@ impl Report {
         writeln!(
             formatter,
             "request    {:.3} executions of {:.2} ms, {:.1}% cross-object, {:.1} KB network, \
-             {:.1} KB disk",
+             {:.1} KB disk, {:.1} KB fetched",
             self.executions_per_request,
             self.measured_cost_ms,
             self.cross_object_share * 100.0,
             self.network_bytes_per_request as f64 / 1e3,
             self.disk_bytes_per_request as f64 / 1e3,
+            self.fetched_bytes_per_request as f64 / 1e3,
         )?;
         let heights = self.seconds.iter().map(|second| second.height).filter(|&height| height > 0);
         let block_count = heights.clone().max().unwrap_or(0) - heights.min().unwrap_or(0);

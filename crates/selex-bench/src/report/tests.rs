@@ -11,6 +11,7 @@ fn create_request(scheduled_s: f64, wait_ms: u32) -> RequestSample {
         scheduled_us: convert_to_us(scheduled_s),
         send_delay_us: 0,
         wait_us: wait_ms * 1000,
+        quorum_wait_us: 0,
         state: RequestState::Accepted,
         was_refused: false,
         names_hot_object: false,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::counters::CounterTotals;
-use super::{ActivityReport, Recovery, StageReport, Waits, compute_ratio};
+use super::{ActivityReport, Recovery, StageReport, WHOLE_RUN, Waits, compute_ratio};
 use crate::recording::{
     Interval, MICROSECONDS_PER_S, Recording, RequestKind, RequestSample, RequestState,
     convert_to_s, convert_to_us,
@@ -32,6 +32,15 @@ pub struct PhaseReport {
     /// From the scheduled send time until the caller knows of a refusal, expiry or timeout.
     pub failure_p99_ms: f64,
     pub cold_p99_ms: f64,
+    /// The p50 and the p99 of how late the load generator sent a request.
+    pub send_delay_ms: [f64; 2],
+    /// The p50 and the p99 from the actual send time until the first reply of an accepted request.
+    pub first_reply_ms: [f64; 2],
+    /// The same until the last of its f + 1 matching replies.
+    pub last_reply_ms: [f64; 2],
+    pub executions_per_request: f64,
+    pub fetched_bytes_per_request: u64,
+    pub checkpoint_age_ms_max: u64,
     pub stage_ms: StageReport,
     pub activity_ms: ActivityReport,
 }
@@ -51,6 +60,8 @@ pub struct FaultReport {
     /// Absent if the run ended first.
     pub rejoin_s: Option<f64>,
     pub repair_s: Option<f64>,
+    /// The figures of the period that `steady_p99_ms` covers.
+    pub steady: PhaseReport,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -67,6 +78,8 @@ pub struct SecondReport {
     pub height: u64,
     pub stable_height: u64,
     pub demoted_count: usize,
+    pub checkpoint_age_ms: u64,
+    pub incomplete_bucket_count_max: u32,
 }
 
 fn iter_scheduled(
@@ -86,6 +99,25 @@ fn iter_acceptance_times_us(recording: &Recording) -> impl Iterator<Item = u64> 
     accepted.map(RequestSample::get_end_us)
 }
 
+/// Iterates over each second's index and the stable checkpoint's greatest age in it. That age is the
+/// median replica's, since a faulty or partitioned one may report any.
+fn iter_checkpoint_ages_ms(
+    recording: &Recording,
+    interval: Interval,
+) -> impl Iterator<Item = (usize, u64)> {
+    let mut ages_by_second = BTreeMap::<usize, BTreeMap<_, u64>>::new();
+    for sample in recording.statuses.iter().filter(|sample| interval.contains(sample.time_us)) {
+        let ages_ms = ages_by_second.entry(get_second_index(sample.time_us)).or_default();
+        let age_ms = ages_ms.entry(sample.status.replica).or_default();
+        *age_ms = sample.status.progress.checkpoint_age_ms.unwrap_or(0).max(*age_ms);
+    }
+    ages_by_second.into_iter().map(|(index, ages_ms)| {
+        let mut ages_ms = Vec::from_iter(ages_ms.into_values());
+        ages_ms.sort_unstable();
+        (index, ages_ms[ages_ms.len() / 2])
+    })
+}
+
 impl PhaseReport {
     pub(crate) fn compute(recording: &Recording, phase: Interval) -> Self {
         let scheduled = iter_scheduled(recording, phase);
@@ -98,14 +130,24 @@ impl PhaseReport {
         );
         let refused_count = offered.filter(|sample| sample.was_refused).count() as u64;
         let accepted = iter_acceptance_times_us(recording).filter(|&time| phase.contains(time));
+        let accepted_count = accepted.count() as u64;
+        let counters = CounterTotals::compute(&recording.statuses, phase, None);
+        let get_per_request = |name| compute_ratio(counters.get_total(name), accepted_count);
+        let compute_percentiles_ms = |get_duration_us: fn(&RequestSample) -> u32| {
+            let samples = scheduled.clone().filter(is_in_mix).filter(|sample| sample.is_accepted());
+            Waits::from_durations(samples.map(get_duration_us)).get_p50_and_p99_ms()
+        };
+        let checkpoint_ages_ms =
+            iter_checkpoint_ages_ms(recording, phase).map(|(_, age_ms)| age_ms);
         let waits = Waits::from_requests(scheduled.clone());
-        let cold = Waits::from_requests(scheduled.filter(|sample| !sample.names_hot_object));
+        let cold =
+            Waits::from_requests(scheduled.clone().filter(|sample| !sample.names_hot_object));
         let duration_s = phase.get_duration_s().max(1e-6);
         Self {
             start_s: convert_to_s(phase.start_us),
             duration_s,
             offered_per_s: offered_count as f64 / duration_s,
-            accepted_per_s: accepted.count() as f64 / duration_s,
+            accepted_per_s: accepted_count as f64 / duration_s,
             p50_ms: waits.get_quantile_ms(0.5),
             p99_ms: waits.get_quantile_ms(0.99),
             p999_ms: waits.get_quantile_ms(0.999),
@@ -116,6 +158,12 @@ impl PhaseReport {
             activity_ms: ActivityReport::compute(&recording.statuses, phase),
             stage_ms: StageReport::compute(&recording.statuses, phase),
             cold_p99_ms: cold.get_quantile_ms(0.99),
+            send_delay_ms: compute_percentiles_ms(|sample| sample.send_delay_us),
+            first_reply_ms: compute_percentiles_ms(RequestSample::get_first_reply_us),
+            last_reply_ms: compute_percentiles_ms(RequestSample::get_last_reply_us),
+            executions_per_request: get_per_request("execution_count"),
+            fetched_bytes_per_request: get_per_request("worker_fetched_bytes") as u64,
+            checkpoint_age_ms_max: checkpoint_ages_ms.max().unwrap_or(0),
         }
     }
 }
@@ -134,18 +182,19 @@ impl FaultReport {
         });
         let counters = CounterTotals::compute(&recording.statuses, affected, None);
         let Recovery { rejoin_s, repair_s } = Recovery::compute(fault, &recording.statuses);
+        let steady = PhaseReport::compute(recording, steady);
         Self {
             fault: fault.clone(),
             injected,
             max_ms: Waits::from_requests(overlapping).get_max_ms(),
-            steady_p99_ms: Waits::from_requests(iter_scheduled(recording, steady))
-                .get_quantile_ms(0.99),
+            steady_p99_ms: steady.p99_ms,
             replayed_request_count: counters.get_total("replayed_request_count"),
             escalated_request_count: counters.get_total("escalated_request_count"),
             fetched_bytes: counters.get_total("worker_fetched_bytes"),
             disk_written_bytes: counters.get_combined_total("disk_written_bytes"),
             rejoin_s,
             repair_s,
+            steady,
         }
     }
 }
@@ -170,6 +219,12 @@ impl SecondReport {
             second.height = second.height.max(status.applied_height.0);
             second.stable_height = second.stable_height.max(status.stable_height.0);
             second.demoted_count = second.demoted_count.max(status.demoted.len());
+            second.incomplete_bucket_count_max =
+                second.incomplete_bucket_count_max.max(status.incomplete_bucket_count);
+        }
+        for (index, age_ms) in iter_checkpoint_ages_ms(recording, WHOLE_RUN) {
+            let Some(second) = seconds.get_mut(index) else { continue };
+            second.checkpoint_age_ms = age_ms;
         }
         for sample in &recording.resources {
             let Some(second) = seconds.get_mut(get_second_index(sample.time_us)) else { continue };

@@ -26,6 +26,10 @@ impl Waits {
         self.0.get(rank.saturating_sub(1)).map_or(0.0, |&wait_us| f64::from(wait_us) / 1000.0)
     }
 
+    pub fn get_p50_and_p99_ms(&self) -> [f64; 2] {
+        [0.5, 0.99].map(|quantile| self.get_quantile_ms(quantile))
+    }
+
     pub fn get_max_ms(&self) -> f64 {
         self.get_quantile_ms(1.0)
     }

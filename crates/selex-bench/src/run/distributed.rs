@@ -6,9 +6,10 @@ use anyhow::ensure;
 use selex_checker::HistoryWriter;
 use selex_types::{Digest, Sequence, WallTime};
 
-use super::{Bench, Load, UncheckedReport};
+use super::{Bench, BenchOptions, Load, UncheckedReport, compute_report};
 use crate::clock::RunClock;
 use crate::clock_sampling::record_clock_samples;
+use crate::cluster::Cluster;
 use crate::part::{Part, RunIdentity};
 use crate::report::{Report, get_sibling_path};
 use crate::share::Share;
@@ -29,14 +30,14 @@ impl Bench<'_> {
         self.record_clocks(clock, &mut history)?;
         history.finish()?;
         let run = RunIdentity {
-            workload_digest: self.compute_workload_digest()?,
+            workload_digest: compute_workload_digest(self.options)?,
             start_time,
             start_sequence: self.start_sequence,
             roofline_per_s: self.roofline_per_s,
         };
         let part = Part { run, share, recording };
         part.save(&get_sibling_path(&self.options.report_path, SAMPLES_EXTENSION))?;
-        Ok(self.compute_report(&part.recording))
+        Ok(compute_report(self.options, &self.cluster, self.roofline_per_s, &part.recording))
     }
 
     /// Combines the `histories` of all generators of one run with the cluster's final state.
@@ -45,13 +46,7 @@ impl Bench<'_> {
             !histories.contains(&self.get_history_path()),
             "the merge needs its own report path"
         );
-        let parts =
-            histories.iter().map(|path| Part::load(&path.with_extension(SAMPLES_EXTENSION)));
-        let Part { run, recording, .. } = Part::merge(parts.collect::<anyhow::Result<_>>()?)?;
-        ensure!(
-            run.workload_digest == self.compute_workload_digest()?,
-            "the generators ran another workload, seed or override than the merge was given"
-        );
+        let Part { run, recording, .. } = merge_parts(self.options, histories)?;
         ensure!(
             run.start_sequence == Sequence(0) || !self.options.earlier_histories.is_empty(),
             "the cluster had ordered {} requests before the run; pass the histories of all \
@@ -68,8 +63,29 @@ impl Bench<'_> {
     fn record_clocks(&self, clock: RunClock, history: &mut HistoryWriter) -> anyhow::Result<()> {
         record_clock_samples(&self.connection, self.cluster.quorums().all(), clock, history)
     }
+}
 
-    fn compute_workload_digest(&self) -> anyhow::Result<Digest> {
-        Ok(Digest::of_bytes(&serde_json::to_vec(&self.options.workload)?))
-    }
+/// Combines the measurements of all generators of one run into a report, and saves it. It checks
+/// no reply, and contacts no replica.
+pub fn merge_measurements(options: &BenchOptions, histories: &[PathBuf]) -> anyhow::Result<Report> {
+    let Part { run, recording, .. } = merge_parts(options, histories)?;
+    let cluster =
+        Cluster::open(&options.cluster, &options.workload, options.create_generator, false)?;
+    let report = compute_report(options, &cluster, run.roofline_per_s, &recording);
+    report.save(&options.report_path)?;
+    Ok(report)
+}
+
+fn merge_parts(options: &BenchOptions, histories: &[PathBuf]) -> anyhow::Result<Part> {
+    let parts = histories.iter().map(|path| Part::load(&path.with_extension(SAMPLES_EXTENSION)));
+    let merged = Part::merge(parts.collect::<anyhow::Result<_>>()?)?;
+    ensure!(
+        merged.run.workload_digest == compute_workload_digest(options)?,
+        "the generators ran another workload, seed or override than the merge was given"
+    );
+    Ok(merged)
+}
+
+fn compute_workload_digest(options: &BenchOptions) -> anyhow::Result<Digest> {
+    Ok(Digest::of_bytes(&serde_json::to_vec(&options.workload)?))
 }

@@ -12,6 +12,7 @@ use selex_checker::{CheckOptions, Header, HistoryWriter};
 use selex_types::{Digest, ExecutionMode, LogicVersion, Sequence, WallTime};
 
 pub use self::check::{UncheckedReport, check_histories};
+pub use self::distributed::merge_measurements;
 use crate::clock::RunClock;
 use crate::cluster::{Cluster, ClusterSource};
 use crate::connection::Connection;
@@ -239,17 +240,6 @@ impl<'a> Bench<'a> {
         result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    fn compute_report(&self, recording: &Recording) -> Report {
-        let run = RunDescription {
-            workload: self.options.workload.clone(),
-            execution: self.cluster.config.parameters.execution,
-            replica_count: self.cluster.quorums().replica_count,
-            is_pinned: self.cluster.cores.is_pinned(),
-            roofline_per_s: self.roofline_per_s,
-        };
-        Report::compute(&run, recording)
-    }
-
     /// A failure to read the final state is reported, and the rest is still checked.
     fn complete_history(
         &self,
@@ -258,7 +248,8 @@ impl<'a> Bench<'a> {
         mut history: HistoryWriter,
         mut histories: Vec<PathBuf>,
     ) -> anyhow::Result<UncheckedReport> {
-        let mut report = self.compute_report(&recording);
+        let mut report =
+            compute_report(self.options, &self.cluster, self.roofline_per_s, &recording);
         let mut read_back_count = None;
         if !sender.abandonment.is_cancelled() {
             self.report_stage("reading the final state");
@@ -281,4 +272,20 @@ impl<'a> Bench<'a> {
         histories.extend(self.options.earlier_histories.iter().cloned());
         Ok(UncheckedReport { report, histories, read_back_count })
     }
+}
+
+fn compute_report(
+    options: &BenchOptions,
+    cluster: &Cluster,
+    roofline_per_s: f64,
+    recording: &Recording,
+) -> Report {
+    let run = RunDescription {
+        workload: options.workload.clone(),
+        execution: cluster.config.parameters.execution,
+        replica_count: cluster.quorums().replica_count,
+        is_pinned: cluster.cores.is_pinned(),
+        roofline_per_s,
+    };
+    Report::compute(&run, recording)
 }

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use selex_bench::workload::Override;
 use selex_bench::{
     Bench, BenchOptions, ClusterSource, Load, Progress, Share, TemporaryCluster, UncheckedReport,
-    Workload,
+    Workload, merge_measurements,
 };
 use selex_config::ClusterDirectory;
 use selex_types::{ExecutionMode, WallTime};
@@ -94,6 +94,9 @@ struct ExistingArguments {
     #[arg(long, value_name = "HISTORY", num_args = 1.., requires = "cluster")]
     #[arg(conflicts_with = "find_capacity")]
     merge: Vec<PathBuf>,
+    /// Merge only the measurements, and check no reply
+    #[arg(long, requires = "merge")]
+    skip_check: bool,
 }
 
 pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
@@ -105,6 +108,11 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         _ => eprintln!("{progress}"),
     };
     let ExistingArguments { generator, start_at, merge, .. } = &arguments.existing;
+    if arguments.existing.skip_check {
+        let report = merge_measurements(&options, merge)?;
+        println!("{report}");
+        return report.ensure_success();
+    }
     let is_first_generator = generator.is_none_or(|share| share.index == 0);
     let injects_faults = is_first_generator && !arguments.find_capacity && merge.is_empty();
     let mut bench = Bench::prepare(&options, injects_faults, &print_progress)?;

@@ -212,7 +212,7 @@ impl<S: ResultSender> Tracker<S> {
         let Some(pending) = self.pending.get_mut(&digest) else { return };
         let senders = pending.record_answer(replica, Digest::of_value("selex answer", &answer));
         if senders.len() >= self.quorums.weak() {
-            let result = pending.convert_answer(answer, self.quorums);
+            let result = pending.convert_answer(answer, self.quorums, now);
             return self.accept_result(digest, senders, result, now);
         }
         let first_answer_at = *pending.first_answer_at.get_or_insert(now);

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One machine's part of a measurement on separate machines. docs/performance.md has the procedure.
+# One process of a measurement on separate machines. machine.py runs all those of a machine through it.
 #
 #   machine.sh init        0     HOSTS WORKLOAD        writes the cluster directory, to copy to every machine
 #   machine.sh coordinator INDEX HOSTS                 loads replica INDEX's state, and runs it
@@ -8,6 +8,7 @@
 #
 # HOSTS has one line per replica: its coordinator's host, then those of its workers.
 # SELEX is the binary, SELEX_CLUSTER the cluster directory, and DATA_DIRECTORY where the machines keep their data.
+# FIRST_PORT is each host's first port, and MARKER_DIRECTORY records which processes have loaded their state.
 set -euo pipefail
 role=$1 index=$2 hosts=$3
 selex=${SELEX:-selex}
@@ -16,15 +17,15 @@ workers_per_replica=$(($(head -1 "$hosts" | wc -w) - 1))
 
 write_host_list() {
   printf '[defaults]\nlisten_host = "0.0.0.0"\ncache_bytes = %s\n' "${CACHE_BYTES:-8000000000}"
-  printf 'data_directory = "%s"\n' "${DATA_DIRECTORY:-/var/lib/selex}"
+  printf 'data_directory = "%s"\nfirst_port = %s\n' "${DATA_DIRECTORY:-/var/lib/selex}" "${FIRST_PORT:-7400}"
   while read -r coordinator workers; do
     printf '[[replicas]]\ncoordinator = "%s"\nworkers = [%s]\n' "$coordinator" "$(sed -E 's/[^ ]+/"&",/g' <<<"$workers")"
-  done <"$hosts"
+  done < <(grep -v -e '^generators:' -e '^$' "$hosts")
 }
 
 # The first argument is the command that runs the process, and the others name it.
 run_process() {
-  local marker="$SELEX_CLUSTER/loaded-$role-$index"
+  local marker="${MARKER_DIRECTORY:-$SELEX_CLUSTER}/loaded-$role-$index"
   [[ -e $marker ]] || { "$selex" load "${@:2}" && touch "$marker"; }
   exec "$selex" "$@" --enable-fault-injection
 }

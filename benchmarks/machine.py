@@ -1,0 +1,129 @@
+#!/usr/bin/env python3
+"""This machine's part of a measurement on many machines. See README.md in this directory."""
+
+import argparse
+import re
+import subprocess
+import time
+from pathlib import Path
+
+from cluster import HOST_NAME, Cluster, create_cluster
+from processes import reset_machine, start_processes, stop_processes
+from run import Run, check_run, list_observations, run_concurrently, show_run
+
+
+def match_argument(pattern, text, example):
+    if match := re.fullmatch(pattern, text):
+        return match.groups()
+    raise argparse.ArgumentTypeError(f"{text} is invalid; expected a value such as {example}")
+
+
+def parse_phase(text):
+    rate, duration_s, timeout_ms = match_argument(r"(\d+)x(\d+)(?:/(\d+))?", text, "40000x30")
+    phase = {"rate": int(rate), "duration_s": int(duration_s)}
+    return phase | ({"timeout_ms": int(timeout_ms)} if timeout_ms else {})
+
+
+def parse_fault(text):
+    pattern = r"(\w+):(\d+(?:,\d+)*)@(\d+)\+(\d+)"
+    kind, replicas, at_s, duration_s = match_argument(pattern, text, "kill:2,5@10+30")
+    replicas = [int(replica) for replica in replicas.split(",")]
+    return {"kind": kind, "replicas": replicas, "at_s": int(at_s), "duration_s": int(duration_s)}
+
+
+def parse_profile(text):
+    return match_argument("(.+):(.+)", text, "replica-0:selex")
+
+
+def add_list_option(parser, flag, metavar, help_text, parse=str):
+    parser.add_argument(
+        flag, nargs="+", action="extend", default=[], type=parse, metavar=metavar, help=help_text
+    )
+
+
+def add_init_options(parser):
+    add = parser.add_argument
+    add("hosts", type=Path)
+    add("workload", type=Path)
+    add("--selex", default="selex", help="the binary's path, on every machine")
+    add("--data-directory", type=Path, default="/var/lib/selex", help="for state, logs and runs")
+    add("--first-port", type=int, default=7400, help="a run also uses the port before it")
+    add("--cache-bytes", type=int, default=8_000_000_000, help="of each worker")
+    add("--execution-thread-count", type=int, help="of each worker; the default is its cores")
+    add("--service-settings", metavar="HEX", help="`service` of another cluster.toml")
+
+
+def add_observation_options(parser):
+    add_list_option(parser, "--threads", "PROCESS", "print CPU time by thread; * and ? match")
+    add_list_option(parser, "--profile", "PROCESS:THREAD", "print a perf profile", parse_profile)
+    parser.add_argument("--observe-for", type=float, default=3, metavar="SECONDS")
+    parser.add_argument("--profile-line-count", type=int, default=30, metavar="COUNT")
+
+
+def add_report_options(parser):
+    parser.add_argument("name", help="the run's name")
+    parser.add_argument("--seconds", type=int, metavar="STEP", help="print a line per STEP seconds")
+
+
+def add_run_options(parser):
+    add = parser.add_argument
+    add_report_options(parser)
+    add_observation_options(parser)
+    add("--observe-at", type=float, metavar="SECONDS", help="default: amid the last phase")
+    add("--workload", type=Path, help="default: that of `init`")
+    help_text = "replaces the phases and faults, with the first phase's traffic"
+    add_list_option(parser, "--phases", "RATExSECONDS/TIMEOUT_MS", help_text, parse_phase)
+    add_list_option(parser, "--faults", "KIND:REPLICAS@AT+SECONDS", "replaces faults", parse_fault)
+    add_list_option(parser, "--set", "KEY=VALUE", "as in `selex bench`")
+    add("--max-waiting-count", type=int, metavar="COUNT", help="as in `selex bench`")
+    add("--all-machines", action="store_true", help="every machine joins, and waits for the end")
+    add("--timeout", type=float, default=60, metavar="SECONDS", help="for machines and for health")
+    add("--unhealthy-count", type=int, default=0, metavar="COUNT", help="tolerated at the start")
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cluster", type=Path, help="the cluster directory")
+    add = parser.add_subparsers(dest="command", required=True).add_parser
+    add_init_options(add("init", help="write the cluster directory, to copy to every machine"))
+    add("start", help="start this machine's processes, and load their state the first time")
+    add("stop", help="kill them")
+    add("reset", help="kill them, and delete their state, logs and runs")
+    add_run_options(add("run", help="wait for health, send traffic and print a summary"))
+    add_report_options(add("show", help="print a run's summary again"))
+    add_observation_options(add("observe", help="print where processes spend their time now"))
+    check = add("check", help="check the replies of all runs since the state was loaded")
+    check.add_argument("name", help="the latest run's name")
+    check.add_argument("--shard", default="0/1", metavar="I/N")
+    return parser.parse_args()
+
+
+def run_command(options):
+    if options.command == "init":
+        create_cluster(options)
+        return
+    cluster = Cluster(options.cluster)
+    if HOST_NAME not in [*cluster.generator_hosts, *(role.host for role in cluster.roles)]:
+        raise SystemExit(f"HOSTS lacks {HOST_NAME}; set HOST_NAME to this machine's name there")
+    match options.command:
+        case "start":
+            start_processes(cluster)
+        case "stop":
+            stop_processes(cluster)
+        case "reset":
+            reset_machine(cluster)
+        case "run":
+            Run(cluster, options).join_run()
+        case "show":
+            show_run(cluster, options)
+        case "observe":
+            print(run_concurrently(list_observations(cluster, options, time.time())), end="")
+        case "check":
+            check_run(cluster, options)
+
+
+if __name__ == "__main__":
+    try:
+        run_command(parse_options())
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise SystemExit(error) from None

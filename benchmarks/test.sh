@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Runs machine.py's commands with loopback addresses as machines. SELEX is the binary.
+set -euo pipefail
+script_directory=$(dirname "$0")
+directory=$(mktemp -d)
+hosts=(127.0.0.1 127.0.0.2)
+
+run_on_host() { HOST_NAME=$1 "$script_directory/machine.py" "$directory/$1" "${@:2}"; }
+run_on_all_hosts() {
+  run_on_host "${hosts[1]}" "$@" &
+  run_on_host "${hosts[0]}" "$@"
+  wait $!
+}
+trap 'run_on_all_hosts reset; rm -r "$directory"' EXIT
+
+printf '%s\n' "${hosts[*]}"{,,,} "generators: ${hosts[*]}" >"$directory/hosts"
+sed -E 's/^(firm|portfolio|instrument)_count.*/\1_count = 200/' "$script_directory/../workloads/rig.toml" >"$directory/rig.toml"
+run_on_host "${hosts[0]}" init "$directory/hosts" "$directory/rig.toml" --selex "${SELEX:-selex}" \
+  --data-directory "$directory/data" --first-port $((10000 + RANDOM % 100 * 50)) --execution-thread-count 2
+
+# Each host listens on its own address, and has its own data directory.
+find "$directory/${hosts[0]}" -name '*.toml' -exec sed -i '/listen_address/d' {} +
+cp -a "$directory/${hosts[0]}" "$directory/${hosts[1]}"
+sed -i "s|$directory/data|&-2|" "$directory/${hosts[1]}"/{machine.json,replica-*/*.toml}
+
+export SELEX_CORE_COUNT=2
+run_on_all_hosts start
+run_on_all_hosts run first --phases 100x5 --faults wipe:3@1+1 --threads replica-0-worker-1 | tee "$directory/summary"
+grep -q 'executions SLEEP for [345]\.' "$directory/summary"
+grep -q '^replica-0-worker-1 .* cores' "$directory/summary"
+[[ $(grep -c 'fault injection is enabled' "$directory/data-2/replica-3-worker-1.log") == 2 ]]
+run_on_all_hosts stop
+run_on_all_hosts start
+run_on_all_hosts run second --phases 100x2 --observe-for 1 --seconds 1 --all-machines
+run_on_host "${hosts[0]}" check second | grep -E ' [1-9][0-9]* replies and .* 0 violations'

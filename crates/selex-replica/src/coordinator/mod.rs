@@ -32,7 +32,7 @@ use selex_protocol::coordinator::{
 use selex_service::ServiceFactory;
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::{Endpoint, Listener, Mesh};
-use selex_types::StableCheckpoint;
+use selex_types::{Activity, ActivityRecorder, StableCheckpoint};
 
 use crate::ReplicaArguments;
 use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY};
@@ -127,7 +127,13 @@ async fn start_drivers(
     let driver =
         OrderingDriver::new(ordering, ordering_inbox, verifier, agreement, clients, events.clone());
     let mut drivers = CriticalTasks::new();
-    spawn_critical_task(&mut drivers, "ordering", run_rounds(driver))?;
+    let step_recorders = <[ActivityRecorder; 2]>::default();
+    let [ordering_steps, tracking_steps] = step_recorders.clone();
+    spawn_critical_task(
+        &mut drivers,
+        "ordering",
+        run_rounds(driver, Activity::OrderingStep, ordering_steps),
+    )?;
     if let Some(server) = listeners.monitoring {
         server.start(process.faults.clone(), move || events.clone().request_report());
     }
@@ -142,9 +148,14 @@ async fn start_drivers(
         endpoint,
         store,
         history_store: Arc::new(history_store),
+        step_recorders,
     };
     let driver = TrackingDriver::new(tracking, tracking_inbox, outputs);
-    spawn_critical_task(&mut drivers, "tracking", run_rounds(driver))?;
+    spawn_critical_task(
+        &mut drivers,
+        "tracking",
+        run_rounds(driver, Activity::TrackingStep, tracking_steps),
+    )?;
     Ok(drivers)
 }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use selex_protocol::coordinator::{Action, Input, TrackingEvents};
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::Endpoint;
-use selex_types::{QueryResponse, ReplicaStatus, ServerMessage, StableCheckpoint, WallTime};
+use selex_types::{
+    ActivityRecorder, QueryResponse, ReplicaStatus, ServerMessage, StableCheckpoint, WallTime,
+};
 
 use super::agreement::HandleSlot;
 use super::client_table::ClientTable;
@@ -26,6 +28,8 @@ pub(super) struct Outputs {
     pub endpoint: Endpoint,
     pub store: Arc<CheckpointStore>,
     pub history_store: Arc<HistoryStore>,
+    /// One for each half, so that their threads do not contend for a lock.
+    pub step_recorders: [ActivityRecorder; 2],
 }
 
 impl Outputs {
@@ -97,8 +101,9 @@ impl Outputs {
         status.progress.voters = self.agreement.get_status().voters;
         let block_clock = self.agreement.read_clocks().block;
         status.progress.clock_difference_s = block_clock.0.abs_diff(WallTime::now().0) / 1_000_000;
-        if let Some(handle) = self.agreement.get_slot().get() {
-            handle.get_activities().add_durations_to(&mut status.activities);
+        let agreement_recorder = self.agreement.get().map(|handle| handle.get_activities());
+        for recorder in self.step_recorders.iter().chain(agreement_recorder) {
+            recorder.add_durations_to(&mut status.activities);
         }
         let counters = &mut status.counters;
         counters.network_sent_bytes = self.endpoint.get_sent_bytes();

@@ -2,7 +2,10 @@
 //! performs the resulting actions together, so batches grow with the load.
 
 use std::future::poll_fn;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+
+use selex_types::{Activity, ActivityRecorder};
 
 pub(super) trait Driver {
     /// Runs a round, or returns `Pending` if there is no event.
@@ -11,10 +14,20 @@ pub(super) trait Driver {
     fn has_queued_events(&self) -> bool;
 }
 
-/// Returns only with an error.
-pub(super) async fn run_rounds<T>(mut driver: impl Driver) -> anyhow::Result<T> {
+/// Records each round as one `activity`. Returns only with an error.
+pub(super) async fn run_rounds<T>(
+    mut driver: impl Driver,
+    activity: Activity,
+    recorder: ActivityRecorder,
+) -> anyhow::Result<T> {
     loop {
-        poll_fn(|context| driver.poll_round(context)).await?;
+        poll_fn(|context| {
+            let started_at = Instant::now();
+            let result = ready!(driver.poll_round(context));
+            recorder.record_duration(activity, started_at.elapsed());
+            Poll::Ready(result)
+        })
+        .await?;
         if driver.has_queued_events() {
             // On a shared thread, the first yield polls the sockets. The second lets agreement handle
             // what they had and send its votes, so that a backlog delays each vote by one round at most.

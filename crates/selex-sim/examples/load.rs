@@ -15,6 +15,8 @@ use selex_types::{ReplicaId, WorkerId};
 enum Shape {
     Slice,
     OneMachine,
+    /// One machine with the state and the mix of `workloads/wide_reads.toml`.
+    WideReads,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -38,6 +40,9 @@ struct Arguments {
     /// Divides the slice and its rates, to run sooner. The printed figures are the divided ones.
     #[arg(long, default_value_t = 4)]
     divisor: u16,
+    /// Multiplies the workers of each replica, the objects and the buckets.
+    #[arg(long, default_value_t = 1)]
+    worker_factor: u16,
     /// Offered requests per second.
     #[arg(long)]
     rate: u32,
@@ -74,7 +79,14 @@ fn main() {
     let (mut options, divisor) = match arguments.shape {
         Shape::Slice => (Options::create_slice(arguments.divisor), arguments.divisor),
         Shape::OneMachine => (Options::create_one_machine(), 1),
+        Shape::WideReads => {
+            let (object_count, mean_object_bytes) = (11_000, Some(450_000));
+            (Options { object_count, mean_object_bytes, ..Options::create_one_machine() }, 1)
+        }
     };
+    options.worker_count *= arguments.worker_factor;
+    options.bucket_count *= arguments.worker_factor;
+    options.object_count *= u64::from(arguments.worker_factor);
     let create_disk = |mib_s: u64| DiskSpeed::new((mib_s << 20) / u64::from(divisor));
     if let Some(mib_s) = arguments.cold_disk_mib_s {
         options.hardware.disk = create_disk(mib_s);
@@ -88,10 +100,14 @@ fn main() {
     if arguments.no_speculation {
         options.tuning.min_speculation_cost = Duration::MAX;
     }
-    let load = Load {
+    let mut load = Load {
         zipf_exponent: arguments.zipf_exponent,
         ..Load::new(arguments.rate / u32::from(divisor))
     };
+    if arguments.shape == Shape::WideReads {
+        (load.write_share, load.transfer_share) = (0.12, 0.08);
+        (load.group_read_share, load.max_group_size) = (0.3, 12);
+    }
     let mut cluster = Cluster::start(Options { seed: arguments.seed, ..options });
     for period in 0..arguments.period_count {
         if period == 1 {

@@ -101,6 +101,7 @@ pub struct LoadReport {
     /// Requests whose calls had not ended at the end.
     pub unanswered_count: usize,
     pub executions_per_request: f64,
+    pub fetched_bytes_per_request: f64,
     /// Means over the replicas.
     pub fetched_bytes_per_second: f64,
     pub read_bytes_per_second: f64,
@@ -125,11 +126,13 @@ impl std::fmt::Display for LoadReport {
         let [p50, p99, max] = [50, 99, 100].map(|percent| self.get_latency(percent).as_millis());
         write!(
             formatter,
-            "{:.0}/s, p50 {p50} ms, p99 {p99} ms, max {max} ms, {} unanswered, {:.2} executions; \
-             MB/s per replica: {:.1} fetched, {:.1} read, {:.1} written; checkpoint age {:.1} s",
+            "{:.0}/s, p50 {p50} ms, p99 {p99} ms, max {max} ms, {} unanswered, {:.2} executions, \
+             {:.0} KB fetched; MB/s per replica: {:.1} fetched, {:.1} read, {:.1} written; \
+             checkpoint age {:.1} s",
             self.accepted_per_second,
             self.unanswered_count,
             self.executions_per_request,
+            self.fetched_bytes_per_request / 1e3,
             self.fetched_bytes_per_second / 1e6,
             self.read_bytes_per_second / 1e6,
             self.written_bytes_per_second / 1e6,
@@ -167,6 +170,8 @@ impl Cluster {
             latencies,
             unanswered_count: submissions.filter(|sent| sent.result.is_none()).count(),
             executions_per_request: (usage.execution_count - initial_usage.execution_count) as f64
+                / accepted_count,
+            fetched_bytes_per_request: (usage.fetched_bytes - initial_usage.fetched_bytes) as f64
                 / accepted_count,
             fetched_bytes_per_second: compute_rate(
                 usage.fetched_bytes,

@@ -36,9 +36,6 @@ pub struct Tuning {
     pub max_hedge_queue: Duration,
     /// The work that each thread may have pending as a substitute after timeouts.
     pub max_substitute_queue: Duration,
-    /// A read leaves its bucket's owner when that has this much more pending work per thread than
-    /// the least loaded worker. For a write it is twice as much.
-    pub spill_threshold: Duration,
     /// Cheaper requests are not executed before their block is final, since that would save little
     /// and doubles the messages to the worker. `Duration::MAX` turns speculation off.
     pub min_speculation_cost: Duration,
@@ -83,7 +80,6 @@ impl Default for Tuning {
             hedge_burst: Duration::from_millis(80),
             max_hedge_queue: Duration::from_millis(10),
             max_substitute_queue: Duration::from_millis(50),
-            spill_threshold: Duration::from_millis(4),
             min_speculation_cost: Duration::from_micros(500),
             max_speculation_queue: Duration::from_millis(25),
             suspicion_silence: Duration::from_millis(300),

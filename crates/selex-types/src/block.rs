@@ -21,27 +21,64 @@ pub struct Block {
 }
 
 /// A proposer encodes it with references as `R`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockPayload<R = Request> {
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<R>,
-    /// For each replica, how much more work the proposer sees waiting there than the selector
-    /// assumes, in microseconds. It only steers load balancing, and its effect is bounded.
-    pub load_corrections_us: Vec<i32>,
-    /// They change no state. They fill the rest of the payload, without a count, so the payloads of
-    /// earlier releases decode as having none.
-    #[borsh(serialize_with = "write_nonces", deserialize_with = "read_nonces")]
+    pub hints: SelectionHints,
+    /// They change no state.
     pub start_nonces: Vec<StartNonce>,
 }
 
-fn write_nonces(nonces: &[StartNonce], writer: &mut impl Write) -> io::Result<()> {
-    nonces.iter().try_for_each(|nonce| BorshSerialize::serialize(nonce, writer))
+/// What the proposer knows and the order does not. Hints only steer the choice of executors, so
+/// false ones cost only time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SelectionHints {
+    /// For each replica, how much more work waits there than the selector assumes, in microseconds.
+    pub load_corrections_us: Vec<i32>,
+    /// The execution threads of a typical replica.
+    pub thread_count: u16,
+    /// The [`crate::SizeClass`] of each ordinary object that the block's requests access, in order.
+    pub size_classes: Bytes,
 }
 
-fn read_nonces(reader: &mut impl Read) -> io::Result<Vec<StartNonce>> {
-    let mut bytes = Vec::new();
-    reader.read_to_end(&mut bytes)?;
-    bytes.chunks(size_of::<StartNonce>()).map(borsh::from_slice).collect()
+impl<R> BlockPayload<R> {
+    /// Returns whether a field after the load corrections is set. Otherwise the encoding ends there,
+    /// as in releases 0.1 and 0.2.
+    fn has_extension(&self) -> bool {
+        self.hints.thread_count > 0
+            || !self.hints.size_classes.is_empty()
+            || !self.start_nonces.is_empty()
+    }
+}
+
+impl<R: BorshSerialize> BorshSerialize for BlockPayload<R> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let SelectionHints { load_corrections_us, thread_count, size_classes } = &self.hints;
+        BorshSerialize::serialize(&(&self.reports, &self.requests, load_corrections_us), writer)?;
+        if self.has_extension() {
+            BorshSerialize::serialize(&(thread_count, size_classes, &self.start_nonces), writer)?;
+        }
+        Ok(())
+    }
+}
+
+/// The payload must be the last field of its input.
+impl BorshDeserialize for BlockPayload {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut payload = Self::default();
+        (payload.reports, payload.requests, payload.hints.load_corrections_us) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut extension = Vec::new();
+        if reader.read_to_end(&mut extension)? > 0 {
+            (payload.hints.thread_count, payload.hints.size_classes, payload.start_nonces) =
+                borsh::from_slice(&extension)?;
+            if !payload.has_extension() {
+                return Err(io::Error::other("all fields after load_corrections_us are empty"));
+            }
+        }
+        Ok(payload)
+    }
 }
 
 impl Default for BlockPayload {
@@ -49,7 +86,7 @@ impl Default for BlockPayload {
         Self {
             reports: Vec::new(),
             requests: Vec::new(),
-            load_corrections_us: Vec::new(),
+            hints: SelectionHints::default(),
             start_nonces: Vec::new(),
         }
     }
@@ -60,8 +97,8 @@ impl<R: BorshSerialize> BlockPayload<R> {
     pub fn encode(&self) -> Bytes {
         let is_empty = self.reports.is_empty()
             && self.requests.is_empty()
-            && self.load_corrections_us.is_empty()
-            && self.start_nonces.is_empty();
+            && self.hints.load_corrections_us.is_empty()
+            && !self.has_extension();
         if is_empty { Bytes::new() } else { crate::encode(self) }
     }
 }

@@ -240,6 +240,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Iterates over the accessed objects for which [`ObjectId::is_ordinary`] holds.
+    pub fn iter_ordinary_objects(&self) -> impl Iterator<Item = ObjectId> + '_ {
+        self.accesses.iter().map(|access| access.object).filter(|object| object.is_ordinary())
+    }
+
     pub fn iter_writes(&self) -> impl Iterator<Item = ObjectId> + '_ {
         self.accesses.iter().filter(|access| access.is_write()).map(|access| access.object)
     }

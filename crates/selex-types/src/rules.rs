@@ -37,25 +37,29 @@ pub struct Rules {
     pub demotion: DemotionRules,
 }
 
-/// A penalty is the difference in load that is worth executing on a replica that must fetch an input.
+/// The selection rules in every state of version 3. They are kept only because its root covers them.
+const VERSION_3_SELECTION_RULES: [u64; 7] = [4_000, 4096, 128, 12_000, 100_000, 40, 20_000];
+
+/// An object's penalty is the waiting work per thread that is worth avoiding by executing on a
+/// replica or a worker that must fetch the object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SelectionRules {
-    /// For a read of an object that was written within `popular_distance` requests. Any replica
-    /// probably has most of its pages from an earlier fetch.
-    pub popular_penalty_us: u64,
-    /// See `popular_penalty_us`.
-    pub popular_distance: u64,
-    /// A write to an object that was written within this many requests stays on its maintainers at
-    /// any load, because they continue a chain of writes without waiting for certification.
-    pub chain_distance: u64,
-    /// For any other access.
-    pub fetch_penalty_us: u64,
-    /// Imbalance that selection could not correct is forgotten beyond this.
-    pub max_excess_load_us: u64,
+    /// The penalty of an empty object.
+    pub base_penalty_us: u32,
+    /// What each MiB of the object adds.
+    pub penalty_us_per_mib: u32,
+    /// A request's penalties are scaled down until none exceeds this, so that the reads of one large
+    /// object can spread too.
+    pub max_penalty_us: u32,
+    /// The part of the penalty that applies to a standby, which fetches only the changed pages.
+    pub standby_penalty_percent: u32,
+    /// A write to an object that was written within this many requests stays with the object at any
+    /// load, because its owners continue a chain of writes without waiting for certification.
+    pub pin_distance: u32,
+    /// Imbalance per thread that selection could not correct is forgotten beyond this.
+    pub max_excess_load_us: u32,
     /// How much of a replica's share of a block its proposer can shift, which bounds a faulty one.
-    pub max_correction_percent: u64,
-    /// The share of a block above which the penalties and `max_excess_load_us` grow.
-    pub reference_share_us: u64,
+    pub max_correction_percent: u32,
 }
 
 /// The times that govern demotion, in block time.
@@ -90,7 +94,8 @@ pub struct SessionRules {
 }
 
 impl Rules {
-    /// The rules of a state of version 2, which does not store them. They never change.
+    /// The rules of a state of version 2, which does not store them. Those that affect outcomes
+    /// never change.
     pub const UNVERSIONED: Self = Self {
         revision: Revision::R0,
         running_time: Timestamp(0),
@@ -106,13 +111,13 @@ impl Rules {
             max_lead_ms: 60_000,
         },
         selection: SelectionRules {
-            popular_penalty_us: 4_000,
-            popular_distance: 4096,
-            chain_distance: 128,
-            fetch_penalty_us: 12_000,
-            max_excess_load_us: 100_000,
+            base_penalty_us: 3_000,
+            penalty_us_per_mib: 26_000,
+            max_penalty_us: 24_000,
+            standby_penalty_percent: 25,
+            pin_distance: 1024,
+            max_excess_load_us: 64_000,
             max_correction_percent: 40,
-            reference_share_us: 20_000,
         },
         demotion: DemotionRules {
             report_lifetime_ms: 5_000,
@@ -139,7 +144,12 @@ impl Rules {
     pub(crate) fn write_fields(&self, writer: &mut impl io::Write) -> io::Result<()> {
         if self.revision >= Revision::R1 {
             (self.logic_version, self.checkpoint_interval_bytes).serialize(writer)?;
-            (self.sessions, self.selection, self.demotion).serialize(writer)?;
+            self.sessions.serialize(writer)?;
+            match self.revision {
+                Revision::R1 => VERSION_3_SELECTION_RULES.serialize(writer)?,
+                _ => self.selection.serialize(writer)?,
+            }
+            self.demotion.serialize(writer)?;
         }
         if self.revision >= Revision::R2 {
             self.running_time.serialize(writer)?;
@@ -154,8 +164,13 @@ impl Rules {
         if revision >= Revision::R1 {
             (rules.logic_version, rules.checkpoint_interval_bytes) =
                 BorshDeserialize::deserialize_reader(reader)?;
-            (rules.sessions, rules.selection, rules.demotion) =
-                BorshDeserialize::deserialize_reader(reader)?;
+            rules.sessions = SessionRules::deserialize_reader(reader)?;
+            if revision >= Revision::R2 {
+                rules.selection = SelectionRules::deserialize_reader(reader)?;
+            } else if <[u64; 7]>::deserialize_reader(reader)? != VERSION_3_SELECTION_RULES {
+                return Err(io::Error::other("a state of version 3 has unknown selection rules"));
+            }
+            rules.demotion = DemotionRules::deserialize_reader(reader)?;
             if rules.logic_version == LogicVersion::UNVERSIONED {
                 let version = revision.get_state_version();
                 return Err(io::Error::other(format!(

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use selex_types::{
     BlockPayload, ClientId, Command, ObjectId, Request, RequestBody, RequestId, RequestNumber,
-    RequestTerms, SessionId, encode,
+    RequestTerms, SelectionHints, SessionId, encode,
 };
 
 use super::{Behavior, Sender};
@@ -37,8 +37,8 @@ impl std::fmt::Debug for ForcedProposal {
 impl Behavior for ForcedProposal {
     fn rewrite_proposal(&self, _: &mut Sender, _: Bytes) -> Bytes {
         let load_corrections_us = vec![i32::MAX, i32::MIN];
-        BlockPayload { requests: self.0.clone(), load_corrections_us, ..Default::default() }
-            .encode()
+        let hints = SelectionHints { load_corrections_us, ..SelectionHints::default() };
+        BlockPayload { requests: self.0.clone(), hints, ..Default::default() }.encode()
     }
 }
 
@@ -58,7 +58,7 @@ impl Behavior for FixedProposal {
 }
 
 /// Reorders and repeats requests, replays old blocks, and proposes garbage, impersonations and
-/// extreme load corrections.
+/// false selection hints.
 #[derive(Debug)]
 pub struct HostileProposer;
 
@@ -71,8 +71,12 @@ impl Behavior for HostileProposer {
             2 => payload.requests.push(create_impersonation(sender)),
             3 => payload.requests.iter_mut().for_each(|request| request.signature.0[0] ^= 1),
             4 => {
-                payload.load_corrections_us =
-                    [i32::MAX, i32::MIN, 0].repeat(sender.random.random_range(0..5))
+                let random = &mut *sender.random;
+                payload.hints = SelectionHints {
+                    load_corrections_us: [i32::MAX, i32::MIN, 0].repeat(random.random_range(0..5)),
+                    thread_count: if random.random() { 0 } else { u16::MAX },
+                    size_classes: payload.requests.iter().map(|_| random.random::<u8>()).collect(),
+                }
             }
             _ => {
                 for block in sender.chain.choose_multiple(sender.random, 4) {

@@ -3,7 +3,8 @@
 use selex_sim::byzantine::{Censor, FixedProposal, ForcedProposal};
 use selex_sim::{Operation, create_profile};
 use selex_types::{
-    AdminCommand, BlockPayload, ClientProfile, Command, Digest, StartNonce, Timestamp,
+    AdminCommand, BlockPayload, ClientProfile, Command, Digest, SelectionHints, StartNonce,
+    Timestamp,
 };
 
 use crate::*;
@@ -94,7 +95,14 @@ fn leader_cannot_pad_its_blocks() {
     let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
     let duplicate = cluster.wait_for_answer(request).request.clone();
     let paddings = [
-        BlockPayload { load_corrections_us: vec![0; 1 << 19], ..BlockPayload::default() },
+        BlockPayload {
+            hints: SelectionHints { load_corrections_us: vec![0; 1 << 19], ..Default::default() },
+            ..BlockPayload::default()
+        },
+        BlockPayload {
+            hints: SelectionHints { size_classes: vec![0; 1 << 21].into(), ..Default::default() },
+            ..BlockPayload::default()
+        },
         BlockPayload {
             start_nonces: vec![StartNonce(Digest::ZERO); 1000],
             ..BlockPayload::default()

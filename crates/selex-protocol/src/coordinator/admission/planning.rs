@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::{
-    Block, BlockPayload, Digest, LocalTime, Report, Request, Signed, StartNonce, Timestamp,
+    Block, BlockPayload, Digest, LocalTime, Report, Request, SelectionHints, Signed, StartNonce,
+    Timestamp,
 };
 
 use super::proposing::get_max_report_count;
@@ -47,7 +48,7 @@ pub(crate) struct PlannedBlock {
     pub proposed_at: Option<LocalTime>,
     pub reports: Vec<Signed<Report>>,
     pub requests: Vec<Arc<PlannedRequest>>,
-    pub load_corrections_us: Vec<i32>,
+    pub hints: SelectionHints,
     pub start_nonces: Vec<StartNonce>,
 }
 
@@ -155,7 +156,7 @@ impl Admission {
             proposed_at: None,
             reports: entries.reports.clone(),
             requests,
-            load_corrections_us: entries.load_corrections_us.clone(),
+            hints: entries.hints.clone(),
             start_nonces: entries.start_nonces.clone(),
         };
         Ok((planned, unpooled_indexes))

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES};
-use selex_types::{Block, BlockPayload, Report, Signed, StartNonce, Timestamp};
+use selex_types::{Block, BlockPayload, Report, SelectionHints, Signed, StartNonce, Timestamp};
 
 use super::planning::PlannedBlock;
 use super::pool::{Class, Visit};
@@ -78,24 +78,22 @@ impl Admission {
         let entries = BlockPayload {
             reports: select_reports(context, &contents.reports, &self.unapplied_blocks),
             requests: requests.iter().map(|planned| &planned.request).collect(),
-            load_corrections_us: match requests.is_empty() {
-                true => Vec::new(),
-                false => contents.load_corrections_us.clone(),
+            hints: match requests.is_empty() {
+                true => SelectionHints::default(),
+                false => SelectionHints {
+                    load_corrections_us: contents.load_corrections_us.clone(),
+                    thread_count: context.conditions.median_thread_count.min(u16::MAX.into())
+                        as u16,
+                    size_classes: Default::default(),
+                },
             },
             start_nonces: std::mem::take(&mut contents.start_nonces),
         };
         let payload = Some(entries.encode()).filter(|payload| !payload.is_empty())?;
-        let BlockPayload { reports, load_corrections_us, start_nonces, .. } = entries;
+        let BlockPayload { reports, hints, start_nonces, .. } = entries;
         let proposed_at = Some(context.now);
-        let block = PlannedBlock {
-            time,
-            payload,
-            proposed_at,
-            reports,
-            requests,
-            load_corrections_us,
-            start_nonces,
-        };
+        let block =
+            PlannedBlock { time, payload, proposed_at, reports, requests, hints, start_nonces };
         self.unapplied_blocks.push_back(Arc::new(block));
         self.unapplied_blocks.back().cloned()
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use selex_types::limits::MAX_REQUEST_COST_US;
+use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REQUEST_COST_US};
 use selex_types::{Block, Command, Revision};
 
 use super::chains::Chains;
@@ -79,10 +79,11 @@ impl Admission {
 /// Applies the rules on which all correct replicas agree. They do not apply to final blocks, some of
 /// which release 0.1 has ordered.
 fn validate_block(context: &Context, block: &PlannedBlock) -> Result<(), String> {
-    let limit = context.quorums.replica_count;
-    for (name, count) in [
-        ("load corrections", block.load_corrections_us.len()),
-        ("start nonces", block.start_nonces.len()),
+    let replica_count = context.quorums.replica_count;
+    for (name, count, limit) in [
+        ("load corrections", block.hints.load_corrections_us.len(), replica_count),
+        ("size classes", block.hints.size_classes.len(), block.requests.len() * MAX_ACCESS_COUNT),
+        ("start nonces", block.start_nonces.len(), replica_count),
     ] {
         if count > limit {
             return Err(format!("the block has {count} {name}; the limit is {limit}"));

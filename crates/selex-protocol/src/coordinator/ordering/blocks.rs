@@ -122,7 +122,7 @@ impl OrderingHalf {
         for report in &planned.reports {
             state.apply_report(self.context.config.cluster, report);
         }
-        state.correct_loads(&planned.load_corrections_us, planned.sum_cost_us());
+        state.apply_hints(&planned.hints, planned.sum_cost_us());
         let requests = self.apply_requests(&planned);
         let state = &mut self.context.state;
         if !had_next_membership && let Some(next) = state.control.next_membership.clone() {

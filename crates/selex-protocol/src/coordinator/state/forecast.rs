@@ -5,11 +5,11 @@
 //! and has no other effect.
 
 use selex_types::{
-    AccessMode, Caller, Command, ControlState, ObjectId, Plan, ReplicaRecord, Rules, Sequence,
-    Timestamp,
+    AccessMode, Caller, Command, ControlState, ObjectId, Plan, ReplicaRecord, Rules,
+    SelectionHints, Sequence, Timestamp,
 };
 
-use super::selector::{Balancer, select_executors};
+use super::selector::Selector;
 use super::session::{Disposition, classify_request};
 use super::{Assignment, Inputs, ReplicatedState};
 use crate::HashMap;
@@ -56,7 +56,7 @@ pub(crate) struct Forecast {
     sequence: Sequence,
     time: Timestamp,
     versions: HashMap<ObjectId, Sequence>,
-    balancer: Balancer,
+    selector: Selector,
 }
 
 impl Forecast {
@@ -66,7 +66,7 @@ impl Forecast {
             sequence: state.position.sequence,
             time: state.position.time,
             versions: HashMap::default(),
-            balancer: Balancer::default(),
+            selector: Selector::default(),
         }
     }
 
@@ -81,10 +81,10 @@ impl Forecast {
     }
 
     /// Starts the next block, whose requests cost `cost_us`.
-    pub fn begin_block(&mut self, time: Timestamp, corrections_us: &[i32], cost_us: u64) {
+    pub fn begin_block(&mut self, time: Timestamp, hints: &SelectionHints, cost_us: u64) {
         self.control.rules.advance_running_time(time.duration_since(self.time));
         self.time = time;
-        self.balancer = Balancer::new(&mut self.control, corrections_us, cost_us);
+        self.selector = Selector::new(&mut self.control, hints, cost_us);
     }
 
     /// Adds the block's next request. Returns `None` if the service will not execute it.
@@ -93,6 +93,7 @@ impl Forecast {
         state: &ReplicatedState,
         request: &PlannedRequest,
     ) -> Option<Prediction> {
+        self.selector.begin_request(&request.plan);
         let (time, body) = (self.time, &request.request.body);
         let record = state.registry.get(body.id.client)?;
         let is_new = matches!(
@@ -117,10 +118,9 @@ impl Forecast {
         });
         let inputs = inputs.collect::<Option<Inputs>>()?;
         self.versions.extend(plan.iter_writes().map(|object| (object, sequence)));
-        let assignment = select_executors(
+        let assignment = self.selector.select_executors(
             &mut self.control,
             &state.placement,
-            self.balancer,
             sequence,
             request,
             inputs,

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use selex_types::{
     AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
     LogicVersion, ObjectId, Placement, Position, Report, RequestResult, ResultSlot, Revision,
-    Sequence, Signed, Snapshot, Timestamp,
+    SelectionHints, Sequence, Signed, Snapshot, Timestamp,
 };
 
 use super::PlannedRequest;
@@ -28,8 +28,8 @@ pub use administration::apply_admin_command;
 pub(super) use forecast::{Forecast, Prediction, StateSummary};
 pub use registry::Registry;
 pub use replay::{RecordReplayer, ReplayTask, check_outcome};
-use selector::Balancer;
-pub(super) use selector::{AVOID_REPLICA, Assignment, Inputs};
+use selector::Selector;
+pub(super) use selector::{AVOID_REPLICA, Anchor, Assignment, Inputs};
 use session::Disposition;
 
 pub(crate) struct ReplicatedState {
@@ -43,7 +43,7 @@ pub(crate) struct ReplicatedState {
     versions: HashMap<ObjectId, Sequence>,
     last_cut_time: Timestamp,
     bytes_since_cut: u64,
-    balancer: Balancer,
+    selector: Selector,
 }
 
 /// A request that was given a sequence number.
@@ -76,7 +76,7 @@ impl ReplicatedState {
             versions: HashMap::default(),
             last_cut_time: base.position().time,
             bytes_since_cut: 0,
-            balancer: Balancer::default(),
+            selector: Selector::default(),
             base,
         }
     }
@@ -108,9 +108,9 @@ impl ReplicatedState {
         }
     }
 
-    /// Prepares load balancing for the block's requests, which cost `cost_us`.
-    pub fn correct_loads(&mut self, corrections_us: &[i32], cost_us: u64) {
-        self.balancer = Balancer::new(&mut self.control, corrections_us, cost_us);
+    /// Prepares selection for the block's requests, which cost `cost_us`.
+    pub fn apply_hints(&mut self, hints: &SelectionHints, cost_us: u64) {
+        self.selector = Selector::new(&mut self.control, hints, cost_us);
     }
 
     /// Gives `request` the next sequence number, or returns why it has no effect. The plan of a
@@ -119,6 +119,7 @@ impl ReplicatedState {
         &mut self,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<OrderedRequest, Disposition> {
+        self.selector.begin_request(&request.plan);
         let (sequence, time) = (self.position.sequence.next(), self.position.time);
         let client = request.request.body.id.client;
         let rules = &self.control.rules.sessions;
@@ -187,9 +188,6 @@ impl ReplicatedState {
             rules.running_time =
                 rules.running_time.max(last_request_time.unwrap_or(self.position.time));
         }
-        // Replicas stopped at different checkpoints, so each balanced a different part of the
-        // old requests by the old selector. Only these counters can differ.
-        self.control.replicas.iter_mut().for_each(|record| record.excess_load_us = 0);
     }
 
     /// Returns the running time of the last applied block's requests.
@@ -266,10 +264,9 @@ impl ReplicatedState {
         }
         let sequence = self.position.sequence;
         self.versions.extend(plan.iter_writes().map(|object| (object, sequence)));
-        Ok(selector::select_executors(
+        Ok(self.selector.select_executors(
             &mut self.control,
             &self.placement,
-            self.balancer,
             sequence,
             request,
             inputs,

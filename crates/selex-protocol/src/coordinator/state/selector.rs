@@ -1,13 +1,16 @@
-//! Chooses the executors of a request.
+//! Chooses the executors of a request, and the bucket whose owner runs it in each replica.
 //!
-//! They are the f + 1 replicas with the lowest sum of assigned work and of a penalty for each named
-//! object that they would have to fetch. So a request usually runs on its objects' maintainers, and
-//! moves when those are busy. Proposers correct the assigned work by what they see waiting, so
-//! slower replicas get less (journal/load-balancing.md).
+//! The executors are the f + 1 replicas with the lowest sum of assigned work and of a penalty for
+//! each named object that they would have to fetch. So a request usually runs where its largest
+//! object is stored, and moves when those replicas are busy. Proposers correct the assigned work by
+//! the replicas' queues, so slower replicas get less (journal/placement-rules.md).
 
+use std::cmp::Reverse;
+
+use bytes::Bytes;
 use selex_types::{
-    Access, BucketId, ControlState, ExecutionMode, Placement, ReplicaId, ReplicaSet,
-    SelectionRules, Sequence,
+    BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Revision,
+    SelectionHints, SelectionRules, Sequence, SizeClass, compute_cost_us,
 };
 use smallvec::SmallVec;
 
@@ -15,14 +18,21 @@ use crate::coordinator::PlannedRequest;
 
 /// In place of a load correction: the replica executes nothing of this block. Its data stays.
 pub(crate) const AVOID_REPLICA: i32 = i32::MAX;
+/// Exceeds any difference in load.
+const PINNED_PENALTY_US: u32 = u32::MAX;
 
 pub(crate) type Inputs = SmallVec<[Option<Sequence>; 3]>;
 
-#[derive(Debug)]
+/// The default is the assignment of a request that nobody executes.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Assignment {
     /// The version of each accessed object, or `None` if the request creates it.
     pub inputs: Inputs,
-    /// Its ranking gives the substitutes.
+    /// The approximate size of the ordinary objects among them.
+    pub input_bytes: u32,
+    /// One per ordinary object, in descending order of penalty.
+    pub anchors: SmallVec<[Anchor; 2]>,
+    /// The bucket of the first anchor. Its ranking gives the substitutes.
     pub primary_bucket: BucketId,
     pub executors: ReplicaSet,
     pub is_shared_write: bool,
@@ -30,132 +40,202 @@ pub(crate) struct Assignment {
     pub is_cross_object: bool,
 }
 
-pub(super) fn select_executors(
-    control: &mut ControlState,
-    placement: &Placement,
-    balancer: Balancer,
-    sequence: Sequence,
-    request: &PlannedRequest,
-    inputs: Inputs,
-) -> Assignment {
-    let (plan, rules) = (&request.plan, control.rules.selection);
-    let (quorums, excluded) = (placement.quorums(), balancer.excluded);
-    let accesses = plan.accesses.iter().zip(inputs.iter().copied());
-    // Every replica has the shared objects, and key tables and companions are small or follow their
-    // parent.
-    let accesses = accesses.filter(|(access, _)| access.object.is_ordinary());
-    // The most recently written object stands in for the busiest.
-    let primary = accesses.clone().max_by_key(|(access, version)| (access.is_write(), *version));
-    let primary_bucket =
-        primary.map_or(BucketId::SHARED, |(access, _)| placement.get_bucket(access.object));
-    let get_maintainers = |bucket| placement.select_highest_ranked(bucket, excluded);
-    let maintainers = get_maintainers(primary_bucket);
-    let all_maintainers = (accesses.clone())
-        .map(|(access, _)| get_maintainers(placement.get_bucket(access.object)))
-        .fold(maintainers, ReplicaSet::union);
-
-    let is_shared_write = plan.iter_writes().any(|object| object.is_shared());
-    let executors = match control.parameters.execution {
-        _ if is_shared_write => quorums.all(),
-        ExecutionMode::Full => quorums.all(),
-        ExecutionMode::Replay => all_maintainers,
-        ExecutionMode::Selective => {
-            let penalties = accesses.map(|(access, version)| {
-                let penalty_us = get_fetch_penalty_us(&rules, access, version, sequence);
-                (
-                    get_maintainers(placement.get_bucket(access.object)),
-                    balancer.scale_tolerance(&rules, penalty_us),
-                )
-            });
-            let executors =
-                choose_cheapest_replicas(control, quorums.all().difference(excluded), penalties);
-            balancer.add_loads(control, |replica| {
-                u64::from(executors.contains(replica)) * request.get_charged_cost_us()
-            });
-            executors
-        }
-    };
-    let is_cross_object = all_maintainers != maintainers;
-    Assignment { inputs, primary_bucket, executors, is_shared_write, is_cross_object }
+/// Where one input of a request is stored, and what executing elsewhere costs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Anchor {
+    pub bucket: BucketId,
+    /// The bucket's maintainers and standbys.
+    pub holders: ReplicaSet,
+    /// See [`SelectionRules`].
+    pub penalty_us: u32,
 }
 
-/// Returns the difference in load that is worth executing on a replica that has to fetch the object.
-fn get_fetch_penalty_us(
-    rules: &SelectionRules,
-    access: &Access,
-    version: Option<Sequence>,
-    sequence: Sequence,
-) -> u64 {
-    let version = version.filter(|version| version.0 > 0);
-    match version.map_or(u64::MAX, |version| sequence.0 - version.0) {
-        distance if access.is_write() && distance < rules.chain_distance => {
-            4 * rules.max_excess_load_us
-        }
-        distance if !access.is_write() && distance < rules.popular_distance => {
-            rules.popular_penalty_us
-        }
-        _ => rules.fetch_penalty_us,
+impl Assignment {
+    /// Returns the costliest input that `replica` stores, or else the costliest of all. The owner of
+    /// its bucket runs the request in that replica, unless its queue exceeds the penalty.
+    pub fn get_anchor(&self, replica: ReplicaId) -> Anchor {
+        let stored = self.anchors.iter().find(|anchor| anchor.holders.contains(replica));
+        stored.or(self.anchors.first()).copied().unwrap_or_default()
     }
 }
 
-/// Returns the f + 1 active replicas with the lowest sum of load and penalties. Each of `penalties`
-/// applies to the replicas outside its set.
-fn choose_cheapest_replicas(
-    control: &ControlState,
-    active: ReplicaSet,
-    penalties: impl Iterator<Item = (ReplicaSet, u64)>,
-) -> ReplicaSet {
-    let get_load = |replica: ReplicaId| (control.replicas[replica.index()].excess_load_us, replica);
-    let mut costs: SmallVec<[_; 16]> = active.iter().map(get_load).collect();
-    for (maintainers, penalty_us) in penalties {
-        for (cost_us, replica) in &mut costs {
-            *cost_us += u64::from(!maintainers.contains(*replica)) * penalty_us;
-        }
-    }
-    costs.sort_unstable();
-    costs[..control.membership.quorums().weak()].iter().map(|&(_, replica)| replica).collect()
-}
-
-/// The load balancing of one block. Its tolerances grow with the block, because a large block means
-/// long queues or many threads, and then a given difference in cost is a smaller one in latency.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Balancer {
-    /// An average replica's part of the block's cost.
-    share_us: u64,
+/// The selection for one block. The default has no hints.
+#[derive(Clone, Default)]
+pub(super) struct Selector {
+    thread_count: u64,
     /// The demoted replicas, and those that the proposer avoids.
     excluded: ReplicaSet,
+    size_classes: Bytes,
+    /// The indexes in `size_classes` of the present request's objects.
+    request_indexes: std::ops::Range<usize>,
 }
 
-impl Balancer {
+impl Selector {
     /// Applies the proposer's corrections, for a block whose requests cost `block_cost_us`.
-    pub fn new(control: &mut ControlState, corrections_us: &[i32], block_cost_us: u64) -> Self {
-        let quorums = control.membership.quorums();
-        let share_us = block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64;
+    pub fn new(control: &mut ControlState, hints: &SelectionHints, block_cost_us: u64) -> Self {
+        if control.rules.revision < Revision::CURRENT {
+            // Replicas stopped for the upgrade at different checkpoints, so each has balanced a
+            // different part of the old requests by the old rules. Only these counters can differ.
+            control.replicas.iter_mut().for_each(|record| record.excess_load_us = 0);
+        }
+        let (quorums, corrections_us) = (control.membership.quorums(), &hints.load_corrections_us);
         // At most f replicas are excluded, so a faulty proposer costs its block no more capacity
         // than f faulty replicas do.
         let demoted = control.get_demoted();
         let avoided = (quorums.all().difference(demoted).iter())
             .filter(|replica| corrections_us.get(replica.index()) == Some(&AVOID_REPLICA))
             .take(quorums.max_faults().saturating_sub(demoted.len()));
-        let balancer = Self { share_us, excluded: demoted.union(avoided.collect()) };
+        let selector = Self {
+            thread_count: hints.thread_count.max(1).into(),
+            excluded: demoted.union(avoided.collect()),
+            size_classes: hints.size_classes.clone(),
+            request_indexes: 0..0,
+        };
         if block_cost_us > 0 {
-            let limit_us =
-                (balancer.share_us * control.rules.selection.max_correction_percent / 100) as i64;
+            let share_us = block_cost_us * quorums.weak() as u64 / quorums.replica_count as u64;
+            let percent = control.rules.selection.max_correction_percent;
+            let limit_us = (share_us * u64::from(percent) / 100) as i64;
             // Only differences matter, so the offset keeps every addend positive.
-            balancer.add_loads(control, |replica| {
+            selector.add_loads(control, |replica| {
                 let correction_us = corrections_us.get(replica.index()).copied().unwrap_or(0);
                 (i64::from(correction_us).clamp(-limit_us, limit_us) + limit_us) as u64
             });
         }
-        balancer
+        selector
     }
 
-    fn scale_tolerance(self, rules: &SelectionRules, tolerance_us: u64) -> u64 {
-        tolerance_us.max(tolerance_us.saturating_mul(self.share_us) / rules.reference_share_us)
+    /// Moves to the block's next request, whether or not that will be executed.
+    pub fn begin_request(&mut self, plan: &Plan) {
+        let start = self.request_indexes.end;
+        self.request_indexes = start..start + plan.iter_ordinary_objects().count();
+    }
+
+    /// Assigns the present request, which has `sequence` and reads the versions `inputs`.
+    pub fn select_executors(
+        &self,
+        control: &mut ControlState,
+        placement: &Placement,
+        sequence: Sequence,
+        request: &PlannedRequest,
+        inputs: Inputs,
+    ) -> Assignment {
+        let (plan, all) = (&request.plan, placement.quorums().all());
+        let mut anchors =
+            self.list_anchors(&control.rules.selection, placement, sequence, plan, &inputs);
+        let input_bytes = self.iter_object_bytes().sum();
+        let primary_bucket = anchors.first().map_or(BucketId::SHARED, |anchor| anchor.bucket);
+        let get_maintainers = |bucket| placement.select_highest_ranked(bucket, self.excluded);
+        let maintainers = get_maintainers(primary_bucket);
+        let all_maintainers = (anchors.iter().skip(1))
+            .map(|anchor| get_maintainers(anchor.bucket))
+            .fold(maintainers, ReplicaSet::union);
+
+        let is_shared_write = plan.iter_writes().any(|object| object.is_shared());
+        let executors = match control.parameters.execution {
+            _ if is_shared_write => all,
+            ExecutionMode::Full => {
+                anchors.iter_mut().for_each(|anchor| anchor.holders = all);
+                all
+            }
+            ExecutionMode::Replay => all_maintainers,
+            ExecutionMode::Selective => {
+                let executors = self.choose_cheapest_replicas(control, placement, &anchors);
+                let cost_us = compute_cost_us(request.get_charged_cost_us(), input_bytes);
+                self.add_loads(control, |replica| u64::from(executors.contains(replica)) * cost_us);
+                executors
+            }
+        };
+        Assignment {
+            inputs,
+            input_bytes: input_bytes as u32,
+            anchors,
+            primary_bucket,
+            executors,
+            is_shared_write,
+            is_cross_object: all_maintainers != maintainers,
+        }
+    }
+
+    /// Iterates over the sizes that the proposer has stated for the present request's objects.
+    fn iter_object_bytes(&self) -> impl Iterator<Item = u64> {
+        let classes = self.request_indexes.clone().map(|index| self.size_classes.get(index));
+        classes.map(|class| class.copied().map_or(SizeClass::UNKNOWN, SizeClass).get_byte_count())
+    }
+
+    /// Returns [`Assignment::anchors`].
+    fn list_anchors(
+        &self,
+        rules: &SelectionRules,
+        placement: &Placement,
+        sequence: Sequence,
+        plan: &Plan,
+        inputs: &Inputs,
+    ) -> SmallVec<[Anchor; 2]> {
+        // Every replica has the shared objects, and key tables and companions are small or follow
+        // their parent.
+        let accesses =
+            plan.accesses.iter().zip(inputs).filter(|(access, _)| access.object.is_ordinary());
+        let mut anchors = SmallVec::<[Anchor; 2]>::new();
+        // Only the most recently written object is pinned, since two pins would conflict.
+        let mut newest_version = Sequence(sequence.0.saturating_sub(rules.pin_distance.into()));
+        let (mut pinned_index, mut highest_us) = (None, 0);
+        for ((access, &version), byte_count) in accesses.zip(self.iter_object_bytes()) {
+            if let Some(version) = version
+                && access.is_write()
+                && version > newest_version
+            {
+                newest_version = version;
+                pinned_index = Some(anchors.len());
+            }
+            let bucket = placement.get_bucket(access.object);
+            let maintainers = placement.select_highest_ranked(bucket, self.excluded);
+            let holders = maintainers.union(placement.get_standbys(bucket));
+            let size_penalty_us = (byte_count * u64::from(rules.penalty_us_per_mib)) >> 20;
+            let penalty_us = rules.base_penalty_us + size_penalty_us as u32;
+            highest_us = highest_us.max(penalty_us);
+            anchors.push(Anchor { bucket, holders, penalty_us });
+        }
+        if highest_us > rules.max_penalty_us {
+            for Anchor { penalty_us, .. } in &mut anchors {
+                let product = u64::from(*penalty_us) * u64::from(rules.max_penalty_us);
+                *penalty_us = (product / u64::from(highest_us)) as u32;
+            }
+        }
+        if let Some(index) = pinned_index {
+            anchors[index].penalty_us = PINNED_PENALTY_US;
+        }
+        anchors.sort_by_key(|anchor| Reverse(anchor.penalty_us));
+        anchors
+    }
+
+    /// Returns the f + 1 active replicas with the lowest sum of load and penalties.
+    fn choose_cheapest_replicas(
+        &self,
+        control: &ControlState,
+        placement: &Placement,
+        anchors: &[Anchor],
+    ) -> ReplicaSet {
+        let (quorums, rules) = (placement.quorums(), &control.rules.selection);
+        let get_load =
+            |replica: ReplicaId| (control.replicas[replica.index()].excess_load_us, replica);
+        let active = quorums.all().difference(self.excluded);
+        let mut costs: SmallVec<[_; 16]> = active.iter().map(get_load).collect();
+        for anchor in anchors {
+            let maintainers = placement.select_highest_ranked(anchor.bucket, self.excluded);
+            let penalty_us = u64::from(anchor.penalty_us) * self.thread_count;
+            let standby_us = penalty_us * u64::from(rules.standby_penalty_percent) / 100;
+            for (cost_us, replica) in &mut costs {
+                let fetch_us =
+                    if anchor.holders.contains(*replica) { standby_us } else { penalty_us };
+                *cost_us += u64::from(!maintainers.contains(*replica)) * fetch_us;
+            }
+        }
+        costs.sort_unstable();
+        costs[..quorums.weak()].iter().map(|&(_, replica)| replica).collect()
     }
 
     /// Adds to each active replica's load, and subtracts the new lowest load from all.
-    fn add_loads(self, control: &mut ControlState, get_cost_us: impl Fn(ReplicaId) -> u64) {
+    fn add_loads(&self, control: &mut ControlState, get_cost_us: impl Fn(ReplicaId) -> u64) {
         let active = control.membership.quorums().all().difference(self.excluded);
         let mut lowest_us = u64::MAX;
         for replica in active.iter() {
@@ -163,8 +243,7 @@ impl Balancer {
             *load_us += get_cost_us(replica);
             lowest_us = lowest_us.min(*load_us);
         }
-        let rules = control.rules.selection;
-        let limit_us = self.scale_tolerance(&rules, rules.max_excess_load_us);
+        let limit_us = u64::from(control.rules.selection.max_excess_load_us) * self.thread_count;
         for replica in active.iter() {
             let load_us = &mut control.replicas[replica.index()].excess_load_us;
             *load_us = (*load_us - lowest_us).min(limit_us);
@@ -173,17 +252,4 @@ impl Balancer {
 }
 
 #[cfg(test)]
-mod tests {
-    use selex_types::FaultKind;
-
-    use super::*;
-    use crate::coordinator::testing::create_context;
-
-    #[test]
-    fn proposer_excludes_at_most_f_replicas_with_the_demoted_ones() {
-        let mut control = create_context(1).state.control;
-        control.replicas[9].demotion = Some(FaultKind::Silent);
-        let balancer = Balancer::new(&mut control, &[AVOID_REPLICA; 10], 4000);
-        assert_eq!(balancer.excluded, [0, 1, 9].map(ReplicaId).into_iter().collect());
-    }
-}
+mod tests;

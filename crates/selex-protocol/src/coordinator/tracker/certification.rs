@@ -98,7 +98,8 @@ impl RequestTracker {
         let wrong_senders = tally.find_wrong_senders().difference(known_wrong_senders);
         let has_mismatch = tally.has_mismatch();
         stored.timing.first_receipt_at.get_or_insert(context.now);
-        let (lag, bucket) = (stored.timing.get_lag(context.now), stored.assignment.primary_bucket);
+        let lag = stored.timing.get_lag(context.now);
+        let bucket = stored.assignment.get_anchor(sender).bucket;
         if worker.is_some()
             && !self.log.remove_expected(sequence, ReplicaSet::single(sender)).is_empty()
             && let Some(worker) = self.owners[sender.index()].get_owner(bucket)

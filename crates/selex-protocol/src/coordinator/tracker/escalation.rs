@@ -108,7 +108,7 @@ impl RequestTracker {
         timeouts: u32,
     ) {
         let stored = &mut self.log[sequence];
-        let (timing, bucket) = (&mut stored.timing, stored.assignment.primary_bucket);
+        let timing = &mut stored.timing;
         let lag = timing.get_lag(context.now);
         let is_newly_late = lag > Some(context.suspicion.hedge_delay)
             && !std::mem::replace(&mut timing.has_reported_lateness, true);
@@ -116,6 +116,7 @@ impl RequestTracker {
             return;
         }
         for executor in timing.expected.iter() {
+            let bucket = stored.assignment.get_anchor(executor).bucket;
             let Some(worker) = self.owners[executor.index()].get_owner(bucket) else { continue };
             if is_newly_late {
                 outbox.observe(executor, Observation::Late { worker, sequence });

@@ -72,10 +72,8 @@ impl RequestTracker {
         worker: Option<WorkerId>,
     ) {
         let stored = &self.log[sequence];
-        let is_write = stored.request.plan.iter_writes().next().is_some();
-        let bucket = stored.assignment.primary_bucket;
-        let Some(worker) = worker.or_else(|| self.loads.choose_worker(context, bucket, is_write))
-        else {
+        let anchor = stored.assignment.get_anchor(context.config.replica);
+        let Some(worker) = worker.or_else(|| self.loads.choose_worker(context, anchor)) else {
             return;
         };
         if context.config.parameters.execution == ExecutionMode::Replay {

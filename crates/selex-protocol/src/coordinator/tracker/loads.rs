@@ -6,6 +6,7 @@ use std::time::Duration;
 use selex_types::{BucketId, WorkerId, WorkerInfo};
 
 use crate::coordinator::Context;
+use crate::coordinator::state::Anchor;
 
 #[derive(Default)]
 pub(super) struct WorkerLoads {
@@ -16,27 +17,19 @@ pub(super) struct WorkerLoads {
 }
 
 impl WorkerLoads {
-    /// Returns the owner of `bucket`, unless another worker's queue is so much shorter that it is
-    /// worth a fetch. Slower machines thus shed work without moving data on disk.
-    pub fn choose_worker(
-        &self,
-        context: &Context,
-        bucket: BucketId,
-        is_write: bool,
-    ) -> Option<WorkerId> {
+    /// Returns the owner of the anchor's bucket, unless another worker's queue is shorter by more
+    /// than its penalty. Slower machines thus shed work without moving data on disk.
+    pub fn choose_worker(&self, context: &Context, anchor: Anchor) -> Option<WorkerId> {
         let workers = &context.workers;
-        let owner = workers.get_info(workers.get_owner(bucket)?)?;
-        // The owner has to fetch a spilled write's output too.
-        let threshold_us =
-            context.config.tuning.spill_threshold.as_micros() as u64 * (1 + u64::from(is_write));
-        if self.get_wait_us(owner) <= threshold_us {
+        let owner = workers.get_info(workers.get_owner(anchor.bucket)?)?;
+        let (wait_us, penalty_us) = (self.get_wait_us(owner), u64::from(anchor.penalty_us));
+        if wait_us <= penalty_us {
             return Some(owner.id);
         }
-        let idlest = workers.iter_infos().min_by_key(|worker| self.get_wait_us(worker))?;
+        let waits = workers.iter_infos().map(|worker| (self.get_wait_us(worker), worker.id));
+        let (shortest_us, least_loaded) = waits.min()?;
         // Long queues differ more by chance, and mean that there is no CPU time for needless fetches.
-        let is_overloaded =
-            self.get_wait_us(owner) > self.get_wait_us(idlest) * 5 / 4 + threshold_us;
-        Some(if is_overloaded { idlest.id } else { owner.id })
+        Some(if wait_us > shortest_us * 5 / 4 + penalty_us { least_loaded } else { owner.id })
     }
 
     /// Returns the worker for a hedge of `cost_us` and charges it, if the budget and the worker's
@@ -95,14 +88,16 @@ mod tests {
     const BUCKET: BucketId = BucketId(1);
 
     #[test]
-    fn reads_leave_a_busy_owner_before_writes_do() {
+    fn task_leaves_an_owner_whose_queue_exceeds_its_penalty() {
         let (context, mut loads) = (create_context(2), WorkerLoads::default());
         let owner = context.workers.get_owner(BUCKET).unwrap();
         // Each step adds 3 ms for each of the owner's two threads.
         for expected in [[true, true], [false, true], [false, false]] {
             loads.add_load(owner, 6000);
-            let stays = [false, true]
-                .map(|is_write| loads.choose_worker(&context, BUCKET, is_write) == Some(owner));
+            let stays = [4000, 8000].map(|penalty_us| {
+                let anchor = Anchor { bucket: BUCKET, penalty_us, ..Anchor::default() };
+                loads.choose_worker(&context, anchor) == Some(owner)
+            });
             assert_eq!(stays, expected);
         }
     }

@@ -92,8 +92,8 @@ impl RequestTracker {
             return;
         };
         self.discard_speculation(context, outbox, sequence);
-        let is_write = task.plan.iter_writes().next().is_some();
-        let worker = self.loads.choose_worker(context, assignment.primary_bucket, is_write);
+        let worker =
+            self.loads.choose_worker(context, assignment.get_anchor(context.config.replica));
         let max_queue = context.config.tuning.max_speculation_queue;
         let Some(worker) =
             worker.filter(|&worker| self.loads.has_queue_within(context, worker, max_queue))
@@ -242,8 +242,7 @@ mod tests {
             inputs: [None].into_iter().collect(),
             primary_bucket: BucketId(1),
             executors: ReplicaSet::single(context.config.replica),
-            is_shared_write: false,
-            is_cross_object: false,
+            ..Assignment::default()
         };
         let caller = Caller { client: ClientId(1), roles: 0 };
         let prediction = Prediction {

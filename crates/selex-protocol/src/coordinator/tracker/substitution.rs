@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use selex_types::{BucketId, ReplicaSet, Sequence};
+use selex_types::{ReplicaSet, Sequence};
 
 use super::log::{Execution, Purpose};
 use super::{RequestTracker, StoredRequest};
@@ -39,13 +39,13 @@ impl RequestTracker {
         if is_normal || stored.execution != Execution::NotStarted {
             return;
         }
-        let bucket = stored.assignment.primary_bucket;
-        let suspected = self.find_slow_replicas(context, bucket, WorkerHealth::Recovering);
+        let bucket = stored.assignment.get_anchor(context.config.replica).bucket;
+        let suspected = self.find_slow_replicas(context, stored, WorkerHealth::Recovering);
         if timeout_count >= LAST_ROUND || is_replacement(context, stored, suspected, timeout_count)
         {
             return self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
         }
-        let stalled = self.find_slow_replicas(context, bucket, WorkerHealth::Stalled);
+        let stalled = self.find_slow_replicas(context, stored, WorkerHealth::Stalled);
         if !stored.timing.is_late
             && is_replacement(context, stored, stalled, hedge_round)
             && let Some(worker) =
@@ -55,14 +55,15 @@ impl RequestTracker {
         }
     }
 
-    /// Returns the suspected replicas, and those whose owner of `bucket` has `health` or worse.
+    /// Returns the suspected replicas, and those whose worker for `stored` has `health` or worse.
     fn find_slow_replicas(
         &self,
         context: &Context,
-        bucket: BucketId,
+        stored: &StoredRequest,
         health: WorkerHealth,
     ) -> ReplicaSet {
         let workers = context.suspicion.slow_workers.iter().filter(|&&(address, actual)| {
+            let bucket = stored.assignment.get_anchor(address.replica).bucket;
             actual >= health
                 && self.owners[address.replica.index()].get_owner(bucket) == Some(address.worker)
         });

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::{AdminCommand, BucketId, Command, Outcome, ReplicaSet, Sequence};
+use selex_types::{AdminCommand, Command, Outcome, ReplicaSet, Sequence};
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::tally::Tally;
 use crate::coordinator::admission::{PlannedRequest, Subscribers};
-use crate::coordinator::state::{Assignment, Inputs, OrderedRequest};
+use crate::coordinator::state::{Assignment, OrderedRequest};
 use crate::coordinator::{Context, Outbox};
 
 impl RequestTracker {
@@ -32,16 +32,10 @@ impl RequestTracker {
         }
         let (assignment, tally) = match decision {
             Ok(assignment) => (assignment, Tally::default()),
-            Err(result) => {
-                let assignment = Assignment {
-                    inputs: Inputs::new(),
-                    primary_bucket: BucketId::SHARED,
-                    executors: ReplicaSet::EMPTY,
-                    is_shared_write: false,
-                    is_cross_object: false,
-                };
-                (assignment, Tally::from_order(Outcome { result, write_digests: Vec::new() }))
-            }
+            Err(result) => (
+                Assignment::default(),
+                Tally::from_order(Outcome { result, write_digests: Vec::new() }),
+            ),
         };
         let agreement_time = context.block_clock.duration_since(context.state.position.time);
         if context.is_ready()

@@ -7,7 +7,7 @@ use selex_types::limits::{
 };
 use selex_types::{
     Access, ClientId, Command, Failure, HistoryRecord, Object, ObjectId, Outcome, Plan,
-    RequestResult, Revision,
+    RequestResult, Revision, SizeClass, SizeClasses,
 };
 
 use crate::idempotency::execute_once;
@@ -68,7 +68,7 @@ pub fn run_request(
     if result.is_err() {
         views.splice(..service_count, create_views(plan, &inputs[..service_count]));
     }
-    create_outcome(result, plan, views)
+    create_outcome(context, result, plan, views)
 }
 
 /// Returns what [`run_request`] does if the request fails with `failure`, without executing it. So
@@ -84,7 +84,7 @@ pub fn abort_request(
     let mut views = create_views(plan, inputs);
     let is_table_lost = matches!(failure, Failure::ObjectLost(object) if object.is_key_table());
     if is_table_lost || context.revision < Revision::R2 {
-        return create_outcome(Err(failure), plan, views);
+        return create_outcome(context, Err(failure), plan, views);
     }
     let tables = &mut views[count_service_accesses(context, plan)..];
     let result = match execute_once(service, context, payload, tables, || Err(failure.clone())) {
@@ -92,7 +92,7 @@ pub fn abort_request(
         Err(Failure::IdempotencyKeyQuotaExceeded) if failure.is_from_execution() => Err(failure),
         result => result,
     };
-    create_outcome(result, plan, views)
+    create_outcome(context, result, plan, views)
 }
 
 /// Returns the failure of a request whose `lost_objects`, in the plan's order, no replica has.
@@ -108,7 +108,7 @@ pub fn find_loss_failure(
 
 /// Returns [`Service::describe_changes`] for a record of a successful write, one per client.
 pub fn describe_changes(service: &dyn Service, record: &HistoryRecord) -> Vec<(ClientId, String)> {
-    let (Command::Service(payload), Outcome { result: Ok(reply), write_digests }) =
+    let (Command::Service(payload), Outcome { result: Ok(reply), write_digests, .. }) =
         (&record.request.body.command, &record.outcome)
     else {
         return Vec::new();
@@ -136,13 +136,21 @@ fn create_views(plan: &Plan, inputs: &[Object]) -> Vec<ObjectView> {
 }
 
 fn create_outcome(
+    context: &Context,
     result: RequestResult,
     plan: &Plan,
     views: Vec<ObjectView>,
 ) -> (Outcome, Vec<Object>) {
+    let mut size_classes = SizeClasses::default();
+    // A failure must not depend on its inputs' sizes, since a lost input is given as empty.
+    if result.is_ok() && context.revision >= Revision::R2 {
+        let ordinary = views.iter().filter(|view| view.id().is_ordinary());
+        size_classes.0.extend(ordinary.map(|view| SizeClass::from_byte_count(view.len())));
+    }
     let written = views.into_iter().zip(&plan.accesses).filter(|(_, access)| access.is_write());
     let outputs: Vec<Object> = written.map(|(view, _)| view.into_object()).collect();
-    (Outcome { result, write_digests: outputs.iter().map(Object::digest).collect() }, outputs)
+    let write_digests = outputs.iter().map(Object::digest).collect();
+    (Outcome { result, write_digests, size_classes }, outputs)
 }
 
 /// Turns a panic into an error, and bounds an error's length. The engine passes a payload to a

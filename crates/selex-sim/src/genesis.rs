@@ -109,11 +109,7 @@ impl Genesis {
             Some(mean_bytes) => ids.zip(iter_sized_objects(mean_bytes)).collect(),
             None => ids.map(|id| (id, create_object(id))).collect(),
         };
-        let entries = objects.iter().map(|(id, object)| ObjectEntry {
-            object: *id,
-            version: Sequence(0),
-            digest: object.digest(),
-        });
+        let entries = objects.iter().map(|(id, object)| ObjectEntry::new(*id, Sequence(0), object));
         let parameters = Parameters {
             execution: options.execution,
             bucket_count: options.bucket_count,

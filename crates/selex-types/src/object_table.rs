@@ -1,6 +1,7 @@
 //! Immutable tables of object versions: their encoding, merging and lookup.
 
 use std::hash::BuildHasher;
+use std::io;
 use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,20 +9,39 @@ use bytes::Bytes;
 use foldhash::quality::RandomState;
 use itertools::Itertools;
 
-use crate::{Digest, ObjectId, ObjectVersion, Sequence, append_encoded, prefetch};
+use crate::{
+    Digest, Object, ObjectId, ObjectVersion, Sequence, SizeClass, append_encoded, prefetch,
+};
+
+/// A row's size class is the highest byte of its version's word, which releases 0.1 and 0.2 left 0.
+const VERSION_BITS: u32 = 56;
 
 /// One row of an object table. A table is its rows' encodings, sorted by object, with no header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ObjectEntry {
     pub object: ObjectId,
     pub version: Sequence,
     pub digest: Digest,
+    /// Unknown if the object is not ordinary, or if only an earlier release has accessed it.
+    pub size_class: SizeClass,
 }
 
 type Row = [u8; ObjectEntry::BYTE_COUNT];
 
 impl ObjectEntry {
     pub const BYTE_COUNT: usize = 48;
+
+    /// Returns the row of a version that has `contents`.
+    pub fn new(object: ObjectId, version: Sequence, contents: &Object) -> Self {
+        let size_class = object.is_ordinary().then(|| SizeClass::from_byte_count(contents.len()));
+        let size_class = size_class.unwrap_or(SizeClass::UNKNOWN);
+        Self { object, version, digest: contents.digest(), size_class }
+    }
+
+    /// Returns a row whose size is unknown.
+    pub fn from_digest(object: ObjectId, version: Sequence, digest: Digest) -> Self {
+        Self { object, version, digest, size_class: SizeClass::UNKNOWN }
+    }
 
     pub fn key(&self) -> ObjectVersion {
         ObjectVersion { object: self.object, version: self.version }
@@ -30,11 +50,28 @@ impl ObjectEntry {
     #[inline]
     fn from_row(row: &Row) -> Self {
         let (words, _) = row.as_chunks();
+        let version_word = u64::from_le_bytes(words[1]);
         Self {
             object: ObjectId(u64::from_le_bytes(words[0])),
-            version: Sequence(u64::from_le_bytes(words[1])),
+            version: Sequence(version_word % (1 << VERSION_BITS)),
+            size_class: SizeClass((version_word >> VERSION_BITS) as u8),
             digest: Digest(*row.last_chunk().expect("a row ends with a digest")),
         }
+    }
+}
+
+impl BorshSerialize for ObjectEntry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let version = self.version.0;
+        assert!(version >> VERSION_BITS == 0, "version {version} exceeds {VERSION_BITS} bits");
+        let version_word = version | u64::from(self.size_class.0) << VERSION_BITS;
+        (self.object, version_word, self.digest).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ObjectEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self::from_row(&Row::deserialize_reader(reader)?))
     }
 }
 

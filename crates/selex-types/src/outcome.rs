@@ -6,7 +6,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Caller, Digest, ObjectId, Request, Revision, Sequence, Timestamp, encode};
+use crate::{
+    Caller, Digest, ObjectId, Request, Revision, Sequence, SizeClasses, Timestamp, encode,
+};
 
 /// Why an ordered request changed no object's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -76,6 +78,16 @@ pub struct Outcome {
     /// The digest of each declared write, changed or not, in the order of the plan's accesses.
     /// Empty if the order alone decided the result, without execution.
     pub write_digests: Vec<Digest>,
+    /// The size after the request of each of [`crate::Plan::iter_ordinary_objects`]. Empty if `result`
+    /// is a failure, and before [`Revision::R2`].
+    pub size_classes: SizeClasses,
+}
+
+impl Outcome {
+    /// Returns the outcome of a request that accessed no object.
+    pub fn from_result(result: RequestResult) -> Self {
+        Self { result, write_digests: Vec::new(), size_classes: SizeClasses::default() }
+    }
 }
 
 /// One position of the order with its outcome: enough to execute the request again.
@@ -91,12 +103,14 @@ pub struct HistoryRecord<R = Request, O = Outcome> {
     pub running_time: Timestamp,
 }
 
-impl<R: Borrow<Request>, O: BorshSerialize> BorshSerialize for HistoryRecord<R, O> {
+impl<R: Borrow<Request>, O: Borrow<Outcome>> BorshSerialize for HistoryRecord<R, O> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let request = self.request.borrow();
-        (self.sequence, self.time, self.caller, request, &self.outcome).serialize(writer)?;
+        let Outcome { result, write_digests, size_classes } = self.outcome.borrow();
+        (self.sequence, self.time, self.caller, request, result, write_digests)
+            .serialize(writer)?;
         if request.body.get_revision() >= Revision::R2 {
-            self.running_time.serialize(writer)?;
+            (self.running_time, size_classes).serialize(writer)?;
         }
         Ok(())
     }
@@ -104,10 +118,15 @@ impl<R: Borrow<Request>, O: BorshSerialize> BorshSerialize for HistoryRecord<R, 
 
 impl BorshDeserialize for HistoryRecord {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (sequence, time, caller, request, outcome): (_, _, _, Request, _) =
+        let (sequence, time, caller, request): (_, _, _, Request) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let is_stored = request.body.get_revision() >= Revision::R2;
-        let running_time = if is_stored { Timestamp::deserialize_reader(reader)? } else { time };
+        let (result, write_digests) = BorshDeserialize::deserialize_reader(reader)?;
+        let (running_time, size_classes) = if request.body.get_revision() >= Revision::R2 {
+            BorshDeserialize::deserialize_reader(reader)?
+        } else {
+            (time, SizeClasses::default())
+        };
+        let outcome = Outcome { result, write_digests, size_classes };
         Ok(Self { sequence, time, caller, request, outcome, running_time })
     }
 }

@@ -1,6 +1,9 @@
 //! An object's approximate size in one byte.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::limits::MAX_OBJECT_BYTES;
 
@@ -12,11 +15,14 @@ const MANTISSA_BITS: u32 = 3;
 pub struct SizeClass(pub u8);
 
 impl SizeClass {
-    /// The size is not recorded. It counts as the smallest.
+    /// The size is not recorded. An empty object has this class too.
     pub const UNKNOWN: Self = Self(0);
 
     /// Rounds `byte_count` down by less than a ninth.
     pub fn from_byte_count(byte_count: usize) -> Self {
+        if byte_count == 0 {
+            return Self::UNKNOWN;
+        }
         let byte_count = byte_count.clamp(1 << MANTISSA_BITS, MAX_OBJECT_BYTES);
         let shift = byte_count.ilog2() - MANTISSA_BITS;
         Self((shift << MANTISSA_BITS) as u8 + (byte_count >> shift) as u8)
@@ -26,6 +32,25 @@ impl SizeClass {
     pub fn get_byte_count(self) -> u64 {
         let mantissa = u64::from(self.0 % (1 << MANTISSA_BITS)) + (1 << MANTISSA_BITS);
         ((mantissa << (self.0 >> MANTISSA_BITS)) / 2).min(MAX_OBJECT_BYTES as u64)
+    }
+}
+
+/// The classes of one request's ordinary objects. Its encoding has a length of one byte.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SizeClasses(pub SmallVec<[SizeClass; 16]>);
+
+impl BorshSerialize for SizeClasses {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        u8::try_from(self.0.len()).map_err(io::Error::other)?.serialize(writer)?;
+        self.0.iter().try_for_each(|class| class.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for SizeClasses {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let classes =
+            (0..u8::deserialize_reader(reader)?).map(|_| SizeClass::deserialize_reader(reader));
+        classes.collect::<Result<_, _>>().map(Self)
     }
 }
 
@@ -39,7 +64,7 @@ mod tests {
             let rounded = SizeClass::from_byte_count(byte_count).get_byte_count() as usize;
             assert!(rounded <= byte_count && rounded * 9 > byte_count * 8, "{byte_count} bytes");
         }
-        assert_ne!(SizeClass::from_byte_count(0), SizeClass::UNKNOWN);
+        assert_eq!(SizeClass::from_byte_count(0), SizeClass::UNKNOWN);
         assert_eq!(SizeClass(u8::MAX).get_byte_count(), MAX_OBJECT_BYTES as u64);
     }
 }

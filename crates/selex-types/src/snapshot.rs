@@ -17,8 +17,8 @@ use bytes::Bytes;
 use crate::object_table::{TableIndex, iter_merged_tables};
 use crate::{
     BucketId, ClientId, ClientRecord, ControlState, DecodeError, Digest, Height, Manifest,
-    ObjectEntry, ObjectId, PartitionInfo, Position, Sequence, Timestamp, create_object_table,
-    decode, encode, get_bucket, merge_object_tables, prefetch,
+    ObjectEntry, ObjectId, PartitionInfo, Position, Sequence, SizeClass, Timestamp,
+    create_object_table, decode, encode, get_bucket, merge_object_tables, prefetch,
 };
 
 pub const CLIENT_PARTITION_COUNT: usize = 256;
@@ -127,6 +127,27 @@ impl Snapshot {
         successor
     }
 
+    /// Returns the rows that change from this snapshot to the next: `writes` with their sizes, and
+    /// the rows of objects that were only read and whose size was unknown. `sizes` is what the
+    /// outcomes between the two snapshots state, oldest first.
+    pub fn add_size_classes(
+        &self,
+        mut writes: Vec<ObjectEntry>,
+        sizes: Vec<(ObjectId, SizeClass)>,
+    ) -> Vec<ObjectEntry> {
+        let mut sizes: foldhash::HashMap<_, _> = sizes.into_iter().collect();
+        // Only an object's last write becomes a row. A failed one states no size, and changes none.
+        for write in writes.iter_mut().rev().filter(|write| write.object.is_ordinary()) {
+            let stated = sizes.remove(&write.object);
+            write.size_class = stated.unwrap_or_else(|| self.get_size_class(write.object));
+        }
+        writes.extend(sizes.into_iter().filter_map(|(object, size_class)| {
+            let entry = self.find_object(object).filter(|entry| entry.size_class != size_class)?;
+            Some(ObjectEntry { size_class, ..entry })
+        }));
+        writes
+    }
+
     /// Adds `writes` to the delta tables, and merges those that are largest relative to their base
     /// tables, until the merged base tables have as many bytes as all changed delta tables.
     ///
@@ -230,6 +251,10 @@ impl Snapshot {
             |index: usize| self.table_indexes[index].find_entry(&self.partitions[index], object);
         let [base, delta] = get_bucket_partitions(get_bucket(object, self.bucket_count()));
         find_entry(delta).or_else(|| find_entry(base))
+    }
+
+    pub fn get_size_class(&self, object: ObjectId) -> SizeClass {
+        self.find_object(object).map_or(SizeClass::UNKNOWN, |entry| entry.size_class)
     }
 
     /// Prefetches what [`Self::find_object`] reads for each of `objects`, one level at a time.

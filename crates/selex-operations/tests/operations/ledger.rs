@@ -67,7 +67,7 @@ impl Ledger {
     }
 
     fn insert_version(&mut self, id: ObjectId, version: Sequence, object: Object) {
-        let entry = ObjectEntry { object: id, version, digest: object.digest() };
+        let entry = ObjectEntry::new(id, version, &object);
         self.latest.insert(id, entry);
         self.versions.insert(entry.key(), object);
     }
@@ -83,9 +83,7 @@ impl Ledger {
         let [source, target] = payload.map(|id| ObjectId(id.into()));
         let find = |id| self.latest.get(&id).map(|entry| self.versions[&entry.key()].clone());
         let outcome = match (find(source), find(target).unwrap_or_default()) {
-            (None, _) => {
-                Outcome { result: Err(Failure::UnknownObject(source)), write_digests: vec![] }
-            }
+            (None, _) => Outcome::from_result(Err(Failure::UnknownObject(source))),
             (Some(first), second) => {
                 let (context, plan) =
                     (Context::new(sequence, time, caller), service.plan(&payload).unwrap());

@@ -34,7 +34,9 @@ impl Service for PlanService {
 pub fn create_outcome(task: &Task) -> Outcome {
     let byte = task.sequence.0 as u8;
     let write_digests = task.plan.iter_writes().map(|_| Digest([byte; 32])).collect();
-    Outcome { result: Ok(vec![byte; REPLY_BYTES].into()), write_digests }
+    let size_classes =
+        SizeClasses(task.plan.iter_ordinary_objects().map(|_| SizeClass::UNKNOWN).collect());
+    Outcome { result: Ok(vec![byte; REPLY_BYTES].into()), write_digests, size_classes }
 }
 
 pub fn create_key(domain: &str, index: u32) -> SecretKey {
@@ -61,8 +63,7 @@ pub fn create_genesis(replica_count: usize) -> StableCheckpoint {
         (ClientId(index), ClientRecord::new(profile))
     });
     let objects = (0..OBJECT_COUNT).map(ObjectId).chain([SHARED_OBJECT]);
-    let entries =
-        objects.map(|object| ObjectEntry { object, version: Sequence(0), digest: Digest::ZERO });
+    let entries = objects.map(|object| ObjectEntry::from_digest(object, Sequence(0), Digest::ZERO));
     let control = ControlState::new(parameters, membership);
     StableCheckpoint::from_genesis(Snapshot::create_genesis(control, Sequence(0), clients, entries))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_types::{
     BucketId, ChunkBuilder, ClientTable, HistoryChunk, HistoryPosition, HistoryRecord, Manifest,
-    ObjectEntry, Outcome, Sequence, Snapshot, StableCheckpoint, encode,
+    ObjectEntry, ObjectId, Outcome, Sequence, SizeClass, Snapshot, StableCheckpoint, encode,
 };
 
 use super::history::FetchedHistory;
@@ -18,11 +18,17 @@ pub(super) struct Interval {
     next_sequence: Sequence,
     records: ChunkBuilder,
     writes: Vec<ObjectEntry>,
+    sizes: Vec<(ObjectId, SizeClass)>,
 }
 
 impl Interval {
     pub fn new(first: Sequence) -> Self {
-        Self { next_sequence: first, records: ChunkBuilder::default(), writes: Vec::new() }
+        Self {
+            next_sequence: first,
+            records: ChunkBuilder::default(),
+            writes: Vec::new(),
+            sizes: Vec::new(),
+        }
     }
 
     pub fn get_next_sequence(&self) -> Sequence {
@@ -32,11 +38,12 @@ impl Interval {
     pub fn push(&mut self, stored: &StoredRequest, outcome: &Outcome) {
         let &StoredRequest { sequence, block_time: time, caller, ref request, .. } = stored;
         let writes = request.plan.iter_writes().zip(&outcome.write_digests);
-        self.writes.extend(writes.map(|(object, &digest)| ObjectEntry {
-            object,
-            version: sequence,
-            digest,
-        }));
+        self.writes.extend(
+            writes.map(|(object, &digest)| ObjectEntry::from_digest(object, sequence, digest)),
+        );
+        self.sizes.extend(
+            request.plan.iter_ordinary_objects().zip(outcome.size_classes.0.iter().copied()),
+        );
         let request = &request.request;
         self.records.push_record(HistoryRecord {
             sequence,
@@ -124,13 +131,13 @@ impl Job {
     /// Builds the snapshot at `cut` from the one before it and the `interval` between them.
     pub(super) fn build_snapshot(previous: Arc<Snapshot>, cut: Cut, interval: Interval) -> Self {
         Self(Box::new(move || {
-            let Interval { records, writes, .. } = interval;
+            let Interval { records, writes, sizes, .. } = interval;
             let (chunks, end) = records.finish(HistoryPosition::from_manifest(previous.manifest()));
             let snapshot = previous.create_successor(
                 cut.position,
                 end.digest,
                 cut.control,
-                writes,
+                previous.add_size_classes(writes, sizes),
                 cut.client_tables.iter().map(|(index, table)| (*index, encode(table))),
             );
             Output::Built(BuiltSnapshot { previous, snapshot: Arc::new(snapshot) }, chunks)

@@ -172,7 +172,7 @@ impl Execution {
 
     fn lose_outputs(&self) -> ExecutionOutput {
         let write_digests = self.task.plan.iter_writes().map(|_| Digest::LOST).collect();
-        let outcome = Outcome { result: Err(Failure::OutcomeLost), write_digests };
+        let outcome = Outcome { write_digests, ..Outcome::from_result(Err(Failure::OutcomeLost)) };
         ExecutionOutput { sequence: self.task.sequence, outcome, versions: Vec::new() }
     }
 

@@ -90,7 +90,7 @@ impl StateLoader {
         version: Sequence,
         object: &Object,
     ) -> anyhow::Result<()> {
-        let entry = ObjectEntry { object: id, version, digest: object.digest() };
+        let entry = ObjectEntry::new(id, version, object);
         for &index in self.get_stores(id) {
             self.object_stores[index].add_version(entry.key(), object)?;
         }

@@ -74,7 +74,7 @@ impl TestWorker {
         self.collect_events(numbers.count(), |event| {
             let WorkerEvent::Executed { sequence, outcome, .. } = event else { return None };
             let digest = outcome.write_digests[0];
-            Some(ObjectEntry { object: ObjectId(sequence.0), version: sequence, digest })
+            Some(ObjectEntry::from_digest(ObjectId(sequence.0), sequence, digest))
         })
         .await
     }

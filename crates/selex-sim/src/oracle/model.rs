@@ -121,9 +121,10 @@ impl Model {
 
     /// Iterates over the state after the request `sequence`, in object order.
     pub fn iter_entries(&self, sequence: Sequence) -> impl Iterator<Item = ObjectEntry> + '_ {
-        self.objects.keys().filter_map(move |&object| {
-            let (version, digest) = self.find_version(object, sequence)?;
-            Some(ObjectEntry { object, version, digest })
+        self.objects.iter().filter_map(move |(&id, versions)| {
+            let (version, object) = versions.iter().rfind(|(version, _)| *version <= sequence)?;
+            let (_, digest) = self.find_version(id, sequence)?;
+            Some(ObjectEntry { digest, ..ObjectEntry::new(id, *version, object) })
         })
     }
 }

@@ -17,7 +17,7 @@ const TABLE_BYTES: u64 = OBJECT_COUNT * ObjectEntry::BYTE_COUNT as u64;
 
 fn create_entry(object: u64, version: u64) -> ObjectEntry {
     let digest = Digest::of_value("test", &(object, version));
-    ObjectEntry { object: ObjectId(object), version: Sequence(version), digest }
+    ObjectEntry::from_digest(ObjectId(object), Sequence(version), digest)
 }
 
 pub fn create_genesis(object_count: u64) -> StableCheckpoint {

@@ -46,7 +46,7 @@ proptest! {
 
     #[test]
     fn replica_link_encodings_are_canonical(mutation in generate_mutation()) {
-        let outcome = Outcome { result: Ok("ok".into()), write_digests: vec![Digest::ZERO] };
+        let outcome = Outcome { write_digests: vec![Digest::ZERO], ..Outcome::from_result(Ok("ok".into())) };
         let receipt =
             Receipt { sequence: Sequence(1), request_digest: Digest::ZERO, outcome, worker: None };
         let certificate = create_certificate(vec![create_vote(0, &[true])]);

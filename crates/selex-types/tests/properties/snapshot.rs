@@ -7,7 +7,7 @@ use proptest::sample::Index;
 use selex_types::limits::STATE_VERSION;
 use selex_types::{
     BucketId, ControlState, Digest, ExecutionMode, LogicVersion, Manifest, ObjectEntry, ObjectId,
-    Parameters, Rules, Sequence, Snapshot, create_object_table, decode, encode,
+    Parameters, Rules, Sequence, SizeClass, Snapshot, create_object_table, decode, encode,
     extend_history_digest, get_bucket, get_bucket_partitions, iter_object_table,
     merge_object_tables,
 };
@@ -16,8 +16,9 @@ use crate::{create_config, create_membership};
 
 fn generate_entries() -> impl Strategy<Value = Vec<ObjectEntry>> {
     let object = prop_oneof![(0..400u64).prop_map(ObjectId), (0..3u32).prop_map(ObjectId::shared)];
-    btree_map(object, any::<(u64, u8)>(), 0..60).prop_map(|entries| {
+    btree_map(object, (0..1u64 << 56, any::<u8>()), 0..60).prop_map(|entries| {
         let create_entry = |(object, (version, fill))| ObjectEntry {
+            size_class: SizeClass(fill),
             object,
             version: Sequence(version),
             digest: Digest([fill; 32]),
@@ -41,7 +42,7 @@ fn write_objects(
     let create_entry = |object| {
         position.sequence = position.sequence.next();
         let digest = Digest::of_value("test", &position.sequence);
-        ObjectEntry { object: ObjectId(object), version: position.sequence, digest }
+        ObjectEntry::from_digest(ObjectId(object), position.sequence, digest)
     };
     let writes: Vec<_> = objects.into_iter().map(create_entry).collect();
     let control = snapshot.control().clone();
@@ -49,12 +50,42 @@ fn write_objects(
 }
 
 fn create_populated_snapshot(object_count: u64) -> Snapshot {
-    let create_entry = |object| ObjectEntry { object, version: Sequence(0), digest: Digest::ZERO };
+    let create_entry = |object| ObjectEntry::from_digest(object, Sequence(0), Digest::ZERO);
     create_snapshot((0..object_count).map(ObjectId).map(create_entry))
 }
 
 fn iter_buckets(snapshot: &Snapshot) -> impl Iterator<Item = BucketId> + use<> {
     (0..snapshot.bucket_count()).map(BucketId)
+}
+
+#[test]
+fn sizes_follow_writes_and_become_known_by_reads() {
+    let [read, written, failed] = [1, 2, 3].map(ObjectId);
+    let create_entry = |object, version, class| ObjectEntry {
+        size_class: SizeClass(class),
+        ..ObjectEntry::from_digest(object, Sequence(version), Digest::ZERO)
+    };
+    let snapshot = create_snapshot([
+        create_entry(read, 0, 0),
+        create_entry(written, 0, 10),
+        create_entry(failed, 0, 20),
+    ]);
+    let writes =
+        vec![create_entry(written, 1, 0), create_entry(written, 2, 0), create_entry(failed, 3, 0)];
+    let sizes = vec![(written, SizeClass(11)), (written, SizeClass(12)), (read, SizeClass(30))];
+    let rows = snapshot.add_size_classes(writes, sizes);
+    let successor = snapshot.create_successor(
+        snapshot.position(),
+        Digest::ZERO,
+        snapshot.control().clone(),
+        rows,
+        [],
+    );
+    for expected in
+        [create_entry(read, 0, 30), create_entry(written, 2, 12), create_entry(failed, 3, 20)]
+    {
+        assert_eq!(successor.find_object(expected.object), Some(expected));
+    }
 }
 
 #[test]

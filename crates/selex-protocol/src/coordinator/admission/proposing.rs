@@ -84,7 +84,7 @@ impl Admission {
                     load_corrections_us: contents.load_corrections_us.clone(),
                     thread_count: context.conditions.median_thread_count.min(u16::MAX.into())
                         as u16,
-                    size_classes: Default::default(),
+                    size_classes: context.state.list_size_classes(&requests),
                 },
             },
             start_nonces: std::mem::take(&mut contents.start_nonces),

@@ -104,9 +104,10 @@ impl PlannedRequest {
         get_key(self) > get_key(other)
     }
 
-    pub fn get_charge(&self) -> Charge {
+    /// Returns the charge of the request if its objects have `input_bytes`.
+    pub fn get_charge(&self, input_bytes: u32) -> Charge {
         Charge {
-            cost_us: self.get_charged_cost_us() as u32,
+            cost_us: compute_cost_us(self.get_charged_cost_us(), input_bytes.into()) as u32,
             byte_count: self.get_charged_bytes() as u32,
         }
     }

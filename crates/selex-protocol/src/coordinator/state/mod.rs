@@ -23,6 +23,7 @@ use selex_types::{
 };
 
 use super::PlannedRequest;
+use super::prefetching::GROUP_LENGTH;
 use crate::HashMap;
 pub use administration::apply_admin_command;
 pub(super) use forecast::{Forecast, Prediction, StateSummary};
@@ -106,6 +107,16 @@ impl ReplicatedState {
         {
             demotion::apply_report(&mut self.control, &report.body, self.position.time);
         }
+    }
+
+    /// Returns [`SelectionHints::size_classes`] for a block of `requests`. The sizes are those of
+    /// the stable checkpoint, which differs between replicas, so only a proposer may use them.
+    pub fn list_size_classes(&self, requests: &[Arc<PlannedRequest>]) -> Bytes {
+        let objects = requests.iter().flat_map(|request| request.plan.iter_ordinary_objects());
+        let objects: Vec<_> = objects.collect();
+        let groups =
+            objects.chunks(GROUP_LENGTH).inspect(|group| self.base.prefetch_objects(group));
+        groups.flatten().map(|&object| self.base.get_size_class(object).0).collect()
     }
 
     /// Prepares selection for the block's requests, which cost `cost_us`.

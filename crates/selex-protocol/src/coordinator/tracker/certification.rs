@@ -190,6 +190,7 @@ impl RequestTracker {
 fn is_outcome_possible(plan: &Plan, outcome: &Outcome) -> bool {
     let has_key = || plan.iter_writes().any(|object| object.is_key_table());
     outcome.write_digests.len() == plan.iter_writes().count()
+        && outcome.size_classes.0.len() <= plan.accesses.len()
         && match &outcome.result {
             Ok(reply) => reply.len() <= plan.max_reply_bytes as usize,
             // The key's first use may have had another encoding, and so another plan.

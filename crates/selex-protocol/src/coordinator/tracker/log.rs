@@ -275,9 +275,11 @@ impl RequestLog {
     pub fn find_entry(&self, context: &Context, key: ObjectVersion) -> Option<ObjectEntry> {
         let ObjectVersion { object, version } = key;
         match self.get(version) {
-            Some(producer) => {
-                Some(ObjectEntry { object, version, digest: producer.find_output(object)?.digest })
-            }
+            Some(producer) => Some(ObjectEntry::from_digest(
+                object,
+                version,
+                producer.find_output(object)?.digest,
+            )),
             None => context.state.base.find_object(object).filter(|entry| entry.key() == key),
         }
     }

@@ -102,7 +102,8 @@ impl RequestTracker {
         let write_digests = self.list_overwritten_digests(context, stored);
         let is_recorded_failure = |input: ObjectVersion| {
             let result = Err(Failure::ObjectLost(input.object));
-            let outcome = Outcome { result, write_digests: write_digests.clone() };
+            let outcome =
+                Outcome { write_digests: write_digests.clone(), ..Outcome::from_result(result) };
             self.fingerprints.is_equal(stored.sequence, &outcome)
         };
         if stored.iter_inputs().any(is_recorded_failure) { LossCertified } else { ResultLost }

@@ -261,7 +261,7 @@ mod tests {
         let mut tracker = RequestTracker::new(&context, Vec::new());
         (1..=2).for_each(|time| propose_request(&mut tracker, &context, &mut outbox, time));
         for (id, is_finished) in [(SpeculationId(1), false), (SpeculationId(2), true)] {
-            let outcome = Outcome { result: Ok("reply".into()), write_digests: Vec::new() };
+            let outcome = Outcome::from_result(Ok("reply".into()));
             let usage = ExecutionUsage::default();
             tracker.handle_speculated(&context, &mut outbox, id, SEQUENCE, outcome, usage);
             let state = &tracker.speculations.by_sequence[&SEQUENCE].state;

@@ -130,7 +130,7 @@ mod tests {
         sender: u8,
         reply: &'static str,
     ) -> Result<(), Contradiction> {
-        let outcome = Outcome { result: Ok(reply.into()), write_digests: Vec::new() };
+        let outcome = Outcome::from_result(Ok(reply.into()));
         tally.add_receipt(ReplicaId(sender), None, outcome, sender == 0, 2)
     }
 

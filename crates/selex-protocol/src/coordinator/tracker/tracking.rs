@@ -32,10 +32,7 @@ impl RequestTracker {
         }
         let (assignment, tally) = match decision {
             Ok(assignment) => (assignment, Tally::default()),
-            Err(result) => (
-                Assignment::default(),
-                Tally::from_order(Outcome { result, write_digests: Vec::new() }),
-            ),
+            Err(result) => (Assignment::default(), Tally::from_order(Outcome::from_result(result))),
         };
         let agreement_time = context.block_clock.duration_since(context.state.position.time);
         if context.is_ready()
@@ -62,7 +59,7 @@ impl RequestTracker {
             caller,
             is_abort_forced: false,
             logic_version,
-            charge: request.get_charge(),
+            charge: request.get_charge(assignment.input_bytes),
             request,
             assignment,
             result_slot,

@@ -4,7 +4,7 @@ use super::*;
 fn create_job(id: u64, priority: PersistPriority, keys: &[ObjectVersion]) -> WorkerCommand {
     let create_entry = |&ObjectVersion { object, version }: &ObjectVersion| {
         let digest = create_object(version.0 as u8).digest();
-        (ObjectEntry { object, version, digest }, Vec::new())
+        (ObjectEntry::from_digest(object, version, digest), Vec::new())
     };
     let entries = keys.iter().map(create_entry).collect();
     WorkerCommand::Persist(PersistJob { id: PersistJobId(id), priority, entries })

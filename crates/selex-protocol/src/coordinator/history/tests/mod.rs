@@ -17,7 +17,7 @@ fn create_chunk(base: HistoryPosition, record_count: u64, reply: impl Into<Bytes
     let (acknowledged, command) = (RequestNumber(0), Command::Service(Bytes::new()));
     let body = RequestBody { id, key: key.public_key(), acknowledged, command, terms: None };
     let request = &key.sign(ClusterId([0; 16]), body);
-    let outcome = &Outcome { result: Ok(reply.into()), write_digests: Vec::new() };
+    let outcome = &Outcome::from_result(Ok(reply.into()));
     let (caller, mut builder) = (Caller { client: id.client, roles: 0 }, ChunkBuilder::default());
     for sequence in (1..=record_count).map(|offset| Sequence(base.sequence.0 + offset)) {
         builder.push_record(HistoryRecord {

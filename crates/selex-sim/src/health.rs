@@ -138,8 +138,11 @@ impl Cluster {
         let may_have_expired =
             max_bytes.is_some() || self.now().duration_since(self.started_at) > max_age / 2;
         let mut next = if may_have_expired { status.history.first_sequence } else { Sequence(1) };
-        let mut ranges: Vec<_> = (node.disks.history.open().entries.iter())
-            .filter_map(|entry| match entry.summary {
+        let stored = node.disks.history.open().entries.into_iter().map(|entry| entry.summary);
+        let damaged = node.disks.history.damaged_items.iter().copied();
+        let undetected = damaged.filter(|_| status.counters.damaged_history_count == 0);
+        let mut ranges: Vec<_> = (stored.chain(undetected))
+            .filter_map(|summary| match summary {
                 HistorySummary::Chunk(range) => Some((range.base.sequence, range.end.sequence)),
                 _ => None,
             })

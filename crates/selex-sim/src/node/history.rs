@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::Rng;
 use selex_protocol::coordinator::{HistoryRead, Input};
 use selex_types::{
-    HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten, OutcomeFingerprint,
-    ReplicaId, StoredHistory, get_encoded_length,
+    HistoryEntry, HistoryItem, HistoryLocation, HistorySummary, HistoryWrite, HistoryWritten,
+    OutcomeFingerprint, ReplicaId, StoredHistory, get_encoded_length,
 };
 
 use super::{NodeEvent, NodeId};
@@ -25,6 +25,8 @@ pub(crate) struct HistoryDisk {
     next_segment: u32,
     /// No write ends.
     is_stalled: bool,
+    /// The items that were made unreadable. A replica cannot know that before it reads one.
+    pub damaged_items: Vec<HistorySummary>,
 }
 
 impl HistoryDisk {
@@ -94,9 +96,11 @@ impl Cluster {
 
     /// Makes one chunk of `replica`'s history unreadable.
     pub fn damage_history(&mut self, replica: ReplicaId) {
-        let items = &mut self.nodes[self.members[replica.index()]].disks.history.items;
+        let HistoryDisk { items, damaged_items, .. } =
+            &mut self.nodes[self.members[replica.index()]].disks.history;
         let chunks = items.iter().filter(|(_, item)| matches!(item, HistoryItem::Chunk(_)));
         let locations: Vec<_> = chunks.map(|(&location, _)| location).collect();
-        items.remove(&locations[self.random.random_range(0..locations.len())]);
+        let item = items.remove(&locations[self.random.random_range(0..locations.len())]);
+        damaged_items.extend(item.map(|item| item.summarize()));
     }
 }

@@ -115,6 +115,8 @@ impl Node {
     pub fn get_status(&self) -> Option<ReplicaStatus> {
         let process = self.process.as_ref()?;
         let mut status = process.tracking.get_status();
+        // The tracking half learns it only with the next tick.
+        status.pooled_request_count = process.ordering.count_pooled_requests();
         status.worker_counters = Default::default();
         process.workers.values().for_each(|worker| status.worker_counters += worker.get_counters());
         Some(status)

@@ -124,6 +124,10 @@ impl OrderingHalf {
         self.context.state.position
     }
 
+    pub fn count_pooled_requests(&self) -> u64 {
+        self.admission.count_pooled_requests() as u64
+    }
+
     /// Returns the last block that both halves have handled. Acknowledging only that to agreement
     /// bounds the events between them.
     pub fn get_tracked_height(&self) -> Height {

@@ -19,14 +19,19 @@ pub struct TopologyArguments {
     /// Place the processes on the machines of this host list; each then runs `selex load`
     #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "workers", "first_port"])]
     hosts: Option<PathBuf>,
+    /// Replicas that store an outdated copy of each object, from 0 to f; fewer use less disk space,
+    /// and more bandwidth when replicas fail [default: f]
+    #[arg(long, value_name = "COUNT")]
+    standbys: Option<u8>,
 }
 
 impl TopologyArguments {
     pub fn create_topology(&self) -> anyhow::Result<Topology> {
-        match &self.hosts {
+        let topology = match &self.hosts {
             Some(path) => Topology::load_host_list(path),
             None => Topology::create_local(self.replicas, self.workers, self.first_port),
-        }
+        };
+        Ok(Topology { standby_count: self.standbys, ..topology? })
     }
 }
 

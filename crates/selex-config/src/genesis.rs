@@ -12,6 +12,8 @@ pub struct GenesisConfig {
     /// The last request that the state includes. It is 0 unless the cluster is restored.
     #[serde(default)]
     pub sequence: Sequence,
+    /// The standbys of each bucket. Without it there are f.
+    pub standby_count: Option<u8>,
     /// The initial workers of each replica, among which its buckets are divided.
     pub workers: Vec<Vec<InitialWorker>>,
     pub clients: Vec<InitialClient>,

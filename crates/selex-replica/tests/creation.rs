@@ -13,20 +13,34 @@ use selex_types::{
 
 const OBJECT_COUNT: u64 = 200;
 
-fn create_builder(path: &Path) -> ClusterBuilder {
+fn create_builder(path: &Path, standby_count: Option<u8>) -> anyhow::Result<ClusterBuilder> {
     let parameters = Parameters::new(ExecutionMode::Selective, OBJECT_COUNT, Bytes::new());
-    let builder =
-        ClusterBuilder::create(path, &Topology::create_local(4, 2, None).unwrap(), parameters);
-    let builder = builder.unwrap();
+    let topology = Topology { standby_count, ..Topology::create_local(4, 2, None)? };
+    let builder = ClusterBuilder::create(path, &topology, parameters)?;
     let generate_object = |id: ObjectId| Ok(Object::from_bytes(id.to_string().into())?);
     builder.loader().generate_objects((0..OBJECT_COUNT).map(ObjectId), generate_object).unwrap();
-    builder
+    Ok(builder)
 }
 
 #[test]
-fn each_object_is_stored_by_exactly_its_maintainers_owning_workers() {
+fn each_object_is_stored_by_exactly_the_owning_workers_of_its_maintainers_and_standbys() {
+    check_stored_objects(None, 3);
+    check_stored_objects(Some(0), 2);
+}
+
+#[test]
+fn more_than_f_standbys_are_refused() {
     let parent = tempfile::tempdir().unwrap();
-    let directory = create_builder(&parent.path().join("cluster")).finish(Sequence(0)).unwrap();
+    let error = create_builder(&parent.path().join("cluster"), Some(2)).err().unwrap();
+    assert_eq!(error.to_string(), "the standby count is 2; the limit for 4 replicas is 1");
+}
+
+fn check_stored_objects(standby_count: Option<u8>, expected_copy_count: usize) {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = create_builder(&parent.path().join("cluster"), standby_count)
+        .unwrap()
+        .finish(Sequence(0))
+        .unwrap();
     let checkpoints = CheckpointStore::open(&directory.path().join("replica-0/data/checkpoints"));
     let snapshot = checkpoints.unwrap().load().unwrap().unwrap().snapshot;
     assert_eq!(snapshot.iter_objects().count() as u64, OBJECT_COUNT);
@@ -45,9 +59,11 @@ fn each_object_is_stored_by_exactly_its_maintainers_owning_workers() {
                 ObjectStore::open(&path.join("data/objects"), placement.bucket_count()).unwrap();
             for entry in snapshot.iter_objects() {
                 let bucket = placement.get_bucket(entry.object);
-                let is_owner =
-                    placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(replica)
-                        && find_bucket_owner(bucket, &workers) == Some(worker.id);
+                let is_owner = placement
+                    .rank_replicas(bucket, ReplicaSet::EMPTY)
+                    .take(expected_copy_count)
+                    .any(|other| other == replica)
+                    && find_bucket_owner(bucket, &workers) == Some(worker.id);
                 assert_eq!(store.get_digests(&[entry.key()]), [is_owner.then_some(entry.digest)]);
             }
         }
@@ -57,7 +73,7 @@ fn each_object_is_stored_by_exactly_its_maintainers_owning_workers() {
 #[test]
 fn failed_creation_leaves_nothing() {
     let parent = tempfile::tempdir().unwrap();
-    let builder = create_builder(&parent.path().join("cluster"));
+    let builder = create_builder(&parent.path().join("cluster"), None).unwrap();
     builder.add_object(ObjectId(7), Sequence(0), &Object::default()).unwrap();
     let error = builder.finish(Sequence(0)).unwrap_err();
     assert_eq!(error.to_string(), "the initial state has object 7 twice");

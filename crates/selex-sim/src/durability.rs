@@ -1,6 +1,6 @@
 //! The safety checks on what is on disk.
 
-use selex_types::{CheckpointVote, ObjectEntry, ObjectId, ReplicaId, ReplicaSet};
+use selex_types::{CheckpointVote, ObjectEntry, ObjectId, ReplicaId, ReplicaSet, Sequence};
 
 use crate::Cluster;
 use crate::node::{Node, NodeId};
@@ -11,16 +11,28 @@ pub(crate) const MAX_CHECKED_OBJECT_COUNT: u64 = 1000;
 impl Node {
     fn holds_intact_copy(&self, entry: ObjectEntry) -> bool {
         let mut copies = self.disks.iter_durable_copies(entry.key());
-        copies.any(|copy| copy.damage.is_none() && copy.object.digest() == entry.digest)
+        copies.any(|copy| {
+            copy.is_held && copy.damage.is_none() && copy.object.digest() == entry.digest
+        })
     }
 }
 
 impl Cluster {
-    /// Returns the replicas that durably hold the version of `object` in the stable checkpoint.
+    /// Returns the replicas that durably hold the version of `object` in the stable checkpoint. An
+    /// outdated copy does not count, even if it has that version.
     pub fn get_holders(&self, object: ObjectId) -> ReplicaSet {
         let entry = self.get_stable_snapshot().find_object(object).expect("the object exists");
         let nodes = self.members.iter().map(|&node| &self.nodes[node]);
         nodes.filter(|node| node.holds_intact_copy(entry)).map(|node| node.replica).collect()
+    }
+
+    /// Lists the undamaged versions of `object` on the disks of `replica`, outdated copies included.
+    pub fn list_stored_versions(&self, replica: ReplicaId, object: ObjectId) -> Vec<Sequence> {
+        let versions =
+            self.get_node(replica).disks.stores.values().flat_map(|store| &store.versions);
+        let intact =
+            versions.filter(|(key, stored)| key.object == object && stored.damage.is_none());
+        intact.map(|(key, _)| key.version).collect()
     }
 
     pub fn count_stored_versions(&self, replica: ReplicaId) -> usize {

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use rand::Rng;
-use selex_types::{Object, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Timestamp, WorkerId};
+use selex_types::{
+    DiskSpace, Object, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Sequence, Timestamp,
+    WorkerId,
+};
 
 use crate::byzantine::Behavior;
 use crate::node::Node;
@@ -32,6 +35,19 @@ pub enum Damage {
     WrongBytes,
 }
 
+/// What happens to an outdated copy. Its replica does not count as faulty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutdatedCopyFault {
+    Damage,
+    /// It becomes what it was at the last [`Cluster::back_up`].
+    Rollback,
+    Deletion,
+}
+
+impl OutdatedCopyFault {
+    pub const ALL: [Self; 3] = [Self::Damage, Self::Rollback, Self::Deletion];
+}
+
 impl Node {
     /// A backup may have damaged versions, which only a scrub or a load detects.
     fn record_restored_damage(&mut self, now: Timestamp) {
@@ -45,7 +61,7 @@ impl Node {
     /// the checkpoint of the block from `block_time`.
     pub(crate) fn may_have_lost(&self, key: ObjectVersion, block_time: Timestamp) -> bool {
         let removed_at = self.destroyed_at.max(self.scrubbed_at.get(&key).copied());
-        self.disks.iter_durable_copies(key).any(|copy| copy.damage.is_some())
+        self.disks.iter_durable_copies(key).any(|copy| copy.is_held && copy.damage.is_some())
             || removed_at.is_some_and(|time| block_time <= time + LOSS_DETECTION_TIME)
     }
 }
@@ -138,6 +154,43 @@ impl Cluster {
                 stored.object = Object::default();
             }
         }
+    }
+
+    /// Applies `fault` to each store of `replica` that has only outdated copies of `object`.
+    pub fn inject_outdated_copy_fault(
+        &mut self,
+        replica: ReplicaId,
+        object: ObjectId,
+        fault: OutdatedCopyFault,
+    ) {
+        let Node { disks, backup, .. } = self.get_node_mut(replica);
+        let [oldest, newest] =
+            [0, u64::MAX].map(|version| ObjectVersion { object, version: Sequence(version) });
+        for (worker, store) in &mut disks.stores {
+            if store.iter_versions(object).map(|stored| stored.is_held).max() != Some(false) {
+                continue;
+            }
+            if fault == OutdatedCopyFault::Damage {
+                store
+                    .versions
+                    .range_mut(oldest..=newest)
+                    .for_each(|(_, stored)| stored.damage = Some(Damage::Unreadable));
+                continue;
+            }
+            store.versions.retain(|key, _| key.object != object);
+            if fault == OutdatedCopyFault::Rollback
+                && let Some(earlier) = backup.as_ref().and_then(|backup| backup.stores.get(worker))
+            {
+                for (&key, stored) in earlier.versions.range(oldest..=newest) {
+                    store.versions.entry(key).or_insert(stored.clone()).is_held = false;
+                }
+            }
+        }
+    }
+
+    /// Sets what the store of `worker` reports. Its writes succeed regardless.
+    pub fn set_disk_space(&mut self, replica: ReplicaId, worker: WorkerId, space: DiskSpace) {
+        self.get_node_mut(replica).disks.get_store(worker).space = space;
     }
 
     /// Exceeds f: damages every copy of `object` on disk.

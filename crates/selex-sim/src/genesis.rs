@@ -45,6 +45,8 @@ pub struct Options {
     /// Gives the objects log-normal sizes, in place of mostly tiny ones. They share their pages.
     pub mean_object_bytes: Option<usize>,
     pub bucket_count: u16,
+    /// Each bucket has this many standbys, or f if that is less.
+    pub max_standby_count: u8,
     pub checkpoint_interval_ms: u32,
     /// Workers per replica.
     pub worker_count: u16,
@@ -76,6 +78,7 @@ impl Options {
             object_count: 40,
             mean_object_bytes: None,
             bucket_count: 11,
+            max_standby_count: u8::MAX,
             checkpoint_interval_ms: 1000,
             worker_count: 1,
             thread_count: 2,
@@ -121,7 +124,8 @@ impl Genesis {
         let clients = (0..).map(ClientId).zip(&options.client_weights).map(|(client, &weight)| {
             (client, ClientRecord::new(ClientProfile { weight, ..create_profile(client) }))
         });
-        let control = ControlState::new(parameters, membership);
+        let mut control = ControlState::new(parameters, membership);
+        control.rules.max_standby_count = options.max_standby_count;
         let snapshot = Snapshot::create_genesis(control, Sequence(0), clients, entries);
         Self { checkpoint: StableCheckpoint::from_genesis(snapshot), objects }
     }

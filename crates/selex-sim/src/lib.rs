@@ -30,7 +30,7 @@ mod workload;
 
 pub use client::{RequestHandle, Submission};
 pub use cluster::Cluster;
-pub use faults::{Damage, DataLoss};
+pub use faults::{Damage, DataLoss, OutdatedCopyFault};
 pub use genesis::{
     ADMINISTRATOR, AgreementKind, CLUSTER, Options, SHARED_OBJECT, create_client_key,
     create_profile,

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use selex_types::{ReplicaId, ReplicaSet, ReplicaStatus, Sequence, Timestamp};
+use selex_types::{
+    DiskSpace, ObjectVersion, ReplicaId, ReplicaSet, ReplicaStatus, Sequence, Timestamp,
+    find_bucket_owner,
+};
 
 use crate::{Cluster, Load, RequestHandle, Submission};
 
@@ -84,7 +87,7 @@ impl Cluster {
     }
 
     /// Runs an idle, correct cluster until it is repaired, no replica is demoted, and each replica
-    /// stores only the current versions of the objects that it maintains.
+    /// stores only the current versions of the objects that it maintains, and outdated copies.
     #[track_caller]
     pub fn wait_until_settled(&mut self) {
         self.wait_for_all_answers();
@@ -128,7 +131,7 @@ impl Cluster {
             .filter(|node| !node.is_byzantine || node.process.is_some())
             .flat_map(|node| node.disks.stores.values())
             .flat_map(|store| store.versions.values());
-        check_condition(!versions.any(|stored| stored.damage.is_some()), || {
+        check_condition(!versions.any(|stored| stored.is_held && stored.damage.is_some()), || {
             "damage is undetected".into()
         })?;
         let demoted = self.get_demoted();
@@ -186,6 +189,21 @@ impl Cluster {
         for key in maintained.map(|entry| entry.key()) {
             let index = actual.iter().position(|stored| *stored == key);
             actual.swap_remove(index.ok_or_else(|| format!("replica {replica} lacks {key:?}"))?);
+        }
+        // A standby may have one version of each object, on its owner, unless that disk is full.
+        let workers: Vec<_> = disks.stores.values().map(|store| store.info.clone()).collect();
+        for bucket in self.placement.iter_standby_buckets(replica) {
+            let store = &disks.stores
+                [&find_bucket_owner(bucket, &workers).expect("a replica has a worker")];
+            for entry in snapshot.iter_bucket(bucket).filter(|_| store.space != DiskSpace::Critical)
+            {
+                let is_copy = |key: &ObjectVersion| {
+                    key.object == entry.object && store.versions.contains_key(key)
+                };
+                if let Some(index) = actual.iter().position(is_copy) {
+                    actual.swap_remove(index);
+                }
+            }
         }
         check_condition(actual.is_empty(), || format!("replica {replica} retains {actual:?}"))
     }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use selex_faults::Faults;
-use selex_types::{ClientId, NoResultCause, ReplicaId, ReplicaSet};
+use selex_types::{ClientId, DiskSpace, NoResultCause, ReplicaId, ReplicaSet};
 
 use crate::byzantine::{
     Censor, EmptyClaims, FalseClaims, FalseHeights, FalseMissing, FalseNoResult, FalseReports,
     HostileProposer, Mutation, Traffic, Withhold,
 };
-use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed};
+use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed, OutdatedCopyFault};
 
 const MAX_HEALTH_WAIT: Duration = Duration::from_secs(3);
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,10 +29,11 @@ pub(crate) enum FaultClass {
     Byzantine,
     Replacement,
     SlowHardware,
+    OutdatedCopies,
 }
 
 impl FaultClass {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Network,
         Self::Partition,
         Self::Pause,
@@ -43,6 +44,7 @@ impl FaultClass {
         Self::Byzantine,
         Self::Replacement,
         Self::SlowHardware,
+        Self::OutdatedCopies,
     ];
 }
 
@@ -78,6 +80,7 @@ impl Cluster {
                 }
             }
             FaultClass::SlowHardware => self.slow_down_hardware(replica),
+            FaultClass::OutdatedCopies => self.inject_outdated_copy_faults(),
             FaultClass::DataLoss => self.inject_data_loss(),
             FaultClass::Byzantine => self.inject_behavior(),
             FaultClass::Replacement if self.replacement.is_some() => {}
@@ -142,6 +145,23 @@ impl Cluster {
                         .into_iter()
                         .for_each(|worker| self.set_disk_speed(replica, worker, disk));
                 }
+            }
+        }
+    }
+
+    /// Changes the outdated copies and the disk space of any number of replicas.
+    fn inject_outdated_copy_faults(&mut self) {
+        for replica in self.draw_replica_set().iter() {
+            for _ in 0..self.options.object_count {
+                let fault =
+                    *OutdatedCopyFault::ALL.choose(&mut self.random).expect("ALL is not empty");
+                let object = self.draw_object();
+                self.inject_outdated_copy_fault(replica, object, fault);
+            }
+            for worker in self.get_workers(replica) {
+                let spaces = [DiskSpace::Sufficient, DiskSpace::Low, DiskSpace::Critical];
+                let space = spaces[self.random.random_range(0..spaces.len())];
+                self.set_disk_space(replica, worker, space);
             }
         }
     }

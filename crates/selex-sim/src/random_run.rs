@@ -102,6 +102,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         },
         object_count: random.random_range(4..40),
         bucket_count: random.random_range(2..16),
+        max_standby_count: random.random_range(0..6),
         checkpoint_interval_ms: if random.random_bool(0.2) { 300 } else { 1000 },
         worker_count: random.random_range(1..=3),
         thread_count: random.random_range(1..=3),

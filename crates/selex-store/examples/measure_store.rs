@@ -78,10 +78,9 @@ fn main() -> Result<(), Box<dyn Error>> {
             version = version.next();
             versions.push((ObjectVersion { object, version }, change_pages(&previous)));
         }
-        let keys: Vec<_> = versions.iter().map(|&(key, _)| key).collect();
         measure_cpu(&mut write_time, || {
             versions.iter().try_for_each(|(key, object)| store.write_version(*key, object))?;
-            store.sync().and_then(|()| store.prune_older_versions(&keys))
+            store.sync().and_then(|()| store.prune_superseded_versions(version))
         })?;
         measure_cpu(&mut load_time, || {
             (0..load_count).try_for_each(|_| load_random_object(&store, object_count).map(drop))

@@ -58,6 +58,10 @@ impl Directory {
 
     /// Returns the space that this process may still use on the directory's file system.
     pub fn get_free_bytes(&self) -> Result<u64> {
+        #[cfg(test)]
+        if let Some(free_bytes) = crate::tests::disk::get_free_bytes(&self.path) {
+            return Ok(free_bytes);
+        }
         let statistics = rustix::fs::fstatvfs(&self.handle).map_err(io::Error::from);
         let statistics = statistics.add_context("inspect", &self.path)?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))

@@ -45,6 +45,10 @@ fn decode_delta_pages(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Op
     (0..page_count).map(|_| Option::deserialize_reader(reader)).collect()
 }
 
+pub(crate) fn compute_object_digest(page_digests: &[Digest]) -> Digest {
+    Digest::of_value("selex object", &page_digests)
+}
+
 impl Object {
     pub fn from_pages(pages: Vec<Page>) -> Result<Self, ObjectError> {
         let mut byte_count = 0;
@@ -62,7 +66,7 @@ impl Object {
             return Err(ObjectError::TooLarge { byte_count });
         }
         let page_digests: Vec<Digest> = pages.iter().map(Page::digest).collect();
-        Ok(Self { pages: pages.into(), digest: Digest::of_value("selex object", &page_digests) })
+        Ok(Self { pages: pages.into(), digest: compute_object_digest(&page_digests) })
     }
 
     /// Splits `bytes` into pages without copying them.

@@ -108,6 +108,11 @@ impl Placement {
         self.standbys[bucket.index()]
     }
 
+    /// Iterates over the buckets of which `replica` is a standby.
+    pub fn iter_standby_buckets(&self, replica: ReplicaId) -> impl Iterator<Item = BucketId> + '_ {
+        self.iter_buckets().filter(move |&bucket| self.get_standbys(bucket).contains(replica))
+    }
+
     pub fn prefetch_maintainers(&self, object: ObjectId) {
         prefetch(&self.preferred[self.get_bucket(object).index()]);
     }

@@ -107,8 +107,9 @@ pub enum WorkerCommand {
     Persist(PersistJob),
     /// A checkpoint through `sequence` is stable and on disk. Tasks up to it are dropped, and
     /// outputs up to it need not stay in memory once no persist job needs them. `changes` has the
-    /// checkpoint's versions that are newer than the previous stable checkpoint (possibly spread
-    /// over several commands): persist jobs no longer need older versions of those objects.
+    /// checkpoint's versions that are newer than the previous stable checkpoint, in the buckets of
+    /// earlier checkpoints' jobs (possibly spread over several commands): the jobs no longer need
+    /// older versions of those objects.
     Stabilize {
         sequence: Sequence,
         changes: Vec<ObjectVersion>,
@@ -116,8 +117,9 @@ pub enum WorkerCommand {
     /// The maintainers have written a checkpoint through this sequence, so outputs up to it need not
     /// stay in memory.
     ReleaseOutputs(Sequence),
-    /// Delete from disk every older version of each of these objects.
-    Prune(Vec<ObjectVersion>),
+    /// Of each object's stored versions up to this sequence, delete all but the newest. That one
+    /// stays even if it is outdated, as the base of a later fetch.
+    Prune(Sequence),
     /// Delete from disk every version up to `sequence` of every object in `bucket`.
     Release {
         bucket: BucketId,
@@ -189,22 +191,26 @@ pub struct Location {
     pub producers: Vec<WorkerAddress>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct PersistJobId(pub u64);
 
 /// Why a worker puts versions on disk, in descending priority. Requests' inputs precede them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum PersistPriority {
-    /// A checkpoint's changes to a bucket that this replica keeps.
+    /// A checkpoint's changes to a bucket that this replica stores.
     Maintainer,
     /// A checkpoint's changes to a bucket that lacks holders.
     Substitute,
     /// What is missing of the stable checkpoint.
     Repair,
+    /// The objects of which a standby has no copy. Any stored version counts as persisted.
+    Standby,
 }
 
 impl PersistPriority {
-    pub const ALL: [Self; 3] = [Self::Maintainer, Self::Substitute, Self::Repair];
+    pub const ALL: [Self; 4] = [Self::Maintainer, Self::Substitute, Self::Repair, Self::Standby];
 }
 
 /// Put these versions durably on disk, fetching them if need be, then report [`WorkerEvent::Persisted`].
@@ -214,8 +220,21 @@ impl PersistPriority {
 pub struct PersistJob {
     pub id: PersistJobId,
     pub priority: PersistPriority,
+    /// The stored versions may be outdated copies, whose damage counts as no fault. Each page that
+    /// the job reuses is therefore read and verified.
+    pub verifies_stored_pages: bool,
     /// Each version with its [`Location::producers`].
     pub entries: Vec<(ObjectEntry, Vec<WorkerAddress>)>,
+}
+
+/// The free space on a worker's disk, relative to a reserve that grows with its store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DiskSpace {
+    Sufficient,
+    /// Less than twice the reserve. No outdated copies are added.
+    Low,
+    /// Less than the reserve. Outdated copies are deleted.
+    Critical,
 }
 
 /// What a task took in its worker.
@@ -258,6 +277,8 @@ pub enum WorkerEvent {
     OutputMemory {
         percent: u16,
     },
+    /// Sent after the first change to the store, and then whenever the value changes.
+    DiskSpace(DiskSpace),
     /// A stored version of this object was damaged and has been removed.
     Damaged(ObjectId),
     /// A worker of this replica served bytes that do not match their digest.

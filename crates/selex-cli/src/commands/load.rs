@@ -44,8 +44,15 @@ pub fn run_command<A: Application>(
     let started_at = Instant::now();
     directory.load_cluster()?.get_member(replica)?;
     let genesis = directory.load_genesis().context("only `selex init --hosts` needs a load")?;
-    let open_loader =
-        || StateLoader::open(&directory, &genesis.workers, &[process], data_directory.as_deref());
+    let open_loader = || {
+        StateLoader::open(
+            &directory,
+            &genesis.workers,
+            genesis.standby_count,
+            &[process],
+            data_directory.as_deref(),
+        )
+    };
     let root = if let Some(path) = backup {
         let backup = recovery.source.open_backup(&path)?;
         // Release 0.1 did not record the sequence of a restored cluster.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_types::{
     BucketId, ChunkBuilder, ClientTable, HistoryChunk, HistoryPosition, HistoryRecord, Manifest,
-    ObjectEntry, ObjectId, Outcome, Sequence, SizeClass, Snapshot, StableCheckpoint, encode,
+    ObjectEntry, ObjectId, ObjectVersion, Outcome, Sequence, SizeClass, Snapshot, StableCheckpoint,
+    encode,
 };
 
 use super::history::FetchedHistory;
@@ -62,21 +63,31 @@ impl Interval {
     }
 }
 
-/// For each bucket, a snapshot's entries that are newer than an earlier stable checkpoint.
+/// A snapshot's versions that are newer than an earlier stable checkpoint.
 #[derive(Debug)]
 pub(crate) struct Changes {
-    pub buckets: Vec<Vec<ObjectEntry>>,
+    /// Ordered by bucket.
+    versions: Vec<ObjectVersion>,
+    /// Where each bucket starts in `versions`, and where the last one ends.
+    bucket_offsets: Vec<usize>,
 }
 
 impl Changes {
-    fn find(snapshot: &Snapshot, after: Sequence) -> Arc<Self> {
-        let buckets = (0..snapshot.bucket_count())
-            .map(|bucket| snapshot.iter_changes(BucketId(bucket), after).collect());
-        Arc::new(Self { buckets: buckets.collect() })
+    fn find(snapshot: &Snapshot, after: Sequence) -> Self {
+        let (mut versions, mut bucket_offsets) = (Vec::new(), vec![0]);
+        for bucket in (0..snapshot.bucket_count()).map(BucketId) {
+            versions.extend(snapshot.iter_changes(bucket, after).map(|entry| entry.key()));
+            bucket_offsets.push(versions.len());
+        }
+        Self { versions, bucket_offsets }
+    }
+
+    pub fn get_versions(&self, bucket: BucketId) -> &[ObjectVersion] {
+        &self.versions[self.bucket_offsets[bucket.index()]..self.bucket_offsets[bucket.index() + 1]]
     }
 
     pub fn count_entries(&self) -> usize {
-        self.buckets.iter().map(Vec::len).sum()
+        self.versions.len()
     }
 }
 
@@ -84,7 +95,7 @@ impl Changes {
 #[derive(Debug)]
 pub(crate) struct PreparedCheckpoint {
     pub checkpoint: StableCheckpoint,
-    pub changes: Arc<Changes>,
+    pub changes: Changes,
     /// Present if it came from peers, and so replaces the replica's state.
     pub client_tables: Option<Vec<ClientTable>>,
 }

@@ -32,6 +32,8 @@ pub enum Progress {
         object: Object,
         /// The bytes that were loaded or fetched.
         byte_count: usize,
+        /// It took a request to a peer.
+        is_fetched: bool,
         is_repair: bool,
     },
     Unavailable(ObjectVersion),
@@ -90,6 +92,7 @@ impl Acquisition {
             key,
             object,
             byte_count: self.byte_count,
+            is_fetched: !self.asked.is_empty() || !self.is_first_round(),
             is_repair: self.is_repair,
         })
     }
@@ -131,6 +134,17 @@ impl Acquirer {
         self.sources.set_directory(directory);
     }
 
+    pub fn sources_mut(&mut self) -> &mut Sources {
+        &mut self.sources
+    }
+
+    /// Identifiers follow the clock, so a response to an earlier process matches no request.
+    pub fn allocate_fetch_id(&mut self, now: LocalTime) -> u64 {
+        let fetch_id = self.next_fetch_id.max(now.0 << 8);
+        self.next_fetch_id = fetch_id + 1;
+        fetch_id
+    }
+
     /// Returns the mean size of recently acquired versions.
     pub fn get_mean_bytes(&self) -> usize {
         self.mean_bytes
@@ -164,8 +178,6 @@ impl Acquirer {
             acquisition.producers.dedup();
             return;
         }
-        // Identifiers follow the clock, so a response to an earlier process matches no request.
-        self.next_fetch_id = self.next_fetch_id.max(context.now.0 << 8);
         let base = context.memory.find_base(key);
         // The disk is rarely ahead of memory, so the first round skips it then.
         let skips_disk = base.is_some_and(|(version, _)| version < key.version);
@@ -371,8 +383,7 @@ impl Acquirer {
         acquisition: &mut Acquisition,
         source: WorkerAddress,
     ) -> u64 {
-        let fetch_id = self.next_fetch_id;
-        self.next_fetch_id += 1;
+        let fetch_id = self.allocate_fetch_id(context.now);
         acquisition.asked.push(source);
         let (sent_at, is_repair) = (context.now, acquisition.is_repair);
         self.requests.insert(fetch_id, SentRequest { key, source, sent_at, is_repair });

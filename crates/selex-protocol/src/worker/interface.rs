@@ -2,8 +2,8 @@
 
 use selex_service::{Context, Service, abort_request, find_loss_failure, run_request};
 use selex_types::{
-    BucketId, Digest, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectVersion, Outcome,
-    Sequence, Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
+    BucketId, Digest, DiskSpace, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectPatch,
+    ObjectVersion, Outcome, Sequence, Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
 };
 
 #[derive(Clone, Debug)]
@@ -105,21 +105,43 @@ pub enum StoreOperation {
     /// Answer [`StoreResult::Presence`].
     CheckPresence(Vec<ObjectEntry>),
     /// Store each version, unless it is already stored with the same digest.
-    Write(Vec<(ObjectVersion, Object)>),
+    Write(Vec<VersionWrite>),
+    /// Store each version whose unchanged pages are stored, and answer [`StoreResult::Patched`].
+    Patch(Vec<(ObjectVersion, ObjectPatch)>),
     /// Make all stored versions durable.
     Sync,
     /// [`WorkerCommand::Prune`].
-    Prune(Vec<ObjectVersion>),
+    Prune(Sequence),
     /// [`WorkerCommand::Release`].
     Release { bucket: BucketId, sequence: Sequence },
 }
 
 #[derive(Debug)]
+pub struct VersionWrite {
+    pub key: ObjectVersion,
+    pub object: Object,
+    /// Read the stored pages that the version uses, and write those again that are damaged.
+    pub verifies_stored_pages: bool,
+}
+
+#[derive(Debug)]
 pub enum StoreResult {
-    /// For each entry of [`StoreOperation::CheckPresence`], whether it is stored with its digest.
-    Presence(Vec<bool>),
-    /// The result of every other operation.
-    Done,
+    /// One for each entry of [`StoreOperation::CheckPresence`].
+    Presence(Vec<Presence>),
+    /// For each version of [`StoreOperation::Patch`], whether it is now stored.
+    Patched(Vec<bool>),
+    /// The result of every other operation, with the space that is left after it.
+    Done(DiskSpace),
+}
+
+/// What a store's index has of a version.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// The version, with the expected digest.
+    Present,
+    /// Only older versions. The newest has these page digests.
+    Outdated(Vec<Digest>),
+    Absent,
 }
 
 /// A task with its verified inputs.

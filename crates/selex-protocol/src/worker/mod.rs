@@ -5,18 +5,20 @@
 //! | `scheduler` | collects each task's inputs, and executes the oldest ready task first |
 //! | `speculation` | keeps the outputs of tasks whose block is not final |
 //! | `persistence` | puts the versions of persist jobs on disk, within the budgets for background work |
+//! | `patching` | fetches and verifies changed pages for `persistence`, without loading their base |
 //! | `serving` | answers fetches |
 //! | `memory` | own outputs and the cache |
 //! | `acquisition` | gets a version from disk or from a peer, and verifies it |
 //! | `sources` | which worker to ask next, and how long to wait for it |
 //!
-//! Bytes reach a task or the disk only from an own execution or through `acquisition`.
+//! Bytes reach a task or the disk only from an own execution or through `acquisition` or `patching`.
 
 mod acquisition;
 mod budget;
 mod interface;
 mod memory;
 mod outbox;
+mod patching;
 mod persistence;
 mod scheduler;
 mod serving;
@@ -163,7 +165,7 @@ impl Worker {
                 self.persister.skip_lost_versions(context);
             }
             WorkerCommand::Scrub { .. } | WorkerCommand::Interrupt(_) => {}
-            WorkerCommand::Prune(keys) => self.persister.prune_versions(context, keys),
+            WorkerCommand::Prune(sequence) => self.persister.prune_versions(context, sequence),
             WorkerCommand::Release { bucket, sequence } => {
                 self.persister.release_bucket(context, bucket, sequence);
             }
@@ -176,6 +178,11 @@ impl Worker {
             (FetchMessage::Request { fetch_id, key, base }, requester) => {
                 let request = serving::Request { requester, fetch_id, key, base };
                 self.server.handle_request(context, request);
+            }
+            (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source))
+                if self.persister.has_request(source, fetch_id) =>
+            {
+                self.persister.handle_response(context, &mut self.acquirer, fetch_id, delta);
             }
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source)) => {
                 self.acquirer.handle_response(context, source, fetch_id, delta);
@@ -253,7 +260,10 @@ impl Worker {
     fn handle_progress(&mut self) {
         while let Some(progress) = self.acquirer.pop_progress() {
             match progress {
-                Progress::Verified { key, object, byte_count, is_repair } => {
+                Progress::Verified { key, object, byte_count, is_fetched, is_repair } => {
+                    if is_fetched {
+                        self.persister.record_fetch(self.context.now, key);
+                    }
                     self.supply_version(key, &object, byte_count);
                     // Repair touches every object once, and would evict the ones in use.
                     if !is_repair {

@@ -1,26 +1,28 @@
 //! Puts the versions of persist jobs on disk.
 //!
 //! Each priority has a lane. An entry that is in memory is written from there. Any other waits for
-//! a presence check, and is acquired and written if it is missing. One sync completes all jobs whose
-//! entries are done.
+//! a presence check. If it is missing, it is patched from an older version, or acquired and written.
+//! One sync completes all jobs whose entries are done.
 //!
 //! The maintainer's lane has a fixed window: it writes changed pages, in proportion to the requests.
-//! The other two copy whole objects. They share one budget for fetches and one for writes, in strict
-//! order of priority, and each may always have a few entries in flight, so that it finishes at any
-//! speed.
+//! The others may copy whole objects. They share one budget for fetches and one for writes, in strict
+//! order of priority, and each but the standby's may always have a few entries in flight, so that it
+//! finishes at any speed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, LocalTime, Object, ObjectEntry, ObjectId, ObjectVersion, PersistJob, PersistJobId,
-    PersistPriority, Sequence, WorkerAddress, WorkerEvent, get_bucket,
+    BucketId, Digest, LocalTime, Object, ObjectDelta, ObjectEntry, ObjectId, ObjectPatch,
+    ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, WorkerAddress, WorkerEvent,
+    get_bucket,
 };
 
 use super::acquisition::Acquirer;
 use super::budget::Budget;
+use super::patching::PatchFetcher;
 use super::store_queue::StoreQueue;
-use super::{Context, StoreOperation, StoreResult};
+use super::{Context, Presence, StoreOperation, StoreResult, VersionWrite};
 use crate::HashMap;
 
 const MAX_CHECK_ENTRY_COUNT: usize = 4096;
@@ -35,6 +37,8 @@ const TARGET_FETCH_DELAY: Duration = Duration::from_millis(10);
 const MIN_ENTRY_BYTES: usize = 2 << 10;
 /// Repair starts entries in bursts of this duration's worth, to save wake-ups.
 const REPAIR_BURST_INTERVAL: Duration = Duration::from_millis(5);
+/// Outdated copies are fetched at the rate of repair divided by this, since nothing waits for them.
+const STANDBY_RATE_DIVISOR: u64 = 8;
 
 /// The position of a job in the order of arrival.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,8 +55,20 @@ struct Entry {
     priority: PersistPriority,
     row: ObjectEntry,
     producers: Vec<WorkerAddress>,
+    verifies_stored_pages: bool,
+    /// The page digests of an older version on disk, until a patch of it has been requested.
+    patch_base: Option<Vec<Digest>>,
     /// When its acquisition started.
     started_at: LocalTime,
+}
+
+/// Returns by how much the rate limit of `priority` is below that of repair, if it has one.
+fn get_rate_divisor(priority: PersistPriority) -> Option<u64> {
+    match priority {
+        PersistPriority::Maintainer | PersistPriority::Substitute => None,
+        PersistPriority::Repair => Some(1),
+        PersistPriority::Standby => Some(STANDBY_RATE_DIVISOR),
+    }
 }
 
 #[derive(Default)]
@@ -66,6 +82,9 @@ struct Lane {
     is_checking: bool,
     missing: VecDeque<Entry>,
     acquiring_count: usize,
+    /// The rate limit lets the next entry start at this time.
+    next_start_at: Option<LocalTime>,
+    is_rate_limited: bool,
 }
 
 /// The versions that the jobs so far no longer need.
@@ -91,10 +110,12 @@ impl SupersededVersions {
     }
 }
 
-/// What a presence check is for.
-enum PresenceCheck {
-    Lane(PersistPriority, Vec<Entry>),
+/// A store operation whose result is awaited.
+enum PendingOperation {
+    PresenceCheck(PersistPriority, Vec<Entry>),
     Search(ObjectVersion),
+    /// With the entries of each patch.
+    Patch(Vec<Vec<Entry>>),
 }
 
 pub struct Persister {
@@ -107,11 +128,13 @@ pub struct Persister {
     /// The assumed size of a version that is being acquired.
     mean_bytes: usize,
     repair_bytes_per_second: u64,
-    /// The rate limit lets the next entry of repair start at this time.
-    next_repair_at: LocalTime,
-    is_repair_rate_limited: bool,
+    patch_fetcher: PatchFetcher,
+    /// The next patch operation, with the entries that it finishes.
+    patches: Vec<((ObjectVersion, ObjectPatch), Vec<Entry>)>,
+    /// Those patches, and the ones that the store is writing. They count against the window.
+    unwritten_patch_count: usize,
     superseded: SupersededVersions,
-    store: StoreQueue<PresenceCheck>,
+    store: StoreQueue<PendingOperation>,
 }
 
 impl Persister {
@@ -124,8 +147,9 @@ impl Persister {
             fetch_budget: Budget::new(TARGET_FETCH_DELAY),
             mean_bytes: MIN_ENTRY_BYTES,
             repair_bytes_per_second: repair_bytes_per_second.max(1),
-            next_repair_at: LocalTime(0),
-            is_repair_rate_limited: false,
+            patch_fetcher: PatchFetcher::default(),
+            patches: Vec::new(),
+            unwritten_patch_count: 0,
             superseded: SupersededVersions::default(),
             store: StoreQueue::new(),
         }
@@ -136,30 +160,38 @@ impl Persister {
     }
 
     pub fn get_deadline(&self) -> Option<LocalTime> {
-        let repair_start =
-            self.is_repair_rate_limited.then(|| self.next_repair_at + REPAIR_BURST_INTERVAL);
-        repair_start.into_iter().chain(self.store.get_deadline()).min()
+        let limited = self.lanes.iter().filter(|lane| lane.is_rate_limited);
+        let starts = limited.filter_map(|lane| Some(lane.next_start_at? + REPAIR_BURST_INTERVAL));
+        starts.chain(self.store.get_deadline()).chain(self.patch_fetcher.get_deadline()).min()
     }
 
     pub fn is_waiting_for(&self, key: ObjectVersion) -> bool {
         self.acquiring.contains_key(&key)
     }
 
-    pub fn add_job(&mut self, now: LocalTime, PersistJob { id, priority, entries }: PersistJob) {
+    pub fn add_job(&mut self, now: LocalTime, job: PersistJob) {
+        let PersistJob { id, priority, verifies_stored_pages, entries } = job;
         let job = self.next_job;
         self.next_job.0 += 1;
         // The extra entry stands for this call, and completes a job that has no others.
         self.jobs.insert(job, Job { id, priority, remaining_entry_count: entries.len() + 1 });
         let lane = &mut self.lanes[priority as usize];
         lane.job_count += 1;
-        // Most of what repair names is on disk already.
-        let queue = if priority == PersistPriority::Repair {
+        // Most of a whole bucket is on disk already.
+        let queue = if priority >= PersistPriority::Repair {
             &mut lane.unchecked
         } else {
             &mut lane.queued
         };
-        let create_entry =
-            |(row, producers)| Entry { job, priority, row, producers, started_at: now };
+        let create_entry = |(row, producers)| Entry {
+            job,
+            priority,
+            row,
+            producers,
+            verifies_stored_pages,
+            patch_base: None,
+            started_at: now,
+        };
         queue.extend(entries.into_iter().map(create_entry));
         self.finish_entry(now, job);
     }
@@ -176,9 +208,8 @@ impl Persister {
         self.finish_superseded_acquisitions(context);
     }
 
-    pub fn prune_versions(&mut self, context: &mut Context, keys: Vec<ObjectVersion>) {
-        self.supersede_versions(context, &keys);
-        self.store.delete_versions(context, StoreOperation::Prune(keys));
+    pub fn prune_versions(&mut self, context: &mut Context, sequence: Sequence) {
+        self.store.delete_versions(context, StoreOperation::Prune(sequence));
     }
 
     /// Has the effect of completing the earlier jobs first: they write nothing that is released.
@@ -187,6 +218,7 @@ impl Persister {
             self.superseded.releases.insert(bucket, (sequence, self.next_job));
             self.finish_superseded_acquisitions(context);
         }
+        self.submit_patches(context);
         self.store.delete_versions(context, StoreOperation::Release { bucket, sequence });
     }
 
@@ -198,22 +230,78 @@ impl Persister {
     /// Reports [`WorkerEvent::Absent`] unless the version is in memory or on disk.
     pub fn find_version(&mut self, context: &mut Context, entry: ObjectEntry) {
         if context.memory.peek_version(entry.key(), Some(entry.digest)).is_none() {
-            self.store.check_presence(context, vec![entry], PresenceCheck::Search(entry.key()));
+            let operation = StoreOperation::CheckPresence(vec![entry]);
+            self.store.request_result(context, operation, PendingOperation::Search(entry.key()));
+        }
+    }
+
+    /// Adapts the budget for fetches to one that a peer has just answered.
+    pub fn record_fetch(&mut self, now: LocalTime, key: ObjectVersion) {
+        let first =
+            self.acquiring.get(&key).into_iter().flatten().min_by_key(|entry| entry.priority);
+        if let Some(first) = first.filter(|first| first.priority != PersistPriority::Maintainer) {
+            let latency = now.duration_since(first.started_at);
+            let in_flight_bytes = self.get_background_fetch_bytes();
+            self.fetch_budget.record_completion(self.mean_bytes, in_flight_bytes, latency);
         }
     }
 
     /// Writes a trusted version if an entry waits for it.
     pub fn supply_version(&mut self, context: &mut Context, key: ObjectVersion, object: &Object) {
-        let in_flight_bytes = self.get_background_fetch_bytes();
         let entries = self.take_acquiring(key, |entry| entry.row.digest == object.digest());
-        let Some(first) = entries.iter().min_by_key(|entry| entry.priority) else { return };
-        self.store.write_version(key, object, first.priority);
-        if first.priority != PersistPriority::Maintainer {
-            let latency = context.now.duration_since(first.started_at);
-            self.fetch_budget.record_completion(self.mean_bytes, in_flight_bytes, latency);
-        }
+        let Some(priority) = entries.iter().map(|entry| entry.priority).min() else { return };
+        let verifies_stored_pages = entries.iter().any(|entry| entry.verifies_stored_pages);
+        let write = VersionWrite { key, object: object.clone(), verifies_stored_pages };
+        self.store.write_version(write, priority);
         for entry in entries {
             self.finish_entry(context.now, entry.job);
+        }
+    }
+
+    /// Returns whether [`Self::handle_response`] takes this response.
+    pub fn has_request(&self, source: WorkerAddress, fetch_id: u64) -> bool {
+        self.patch_fetcher.has_request(source, fetch_id)
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        acquirer: &mut Acquirer,
+        fetch_id: u64,
+        delta: Option<ObjectDelta>,
+    ) {
+        let (key, patch) = self.patch_fetcher.verify_response(context, acquirer, fetch_id, delta);
+        self.handle_patch(key, patch);
+    }
+
+    /// Queues the write of `patch`. Without one, the version's entries acquire it.
+    fn handle_patch(&mut self, key: ObjectVersion, patch: Option<ObjectPatch>) {
+        let digest = patch.as_ref().map(ObjectPatch::digest);
+        let entries = self
+            .take_acquiring(key, |entry| digest.is_none_or(|digest| digest == entry.row.digest));
+        match patch {
+            Some(patch) if !entries.is_empty() => {
+                self.unwritten_patch_count += 1;
+                self.patches.push(((key, patch), entries));
+            }
+            _ => self.retry_entries(entries),
+        }
+    }
+
+    fn retry_entries(&mut self, entries: Vec<Entry>) {
+        for entry in entries {
+            self.lanes[entry.priority as usize].missing.push_front(entry);
+        }
+    }
+
+    fn submit_patches(&mut self, context: &mut Context) {
+        if !self.patches.is_empty() {
+            let (patches, entries) = self.patches.drain(..).unzip();
+            self.store.request_result(
+                context,
+                StoreOperation::Patch(patches),
+                PendingOperation::Patch(entries),
+            );
         }
     }
 
@@ -227,28 +315,58 @@ impl Persister {
     }
 
     pub fn handle_store_result(&mut self, context: &mut Context, result: StoreResult) {
-        let (priority, entries, presence) = match self.store.handle_result(context, result) {
-            Some((PresenceCheck::Lane(priority, entries), presence)) => {
-                (priority, entries, presence)
+        match self.store.handle_result(context, result) {
+            None => {}
+            Some((
+                PendingOperation::PresenceCheck(priority, entries),
+                StoreResult::Presence(results),
+            )) => {
+                self.lanes[priority as usize].is_checking = false;
+                for (entry, presence) in entries.into_iter().zip(results) {
+                    self.handle_presence(context.now, entry, presence);
+                }
             }
-            Some((PresenceCheck::Search(key), presence)) if presence == [false] => {
-                return context.outbox.report_event(WorkerEvent::Absent(key));
+            Some((PendingOperation::Search(key), StoreResult::Presence(results))) => {
+                if results != [Presence::Present] {
+                    context.outbox.report_event(WorkerEvent::Absent(key));
+                }
             }
-            _ => return,
-        };
-        assert_eq!(presence.len(), entries.len(), "length of the presence check's result");
-        self.lanes[priority as usize].is_checking = false;
-        for (entry, is_present) in entries.into_iter().zip(presence) {
-            if is_present {
-                self.finish_entry(context.now, entry.job);
-            } else {
-                self.lanes[priority as usize].missing.push_back(entry);
+            Some((PendingOperation::Patch(entries), StoreResult::Patched(results))) => {
+                for (entries, is_stored) in entries.into_iter().zip(results) {
+                    self.unwritten_patch_count -= 1;
+                    match is_stored {
+                        true => entries
+                            .iter()
+                            .for_each(|entry| self.finish_entry(context.now, entry.job)),
+                        false => self.retry_entries(entries),
+                    }
+                }
             }
+            Some((_, result)) => panic!("store result {result:?} does not match its operation"),
         }
+    }
+
+    fn handle_presence(&mut self, now: LocalTime, mut entry: Entry, presence: Presence) {
+        match (presence, entry.priority) {
+            // An acquisition loads and verifies what is stored.
+            _ if entry.verifies_stored_pages => {}
+            (Presence::Present, _) | (Presence::Outdated(_), PersistPriority::Standby) => {
+                return self.finish_entry(now, entry.job);
+            }
+            (Presence::Outdated(base), PersistPriority::Maintainer) => {
+                entry.patch_base = Some(base)
+            }
+            _ => {}
+        }
+        self.lanes[entry.priority as usize].missing.push_back(entry);
     }
 
     pub fn start_work(&mut self, context: &mut Context, acquirer: &mut Acquirer) {
         self.mean_bytes = acquirer.get_mean_bytes().max(MIN_ENTRY_BYTES);
+        while let Some(key) = self.patch_fetcher.pop_expired(context.now, acquirer) {
+            self.handle_patch(key, None);
+        }
+        self.submit_patches(context);
         for priority in PersistPriority::ALL {
             while let Some(entry) = self.pop_startable_entry(context.now, priority) {
                 if let Some(entry) = self.finish_without_fetch(context, entry) {
@@ -282,38 +400,65 @@ impl Persister {
         lane.is_checking = true;
         let entry_count = lane.unchecked.len().min(MAX_CHECK_ENTRY_COUNT);
         let entries: Vec<Entry> = lane.unchecked.drain(..entry_count).collect();
-        let rows = entries.iter().map(|entry| entry.row).collect();
-        self.store.check_presence(context, rows, PresenceCheck::Lane(priority, entries));
+        let operation =
+            StoreOperation::CheckPresence(entries.iter().map(|entry| entry.row).collect());
+        self.store.request_result(
+            context,
+            operation,
+            PendingOperation::PresenceCheck(priority, entries),
+        );
     }
 
-    fn start_acquisition(&mut self, context: &mut Context, acquirer: &mut Acquirer, entry: Entry) {
+    fn start_acquisition(
+        &mut self,
+        context: &mut Context,
+        acquirer: &mut Acquirer,
+        mut entry: Entry,
+    ) {
         let (key, priority) = (entry.row.key(), entry.priority);
-        let is_background = priority != PersistPriority::Maintainer;
-        acquirer.acquire_version(context, key, entry.row.digest, &entry.producers, is_background);
+        // A base in memory needs no load either, and an acquisition keeps it current.
+        let base = entry.patch_base.take().filter(|_| context.memory.find_base(key).is_none());
+        let request_patch = |base| {
+            self.patch_fetcher.request_patch(context, acquirer, entry.row, &entry.producers, base)
+        };
+        if !base.is_some_and(request_patch) {
+            let is_background = priority != PersistPriority::Maintainer;
+            acquirer.acquire_version(
+                context,
+                key,
+                entry.row.digest,
+                &entry.producers,
+                is_background,
+            );
+        }
         self.acquiring.entry(key).or_default().push(Entry { started_at: context.now, ..entry });
-        self.lanes[priority as usize].acquiring_count += 1;
-        if priority == PersistPriority::Repair {
+        let lane = &mut self.lanes[priority as usize];
+        lane.acquiring_count += 1;
+        if let Some(divisor) = get_rate_divisor(priority) {
             let credit_us = 4 * REPAIR_BURST_INTERVAL.as_micros() as u64;
-            let start = self.next_repair_at.max(LocalTime(context.now.0.saturating_sub(credit_us)));
-            let duration_us = self.mean_bytes as u64 * 1_000_000 / self.repair_bytes_per_second;
-            self.next_repair_at = start + Duration::from_micros(duration_us);
+            let earliest = LocalTime(context.now.0.saturating_sub(credit_us));
+            let start = lane.next_start_at.map_or(earliest, |next| next.max(earliest));
+            let duration_us =
+                divisor * self.mean_bytes as u64 * 1_000_000 / self.repair_bytes_per_second;
+            lane.next_start_at = Some(start + Duration::from_micros(duration_us));
         }
     }
 
     fn pop_startable_entry(&mut self, now: LocalTime, priority: PersistPriority) -> Option<Entry> {
         let has_entry = !self.lanes[priority as usize].missing.is_empty();
-        let mut can_start = has_entry && self.can_fetch(priority) && self.can_write(priority);
-        if priority == PersistPriority::Repair {
-            self.is_repair_rate_limited = can_start && self.next_repair_at > now;
-            can_start &= !self.is_repair_rate_limited;
-        }
-        can_start.then(|| self.lanes[priority as usize].missing.pop_front())?
+        let is_suspended = priority == PersistPriority::Standby && self.is_preempted(priority);
+        let can_start =
+            has_entry && !is_suspended && self.can_fetch(priority) && self.can_write(priority);
+        let lane = &mut self.lanes[priority as usize];
+        lane.is_rate_limited = can_start && lane.next_start_at > Some(now);
+        (can_start && !lane.is_rate_limited).then(|| lane.missing.pop_front())?
     }
 
     fn can_write(&self, priority: PersistPriority) -> bool {
         let unwritten_bytes = self.store.get_unwritten_bytes(priority);
         if priority == PersistPriority::Maintainer {
-            return unwritten_bytes < MAINTAINER_WINDOW_BYTES;
+            let patch_bytes = self.unwritten_patch_count * self.mean_bytes;
+            return unwritten_bytes + patch_bytes < MAINTAINER_WINDOW_BYTES;
         }
         unwritten_bytes == 0 || (!self.is_preempted(priority) && self.store.has_background_room())
     }
@@ -347,7 +492,9 @@ impl Persister {
             let Some(object) = context.memory.peek_version(key, Some(entry.row.digest)) else {
                 return Some(entry);
             };
-            self.store.write_version(key, object, entry.priority);
+            let Entry { priority, verifies_stored_pages, .. } = entry;
+            let write = VersionWrite { key, object: object.clone(), verifies_stored_pages };
+            self.store.write_version(write, priority);
         }
         self.finish_entry(context.now, entry.job);
         None

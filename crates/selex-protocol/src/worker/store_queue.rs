@@ -3,12 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use selex_types::{
-    LocalTime, Object, ObjectEntry, ObjectVersion, PersistJobId, PersistPriority, WorkerEvent,
-};
+use selex_types::{DiskSpace, LocalTime, PersistJobId, PersistPriority, WorkerEvent};
 
 use super::budget::Budget;
-use super::{Action, Context, StoreOperation, StoreResult};
+use super::{Action, Context, StoreOperation, StoreResult, VersionWrite};
 
 /// Syncing after this many copied bytes keeps the sync that a checkpoint waits for short.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
@@ -25,9 +23,9 @@ const TARGET_WRITE_DELAY: Duration = Duration::from_millis(50);
 /// the pages that it lacks.
 type ByteCounts = [usize; PersistPriority::ALL.len()];
 
-/// What to do when an operation finishes. `T` is the caller's state of a presence check.
+/// What to do when an operation finishes. `T` is the state of a caller that awaits the result.
 enum Completion<T> {
-    Check(T),
+    Return(T),
     Write { byte_counts: ByteCounts, submitted_at: LocalTime },
     Sync(Vec<PersistJobId>),
     Deletion,
@@ -38,7 +36,7 @@ pub struct StoreQueue<T> {
     /// When the running operation started.
     started_at: LocalTime,
     /// The next write operation.
-    writes: Vec<(ObjectVersion, Object)>,
+    writes: Vec<VersionWrite>,
     bytes_in_writes: ByteCounts,
     unwritten_bytes: ByteCounts,
     budget: Budget,
@@ -48,6 +46,7 @@ pub struct StoreQueue<T> {
     sync_deadline: Option<LocalTime>,
     is_syncing: bool,
     last_sync: std::ops::Range<LocalTime>,
+    reported_space: Option<DiskSpace>,
 }
 
 impl<T> StoreQueue<T> {
@@ -64,6 +63,7 @@ impl<T> StoreQueue<T> {
             sync_deadline: None,
             is_syncing: false,
             last_sync: LocalTime(0)..LocalTime(0),
+            reported_space: None,
         }
     }
 
@@ -80,24 +80,20 @@ impl<T> StoreQueue<T> {
         self.sync_deadline.filter(|_| !self.is_syncing)
     }
 
-    pub fn write_version(
-        &mut self,
-        key: ObjectVersion,
-        object: &Object,
-        priority: PersistPriority,
-    ) {
+    pub fn write_version(&mut self, write: VersionWrite, priority: PersistPriority) {
         // An empty object takes time too, and must not look like no work in flight.
-        let byte_count = object.len().max(1);
+        let byte_count = write.object.len().max(1);
         self.bytes_in_writes[priority as usize] += byte_count;
         self.unwritten_bytes[priority as usize] += byte_count;
         if priority != PersistPriority::Maintainer {
             self.unsynced_bytes += byte_count;
         }
-        self.writes.push((key, object.clone()));
+        self.writes.push(write);
     }
 
-    pub fn check_presence(&mut self, context: &mut Context, entries: Vec<ObjectEntry>, state: T) {
-        self.submit(context, StoreOperation::CheckPresence(entries), Completion::Check(state));
+    /// Starts an operation whose result [`Self::handle_result`] returns with `state`.
+    pub fn request_result(&mut self, context: &mut Context, operation: StoreOperation, state: T) {
+        self.submit(context, operation, Completion::Return(state));
     }
 
     pub fn delete_versions(&mut self, context: &mut Context, operation: StoreOperation) {
@@ -128,18 +124,21 @@ impl<T> StoreQueue<T> {
         }
     }
 
-    /// Returns the state and the result of a finished presence check.
+    /// Returns the state and the result of a finished [`Self::request_result`].
     pub fn handle_result(
         &mut self,
         context: &mut Context,
         result: StoreResult,
-    ) -> Option<(T, Vec<bool>)> {
+    ) -> Option<(T, StoreResult)> {
+        if let StoreResult::Done(space) = result
+            && self.reported_space.replace(space) != Some(space)
+        {
+            context.outbox.report_event(WorkerEvent::DiskSpace(space));
+        }
         let started_at = std::mem::replace(&mut self.started_at, context.now);
         match (self.completions.pop_front().expect("an operation is pending"), result) {
-            (Completion::Check(state), StoreResult::Presence(presence)) => {
-                return Some((state, presence));
-            }
-            (Completion::Write { byte_counts, submitted_at }, StoreResult::Done) => {
+            (Completion::Return(state), result) => return Some((state, result)),
+            (Completion::Write { byte_counts, submitted_at }, StoreResult::Done(_)) => {
                 // A smaller window would not shorten a sync, so the wait for one does not count.
                 let latency = context.now.duration_since(submitted_at.max(self.last_sync.end));
                 let [finished, in_flight] =
@@ -149,14 +148,14 @@ impl<T> StoreQueue<T> {
                     *unwritten -= written;
                 }
             }
-            (Completion::Sync(jobs), StoreResult::Done) => {
+            (Completion::Sync(jobs), StoreResult::Done(_)) => {
                 self.is_syncing = false;
                 self.last_sync = started_at..context.now;
                 if !jobs.is_empty() {
                     context.outbox.report_event(WorkerEvent::Persisted(jobs));
                 }
             }
-            (Completion::Deletion, StoreResult::Done) => {}
+            (Completion::Deletion, StoreResult::Done(_)) => {}
             (_, result) => panic!("store result {result:?} does not match the oldest operation"),
         }
         None

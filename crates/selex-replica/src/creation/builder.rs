@@ -19,6 +19,7 @@ pub struct ClusterBuilder {
     staging: StagingDirectory,
     workers: Vec<Vec<InitialWorker>>,
     is_local: bool,
+    standby_count: Option<u8>,
     clients: BTreeMap<ClientId, ClientRecord>,
     client_keys: Vec<(String, ClientKey)>,
 }
@@ -47,10 +48,17 @@ impl ClusterBuilder {
         })?;
         let workers: Vec<_> = topology.replicas.iter().map(|r| r.list_initial_workers()).collect();
         Ok(Self {
-            loader: StateLoader::open(directory, &workers, &processes, None)?,
+            loader: StateLoader::open(
+                directory,
+                &workers,
+                topology.standby_count,
+                &processes,
+                None,
+            )?,
             staging,
             workers,
             is_local: topology.is_local,
+            standby_count: topology.standby_count,
             clients: BTreeMap::new(),
             client_keys: Vec::new(),
         })
@@ -96,6 +104,7 @@ impl ClusterBuilder {
             let clients = clients.map(|(&id, record)| InitialClient::from_record(id, record));
             directory.save_genesis(&GenesisConfig {
                 sequence,
+                standby_count: self.standby_count,
                 workers: self.workers,
                 clients: clients.collect(),
             })?;

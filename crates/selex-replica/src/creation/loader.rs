@@ -10,8 +10,8 @@ use selex_config::{ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId};
 use selex_store::{BulkLoader, CheckpointStore};
 use selex_types::{
     BucketId, ClientId, ClientRecord, ControlState, Digest, Object, ObjectEntry, ObjectId,
-    PublicKey, ReplicaSet, Rules, Sequence, Snapshot, StableCheckpoint, WorkerAddress, WorkerInfo,
-    find_bucket_owner, get_bucket,
+    Placement, PublicKey, ReplicaSet, Rules, Sequence, Snapshot, StableCheckpoint, WorkerAddress,
+    WorkerInfo, find_bucket_owner, get_bucket,
 };
 
 use crate::layout::{CHECKPOINT_DIRECTORY, OBJECT_DIRECTORY};
@@ -28,11 +28,12 @@ pub struct StateLoader {
 }
 
 impl StateLoader {
-    /// `workers` lists the workers of each replica of the cluster. `data_directory` overrides the
-    /// setting of a single process.
+    /// `workers` lists the workers of each replica of the cluster. `standby_count` defaults to f.
+    /// `data_directory` overrides the setting of a single process.
     pub fn open(
         directory: &ClusterDirectory,
         workers: &[Vec<InitialWorker>],
+        standby_count: Option<u8>,
         processes: &[ProcessId],
         data_directory: Option<&Path>,
     ) -> anyhow::Result<Self> {
@@ -42,7 +43,16 @@ impl StateLoader {
             expected == actual,
             "workers are listed for {actual} replicas; expected {expected}"
         );
-        let control = ControlState::new(cluster.parameters, cluster.membership);
+        let mut control = ControlState::new(cluster.parameters, cluster.membership);
+        if let Some(count) = standby_count {
+            let limit = control.membership.quorums().weak() - 1;
+            ensure!(
+                usize::from(count) <= limit,
+                "the standby count is {count}; the limit for {expected} replicas is {limit}"
+            );
+            control.rules.max_standby_count = count;
+        }
+        let placement = control.create_placement();
         let (mut object_stores, mut checkpoint_stores) = (Vec::new(), Vec::new());
         let mut store_indexes = BTreeMap::new();
         for &process in processes {
@@ -55,18 +65,23 @@ impl StateLoader {
                 let worker = process.worker.unwrap_or(EMBEDDED_WORKER);
                 let address = WorkerAddress { replica: process.replica, worker };
                 store_indexes.insert(address, object_stores.len());
-                let bucket_count = control.parameters.bucket_count;
-                object_stores.push(BulkLoader::create(&path.join(OBJECT_DIRECTORY), bucket_count)?);
+                let store =
+                    BulkLoader::create(&path.join(OBJECT_DIRECTORY), placement.bucket_count())?;
+                object_stores.push(
+                    store.with_optional_buckets(placement.iter_standby_buckets(process.replica)),
+                );
             }
         }
-        let bucket_stores = assign_buckets(&control, workers, &store_indexes);
+        let bucket_stores = assign_buckets(&placement, workers, &store_indexes);
         let entries = Mutex::default();
         Ok(Self { control, object_stores, bucket_stores, checkpoint_stores, entries })
     }
 
-    /// Replaces the rules of a new cluster by those of the state that is restored.
+    /// Replaces the rules of a new cluster by those of the state that is restored, except for the
+    /// standby count.
     pub fn set_rules(&mut self, rules: Rules) {
-        self.control.rules = rules;
+        self.control.rules =
+            Rules { max_standby_count: self.control.rules.max_standby_count, ..rules };
     }
 
     /// See [`BulkLoader::bypass_page_cache`].
@@ -161,7 +176,7 @@ fn open_empty_store(path: &Path) -> anyhow::Result<CheckpointStore> {
 
 /// Returns, for each bucket, the values of `store_indexes` whose workers own it.
 fn assign_buckets(
-    control: &ControlState,
+    placement: &Placement,
     workers: &[Vec<InitialWorker>],
     store_indexes: &BTreeMap<WorkerAddress, usize>,
 ) -> Vec<Vec<usize>> {
@@ -175,13 +190,13 @@ fn assign_buckets(
     };
     let workers: Vec<Vec<_>> =
         workers.iter().map(|workers| workers.iter().map(create_info).collect()).collect();
-    let placement = control.create_placement();
     let list_stores = |bucket: BucketId| {
-        let maintainers = placement.get_maintainers(bucket, ReplicaSet::EMPTY).iter();
-        let owners = maintainers.filter_map(|replica| {
-            let worker = find_bucket_owner(bucket, &workers[replica.index()])?;
-            store_indexes.get(&WorkerAddress { replica, worker }).copied()
-        });
+        let maintainers = placement.get_maintainers(bucket, ReplicaSet::EMPTY);
+        let owners =
+            maintainers.union(placement.get_standbys(bucket)).iter().filter_map(|replica| {
+                let worker = find_bucket_owner(bucket, &workers[replica.index()])?;
+                store_indexes.get(&WorkerAddress { replica, worker }).copied()
+            });
         owners.collect()
     };
     placement.iter_buckets().map(list_stores).collect()

@@ -26,6 +26,8 @@ pub struct Topology {
     pub replicas: Vec<ReplicaTopology>,
     /// All data directories are on this machine.
     pub is_local: bool,
+    /// The replicas that store outdated copies of each object. `None` is f, the limit.
+    pub standby_count: Option<u8>,
 }
 
 #[derive(Clone, Debug)]
@@ -117,7 +119,11 @@ impl Topology {
         let replicas = replicas.iter().enumerate();
         let replicas =
             replicas.map(|(index, hosts)| allocator.create_replica(ReplicaId(index as u8), hosts));
-        Ok(Self { replicas: replicas.collect::<anyhow::Result<_>>()?, is_local: false })
+        Ok(Self {
+            replicas: replicas.collect::<anyhow::Result<_>>()?,
+            is_local: false,
+            standby_count: None,
+        })
     }
 
     /// Iterates over the settings of all embedded and separate workers.

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 use selex_faults::{FaultSwitch, SLOW_DISK_BYTES_PER_SECOND, SLOW_DISK_SYNC_DELAY};
-use selex_protocol::worker::{Input, LoadId, LoadPurpose, LoadResult, StoreOperation, StoreResult};
+use selex_protocol::worker::{
+    Input, LoadId, LoadPurpose, LoadResult, Presence, StoreOperation, StoreResult, VersionWrite,
+};
 use selex_store::{Loaded, ObjectStore, StoreError};
 use selex_types::{LocalTime, ObjectEntry, ObjectId, ObjectVersion, Sequence, WorkerEvent};
 use tokio::sync::mpsc;
@@ -281,15 +283,29 @@ fn run_operation(
         StoreOperation::CheckPresence(entries) => {
             let keys: Vec<ObjectVersion> = entries.iter().map(ObjectEntry::key).collect();
             let stored = store.get_digests(&keys).into_iter().zip(entries);
-            let presence = stored.map(|(digest, entry)| digest == Some(entry.digest));
+            let presence = stored.map(|(digest, entry)| match digest == Some(entry.digest) {
+                true => Presence::Present,
+                false => store
+                    .find_base_digests(entry.key())
+                    .map_or(Presence::Absent, Presence::Outdated),
+            });
             return Ok(StoreResult::Presence(presence.collect()));
         }
-        StoreOperation::Write(versions) => {
-            versions.into_iter().try_for_each(|(key, object)| store.write_version(key, &object))?;
+        StoreOperation::Write(writes) => {
+            for VersionWrite { key, object, verifies_stored_pages } in writes {
+                match verifies_stored_pages {
+                    true => store.write_and_verify_version(key, &object)?,
+                    false => store.write_version(key, &object)?,
+                }
+            }
+        }
+        StoreOperation::Patch(patches) => {
+            let results = patches.iter().map(|(key, patch)| store.write_patch(*key, patch));
+            return Ok(StoreResult::Patched(results.collect::<Result<_, _>>()?));
         }
         StoreOperation::Sync => store.sync()?,
-        StoreOperation::Prune(keys) => store.prune_older_versions(&keys)?,
+        StoreOperation::Prune(sequence) => store.prune_superseded_versions(sequence)?,
         StoreOperation::Release { bucket, sequence } => store.release_bucket(bucket, sequence)?,
     }
-    Ok(StoreResult::Done)
+    Ok(StoreResult::Done(store.get_disk_space()?))
 }

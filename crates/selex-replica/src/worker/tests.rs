@@ -81,7 +81,8 @@ impl TestWorker {
 
     fn start_persist_job(&self, entries: &[ObjectEntry], priority: PersistPriority) {
         let entries = entries.iter().map(|&entry| (entry, Vec::new())).collect();
-        let job = PersistJob { id: PersistJobId(0), priority, entries };
+        let job =
+            PersistJob { id: PersistJobId(0), priority, verifies_stored_pages: false, entries };
         self.commands.send(vec![WorkerCommand::Persist(job)]).unwrap();
     }
 

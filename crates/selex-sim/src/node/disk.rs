@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_agreement::state_machine::MemoryFiles;
-use selex_protocol::worker::{LoadResult, StoreOperation, StoreResult};
+use selex_protocol::worker::{LoadResult, Presence, StoreOperation, StoreResult, VersionWrite};
 use selex_types::{
-    BucketId, Digest, Height, Membership, Object, ObjectId, ObjectVersion, Page, ReplicaId,
-    SecretKey, Sequence, StableCheckpoint, WorkerAddress, WorkerId, WorkerInfo, get_bucket,
+    BucketId, Digest, DiskSpace, Height, Membership, Object, ObjectEntry, ObjectId, ObjectPatch,
+    ObjectVersion, Page, PatchPage, Placement, ReplicaId, ReplicaSet, SecretKey, Sequence,
+    StableCheckpoint, WorkerAddress, WorkerId, WorkerInfo,
 };
 
 use super::history::HistoryDisk;
@@ -57,7 +58,17 @@ impl Disks {
             thread_count,
         );
         let (versions, unsynced, buckets, uncached) = Default::default();
-        self.stores.insert(id, ObjectStore { info, versions, unsynced, buckets, uncached });
+        self.stores.insert(
+            id,
+            ObjectStore {
+                info,
+                versions,
+                unsynced,
+                buckets,
+                uncached,
+                space: DiskSpace::Sufficient,
+            },
+        );
         id
     }
 
@@ -91,6 +102,7 @@ pub(crate) struct ObjectStore {
     buckets: BTreeSet<BucketId>,
     /// The objects that are not in the page cache.
     uncached: BTreeSet<ObjectId>,
+    pub space: DiskSpace,
 }
 
 #[derive(Clone)]
@@ -98,6 +110,15 @@ pub(crate) struct StoredVersion {
     pub object: Object,
     pub is_synced: bool,
     pub damage: Option<Damage>,
+    /// False for an outdated copy: a version that is neither a maintainer's nor has been verified for
+    /// a claim. It makes its replica no holder, and its loss is no fault.
+    pub is_held: bool,
+}
+
+impl StoredVersion {
+    fn has_page(&self, index: usize, page: &Page) -> bool {
+        self.object.pages().get(index).is_some_and(|own| own.digest() == page.digest())
+    }
 }
 
 impl ObjectStore {
@@ -107,10 +128,11 @@ impl ObjectStore {
         bucket: BucketId,
         object: Object,
         is_cached: bool,
+        is_held: bool,
     ) {
         self.buckets.insert(bucket);
         self.uncached.extend((!is_cached).then_some(id));
-        let stored = StoredVersion { object, is_synced: true, damage: None };
+        let stored = StoredVersion { object, is_synced: true, damage: None, is_held };
         self.versions.insert(ObjectVersion { object: id, version: Sequence(0) }, stored);
     }
 
@@ -124,19 +146,34 @@ impl ObjectStore {
 
     /// Returns the size of the pages that `operation` writes because no stored version has them.
     pub fn count_new_bytes(&self, operation: &StoreOperation) -> u64 {
-        let StoreOperation::Write(versions) = operation else { return 0 };
-        let count_new_pages = |(key, object): &(ObjectVersion, Object)| {
-            let stored =
-                self.iter_versions_through(ObjectVersion { version: Sequence(u64::MAX), ..*key });
-            let pages = object.pages().iter().enumerate();
-            let is_new = |(index, page): &(usize, &Page)| {
-                let mut others =
-                    stored.clone().filter_map(|other| other.object.pages().get(*index));
-                !others.any(|other| other.digest() == page.digest())
+        let count_new_pages = |VersionWrite { key, object, .. }: &VersionWrite| {
+            let is_new = |&(index, page): &(usize, &Page)| {
+                !self.iter_versions(key.object).any(|other| other.has_page(index, page))
             };
-            pages.filter(is_new).count()
+            object.pages().iter().enumerate().filter(is_new).count()
         };
-        get_page_bytes(versions.iter().map(count_new_pages).sum())
+        get_page_bytes(match operation {
+            StoreOperation::Write(writes) => writes.iter().map(count_new_pages).sum(),
+            StoreOperation::Patch(patches) => patches
+                .iter()
+                .flat_map(|(_, patch)| patch.pages())
+                .filter_map(PatchPage::as_changed)
+                .count(),
+            _ => 0,
+        })
+    }
+
+    /// Reads the versions that `operation` verifies into the page cache, and returns the bytes that
+    /// were not there.
+    pub fn cache_verified_versions(&mut self, operation: &StoreOperation) -> u64 {
+        let StoreOperation::Write(writes) = operation else { return 0 };
+        let verified = writes.iter().filter(|write| write.verifies_stored_pages);
+        let reads = verified.map(|write| self.cache_version(write.key));
+        reads.filter(|(_, was_cached)| !was_cached).map(|(byte_count, _)| byte_count).sum()
+    }
+
+    pub fn iter_versions(&self, object: ObjectId) -> impl Iterator<Item = &StoredVersion> {
+        self.iter_versions_through(ObjectVersion { object, version: Sequence(u64::MAX) })
     }
 
     fn iter_versions_through(
@@ -169,39 +206,89 @@ impl ObjectStore {
         self.versions.get(&key).is_some_and(|stored| stored.object.digest() == digest)
     }
 
-    pub fn run_operation(&mut self, operation: StoreOperation, bucket_count: u16) -> StoreResult {
+    fn check_presence(&self, entry: &ObjectEntry) -> Presence {
+        if self.has_version(entry.key(), entry.digest) {
+            return Presence::Present;
+        }
+        let oldest = ObjectVersion { version: Sequence(0), ..entry.key() };
+        let base = self.versions.range(oldest..entry.key()).next_back();
+        base.map_or(Presence::Absent, |(_, base)| {
+            Presence::Outdated(base.object.get_page_digests())
+        })
+    }
+
+    /// Without verification, the version inherits the damage of one with which it shares a page.
+    fn write_version(&mut self, write: VersionWrite, placement: &Placement, replica: ReplicaId) {
+        let VersionWrite { key, object, verifies_stored_pages } = write;
+        let bucket = placement.get_bucket(key.object);
+        if let Some(stored) = self.versions.get_mut(&key).filter(|stored| stored.object == object)
+            && !(verifies_stored_pages && stored.damage.is_some())
+        {
+            stored.is_held |= verifies_stored_pages;
+            return;
+        }
+        let shares_page = |other: &&StoredVersion| {
+            object.pages().iter().enumerate().any(|(index, page)| other.has_page(index, page))
+        };
+        let damage =
+            self.iter_versions(key.object).filter(shares_page).find_map(|other| other.damage);
+        let damage = damage.filter(|_| !verifies_stored_pages);
+        let is_held = verifies_stored_pages
+            || placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(replica);
+        self.unsynced.push(key);
+        self.buckets.insert(bucket);
+        self.versions.insert(key, StoredVersion { object, is_synced: false, damage, is_held });
+    }
+
+    /// `replica` is the one that has this store.
+    pub fn run_operation(
+        &mut self,
+        operation: StoreOperation,
+        placement: &Placement,
+        replica: ReplicaId,
+    ) -> StoreResult {
         match operation {
             StoreOperation::CheckPresence(entries) => {
-                let presence =
-                    entries.iter().map(|entry| self.has_version(entry.key(), entry.digest));
-                return StoreResult::Presence(presence.collect());
+                return StoreResult::Presence(
+                    entries.iter().map(|entry| self.check_presence(entry)).collect(),
+                );
             }
-            StoreOperation::Write(versions) => {
-                for (key, object) in versions {
-                    if !self.has_version(key, object.digest()) {
-                        self.unsynced.push(key);
-                        self.buckets.insert(get_bucket(key.object, bucket_count));
-                        self.versions
-                            .insert(key, StoredVersion { object, is_synced: false, damage: None });
-                    }
-                }
+            StoreOperation::Write(writes) => {
+                writes.into_iter().for_each(|write| self.write_version(write, placement, replica));
+            }
+            StoreOperation::Patch(patches) => {
+                let write_patch = |(key, patch): (ObjectVersion, ObjectPatch)| {
+                    let object = self
+                        .iter_versions(key.object)
+                        .find_map(|base| patch.apply_to(&base.object));
+                    let write = object.map(|object| VersionWrite {
+                        key,
+                        object,
+                        verifies_stored_pages: false,
+                    });
+                    write.map(|write| self.write_version(write, placement, replica)).is_some()
+                };
+                return StoreResult::Patched(patches.into_iter().map(write_patch).collect());
             }
             StoreOperation::Sync => {
                 for key in self.unsynced.drain(..) {
                     self.versions.entry(key).and_modify(|stored| stored.is_synced = true);
                 }
             }
-            StoreOperation::Prune(keys) => {
-                for key in keys {
-                    let oldest = ObjectVersion { version: Sequence(0), ..key };
-                    self.versions.extract_if(oldest..key, |_, _| true).for_each(drop);
+            StoreOperation::Prune(sequence) => {
+                let pairs = self.versions.keys().zip(self.versions.keys().skip(1));
+                let superseded = pairs.filter(|(older, newer)| {
+                    older.object == newer.object && newer.version <= sequence
+                });
+                for key in superseded.map(|(older, _)| *older).collect::<Vec<_>>() {
+                    self.versions.remove(&key);
                 }
             }
             StoreOperation::Release { bucket, .. } if !self.buckets.contains(&bucket) => {}
             StoreOperation::Release { bucket, sequence } => self.versions.retain(|key, _| {
-                key.version > sequence || get_bucket(key.object, bucket_count) != bucket
+                key.version > sequence || placement.get_bucket(key.object) != bucket
             }),
         }
-        StoreResult::Done
+        StoreResult::Done(self.space)
     }
 }

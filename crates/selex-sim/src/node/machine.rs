@@ -82,17 +82,20 @@ impl Cluster {
     ) {
         let store = self.nodes[node].disks.get_store(worker);
         let (byte_count, is_cached) = store.cache_version(key);
-        let (now, mut delay) = (self.now(), self.draw_delay(self.conditions.max_disk_delay / 4));
+        let mut delay = self.draw_delay(self.conditions.max_disk_delay / 4);
         if !is_cached {
-            self.usage.read_bytes += byte_count;
-            let speed = self.get_disk_speed(node, worker).bytes_per_second;
-            let disk = &mut self.get_machine(node, worker).disk;
-            delay += disk
-                .enqueue_work(now, compute_transfer_time(byte_count, speed))
-                .duration_since(now);
+            delay += self.read_from_device(node, worker, byte_count);
         }
         delay += self.charge_cpu(node, worker, byte_count);
         self.schedule_on_worker(node, worker, delay, WorkerStep::FinishLoad(id, key));
+    }
+
+    /// Returns the delay until the disk has read `byte_count` bytes.
+    fn read_from_device(&mut self, node: NodeId, worker: WorkerId, byte_count: u64) -> Duration {
+        self.usage.read_bytes += byte_count;
+        let (now, speed) = (self.now(), self.get_disk_speed(node, worker).bytes_per_second);
+        let disk = &mut self.get_machine(node, worker).disk;
+        disk.enqueue_work(now, compute_transfer_time(byte_count, speed)).duration_since(now)
     }
 
     pub(super) fn queue_store_operation(
@@ -136,12 +139,16 @@ impl Cluster {
         let machine = &mut process.expect("the worker is running").machine;
         let Some(operation) = machine.store_operations.front() else { return };
         machine.remaining_bytes = state.disks.get_store(worker).count_new_bytes(operation);
-        let delay = if matches!(operation, StoreOperation::Sync) {
+        let read_bytes = state.disks.get_store(worker).cache_verified_versions(operation);
+        let mut delay = if matches!(operation, StoreOperation::Sync) {
             self.draw_delay(self.conditions.max_disk_delay)
                 + self.get_disk_speed(node, worker).sync_delay
         } else {
             self.draw_delay(self.conditions.max_disk_delay / 20)
         };
+        if read_bytes > 0 {
+            delay += self.read_from_device(node, worker, read_bytes);
+        }
         self.schedule_on_worker(node, worker, delay, WorkerStep::ContinueStoreOperation);
     }
 

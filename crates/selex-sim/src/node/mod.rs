@@ -138,9 +138,11 @@ impl Node {
         let owners: Vec<WorkerId> = placement.iter_buckets().map(find_owner).collect();
         for (id, object) in &genesis.objects {
             let bucket = placement.get_bucket(*id);
-            if placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(self.replica) {
+            let is_held =
+                placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(self.replica);
+            if is_held || placement.get_standbys(bucket).contains(self.replica) {
                 let store = self.disks.get_store(owners[bucket.index()]);
-                store.insert_initial_object(*id, bucket, object.clone(), is_cached);
+                store.insert_initial_object(*id, bucket, object.clone(), is_cached, is_held);
             }
         }
     }

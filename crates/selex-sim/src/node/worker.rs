@@ -220,8 +220,9 @@ impl Cluster {
             WorkerStep::ContinueStoreOperation => {
                 let operation = self.continue_store_operation(node, worker)?;
                 tracing::trace!(?operation);
+                let replica = self.nodes[node].replica;
                 let store = self.nodes[node].disks.get_store(worker);
-                let result = store.run_operation(operation, self.options.bucket_count);
+                let result = store.run_operation(operation, &self.placement, replica);
                 self.start_store_operation(node, worker);
                 Input::Stored(result)
             }

@@ -1,8 +1,8 @@
 //! Executors that are silent, lie or withhold.
 
 use selex_faults::Faults;
-use selex_sim::Operation;
 use selex_sim::byzantine::{Traffic, Withhold};
+use selex_sim::{Operation, OutdatedCopyFault};
 use selex_types::AccessMode;
 
 use crate::*;
@@ -15,6 +15,7 @@ fn count_escalations(cluster: &Cluster) -> u64 {
 fn substitute_fetches_only_the_requested_object() {
     let mut cluster = start_cluster_without_hedges();
     let ranking = cluster.rank_replicas(OBJECT);
+    cluster.inject_outdated_copy_fault(ranking[4], OBJECT, OutdatedCopyFault::Deletion);
     cluster.crash_replica(ranking[0], DataLoss::None);
     cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
     let key = cluster.get_stable_snapshot().find_object(OBJECT).unwrap().key();

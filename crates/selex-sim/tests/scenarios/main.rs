@@ -20,6 +20,7 @@ mod report_limits;
 mod sessions;
 mod slow_disks;
 mod stalls;
+mod standbys;
 mod workers;
 
 use std::time::Duration;

@@ -68,7 +68,7 @@ fn wiped_replica_stays_demoted_while_it_refills() {
 
 #[test]
 fn former_maintainers_keep_their_copies_until_the_present_ones_are_complete() {
-    let mut cluster = start_cluster(2);
+    let mut cluster = Cluster::start(Options { max_standby_count: 0, ..Options::new(2) });
     let (absent, holders) = (get_ranked(&cluster, 0..2), get_ranked(&cluster, 2..5));
     crash_replicas(&mut cluster, absent, DataLoss::Wipe);
     cluster.wait_until_demoted(absent);
@@ -137,7 +137,8 @@ fn lost_object_stops_only_the_requests_that_name_it() {
 
 #[test]
 fn object_is_not_declared_lost_while_a_worker_that_may_have_it_is_down() {
-    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let mut cluster =
+        Cluster::start(Options { max_standby_count: 0, worker_count: 2, ..Options::new(1) });
     let ranking = cluster.rank_replicas(OBJECT);
     restart_replicas(&mut cluster, ReplicaSet::single(ranking[0]), DataLoss::Wipe);
     let worker = cluster.find_storing_worker(ranking[1], OBJECT).unwrap();

@@ -161,7 +161,7 @@ fn empty_claims_of_a_maintainer_and_its_first_substitutes_do_not_stop_checkpoint
 
 #[test]
 fn short_outage_makes_no_substitute_copy() {
-    let mut cluster = Cluster::start(create_options(3));
+    let mut cluster = Cluster::start(Options { max_standby_count: 0, ..create_options(3) });
     let maintainers = cluster.get_maintainers(OBJECT);
     let paused = cluster.rank_replicas(OBJECT)[0];
     cluster.pause_replica(paused);
@@ -188,7 +188,8 @@ fn stalled_disk_of_one_worker_neither_stops_checkpoints_nor_demotes_its_replica(
 #[test]
 fn throughput_holds_while_a_replica_is_down_and_every_disk_is_slow() {
     let disk = DiskSpeed { write_bytes_per_second: 2_000_000, ..DiskSpeed::SLOW_WRITES };
-    let mut cluster = Cluster::start(create_sized_options(disk));
+    let mut cluster =
+        Cluster::start(Options { max_standby_count: 0, ..create_sized_options(disk) });
     cluster.crash_replica(ReplicaId(1), DataLoss::None);
     let load = Load { zipf_exponent: 0.3, ..Load::new(300) };
     // Until its demotion, each of the stopped replica's turns as leader times out, with any disks.

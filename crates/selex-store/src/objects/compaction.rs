@@ -1,16 +1,16 @@
 //! Chooses which pages to move so that sparse segments become unused.
 //!
-//! Compaction runs while garbage exceeds half of the live bytes, and empties the sparsest segment
-//! first. That segment is then under two thirds full, so copying two bytes per freed byte keeps up.
+//! Compaction runs while garbage exceeds the live bytes divided by some k, and empties the sparsest
+//! segment first. At most k / (k + 1) of that segment is then live, so copying k bytes per freed byte
+//! keeps up.
 
-use selex_types::ObjectId;
+use selex_types::{DiskSpace, ObjectId};
 
 use super::index::Index;
 use super::segments::{SEGMENT_BYTES, SegmentId};
 
-const COPIED_BYTES_PER_FREED_BYTE: u64 = 2;
 /// Bounds the burst after a large deletion.
-const MAX_STEP_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
+pub(super) const MAX_STEP_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
 /// Garbage that is tolerated regardless of the live size.
 const MIN_GARBAGE_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
 
@@ -23,8 +23,8 @@ pub(super) struct Compaction {
 
 impl Compaction {
     /// Returns how many bytes to copy after a deletion has freed `freed_bytes`.
-    pub fn compute_budget(freed_bytes: u64) -> u64 {
-        (COPIED_BYTES_PER_FREED_BYTE * freed_bytes).min(MAX_STEP_BYTES)
+    pub fn compute_budget(freed_bytes: u64, space: DiskSpace) -> u64 {
+        (get_garbage_divisor(space) * freed_bytes).min(MAX_STEP_BYTES)
     }
 
     pub fn is_segment_finished(&self) -> bool {
@@ -36,21 +36,29 @@ impl Compaction {
         &mut self,
         index: &Index,
         active_segment: SegmentId,
+        space: DiskSpace,
     ) -> Option<(ObjectId, SegmentId)> {
         if self.is_segment_finished() {
-            self.segment = select_segment(index, active_segment)?;
+            self.segment = select_segment(index, active_segment, space)?;
             self.objects = list_objects(index, self.segment);
         }
         Some((self.objects.pop()?, self.segment))
     }
 }
 
-fn select_segment(index: &Index, active_segment: SegmentId) -> Option<SegmentId> {
+/// Returns k.
+fn get_garbage_divisor(space: DiskSpace) -> u64 {
+    if space == DiskSpace::Sufficient { 2 } else { 8 }
+}
+
+fn select_segment(index: &Index, active_segment: SegmentId, space: DiskSpace) -> Option<SegmentId> {
     // Segments without live bytes are removed by the next sync, and need no copying.
     let sealed = index.segments().range(..active_segment).filter(|(_, usage)| usage.live_bytes > 0);
     let garbage =
         sealed.clone().map(|(_, usage)| usage.file_bytes.saturating_sub(usage.live_bytes));
-    if garbage.sum::<u64>() <= MIN_GARBAGE_BYTES.max(index.sum_usage().live_bytes / 2) {
+    if garbage.sum::<u64>()
+        <= MIN_GARBAGE_BYTES.max(index.sum_usage().live_bytes / get_garbage_divisor(space))
+    {
         return None;
     }
     let sparsest = sealed.min_by_key(|(_, usage)| (usage.live_bytes << 16) / usage.file_bytes);

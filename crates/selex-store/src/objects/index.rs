@@ -1,9 +1,9 @@
 //! The in-memory index: every stored version, and how much of each segment is in use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use selex_types::{BucketId, ObjectId, ObjectVersion, get_bucket};
+use selex_types::{BucketId, ObjectId, ObjectVersion, Sequence, get_bucket};
 
 use super::segments::{Extent, SegmentId};
 use super::version::StoredVersion;
@@ -18,6 +18,8 @@ pub(super) struct Index {
     bucket_count: u16,
     /// The versions of each object, in ascending order. No list is empty.
     objects: BTreeMap<(BucketId, ObjectId), Vec<StoredVersion>>,
+    /// The objects that have more than one version, and so the only ones that pruning visits.
+    multi_version_objects: BTreeSet<ObjectId>,
     segments: BTreeMap<SegmentId, SegmentUsage>,
     record_bytes: u64,
 }
@@ -31,13 +33,20 @@ impl Index {
     ) -> Self {
         let create_usage = |(id, file_bytes)| (id, SegmentUsage { file_bytes, live_bytes: 0 });
         let segments = files.into_iter().map(create_usage).collect();
-        let mut index = Self { bucket_count, objects: BTreeMap::new(), segments, record_bytes: 0 };
+        let mut index = Self {
+            bucket_count,
+            objects: BTreeMap::new(),
+            multi_version_objects: BTreeSet::new(),
+            segments,
+            record_bytes: 0,
+        };
         let objects = objects.into_iter().filter(|(_, versions)| !versions.is_empty());
         let entries = objects.map(|(object, versions)| {
             for (position, version) in versions.iter().enumerate() {
                 add_usage(&mut index.segments, version, &versions[..position]);
                 index.record_bytes += version.estimate_record_bytes();
             }
+            index.multi_version_objects.extend((versions.len() > 1).then_some(object));
             ((get_bucket(object, bucket_count), object), versions)
         });
         index.objects = entries.collect();
@@ -83,6 +92,17 @@ impl Index {
         entries.map(|(&(_, object), versions)| (object, versions.as_slice()))
     }
 
+    /// Lists the newest version up to `sequence` of each object that also has an older one.
+    pub fn list_superseding_versions(&self, sequence: Sequence) -> Vec<ObjectVersion> {
+        let find_newest = |&object: &ObjectId| {
+            let newest = self.get_versions(object)[1..]
+                .iter()
+                .rfind(|stored| stored.sequence <= sequence)?;
+            Some(ObjectVersion { object, version: newest.sequence })
+        };
+        self.multi_version_objects.iter().filter_map(find_newest).collect()
+    }
+
     pub fn list_bucket(&self, bucket: BucketId) -> Vec<ObjectId> {
         let entries = self.objects.range((bucket, ObjectId(0))..=(bucket, ObjectId(u64::MAX)));
         entries.map(|(&(_, object), _)| object).collect()
@@ -97,6 +117,7 @@ impl Index {
         let position = versions.partition_point(|stored| stored.sequence < version.sequence);
         versions.reserve_exact(1);
         versions.insert(position, version);
+        self.multi_version_objects.extend((versions.len() == 2).then_some(object));
     }
 
     /// Removes the versions that match `predicate`. Returns the page bytes that this frees, or
@@ -119,6 +140,9 @@ impl Index {
             }
         }
         versions.shrink_to_fit();
+        if freed_bytes.is_some() && versions.len() < 2 {
+            self.multi_version_objects.remove(&object);
+        }
         if versions.is_empty() {
             self.objects.remove(&key);
         }

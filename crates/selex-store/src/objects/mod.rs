@@ -18,18 +18,25 @@ use std::sync::Arc;
 pub use bulk::BulkLoader;
 use parking_lot::{Mutex, RwLock};
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{BucketId, Digest, Object, ObjectId, ObjectVersion, Page, Sequence};
+use selex_types::{
+    BucketId, Digest, DiskSpace, Object, ObjectId, ObjectPatch, ObjectVersion, Page, Sequence,
+};
 
+use self::compaction::MAX_STEP_BYTES;
 use self::index::Index;
 use self::segments::SegmentReader;
 use self::version::StoredVersion;
-use self::writer::Writer;
+use self::writer::{NewVersion, Writer, describe_version};
 use crate::directory::Directory;
 use crate::error::{FailStop, Result};
 use crate::journal::Journal;
 
 /// The least that a version counts for against a scrub's budget: about the cost of one random read.
 const MIN_SCRUB_BYTES: u64 = 16 << 10;
+/// The reserve of free space is this plus the live bytes divided by `RESERVE_DIVISOR`. It takes the
+/// writes until compaction has freed the space of the outdated copies.
+const MIN_RESERVE_BYTES: u64 = 4 * MAX_STEP_BYTES;
+const RESERVE_DIVISOR: u64 = 16;
 const FORMAT: &str = "selex objects 1";
 
 /// The result of [`ObjectStore::load_version`].
@@ -129,11 +136,34 @@ impl ObjectStore {
         keys.iter().map(get_digest).collect()
     }
 
+    /// Returns the page digests of the newest stored version that is older than `key`, without I/O.
+    pub fn find_base_digests(&self, key: ObjectVersion) -> Option<Vec<Digest>> {
+        let index = self.shared.index.read();
+        let base =
+            index.get_versions(key.object).iter().rfind(|stored| stored.sequence < key.version)?;
+        Some(base.pages.iter().map(|page| page.digest).collect())
+    }
+
     /// Stores `object` as `key`, writing only the pages that no stored version of it has. It does
     /// nothing if the version is stored, and replaces one that is stored with another digest.
     /// It sleeps to spread a burst of writes over time.
     pub fn write_version(&self, key: ObjectVersion, object: &Object) -> Result<()> {
-        self.apply_change(|writer| writer.write_version(key, object))
+        self.apply_change(|writer| writer.write_version(describe_version(key, object))).map(drop)
+    }
+
+    /// Like [`Self::write_version`], but reads each stored page that the version uses, and writes a
+    /// damaged one again.
+    pub fn write_and_verify_version(&self, key: ObjectVersion, object: &Object) -> Result<()> {
+        let new = NewVersion { verifies_stored_pages: true, ..describe_version(key, object) };
+        self.apply_change(|writer| writer.write_version(new)).map(drop)
+    }
+
+    /// Like [`Self::write_version`], without the bytes of the unchanged pages. Returns false, and
+    /// stores nothing, if no stored version has one of those.
+    pub fn write_patch(&self, key: ObjectVersion, patch: &ObjectPatch) -> Result<bool> {
+        let pages = patch.pages().iter().map(|page| (page.digest(), page.as_changed()));
+        let new = NewVersion { key, digest: patch.digest(), pages, verifies_stored_pages: false };
+        self.apply_change(|writer| writer.write_version(new))
     }
 
     /// Makes all changes so far durable, and returns unused segments to the file system.
@@ -148,18 +178,35 @@ impl ObjectStore {
                 writer.remove_versions(key.object, |stored| stored.sequence < key.version)
             };
             let freed_bytes = keys.iter().map(remove_older).sum();
-            writer.compact_segments(freed_bytes)
+            // Pruning is periodic, so it also frees the space that released buckets left.
+            let is_critical = self.get_disk_space()? == DiskSpace::Critical;
+            self.compact_segments(writer, if is_critical { MAX_STEP_BYTES } else { freed_bytes })
         })
+    }
+
+    /// Of each object's versions up to `sequence`, deletes all but the newest.
+    pub fn prune_superseded_versions(&self, sequence: Sequence) -> Result<()> {
+        let keys = self.shared.index.read().list_superseding_versions(sequence);
+        self.prune_older_versions(&keys)
     }
 
     /// Deletes every version up to `sequence` of every object in `bucket`.
     pub fn release_bucket(&self, bucket: BucketId, sequence: Sequence) -> Result<()> {
         self.apply_change(|writer| {
-            let objects = self.shared.index.read().list_bucket(bucket);
-            let remove_covered =
-                |object| writer.remove_versions(object, |stored| stored.sequence <= sequence);
-            let freed_bytes = objects.into_iter().map(remove_covered).sum();
-            writer.compact_segments(freed_bytes)
+            let freed_bytes = writer.remove_bucket(bucket, sequence);
+            // Further releases follow then, and would delete much of what compaction has moved.
+            let is_critical = self.get_disk_space()? == DiskSpace::Critical;
+            self.compact_segments(writer, if is_critical { 0 } else { freed_bytes })
+        })
+    }
+
+    /// Compares the file system's free space with the store's reserve.
+    pub fn get_disk_space(&self) -> Result<DiskSpace> {
+        let reserve_bytes = MIN_RESERVE_BYTES + self.get_statistics().live_bytes / RESERVE_DIVISOR;
+        Ok(match self.shared.directory.get_free_bytes()? / reserve_bytes {
+            0 => DiskSpace::Critical,
+            1 => DiskSpace::Low,
+            _ => DiskSpace::Sufficient,
         })
     }
 
@@ -205,6 +252,15 @@ impl ObjectStore {
 
     fn apply_change<R>(&self, change: impl FnOnce(&mut Writer) -> Result<R>) -> Result<R> {
         self.writer.lock().apply_change(change)
+    }
+
+    fn compact_segments(&self, writer: &mut Writer, freed_bytes: u64) -> Result<()> {
+        let space = self.get_disk_space()?;
+        // Moved pages take their space twice until a sync.
+        if writer.compact_segments(freed_bytes, space)? > 0 && space != DiskSpace::Sufficient {
+            writer.sync()?;
+        }
+        Ok(())
     }
 
     /// Removes `stored` and the versions that share one of its damaged pages. Returns false if

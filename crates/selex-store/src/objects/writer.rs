@@ -7,17 +7,36 @@
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 
-use selex_types::{Object, ObjectId, ObjectVersion};
+use selex_types::{BucketId, Digest, DiskSpace, Object, ObjectId, ObjectVersion, Page, Sequence};
 
 use super::Shared;
 use super::compaction::Compaction;
-use super::segments::{SegmentId, SegmentWriter};
+use super::segments::{Extent, SegmentId, SegmentWriter};
 use super::version::{StoredPage, StoredVersion, encode_record};
 use crate::error::Result;
 use crate::journal::Journal;
 
 /// Bounds the memory for one frame, and the records that one damaged frame loses.
 const MAX_FRAME_BYTES: usize = 8 << 20;
+
+/// A page's digest, and the page unless a stored version is expected to have it.
+pub(super) type NewPage<'a> = (Digest, Option<&'a Page>);
+
+pub(super) struct NewVersion<Pages> {
+    pub key: ObjectVersion,
+    pub digest: Digest,
+    pub pages: Pages,
+    /// A stored page is reused only if a read returns the new page's bytes.
+    pub verifies_stored_pages: bool,
+}
+
+pub(super) fn describe_version(
+    key: ObjectVersion,
+    object: &Object,
+) -> NewVersion<impl Iterator<Item = NewPage<'_>>> {
+    let pages = object.pages().iter().map(|page| (page.digest(), Some(page)));
+    NewVersion { key, digest: object.digest(), pages, verifies_stored_pages: false }
+}
 
 pub(super) struct Writer {
     shared: Arc<Shared>,
@@ -37,41 +56,80 @@ impl Writer {
         Self { shared, segments, journal, changed_objects, rewrite_cursor, compaction }
     }
 
+    pub fn active_segment(&self) -> SegmentId {
+        self.segments.active_segment()
+    }
+
     pub fn bypass_page_cache(&mut self) {
         self.segments.evicts_full_segments = true;
     }
 
-    /// Adds a version that concurrent readers may load at once.
-    pub fn write_version(&mut self, key: ObjectVersion, object: &Object) -> Result<()> {
-        if let Some(version) = self.append_pages(key, object)? {
+    /// Adds a version that concurrent readers may load at once. Returns false if it lacks a page.
+    pub fn write_version<'a>(
+        &mut self,
+        new: NewVersion<impl Iterator<Item = NewPage<'a>>>,
+    ) -> Result<bool> {
+        let object = new.key.object;
+        let Some(version) = self.append_pages(new)? else { return Ok(false) };
+        if !self.shared.index.read().get_versions(object).contains(&version) {
             self.segments.flush()?;
-            self.insert_version(key.object, version);
+            self.insert_version(object, version);
         }
-        self.segments.pace_writes()
+        self.segments.pace_writes()?;
+        Ok(true)
     }
 
-    /// Appends the pages that no stored version has. Returns `None` if the version is stored.
-    pub fn append_pages(
+    /// Appends the pages that no stored version has. Returns `None` if one of them has no bytes.
+    pub fn append_pages<'a>(
         &mut self,
-        key: ObjectVersion,
-        object: &Object,
+        new: NewVersion<impl Iterator<Item = NewPage<'a>>>,
     ) -> Result<Option<StoredVersion>> {
-        let (sequence, digest) = (key.version, object.digest());
+        let NewVersion { key, digest, pages, verifies_stored_pages } = new;
+        let new_pages: Vec<NewPage> = pages.collect();
+        let mut extents = self.find_stored_pages(key, &new_pages);
+        if verifies_stored_pages {
+            self.discard_damaged_extents(&new_pages, &mut extents)?;
+        }
+        let mut pages = Vec::with_capacity(new_pages.len());
+        for ((digest, page), extent) in new_pages.into_iter().zip(extents) {
+            let extent = match (extent, page) {
+                (Some(extent), _) => extent,
+                (None, Some(page)) => self.segments.append_page(page.bytes())?,
+                (None, None) => return Ok(None),
+            };
+            pages.push(StoredPage { digest, extent });
+        }
+        Ok(Some(StoredVersion { sequence: key.version, digest, pages: pages.into() }))
+    }
+
+    /// Returns where each of `pages` is stored: in the version `key`, or else in the newest that has it.
+    fn find_stored_pages(&self, key: ObjectVersion, pages: &[NewPage]) -> Vec<Option<Extent>> {
         let index = self.shared.index.read();
         let versions = index.get_versions(key.object);
-        if versions.iter().any(|stored| (stored.sequence, stored.digest) == (sequence, digest)) {
-            return Ok(None);
+        let same_version = versions.iter().find(|stored| stored.sequence == key.version);
+        let find_extent = |(page_index, &(digest, _)): (usize, &NewPage)| {
+            let versions = same_version.into_iter().chain(versions.iter().rev());
+            let mut candidates = versions.filter_map(|stored| stored.pages.get(page_index));
+            Some(candidates.find(|stored| stored.digest == digest)?.extent)
+        };
+        pages.iter().enumerate().map(find_extent).collect()
+    }
+
+    /// Sets each of `extents` to `None` whose bytes differ from its page's. The versions that have such
+    /// an extent remain, so that a load or the scrubber reports them.
+    fn discard_damaged_extents(
+        &self,
+        pages: &[NewPage],
+        extents: &mut [Option<Extent>],
+    ) -> Result<()> {
+        let stored: Vec<Extent> = extents.iter().flatten().copied().collect();
+        let reused = extents.iter_mut().zip(pages).filter(|(extent, _)| extent.is_some());
+        for ((extent, (_, page)), bytes) in reused.zip(self.shared.reader.read_pages(&stored)?) {
+            if page.is_none_or(|page| page.bytes()[..] != bytes[..]) {
+                *extent = None;
+            }
         }
-        let mut pages = Vec::with_capacity(object.pages().len());
-        for (position, page) in object.pages().iter().enumerate() {
-            let mut candidates = versions.iter().rev().filter_map(|old| old.pages.get(position));
-            let extent = match candidates.find(|stored| stored.digest == page.digest()) {
-                Some(stored) => stored.extent,
-                None => self.segments.append_page(page.bytes())?,
-            };
-            pages.push(StoredPage { digest: page.digest(), extent });
-        }
-        Ok(Some(StoredVersion { sequence, digest, pages: pages.into() }))
+        Ok(())
     }
 
     pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) {
@@ -90,24 +148,35 @@ impl Writer {
         freed_bytes.unwrap_or(0)
     }
 
-    /// Moves pages out of sparse segments, in proportion to the `freed_bytes` of a deletion.
-    pub fn compact_segments(&mut self, freed_bytes: u64) -> Result<()> {
-        let mut budget = Compaction::compute_budget(freed_bytes);
-        let mut moved = Vec::new();
-        while budget > 0 {
+    /// Removes the versions up to `sequence` in `bucket`, and returns the page bytes that this frees.
+    pub fn remove_bucket(&mut self, bucket: BucketId, sequence: Sequence) -> u64 {
+        let objects = self.shared.index.read().list_bucket(bucket);
+        let remove_covered =
+            |object| self.remove_versions(object, |stored| stored.sequence <= sequence);
+        objects.into_iter().map(remove_covered).sum()
+    }
+
+    /// Moves pages out of sparse segments, in proportion to the `freed_bytes` of a deletion. Returns
+    /// the bytes moved.
+    pub fn compact_segments(&mut self, freed_bytes: u64, space: DiskSpace) -> Result<u64> {
+        let budget = Compaction::compute_budget(freed_bytes, space);
+        let (mut moved, mut moved_bytes) = (Vec::new(), 0);
+        while moved_bytes < budget {
             // The next segment is selected from an index that reflects all moves so far.
             if self.compaction.is_segment_finished() {
                 self.publish_moves(&mut moved)?;
             }
             let active_segment = self.segments.active_segment();
-            let source = self.compaction.select_object(&self.shared.index.read(), active_segment);
+            let source =
+                self.compaction.select_object(&self.shared.index.read(), active_segment, space);
             let Some((object, segment)) = source else { break };
             let (versions, copied_bytes) = self.copy_pages(object, segment)?;
             moved.push((object, versions));
             self.segments.pace_writes()?;
-            budget = budget.saturating_sub(copied_bytes);
+            moved_bytes += copied_bytes;
         }
-        self.publish_moves(&mut moved)
+        self.publish_moves(&mut moved)?;
+        Ok(moved_bytes)
     }
 
     /// Copies an object's pages out of `segment`. Returns its new versions and the bytes copied.
@@ -146,6 +215,11 @@ impl Writer {
         if !self.changed_objects.is_empty() {
             self.append_records()?;
         }
+        self.remove_unused_segments()
+    }
+
+    /// Removes the segments without live pages. No durable record may refer to them.
+    pub fn remove_unused_segments(&mut self) -> Result<()> {
         let active_segment = self.segments.active_segment();
         let unused = self.shared.index.write().take_unused_segments(active_segment);
         unused.into_iter().try_for_each(|segment| self.shared.reader.remove_segment(segment))

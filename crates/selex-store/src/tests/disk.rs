@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 thread_local! {
+    static CAPACITY_BYTES: Cell<Option<u64>> = const { Cell::new(None) };
     static FREE_BYTES: Cell<usize> = const { Cell::new(usize::MAX) };
     static REMAINING_SYNC_COUNT: Cell<usize> = const { Cell::new(usize::MAX) };
     static SYNCED_LENGTHS: RefCell<HashMap<PathBuf, u64>> = RefCell::default();
@@ -16,6 +17,16 @@ thread_local! {
 pub fn set_limits(free_bytes: usize, sync_count: usize) {
     FREE_BYTES.set(free_bytes);
     REMAINING_SYNC_COUNT.set(sync_count);
+}
+
+/// Makes the reported free space that of a disk with `capacity_bytes` for segments.
+pub fn set_capacity(capacity_bytes: Option<u64>) {
+    CAPACITY_BYTES.set(capacity_bytes);
+}
+
+pub fn get_free_bytes(directory: &Path) -> Option<u64> {
+    let free_bytes = CAPACITY_BYTES.get()?.checked_sub(sum_lengths(directory, "pages"));
+    Some(free_bytes.expect("the segments are within the disk's capacity"))
 }
 
 pub fn clear_limits() {

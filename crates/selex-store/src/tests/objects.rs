@@ -3,7 +3,9 @@ use std::fs;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{BucketId, Object, ObjectId, ObjectVersion, Sequence};
+use selex_types::{
+    BucketId, DiskSpace, Object, ObjectId, ObjectPatch, ObjectVersion, Sequence, get_bucket,
+};
 use tempfile::{TempDir, tempdir};
 
 use super::disk;
@@ -71,6 +73,87 @@ fn damaged_page_removes_each_version_that_shares_it_until_it_is_written_again() 
     assert_eq!(list_versions(&store), [3]);
     store.write_version(create_key(7, 2), &create_object(&[1, 3])).unwrap();
     assert!(matches!(store.load_version(create_key(7, 2)).unwrap(), Loaded::Found { .. }));
+}
+
+#[test]
+fn verifying_write_replaces_only_the_damaged_pages_that_it_would_share() {
+    for version in [2, 4] {
+        let (directory, store) = create_three_versions();
+        disk::flip_bit(&disk::list_files(directory.path(), "pages")[0], 100);
+        let (key, object) = (create_key(7, version), create_object(&[1, 3]));
+        store.write_and_verify_version(key, &object).unwrap();
+        assert_eq!(disk::sum_lengths(directory.path(), "pages"), 5 * PAGE);
+        assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), [key.object]);
+        assert_eq!(
+            store.load_version(key).unwrap(),
+            Loaded::Found { version: key.version, object }
+        );
+    }
+}
+
+#[test]
+fn patch_is_stored_only_if_its_unchanged_pages_are() {
+    let (_directory, store) = create_three_versions();
+    let (key, object) = (create_key(7, 5), create_object(&[4, 9, 8]));
+    let base = store.find_base_digests(key).unwrap();
+    let patch = ObjectPatch::verify(&base, object.compute_delta(&base), object.digest()).unwrap();
+    assert_eq!(patch.count_changed_bytes(), 2 * PAGE_BYTES);
+    assert!(store.write_patch(key, &patch).unwrap());
+    store.prune_superseded_versions(key.version).unwrap();
+    assert_eq!(store.load_version(key).unwrap(), Loaded::Found { version: key.version, object });
+    store.release_bucket(get_bucket(key.object, BUCKET_COUNT), key.version).unwrap();
+    assert!(!store.write_patch(key, &patch).unwrap());
+    assert_eq!(store.load_version(key).unwrap(), Loaded::Absent);
+}
+
+#[test]
+fn pruning_keeps_the_newest_version_up_to_the_sequence_and_all_later_ones() {
+    let (directory, store) = create_three_versions();
+    drop(store);
+    let store = open_store(&directory);
+    for (sequence, expected) in [(1, vec![1, 2, 3]), (2, vec![2, 3]), (8, vec![3]), (9, vec![3])] {
+        store.prune_superseded_versions(Sequence(sequence)).unwrap();
+        assert_eq!(list_versions(&store), expected);
+    }
+}
+
+/// Loads 900 objects of one page, and returns how many of them are not in the optional bucket 1.
+fn load_with_optional_bucket(directory: &TempDir) -> u64 {
+    let loader = BulkLoader::create(directory.path(), BUCKET_COUNT).unwrap();
+    let loader = loader.with_optional_buckets([BucketId(1)]);
+    (0..900)
+        .for_each(|id| loader.add_version(create_key(id, 0), &create_object(&[id as u8])).unwrap());
+    loader.finish().unwrap();
+    (0..900).filter(|&id| get_bucket(ObjectId(id), BUCKET_COUNT) != BucketId(1)).count() as u64
+}
+
+#[test]
+fn space_of_a_released_bucket_returns_to_a_nearly_full_disk() {
+    let directory = tempdir().unwrap();
+    let required_count = load_with_optional_bucket(&directory);
+    let store = open_store(&directory);
+    disk::set_capacity(Some(1000 * PAGE));
+    assert_eq!(store.get_disk_space().unwrap(), DiskSpace::Critical);
+    store.release_bucket(BucketId(1), Sequence(0)).unwrap();
+    (0..20).for_each(|_| store.prune_superseded_versions(Sequence(0)).unwrap());
+    assert_eq!(store.get_disk_space().unwrap(), DiskSpace::Low);
+    assert!(disk::sum_lengths(directory.path(), "pages") < 900 * PAGE);
+    assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
+    assert_eq!(store.get_statistics().object_count, required_count);
+    disk::set_capacity(None);
+}
+
+#[test]
+fn bulk_load_omits_optional_buckets_that_do_not_fit() {
+    let directory = tempdir().unwrap();
+    disk::set_capacity(Some(750 * PAGE));
+    let required_count = load_with_optional_bucket(&directory);
+    disk::set_capacity(None);
+    disk::simulate_power_loss(directory.path(), 0);
+    assert!(disk::sum_lengths(directory.path(), "pages") < 750 * PAGE);
+    let store = open_store(&directory);
+    assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
+    assert_eq!(store.get_statistics().object_count, required_count);
 }
 
 #[test]

@@ -1,14 +1,15 @@
 //! Writes the changes of pending checkpoints, as their maintainer or as a substitute.
 //!
 //! A replica writes every checkpoint while its disks keep up, and otherwise only those whose
-//! alignment is at least its lag. A substitute copies whole objects where a maintainer writes pages,
-//! so it starts only when its own writes are done and the missing claims are seconds overdue. Slow
-//! disks therefore get less to write, never more.
+//! alignment is at least its lag. A standby that has its outdated copies writes only pages, so it
+//! replaces a demoted maintainer at once. Any other substitute may copy whole objects, and starts only
+//! when its own writes are done and the missing claims are seconds overdue. Slow disks therefore get
+//! less to write, never more.
 
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, BucketSet, Height, LocalTime, ObjectEntry, PersistPriority, ReplicaSet, WorkerCommand,
+    BucketId, BucketSet, Height, LocalTime, PersistPriority, ReplicaSet, WorkerCommand,
 };
 
 use super::Replicator;
@@ -47,13 +48,7 @@ impl Flush {
 
 impl Replicator {
     /// Starts to write this replica's buckets of a new checkpoint, unless its disks are behind.
-    pub fn start_flush(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        log: &RequestLog,
-        checkpoint: &PendingCheckpoint,
-    ) {
+    pub fn start_flush(&mut self, context: &Context, checkpoint: &PendingCheckpoint) {
         let (now, stable) = (context.now, context.state.base.position());
         let mut unstable = self.flushes.range(stable.height.next()..).map(|(_, flush)| flush);
         let oldest = unstable.find(|flush| !flush.open_as_maintainer.is_empty());
@@ -83,7 +78,7 @@ impl Replicator {
             written_at: now,
         };
         self.flushes.insert(checkpoint.get_height(), flush);
-        self.request_buckets(context, outbox, log, checkpoint, |_| false);
+        self.request_buckets(context, checkpoint, |_| false);
     }
 
     /// Advances the writes of `checkpoints`, which are all pending ones. Returns the votes to send.
@@ -96,6 +91,7 @@ impl Replicator {
     ) -> Vec<(Height, Claims)> {
         self.flushes
             .retain(|&height, _| checkpoints.iter().any(|pending| pending.get_height() == height));
+        self.send_due_jobs(context, outbox, log);
         self.inventory
             .take_closed_jobs()
             .into_iter()
@@ -106,7 +102,8 @@ impl Replicator {
             self.release_outputs(context, outbox, checkpoint);
             let flush = self.flushes.get(&checkpoint.get_height());
             if flush.is_some_and(|flush| flush.is_substitution_due(context.now)) {
-                self.substitute_holders(context, outbox, log, checkpoint);
+                self.substitute_holders(context, checkpoint);
+                self.send_due_jobs(context, outbox, log);
             }
         }
         let due = self.flushes.iter_mut().filter(|(_, flush)| {
@@ -146,13 +143,7 @@ impl Replicator {
 
     /// Copies the changes of each bucket that lacks f + 1 holders, if this replica is next in rank.
     /// Each repetition adds one more substitute, since up to f of them may be faulty too.
-    fn substitute_holders(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        log: &RequestLog,
-        checkpoint: &PendingCheckpoint,
-    ) {
+    fn substitute_holders(&mut self, context: &Context, checkpoint: &PendingCheckpoint) {
         let flush = self.flushes.get_mut(&checkpoint.get_height()).expect("the flush is due");
         flush.writing_since = context.now;
         flush.written_at = context.now;
@@ -172,27 +163,33 @@ impl Replicator {
             missing_count > 0
                 && context.is_substitute(bucket, candidates, missing_count + spare_count)
         };
-        self.request_buckets(context, outbox, log, checkpoint, is_substitute);
+        self.request_buckets(context, checkpoint, is_substitute);
     }
 
-    /// Starts the missing jobs of the buckets that this replica keeps or `is_substitute` accepts, and
+    /// Queues the missing jobs of the buckets that this replica maintains or `is_substitute` accepts, and
     /// claims the other buckets that have no changes.
     fn request_buckets(
         &mut self,
         context: &Context,
-        outbox: &mut Outbox,
-        log: &RequestLog,
         checkpoint: &PendingCheckpoint,
         is_substitute: impl Fn(BucketId) -> bool,
     ) {
         let (snapshot, stable) = (&checkpoint.snapshot, context.state.base.position().sequence);
         let (height, through) = (snapshot.position().height, snapshot.position().sequence);
         let mut flush = self.flushes.remove(&height).expect("the checkpoint has a flush");
+        let (demoted, mut jobs) = (context.state.control.get_demoted(), Vec::new());
         for bucket in context.state.placement.iter_buckets() {
             if flush.requested.contains(bucket) {
                 continue;
             }
-            let priority = match self.is_kept(context, bucket) {
+            let is_maintainer = self.is_kept(context, bucket)
+                || (context
+                    .state
+                    .placement
+                    .get_maintainers(bucket, demoted)
+                    .contains(context.config.replica)
+                    && self.outdated_copies.is_filled(bucket));
+            let priority = match is_maintainer {
                 true => Some(PersistPriority::Maintainer),
                 false => is_substitute(bucket).then_some(PersistPriority::Substitute),
             };
@@ -200,28 +197,20 @@ impl Replicator {
                 && let Some(owner) = context.workers.get_owner(bucket)
                 && let Some(span) = self.inventory.plan_span(bucket, through)
             {
-                let add_producers = |entry: ObjectEntry| {
-                    let stored = log.get(entry.version);
-                    (
-                        entry,
-                        stored.map_or(Vec::new(), |stored| stored.tally.get_producers().to_vec()),
-                    )
-                };
-                let entries = snapshot.iter_changes(bucket, span.after.unwrap_or(stable));
-                let job = Job { bucket, span, priority, height };
-                self.start_job(outbox, owner, job, entries.map(add_producers).collect());
+                jobs.push((owner, Job { bucket, span, priority, height }));
                 flush.requested.insert(bucket);
                 flush.open.insert(bucket);
                 if priority == PersistPriority::Maintainer {
                     flush.open_as_maintainer.insert(bucket);
                 }
-            } else if snapshot.iter_changes(bucket, stable).next().is_none() {
+            } else if !snapshot.has_changes(bucket, stable) {
                 flush.requested.insert(bucket);
                 flush.claims.holds_changes.insert(bucket);
                 flush.has_unsent_claims = true;
             }
         }
         self.flushes.insert(height, flush);
+        self.queue_jobs(context, snapshot, jobs);
     }
 
     /// Lets the workers evict their outputs up to a certified checkpoint that every voter has written

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 use selex_types::{BucketId, Height, PersistJobId, PersistPriority, Sequence, WorkerId};
 
+use crate::HashMap;
+
 /// A disk that is this far behind gets no more of a bucket's checkpoints. Repair fills the gap.
 const MAX_JOBS_PER_BUCKET: usize = 32;
 
@@ -93,9 +95,10 @@ pub(super) struct Inventory {
     buckets: Vec<Bucket>,
     /// The stable checkpoint.
     stable: Sequence,
-    job_buckets: BTreeMap<PersistJobId, BucketId>,
+    job_buckets: HashMap<PersistJobId, BucketId>,
     job_count: u64,
     repair_count: usize,
+    has_unknown_claims: bool,
     closed: Vec<ClosedJob>,
 }
 
@@ -104,9 +107,10 @@ impl Inventory {
         Self {
             buckets: vec![Bucket::default(); bucket_count.into()],
             stable,
-            job_buckets: BTreeMap::new(),
+            job_buckets: HashMap::default(),
             job_count: 0,
             repair_count: 0,
+            has_unknown_claims: false,
             closed: Vec::new(),
         }
     }
@@ -117,6 +121,7 @@ impl Inventory {
     }
 
     pub fn add_worker(&mut self, worker: WorkerId) {
+        self.has_unknown_claims = true;
         for bucket in &mut self.buckets {
             bucket.holders.insert(worker, None);
         }
@@ -154,18 +159,24 @@ impl Inventory {
         self.repair_count
     }
 
-    pub fn iter_holders(&self, bucket: BucketId) -> impl Iterator<Item = WorkerId> + '_ {
-        self.buckets[bucket.index()].holders.keys().copied()
+    /// Returns whether a vote may count on `worker` for `bucket`.
+    pub fn is_holder(&self, bucket: BucketId, worker: WorkerId) -> bool {
+        self.buckets[bucket.index()].holders.contains_key(&worker)
     }
 
-    /// Records that votes up to the checkpoint at `height` may count on `worker` for `bucket`.
-    pub fn record_claim(&mut self, bucket: BucketId, worker: WorkerId, height: Height) {
-        let claim = self.buckets[bucket.index()].holders.entry(worker).or_insert(Some(height));
-        *claim = claim.map(|known| known.max(height));
+    pub fn has_holders(&self, bucket: BucketId) -> bool {
+        !self.buckets[bucket.index()].holders.is_empty()
+    }
+
+    pub fn is_open(&self, id: PersistJobId) -> bool {
+        self.job_buckets.contains_key(&id)
     }
 
     /// Bounds the claims from before a start: none is later than the present `height`.
     pub fn bound_unknown_claims(&mut self, height: Height) {
+        if !std::mem::take(&mut self.has_unknown_claims) {
+            return;
+        }
         for claim in self.buckets.iter_mut().flat_map(|bucket| bucket.holders.values_mut()) {
             claim.get_or_insert(height);
         }
@@ -197,10 +208,16 @@ impl Inventory {
         (jobs.len() < MAX_JOBS_PER_BUCKET).then_some(Span { after: Some(after), through })
     }
 
-    /// Adds a job that a worker is going to run.
-    pub fn open_job(&mut self, job: Job) -> PersistJobId {
+    pub fn allocate_job_id(&mut self) -> PersistJobId {
         self.job_count += 1;
-        let (id, state) = (PersistJobId(self.job_count), &mut self.buckets[job.bucket.index()]);
+        PersistJobId(self.job_count)
+    }
+
+    /// Adds a job that `worker` is going to run. Votes up to its checkpoint may count on that worker.
+    pub fn open_job(&mut self, job: Job, worker: WorkerId) -> PersistJobId {
+        let (id, state) = (self.allocate_job_id(), &mut self.buckets[job.bucket.index()]);
+        let claim = state.holders.entry(worker).or_insert(Some(job.height));
+        *claim = claim.map(|known| known.max(job.height));
         self.job_buckets.insert(id, job.bucket);
         if job.priority == PersistPriority::Repair {
             assert!(
@@ -247,7 +264,10 @@ mod tests {
     fn open_job(inventory: &mut Inventory, sequence: u64) -> (PersistJobId, u64) {
         let span = inventory.plan_span(BUCKET, Sequence(sequence)).unwrap();
         let (priority, height) = (PersistPriority::Maintainer, Height(sequence));
-        (inventory.open_job(Job { bucket: BUCKET, span, priority, height }), span.after.unwrap().0)
+        (
+            inventory.open_job(Job { bucket: BUCKET, span, priority, height }, WorkerId(0)),
+            span.after.unwrap().0,
+        )
     }
 
     fn take_claimed_heights(inventory: &mut Inventory) -> Vec<u64> {

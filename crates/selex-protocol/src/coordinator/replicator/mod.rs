@@ -3,36 +3,44 @@
 //! | Module | Job |
 //! |---|---|
 //! | `flush` | writes pending checkpoints, and tells the checkpointer what a vote may claim |
+//! | `dispatch` | sends persist jobs to the workers, spread over time |
+//! | `standby` | fills in outdated copies, and deletes them on a full disk |
 //! | `repair` | fetches what is missing of the stable checkpoint, and releases buckets |
 //! | `retention` | deletes what no checkpoint or lease needs |
 //! | `scrubbing` | when the stored objects were last verified |
 //! | `inventory` | what is known to be on disk |
 
+mod dispatch;
 mod flush;
 mod inventory;
 mod repair;
 mod retention;
 mod scrubbing;
+mod standby;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
-    BucketId, BucketSet, ExecutionMode, Height, LocalTime, ObjectEntry, PersistJob, PersistJobId,
-    ReplicaSet, WorkerAddress, WorkerCommand, WorkerId,
+    BucketId, BucketSet, DiskSpace, ExecutionMode, Height, LocalTime, PersistJobId, ReplicaSet,
+    WorkerId,
 };
 
 use super::{Context, Outbox, RequestLog};
-use inventory::{Inventory, Job};
+use inventory::Inventory;
 pub(super) use scrubbing::ScrubTracker;
 
 pub(super) struct Replicator {
     inventory: Inventory,
+    outdated_copies: standby::OutdatedCopies,
     retention: retention::Retention,
     /// The buckets of each replica while none is demoted.
     maintained: Vec<BucketSet>,
     /// Replicas that have been demoted for so long that their substitutes keep their buckets.
     absent: ReplicaSet,
     flushes: BTreeMap<Height, flush::Flush>,
+    queued_jobs: VecDeque<dispatch::QueuedJob>,
+    /// The jobs that workers have not finished, including those of invalidated buckets.
+    sent_jobs: BTreeMap<PersistJobId, dispatch::OpenJob>,
     /// The workers may evict their outputs up to this checkpoint.
     released_height: Height,
     /// How much of its limit for unwritten outputs each worker uses.
@@ -55,10 +63,13 @@ impl Replicator {
         }
         Self {
             inventory: Inventory::new(placement.bucket_count(), stable.position().sequence),
+            outdated_copies: standby::OutdatedCopies::default(),
             retention: retention::Retention::new(stable.clone()),
             maintained,
             absent: ReplicaSet::EMPTY,
             flushes: BTreeMap::new(),
+            queued_jobs: VecDeque::new(),
+            sent_jobs: BTreeMap::new(),
             released_height: Height(0),
             output_percents: BTreeMap::new(),
             repair_queue: VecDeque::new(),
@@ -92,21 +103,37 @@ impl Replicator {
         self.output_percents.insert(worker, percent);
     }
 
+    pub fn record_disk_space(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        worker: WorkerId,
+        space: DiskSpace,
+    ) {
+        self.outdated_copies.set_disk_space(context.now, worker, space);
+        self.outdated_copies.assign_buckets(context, outbox, &mut self.inventory);
+    }
+
     pub fn add_worker(&mut self, worker: WorkerId) {
         self.inventory.add_worker(worker);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerId) {
         self.inventory.remove_worker(worker);
+        self.outdated_copies.remove_worker(worker);
+        self.sent_jobs.retain(|_, sent| sent.owner != worker);
         self.output_percents.remove(&worker);
     }
 
     /// Forgets what is known of a bucket that was damaged or has a new owner.
     pub fn invalidate_bucket(&mut self, bucket: BucketId) {
         self.inventory.invalidate_bucket(bucket);
+        self.outdated_copies.invalidate_bucket(bucket);
     }
 
-    pub fn finish_job(&mut self, id: PersistJobId) {
+    pub fn finish_job(&mut self, now: LocalTime, worker: WorkerId, id: PersistJobId) {
+        self.sent_jobs.remove(&id);
+        self.outdated_copies.finish_job(now, worker, id);
         self.inventory.finish_job(id);
     }
 
@@ -121,22 +148,5 @@ impl Replicator {
         let replica = context.config.replica;
         self.maintained[replica.index()].contains(bucket)
             || context.state.placement.get_maintainers(bucket, self.absent).contains(replica)
-    }
-
-    fn start_job(
-        &mut self,
-        outbox: &mut Outbox,
-        owner: WorkerId,
-        job: Job,
-        entries: Vec<(ObjectEntry, Vec<WorkerAddress>)>,
-    ) {
-        self.inventory.record_claim(job.bucket, owner, job.height);
-        let id = self.inventory.open_job(job);
-        if entries.is_empty() {
-            self.inventory.finish_job(id);
-        } else {
-            let job = PersistJob { id, priority: job.priority, entries };
-            outbox.send_to_worker(owner, WorkerCommand::Persist(job));
-        }
     }
 }

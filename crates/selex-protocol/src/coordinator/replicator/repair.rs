@@ -5,13 +5,14 @@ use std::time::Duration;
 use selex_types::{BucketId, PersistPriority, Position, ReplicaSet, WorkerCommand};
 
 use super::Replicator;
+use super::dispatch::OpenJob;
 use super::inventory::{Job, Span};
 use crate::coordinator::checkpointer::PendingCheckpoint;
 use crate::coordinator::{Context, Observation, Outbox};
 
 const MAX_REPAIRS_PER_WORKER: usize = 4;
 /// More buckets start when none has been able to for this long.
-const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A substitute copies whole buckets only after their maintainer has been demoted this long, and
 /// not while that maintainer is refilling them.
 const REPLICATION_GRACE: Duration = Duration::from_secs(60);
@@ -53,15 +54,31 @@ impl Replicator {
             self.last_repair_at = context.now;
             let owner = context.workers.get_owner(bucket).expect("the buckets have owners");
             let after = self.inventory.get_complete_through(bucket);
-            if after.is_none() {
-                self.prune_bucket(context, outbox, bucket);
-            }
-            let entries =
-                context.state.base.iter_bucket(bucket).filter(|entry| Some(entry.version) > after);
             let span = Span { after, through: position.sequence };
             let job =
                 Job { bucket, span, priority: PersistPriority::Repair, height: position.height };
-            self.start_job(outbox, owner, job, entries.map(|entry| (entry, Vec::new())).collect());
+            let id = self.inventory.open_job(job, owner);
+            self.send_job(context, outbox, OpenJob { id, owner, job }, &context.state.base, None);
+        }
+        if context.has_state && self.repair_queue.is_empty() {
+            let span = Span { after: None, through: position.sequence };
+            for (id, owner, bucket) in
+                self.outdated_copies.open_jobs(context.now, &mut self.inventory)
+            {
+                let job = Job {
+                    bucket,
+                    span,
+                    priority: PersistPriority::Standby,
+                    height: position.height,
+                };
+                self.send_job(
+                    context,
+                    outbox,
+                    OpenJob { id, owner, job },
+                    &context.state.base,
+                    None,
+                );
+            }
         }
     }
 
@@ -91,15 +108,18 @@ impl Replicator {
         if context.is_ready() {
             self.inventory.bound_unknown_claims(context.state.position.height);
         }
+        // Which workers keep outdated copies is unknown until the buckets have owners.
+        let can_release = context.workers.has_owners() && !self.retention.has_object_leases();
+        self.outdated_copies.assign_buckets(context, outbox, &mut self.inventory);
         for bucket in context.state.placement.iter_buckets() {
-            let maintainers = context.state.placement.get_maintainers(bucket, demoted);
             let natural = context.state.placement.get_maintainers(bucket, ReplicaSet::EMPTY);
             let complete = checkpoint.get_complete_holders(bucket);
             for replica in natural.difference(complete).iter() {
                 self.repairing.insert(replica);
                 incomplete_counts[replica.index()] += usize::from(voters.contains(replica));
             }
-            if !self.retention.has_object_leases() {
+            if can_release && self.inventory.has_holders(bucket) {
+                let maintainers = context.state.placement.get_maintainers(bucket, demoted);
                 let is_needed = maintainers.union(natural).contains(context.config.replica)
                     || !maintainers.difference(complete).is_empty();
                 self.release_bucket(context, outbox, bucket, checkpoint, is_needed);
@@ -121,7 +141,8 @@ impl Replicator {
     }
 
     /// Deletes the copies of a bucket that neither the cluster nor an earlier claim needs: all of
-    /// them, or those on former owners once the present owner is complete.
+    /// them, or those on former owners once the present owner is complete. A standby's owner keeps
+    /// its versions as outdated copies.
     fn release_bucket(
         &mut self,
         context: &Context,
@@ -136,7 +157,9 @@ impl Replicator {
         }
         let owner = context.workers.get_owner(bucket);
         for worker in self.inventory.release_holders(bucket, height, owner.filter(|_| is_needed)) {
-            outbox.send_to_worker(worker, WorkerCommand::Release { bucket, sequence });
+            if !self.outdated_copies.is_kept_by(bucket, worker) {
+                outbox.send_to_worker(worker, WorkerCommand::Release { bucket, sequence });
+            }
             if Some(worker) == owner {
                 self.inventory.invalidate_bucket(bucket);
             }

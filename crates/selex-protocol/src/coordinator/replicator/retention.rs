@@ -1,13 +1,13 @@
 //! What a replica keeps of earlier stable checkpoints for others, and when it discards that.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    BucketId, ChunkId, Height, LocalTime, ObjectVersion, Position, ReplicaId, Sequence, Snapshot,
-    StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand, WorkerId,
+    ChunkId, Height, LocalTime, ObjectVersion, Position, ReplicaId, Snapshot, StableCheckpoint,
+    SyncRequest, SyncResponse, WorkerCommand, WorkerId,
 };
 
 use super::Replicator;
@@ -40,8 +40,8 @@ pub(super) struct Retention {
     stable_positions: VecDeque<Position>,
     snapshot_leases: Vec<SnapshotLease>,
     object_leases: BTreeMap<Height, LocalTime>,
-    /// Stable checkpoints whose superseded versions are still on disk.
-    unpruned: VecDeque<(Position, Arc<Changes>)>,
+    /// Stable checkpoints whose superseded versions are still on disk, each with their count.
+    unpruned: VecDeque<(Position, usize)>,
     /// The versions that this checkpoint superseded may be deleted.
     pruned: Position,
 }
@@ -98,8 +98,7 @@ impl Retention {
 
     fn expire_leases(&mut self, now: LocalTime) {
         self.snapshot_leases.retain(|lease| lease.expires_at > now);
-        let entry_count: usize =
-            self.unpruned.iter().map(|(_, changes)| changes.count_entries()).sum();
+        let entry_count: usize = self.unpruned.iter().map(|(_, entry_count)| entry_count).sum();
         let is_affordable = entry_count < MAX_UNPRUNED_ENTRY_COUNT;
         self.object_leases.retain(|_, expires_at| is_affordable && *expires_at > now);
     }
@@ -143,11 +142,12 @@ impl Replicator {
         context: &Context,
         outbox: &mut Outbox,
         previous: StableCheckpoint,
-        changes: Arc<Changes>,
+        changes: Changes,
     ) {
         let position = context.state.base.position();
         self.inventory.set_stable_sequence(position.sequence);
-        for (worker, versions) in self.group_by_holder(context, &changes) {
+        self.send_overdue_jobs(context, outbox);
+        for (worker, versions) in self.list_superseding_versions(context, &changes) {
             // The command goes out even without changes, for its sequence.
             let mut chunks: Vec<_> =
                 versions.chunks(MAX_VERSIONS_PER_COMMAND).map(<[_]>::to_vec).collect();
@@ -159,7 +159,7 @@ impl Replicator {
         }
         let retention = &mut self.retention;
         retention.previous = previous.snapshot;
-        retention.unpruned.push_back((position, changes));
+        retention.unpruned.push_back((position, changes.count_entries()));
         retention.stable_positions.push_back(position);
         while let Some(oldest) = retention
             .stable_positions
@@ -174,56 +174,30 @@ impl Replicator {
     fn prune_versions(&mut self, context: &Context, outbox: &mut Outbox, height: Height) {
         self.retention.expire_leases(context.now);
         let last = self.retention.object_leases.keys().copied().fold(height, Height::min);
-        while let Some((position, changes)) =
-            self.retention.unpruned.pop_front_if(|(position, _)| position.height <= last)
-        {
-            self.retention.pruned = position;
-            for (worker, versions) in self.group_by_holder(context, &changes) {
-                self.send_prune_commands(outbox, worker, &versions);
+        let Retention { unpruned, pruned, .. } = &mut self.retention;
+        let count = unpruned.partition_point(|(position, _)| position.height <= last);
+        if let Some((position, _)) = unpruned.drain(..count).next_back() {
+            *pruned = position;
+            for worker in context.workers.iter_ids() {
+                outbox.send_to_worker(worker, WorkerCommand::Prune(position.sequence));
             }
         }
     }
 
-    /// Repeats the deletions in `bucket` that its owner may have missed while it was not running.
-    pub(super) fn prune_bucket(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        bucket: BucketId,
-    ) {
-        let Some(owner) = context.workers.get_owner(bucket) else { return };
-        let versions = Sequence(1)..=self.retention.pruned.sequence;
-        let entries = context.state.base.iter_bucket(bucket);
-        let keys: Vec<_> = entries
-            .filter(|entry| versions.contains(&entry.version))
-            .map(|entry| entry.key())
-            .collect();
-        self.send_prune_commands(outbox, owner, &keys);
-    }
-
-    fn send_prune_commands(
-        &mut self,
-        outbox: &mut Outbox,
-        worker: WorkerId,
-        keys: &[ObjectVersion],
-    ) {
-        for chunk in keys.chunks(MAX_VERSIONS_PER_COMMAND) {
-            outbox.send_to_worker(worker, WorkerCommand::Prune(chunk.to_vec()));
-        }
-    }
-
-    /// Returns, for every worker, the changed versions of the buckets that it may have on disk.
-    fn group_by_holder(
+    /// Returns, for every worker, those of `changes` that may supersede entries of its open jobs.
+    fn list_superseding_versions(
         &self,
         context: &Context,
         changes: &Changes,
     ) -> BTreeMap<WorkerId, Vec<ObjectVersion>> {
         let mut versions: BTreeMap<_, _> =
             context.workers.iter_ids().map(|worker| (worker, Vec::new())).collect();
-        for (bucket, entries) in context.state.placement.iter_buckets().zip(&changes.buckets) {
-            for worker in self.inventory.iter_holders(bucket) {
-                versions.entry(worker).or_default().extend(entries.iter().map(|entry| entry.key()));
-            }
+        let stable = context.state.base.position().sequence;
+        let earlier = self.sent_jobs.values().filter(|sent| sent.job.span.through < stable);
+        for (worker, bucket) in
+            BTreeSet::from_iter(earlier.map(|sent| (sent.owner, sent.job.bucket)))
+        {
+            versions.entry(worker).or_default().extend(changes.get_versions(bucket));
         }
         versions
     }

@@ -1,8 +1,6 @@
 //! Moves checkpoints between the checkpointer, the replicator and state sync.
 
-use std::sync::Arc;
-
-use selex_types::{ClientTable, PersistJobId, ReplicaId, StableCheckpoint, SyncResponse};
+use selex_types::{ClientTable, PersistJobId, ReplicaId, StableCheckpoint, SyncResponse, WorkerId};
 
 use crate::PeerError;
 use crate::coordinator::exchange::TrackingEvent;
@@ -38,12 +36,12 @@ impl TrackingHalf {
     }
 
     pub(crate) fn handle_job_output(&mut self, output: JobOutput) {
-        let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
+        let Self { context, outbox, checkpointer, replicator, .. } = self;
         match output.0 {
             Output::Built(built, chunks) => {
                 if let Some(checkpoint) = checkpointer.add_snapshot(context, outbox, built) {
                     self.history.append_chunks(outbox, chunks);
-                    replicator.start_flush(context, outbox, tracker.get_log(), checkpoint);
+                    replicator.start_flush(context, checkpoint);
                     self.advance_checkpoints();
                 }
             }
@@ -73,8 +71,8 @@ impl TrackingHalf {
         self.save_next_checkpoint();
     }
 
-    pub(super) fn handle_persisted(&mut self, jobs: &[PersistJobId]) {
-        jobs.iter().for_each(|&id| self.replicator.finish_job(id));
+    pub(super) fn handle_persisted(&mut self, worker: WorkerId, jobs: &[PersistJobId]) {
+        jobs.iter().for_each(|&id| self.replicator.finish_job(self.context.now, worker, id));
         self.replicator.start_repairs(&self.context, &mut self.outbox);
         self.advance_checkpoints();
     }
@@ -111,7 +109,7 @@ impl TrackingHalf {
     }
 
     /// Discards what a checkpoint that this replica built and saved makes unnecessary.
-    fn stabilize_checkpoint(&mut self, checkpoint: StableCheckpoint, changes: Arc<Changes>) {
+    fn stabilize_checkpoint(&mut self, checkpoint: StableCheckpoint, changes: Changes) {
         let Self { context, outbox, checkpointer, replicator, tracker, .. } = self;
         let (snapshot, position) = (checkpoint.snapshot.clone(), checkpoint.snapshot.position());
         let (previous, superseded) = checkpointer.stabilize(checkpoint);
@@ -132,7 +130,7 @@ impl TrackingHalf {
     fn install_checkpoint(
         &mut self,
         checkpoint: StableCheckpoint,
-        changes: Arc<Changes>,
+        changes: Changes,
         client_tables: Vec<ClientTable>,
     ) {
         let Self { context, outbox, checkpointer, tracker, .. } = self;
@@ -156,7 +154,7 @@ impl TrackingHalf {
         self.announce_stable_checkpoint(checkpoint, changes);
     }
 
-    fn announce_stable_checkpoint(&mut self, previous: StableCheckpoint, changes: Arc<Changes>) {
+    fn announce_stable_checkpoint(&mut self, previous: StableCheckpoint, changes: Changes) {
         self.replicator.handle_new_stable_checkpoint(
             &self.context,
             &mut self.outbox,

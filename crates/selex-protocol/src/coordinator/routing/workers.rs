@@ -80,7 +80,10 @@ impl TrackingHalf {
             WorkerEvent::Refused { sequence, record } => {
                 tracker.handle_refusal(context, outbox, worker, sequence, record)
             }
-            WorkerEvent::Persisted(jobs) => self.handle_persisted(&jobs),
+            WorkerEvent::Persisted(jobs) => self.handle_persisted(worker, &jobs),
+            WorkerEvent::DiskSpace(space) => {
+                replicator.record_disk_space(context, outbox, worker, space)
+            }
             WorkerEvent::OutputMemory { percent } => {
                 replicator.record_output_percent(worker, percent)
             }

@@ -94,6 +94,7 @@ struct Harness {
     /// The disk at the last sync.
     durable_disk: BTreeMap<ObjectVersion, Object>,
     sync_count: usize,
+    load_count: usize,
     events: Vec<WorkerEvent>,
     executions: VecDeque<Execution>,
     requests: VecDeque<SentRequest>,
@@ -113,6 +114,7 @@ impl Harness {
             disk: BTreeMap::new(),
             durable_disk: BTreeMap::new(),
             sync_count: 0,
+            load_count: 0,
             events: Vec::new(),
             executions: VecDeque::new(),
             requests: VecDeque::new(),
@@ -164,6 +166,7 @@ impl Harness {
             }
             Action::Execute(execution) => self.executions.push_back(execution),
             Action::Load { id, key, .. } => {
+                self.load_count += 1;
                 let newest = self.disk.range(create_key(key.object.0, 0)..=key).next_back();
                 let result = newest.map_or(LoadResult::Absent, |(key, object)| LoadResult::Found {
                     version: key.version,
@@ -179,24 +182,39 @@ impl Harness {
     fn run_operation(&mut self, operation: StoreOperation) -> StoreResult {
         match operation {
             StoreOperation::CheckPresence(entries) => {
-                let is_stored = |entry: &ObjectEntry| {
-                    self.disk.get(&entry.key()).map(Object::digest) == Some(entry.digest)
+                let get_presence = |entry: &ObjectEntry| {
+                    if self.disk.get(&entry.key()).map(Object::digest) == Some(entry.digest) {
+                        return Presence::Present;
+                    }
+                    let base = self.find_base(entry.key()).map(Object::get_page_digests);
+                    base.map_or(Presence::Absent, Presence::Outdated)
                 };
-                return StoreResult::Presence(entries.iter().map(is_stored).collect());
+                return StoreResult::Presence(entries.iter().map(get_presence).collect());
             }
-            StoreOperation::Write(versions) => self.disk.extend(versions),
+            StoreOperation::Write(writes) => {
+                self.disk.extend(writes.into_iter().map(|write| (write.key, write.object)));
+            }
+            StoreOperation::Patch(patches) => {
+                let write_patch = |(key, patch): (ObjectVersion, ObjectPatch)| {
+                    let object = self.find_base(key).and_then(|base| patch.apply_to(base));
+                    object.map(|object| self.disk.insert(key, object)).is_some()
+                };
+                return StoreResult::Patched(patches.into_iter().map(write_patch).collect());
+            }
             StoreOperation::Sync => {
                 self.durable_disk = self.disk.clone();
                 self.sync_count += 1;
             }
-            StoreOperation::Prune(keys) => self.disk.retain(|stored, _| {
-                !keys.iter().any(|key| key.object == stored.object && stored.version < key.version)
-            }),
+            StoreOperation::Prune(_) => panic!("the simulator tests pruning"),
             StoreOperation::Release { bucket, sequence } => self.disk.retain(|stored, _| {
                 get_bucket(stored.object, 64) != bucket || stored.version > sequence
             }),
         }
-        StoreResult::Done
+        StoreResult::Done(DiskSpace::Sufficient)
+    }
+
+    fn find_base(&self, key: ObjectVersion) -> Option<&Object> {
+        self.disk.range(create_key(key.object.0, 0)..key).next_back().map(|(_, base)| base)
     }
 
     /// Passes time, polling the worker only at its deadlines.

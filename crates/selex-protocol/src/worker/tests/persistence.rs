@@ -7,7 +7,12 @@ fn create_job(id: u64, priority: PersistPriority, keys: &[ObjectVersion]) -> Wor
         (ObjectEntry::from_digest(object, version, digest), Vec::new())
     };
     let entries = keys.iter().map(create_entry).collect();
-    WorkerCommand::Persist(PersistJob { id: PersistJobId(id), priority, entries })
+    WorkerCommand::Persist(PersistJob {
+        id: PersistJobId(id),
+        priority,
+        verifies_stored_pages: false,
+        entries,
+    })
 }
 
 fn get_correct_value(request: &SentRequest) -> Option<u8> {
@@ -91,14 +96,76 @@ fn release_voids_only_earlier_jobs() {
     assert!(harness.durable_disk.contains_key(&key));
 }
 
-#[test]
-fn prune_follows_earlier_writes() {
+/// Returns a worker that stores version 1 of an object, and its request for version 2.
+fn request_patch() -> (Harness, SentRequest) {
     let mut harness = Harness::new();
-    harness.send_command(create_task(1, ObjectId(1), TaskInput::Absent));
-    harness.run_executions();
-    let prune = WorkerCommand::Prune(vec![create_key(1, 2)]);
-    harness.send_commands([create_job(0, PersistPriority::Maintainer, &[create_key(1, 1)]), prune]);
-    assert!(harness.disk.is_empty());
+    harness.disk.insert(create_key(1, 1), create_object(1));
+    harness.send_command(create_job(0, PersistPriority::Maintainer, &[create_key(1, 2)]));
+    let request = harness.take_only_request();
+    (harness, request)
+}
+
+#[test]
+fn maintainer_stores_changed_pages_without_loading_the_object() {
+    let (mut harness, request) = request_patch();
+    harness.respond(&request, Some(2));
+    assert_eq!((list_persisted_jobs(&harness), harness.load_count), (vec![0], 0));
+    assert_eq!(harness.worker.get_counters().fetched_bytes, PAGE_BYTES as u64);
+    assert_eq!(harness.durable_disk[&request.key], create_object(2));
+}
+
+#[test]
+fn failed_patch_falls_back_to_an_acquisition() {
+    let failures: [fn(&mut Harness, &SentRequest); 4] = [
+        |harness, request| harness.respond(request, None),
+        |harness, request| {
+            harness.respond(request, Some(99));
+            assert!(harness.events.contains(&WorkerEvent::WrongBytes(request.source.replica)));
+        },
+        |harness, _| harness.advance_ms(1000),
+        |harness, request| {
+            harness.disk.clear();
+            harness.respond(request, Some(2));
+        },
+    ];
+    for cause_failure in failures {
+        let (mut harness, request) = request_patch();
+        cause_failure(&mut harness, &request);
+        assert!(
+            list_persisted_jobs(&harness).is_empty() && !harness.disk.contains_key(&request.key)
+        );
+        harness.respond_to_all(get_correct_value);
+        assert_eq!(list_persisted_jobs(&harness), [0]);
+        assert_eq!(harness.durable_disk[&request.key], create_object(2));
+    }
+}
+
+#[test]
+fn release_follows_an_earlier_patch() {
+    let (mut harness, SentRequest { source, fetch_id, key, base }) = request_patch();
+    let message =
+        FetchMessage::Response { fetch_id, delta: Some(create_object(2).compute_delta(&base)) };
+    let release =
+        WorkerCommand::Release { bucket: get_bucket(key.object, 64), sequence: key.version };
+    harness.give_inputs(vec![
+        Input::Message { sender: Peer::Worker(source), message },
+        Input::Command(release),
+    ]);
+    assert!(harness.disk.is_empty() && harness.requests.is_empty());
+}
+
+#[test]
+fn standby_fetches_only_objects_of_which_it_has_no_version() {
+    let mut harness = Harness::new();
+    harness.disk.insert(create_key(1, 1), create_object(1));
+    harness.send_command(create_job(
+        0,
+        PersistPriority::Standby,
+        &[create_key(1, 5), create_key(2, 6)],
+    ));
+    harness.respond_to_all(get_correct_value);
+    assert_eq!(list_persisted_jobs(&harness), [0]);
+    assert!(harness.disk.keys().eq(&[create_key(1, 1), create_key(2, 6)]));
 }
 
 #[test]

@@ -1,0 +1,131 @@
+//! Lists the entries of persist jobs and sends them to the workers.
+//!
+//! All replicas build a checkpoint at the same moment. Its jobs are therefore spread over half of the
+//! checkpoint interval, one worker after another, so that neither this thread nor all workers at once
+//! have a burst of work. Each worker still gets few batches, and a batch shares its fetches' round
+//! trip and its sync.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use selex_types::{
+    LocalTime, ObjectEntry, PersistJob, PersistJobId, PersistPriority, Snapshot, WorkerCommand,
+    WorkerId,
+};
+
+use super::Replicator;
+use super::inventory::Job;
+use crate::coordinator::{Context, Outbox, RequestLog};
+
+/// Once a job is due, the following ones are sent with it until they have this many entries.
+const BATCH_ENTRY_COUNT: usize = 1024;
+
+#[derive(Clone, Copy)]
+pub(super) struct OpenJob {
+    pub id: PersistJobId,
+    pub owner: WorkerId,
+    pub job: Job,
+}
+
+/// A job that is open in the inventory, and not yet sent.
+pub(super) struct QueuedJob {
+    open: OpenJob,
+    snapshot: Arc<Snapshot>,
+    due_at: LocalTime,
+}
+
+impl Replicator {
+    /// Opens the jobs of the checkpoint `snapshot`, each on its worker.
+    pub(super) fn queue_jobs(
+        &mut self,
+        context: &Context,
+        snapshot: &Arc<Snapshot>,
+        mut jobs: Vec<(WorkerId, Job)>,
+    ) {
+        jobs.sort_by_key(|(owner, _)| *owner);
+        let interval =
+            Duration::from_millis(context.config.parameters.checkpoint_interval_ms.into());
+        let spacing = interval / 2 / jobs.len().max(1) as u32;
+        for (index, (owner, job)) in (0..).zip(jobs) {
+            let (id, due_at) = (self.inventory.open_job(job, owner), context.now + spacing * index);
+            self.queued_jobs.push_back(QueuedJob {
+                open: OpenJob { id, owner, job },
+                snapshot: snapshot.clone(),
+                due_at,
+            });
+        }
+    }
+
+    pub(super) fn send_due_jobs(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        log: &RequestLog,
+    ) {
+        while self.queued_jobs.front().is_some_and(|queued| queued.due_at <= context.now) {
+            let mut entry_count = 0;
+            while entry_count < BATCH_ENTRY_COUNT
+                && let Some(queued) = self.queued_jobs.pop_front()
+            {
+                entry_count += self.send_queued_job(context, outbox, queued, Some(log));
+            }
+        }
+    }
+
+    /// Sends the jobs up to the stable checkpoint, which must precede the commands that supersede or
+    /// release their versions.
+    pub(super) fn send_overdue_jobs(&mut self, context: &Context, outbox: &mut Outbox) {
+        let height = context.state.base.position().height;
+        let last = self.queued_jobs.iter().rposition(|queued| queued.open.job.height <= height);
+        let overdue: Vec<_> = self.queued_jobs.drain(..last.map_or(0, |last| last + 1)).collect();
+        for queued in overdue {
+            self.send_queued_job(context, outbox, queued, None);
+        }
+    }
+
+    /// Does nothing if the job's bucket has been invalidated.
+    fn send_queued_job(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        QueuedJob { open, snapshot, .. }: QueuedJob,
+        log: Option<&RequestLog>,
+    ) -> usize {
+        match self.inventory.is_open(open.id) {
+            true => self.send_job(context, outbox, open, &snapshot, log),
+            false => 0,
+        }
+    }
+
+    /// Sends the job's entries of `snapshot`, and returns their count. `log` has the producers of
+    /// versions after the stable checkpoint.
+    pub(super) fn send_job(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        open: OpenJob,
+        snapshot: &Snapshot,
+        log: Option<&RequestLog>,
+    ) -> usize {
+        let OpenJob { id, owner, job: Job { bucket, span, priority, .. } } = open;
+        let add_producers = |entry: ObjectEntry| {
+            let stored = log.and_then(|log| log.get(entry.version));
+            (entry, stored.map_or(Vec::new(), |stored| stored.tally.get_producers().to_vec()))
+        };
+        let entries: Vec<_> = match span.after {
+            Some(after) => snapshot.iter_changes(bucket, after).map(add_producers).collect(),
+            None => snapshot.iter_bucket(bucket).map(add_producers).collect(),
+        };
+        let entry_count = entries.len();
+        if entries.is_empty() {
+            self.finish_job(context.now, owner, id);
+        } else {
+            let verifies_stored_pages = priority != PersistPriority::Standby
+                && !self.maintained[context.config.replica.index()].contains(bucket);
+            self.sent_jobs.insert(id, open);
+            let job = PersistJob { id, priority, verifies_stored_pages, entries };
+            outbox.send_to_worker(owner, WorkerCommand::Persist(job));
+        }
+        entry_count
+    }
+}

@@ -1,0 +1,135 @@
+//! Fills in the outdated copies that this replica lacks as a standby, and deletes them on a full disk.
+//!
+//! The copies are a cache. No vote claims them, and neither repair nor health waits for them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selex_types::{BucketId, DiskSpace, LocalTime, PersistJobId, WorkerCommand, WorkerId};
+
+use super::inventory::Inventory;
+use super::repair::REPAIR_STALL_TIMEOUT;
+use crate::coordinator::{Context, Outbox};
+
+/// How often a bucket is checked for objects that were created since its last job.
+const FILL_INTERVAL: Duration = Duration::from_secs(600);
+
+/// A worker that has reported its disk space.
+struct Worker {
+    space: DiskSpace,
+    due_buckets: Vec<BucketId>,
+    open_jobs: Vec<(PersistJobId, BucketId)>,
+    last_job_started_at: LocalTime,
+}
+
+impl Worker {
+    /// One job runs at a time, so that little is written after the space has become low. An object
+    /// that no peer delivers keeps its job open, so further jobs start after growing timeouts.
+    fn can_start_job(&self, now: LocalTime) -> bool {
+        let timeout = REPAIR_STALL_TIMEOUT * self.open_jobs.len().pow(2) as u32;
+        self.space == DiskSpace::Sufficient && now >= self.last_job_started_at + timeout
+    }
+}
+
+#[derive(Default)]
+pub(super) struct OutdatedCopies {
+    workers: BTreeMap<WorkerId, Worker>,
+    /// The worker that may have copies of each bucket, also while no claim counts on them.
+    locations: BTreeMap<BucketId, WorkerId>,
+    /// When each bucket's owner last had a version of every object.
+    fill_times: BTreeMap<BucketId, LocalTime>,
+}
+
+impl OutdatedCopies {
+    /// Returns whether the bucket's owner has a version of nearly every object.
+    pub fn is_filled(&self, bucket: BucketId) -> bool {
+        self.fill_times.contains_key(&bucket)
+    }
+
+    /// Returns whether `worker` keeps its versions of `bucket` once no claim counts on them.
+    pub fn is_kept_by(&self, bucket: BucketId, worker: WorkerId) -> bool {
+        self.locations.get(&bucket) == Some(&worker)
+    }
+
+    pub fn set_disk_space(&mut self, now: LocalTime, id: WorkerId, space: DiskSpace) {
+        if space == DiskSpace::Critical {
+            tracing::warn!(worker = %id, "the worker's disk is nearly full; deleting outdated copies");
+        }
+        let (due_buckets, open_jobs) = Default::default();
+        let worker = Worker { space, due_buckets, open_jobs, last_job_started_at: now };
+        self.workers.entry(id).or_insert(worker).space = space;
+    }
+
+    pub fn remove_worker(&mut self, id: WorkerId) {
+        self.workers.remove(&id);
+        self.locations.retain(|_, worker| *worker != id);
+    }
+
+    /// Makes a bucket due for a job, because it was damaged or released, or has a new owner.
+    pub fn invalidate_bucket(&mut self, bucket: BucketId) {
+        self.fill_times.remove(&bucket);
+        if let Some(worker) = self.locations.get(&bucket).and_then(|id| self.workers.get_mut(id)) {
+            worker.open_jobs.retain(|&(_, other)| other != bucket);
+            worker.due_buckets.retain(|&other| other != bucket);
+        }
+    }
+
+    pub fn finish_job(&mut self, now: LocalTime, worker: WorkerId, id: PersistJobId) {
+        if let Some(worker) = self.workers.get_mut(&worker) {
+            let finished = worker.open_jobs.extract_if(.., |(other, _)| *other == id);
+            self.fill_times.extend(finished.map(|(_, bucket)| (bucket, now)));
+        }
+    }
+
+    /// Deletes the copies on former owners and on full disks, and lists the buckets that are due.
+    pub fn assign_buckets(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        inventory: &mut Inventory,
+    ) {
+        self.workers.values_mut().for_each(|worker| worker.due_buckets.clear());
+        let sequence = context.state.base.position().sequence;
+        for bucket in context.state.placement.iter_standby_buckets(context.config.replica) {
+            let has_space = |id: &WorkerId| {
+                self.workers.get(id).is_none_or(|worker| worker.space != DiskSpace::Critical)
+            };
+            let location = context.workers.get_owner(bucket).filter(has_space);
+            if let Some(&former) = self.locations.get(&bucket).filter(|&&id| Some(id) != location) {
+                self.invalidate_bucket(bucket);
+                self.locations.remove(&bucket);
+                // A holder is released like any other, once its claims have expired.
+                if !inventory.is_holder(bucket, former) {
+                    outbox.send_to_worker(former, WorkerCommand::Release { bucket, sequence });
+                    if context.workers.get_owner(bucket) == Some(former) {
+                        inventory.invalidate_bucket(bucket);
+                    }
+                }
+            }
+            let Some(id) = location else { continue };
+            self.locations.insert(bucket, id);
+            if self.fill_times.get(&bucket).is_none_or(|&time| context.now > time + FILL_INTERVAL)
+                && let Some(worker) = self.workers.get_mut(&id)
+                && worker.open_jobs.iter().all(|&(_, other)| other != bucket)
+            {
+                worker.due_buckets.push(bucket);
+            }
+        }
+    }
+
+    /// Opens the jobs that can start now, and returns them for sending.
+    pub fn open_jobs(
+        &mut self,
+        now: LocalTime,
+        inventory: &mut Inventory,
+    ) -> Vec<(PersistJobId, WorkerId, BucketId)> {
+        let ready = self.workers.iter_mut().filter(|(_, worker)| worker.can_start_job(now));
+        let open_job = |(&worker_id, worker): (&WorkerId, &mut Worker)| {
+            let (bucket, id) = (worker.due_buckets.pop()?, inventory.allocate_job_id());
+            worker.open_jobs.push((id, bucket));
+            worker.last_job_started_at = now;
+            Some((id, worker_id, bucket))
+        };
+        ready.filter_map(open_job).collect()
+    }
+}

@@ -1,0 +1,94 @@
+//! Fetches the changed pages of a version whose base stays on disk.
+//!
+//! Each version gets one request. After a miss, a mismatch or a timeout, the caller starts an
+//! acquisition, which tries every source.
+
+use std::collections::BTreeMap;
+
+use selex_types::{
+    Digest, FetchMessage, LocalTime, ObjectDelta, ObjectEntry, ObjectPatch, ObjectVersion,
+    WorkerAddress, WorkerEvent,
+};
+
+use super::acquisition::Acquirer;
+use super::{Context, Peer};
+
+struct PatchRequest {
+    entry: ObjectEntry,
+    base: Vec<Digest>,
+    source: WorkerAddress,
+    sent_at: LocalTime,
+    deadline: LocalTime,
+}
+
+#[derive(Default)]
+pub struct PatchFetcher {
+    /// By identifier, and so by age. Only the oldest can expire.
+    requests: BTreeMap<u64, PatchRequest>,
+}
+
+impl PatchFetcher {
+    /// Requests the pages of `entry` whose digests differ from `base`. Returns false without a source.
+    pub fn request_patch(
+        &mut self,
+        context: &mut Context,
+        acquirer: &mut Acquirer,
+        entry: ObjectEntry,
+        producers: &[WorkerAddress],
+        base: Vec<Digest>,
+    ) -> bool {
+        let (key, now, sources) = (entry.key(), context.now, acquirer.sources_mut());
+        let Some(source) = sources.find_source(now, key, producers, &[]) else { return false };
+        let deadline = now + sources.get_ranking(true).get_timeout();
+        let fetch_id = acquirer.allocate_fetch_id(now);
+        let request = FetchMessage::Request { fetch_id, key, base: base.clone() };
+        context.outbox.send(Peer::Worker(source), request);
+        self.requests
+            .insert(fetch_id, PatchRequest { entry, base, source, sent_at: now, deadline });
+        true
+    }
+
+    pub fn has_request(&self, source: WorkerAddress, fetch_id: u64) -> bool {
+        self.requests.get(&fetch_id).is_some_and(|request| request.source == source)
+    }
+
+    /// Returns the requested version, and its patch if the response is valid.
+    pub fn verify_response(
+        &mut self,
+        context: &mut Context,
+        acquirer: &mut Acquirer,
+        fetch_id: u64,
+        delta: Option<ObjectDelta>,
+    ) -> (ObjectVersion, Option<ObjectPatch>) {
+        let PatchRequest { entry, base, source, sent_at, .. } =
+            self.requests.remove(&fetch_id).expect("the request is pending");
+        let Some(delta) = delta else { return (entry.key(), None) };
+        let ranking = acquirer.sources_mut().get_ranking(true);
+        let patch = ObjectPatch::verify(&base, delta, entry.digest);
+        if let Some(patch) = &patch {
+            ranking.record_response(source, context.now.duration_since(sent_at));
+            context.outbox.counters.fetch_count += 1;
+            context.outbox.counters.fetched_bytes += patch.count_changed_bytes() as u64;
+        } else {
+            ranking.record_invalid_response(source, context.now);
+            context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
+        }
+        (entry.key(), patch)
+    }
+
+    pub fn get_deadline(&self) -> Option<LocalTime> {
+        self.requests.values().next().map(|oldest| oldest.deadline)
+    }
+
+    /// Removes a request whose timeout has passed, and returns its version.
+    pub fn pop_expired(
+        &mut self,
+        now: LocalTime,
+        acquirer: &mut Acquirer,
+    ) -> Option<ObjectVersion> {
+        let request =
+            self.requests.first_entry().filter(|oldest| oldest.get().deadline <= now)?.remove();
+        acquirer.sources_mut().get_ranking(true).record_failure(request.source, now);
+        Some(request.entry.key())
+    }
+}

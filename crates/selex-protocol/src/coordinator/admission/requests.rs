@@ -272,7 +272,16 @@ fn find_ordered_request(
         return Disposition::Duplicate(sequence, result);
     }
     let record = context.state.registry.get(id.client);
-    find_request(record, id, digest, Some(deadline), context.state.position.time)
+    // A request of release 0.1 has no deadline, so any remaining block of that release can order it.
+    let may_be_in_legacy_block = deadline == Timestamp::default()
+        && context.state.control.rules.revision == Revision::R0
+        && !context.has_applied_start_nonce;
+    match find_request(record, id, digest, Some(deadline), context.state.position.time) {
+        Disposition::Answered(Answer::Expired { .. }) if may_be_in_legacy_block => {
+            Disposition::Refused(Refusal::NotReady)
+        }
+        disposition => disposition,
+    }
 }
 
 fn find_pooled_request(
@@ -282,4 +291,32 @@ fn find_pooled_request(
 ) -> Disposition {
     let (request, id) = (&pooled.request, pooled.request.request.body.id);
     find_ordered_request(context, reads, id, request.digest, request.get_deadline())
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{ClientId, LogicVersion, ObjectId, RequestNumber};
+
+    use super::*;
+    use crate::coordinator::state::ReplicatedState;
+    use crate::coordinator::testing::{create_context, create_planned_request};
+
+    #[test]
+    fn legacy_request_expires_only_after_the_last_legacy_block() {
+        let request = create_planned_request(ClientId(1), RequestNumber(1), ObjectId(1));
+        let is_expired = |revision, has_applied_start_nonce| {
+            let tracking = create_context(1);
+            let state = ReplicatedState::decode(tracking.state.base).unwrap();
+            let mut context =
+                Context::new(tracking.config, LogicVersion::INITIAL, state, tracking.started_at);
+            context.has_applied_start_nonce = has_applied_start_nonce;
+            context.state.control.rules.revision = revision;
+            context.state.position.time = context.block_clock;
+            let result = find_new_request_client(&context, &RecentReads::default(), &request);
+            matches!(result, Err(Disposition::Answered(Answer::Expired { .. })))
+        };
+        assert!(!is_expired(Revision::R0, false));
+        assert!(is_expired(Revision::R0, true));
+        assert!(is_expired(Revision::R1, false));
+    }
 }

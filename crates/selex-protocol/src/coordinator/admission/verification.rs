@@ -86,7 +86,7 @@ impl PlannedRequest {
         }
     }
 
-    /// Returns the attempt's deadline. That of a legacy request has always passed.
+    /// Returns the attempt's deadline. That of a legacy request is 0.
     pub fn get_deadline(&self) -> Timestamp {
         self.request.body.get_deadline().unwrap_or_default()
     }

@@ -115,6 +115,7 @@ impl OrderingHalf {
             Err(reason) => return self.outbox.push(OrderingAction::Halt(reason)),
         };
         self.context.is_caught_up = !is_late;
+        self.context.has_applied_start_nonce |= !planned.start_nonces.is_empty();
         let state = &mut self.context.state;
         let demoted = state.control.get_demoted();
         let had_next_membership = state.control.next_membership.is_some();

@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub is_voting: bool,
     /// The last applied block was recent.
     pub is_caught_up: bool,
+    /// No earlier release proposed a block with a start nonce, so none of its blocks follows one.
+    pub has_applied_start_nonce: bool,
     pub state: ReplicatedState,
     /// The latest from the tracking half.
     pub conditions: Conditions,
@@ -42,6 +44,7 @@ impl Context {
             has_state: true,
             is_voting: false,
             is_caught_up: false,
+            has_applied_start_nonce: false,
             state,
             conditions: Conditions { median_thread_count: 1, ..Conditions::default() },
         }

@@ -3,6 +3,56 @@
 Models that had written none of the product checked it as users, with the harness in `verification/` and `selex bench`. The newest
 results are first. From [Release 0.1](#release-01) on, this file is about that release.
 
+## After release 0.2
+
+One violation was found and fixed: an upgrade from release 0.1 could execute a keyed request twice. All runs were on one shared
+32-core machine with debug builds, at load averages of up to 190, so they show no latency. Kills do not drop unsynced writes.
+
+### The model
+
+The new margin rules were modeled from `docs/margin.md` and `docs/clients.md`. `ledger.py` checks the book's balance apart from those rules, since the
+model and the service could agree on one that creates money. The first runs had three kinds of difference:
+
+| Difference | Decision |
+|---|---|
+| A firm releases a filled reservation of the clearing house. The documents said both `unchanged` and an error | Neither changes the book. The document now says `unchanged`, as the service does |
+| A keyed request was rejected although the cause was gone | Its first attempt had timed out. The archive does not link a repeated rejection to the first, so the checker requires that the model rejects it at an equal, unanswered record after the call was sent |
+| Imbalances in corrections of two booked trades | The ledger had the counterparty's sign wrong |
+
+### Runs
+
+`recovery.py` injects each fault when status first shows that the previous one is repaired. Against release 0.2 it ran with that release's model and Python package.
+
+| Faults on `1ece356` | Result |
+|---|---|
+| Ten replicas, `rollback wipe --rounds 4` | A portfolio is lost |
+| Four replicas, `rollback wipe_in_outage --rounds 4`, three seeds | Each time, the cluster is not healthy again after the second wipe, and over 10,000 requests are unanswered |
+| Four replicas, `clocks_ahead clocks_correct` | A gap in the archive, and keys with two outcomes |
+| Four replicas, `rollback wipe --rounds 4`; four faults at 100 requests/s with a slow repair | No violation, once each. So the test suite has the two rows above instead |
+
+| Commit | Runs | Requests | Violations |
+|---|---|---|---|
+| `cbfe154` | 8 of `recovery.py`, seeds 1 to 5 | 106,382 | 0 |
+| `81a22f3` | [The full check](../verification/README.md#the-full-check), seed 11 | over 310,000 | 1, in `migration.py`. Two runs were checked only in part, see below |
+| `70fa807` | The full check, seed 12 | over 250,000 | 0 |
+| `70fa807` | `migration.py`, seeds 21 to 32 | | 6 of 12 runs |
+| `324c472` with the fix | The same | | 0 |
+| `324c472` with the fix | `recovery.py` with eight mixed faults, four and ten replicas, seed 14 | 22,433 | 0 |
+
+### Findings after release 0.2
+
+**A key had two outcomes across an upgrade from release 0.1.** That release's requests have no deadline, and replicas reported them as expired as soon as they were
+ready. A replica is ready once it has applied a block of the last 2 s, so after a quick upgrade it answered before it had applied the last old blocks. Those
+blocks then applied withdrawals that the gateway had sent again as new requests. `1ece356` has the fault too, in 4 of 6 runs. Such a request now expires only after a
+block with a start nonce or a newer request, which no old block can follow. Waiting for a newer request alone would never end in an idle cluster.
+
+**Retries through the gateway sustained an overload.** At a load average of 190, two runs with ten replicas had median waits of 16 to 68 s through HTTP, and a longest one of 194 s.
+Python's medians stayed below 10 s. An HTTP retry is a new request with a timeout of at most 4 s, and each cluster ordered over 26,000 repeats of keys. The recorder
+was short of CPU time too, so the cause is not isolated. Both runs were stopped during a check that was quadratic in the retried rejections. Their saved replies and archives
+then passed, but their change feeds, status samples and process failures were not checked. Both schedules passed whole with seed 12.
+
+Not checked: separate machines or workers, power losses, a history of hundreds of megabytes, liars during `recovery.py`, and an upgrade from release 0.2 under load.
+
 ## After release 0.1
 
 No run found a wrong answer or lost data within f faults. Two findings beyond that are [below](#findings-after-release-01).

@@ -152,3 +152,48 @@ fn report_without_requests_is_saved_with_its_plots() {
         assert!(!text.is_empty() && !text.contains("NaN"), "{name}");
     }
 }
+
+#[test]
+fn reply_times_start_at_the_actual_send_time() {
+    let request =
+        RequestSample { send_delay_us: 1000, quorum_wait_us: 12_000, ..create_request(8.0, 40) };
+    let report = compute_report(vec![request], vec![]);
+    for period in [&report.phases[0], &report.faults[0].steady] {
+        let times_ms = [period.send_delay_ms, period.first_reply_ms, period.last_reply_ms];
+        assert_eq!(times_ms, [[1.0; 2], [27.0; 2], [39.0; 2]]);
+    }
+}
+
+#[test]
+fn fault_period_has_only_its_own_fetches_and_steps() {
+    let create_sample = |time_s, fetched_bytes, steps_ms: &[u64]| {
+        create_status(time_s, 0, |status| {
+            status.worker_counters.fetched_bytes = fetched_bytes;
+            for &step_ms in steps_ms {
+                let duration = std::time::Duration::from_millis(step_ms);
+                status.activities.record_duration(selex_types::Activity::WorkerStep, duration);
+            }
+        })
+    };
+    let statuses = vec![
+        create_sample(0.0, 0, &[]),
+        create_sample(2.0, 100, &[30]),
+        create_sample(9.0, 1000, &[30, 5]),
+    ];
+    let report = compute_report(vec![create_request(1.0, 10), create_request(8.0, 10)], statuses);
+    let steady = &report.faults[0].steady;
+    assert_eq!((report.fetched_bytes_per_request, steady.fetched_bytes_per_request), (500, 900));
+    let longest_steps_ms = [&report.activity_ms, &steady.activity_ms]
+        .map(|activities| serde_json::to_value(activities).unwrap()["worker_step"][2].as_f64());
+    assert_eq!(longest_steps_ms, [Some(32.0), Some(6.0)]);
+}
+
+#[test]
+fn checkpoint_age_ignores_a_partitioned_replica() {
+    let statuses = [(0, 900), (1, 50_000), (2, 1100)].map(|(replica, age_ms)| {
+        create_status(3.5, replica, |status| status.progress.checkpoint_age_ms = Some(age_ms))
+    });
+    let report = compute_report(vec![], statuses.into());
+    assert_eq!(report.phases[0].checkpoint_age_ms_max, 1100);
+    assert_eq!(report.seconds[3].checkpoint_age_ms, 1100);
+}

@@ -82,6 +82,7 @@ fn every_fault_kind_is_injected_and_survived() {
     );
     let report = run_bench(&workspace, "faults", &arguments);
     assert_eq!(report["check"]["checked_count"], report["accepted_count"]);
+    assert_eq!(report["sleeping_executions"], false);
     for fault in report["faults"].as_array().unwrap() {
         assert!(fault["injected"] == true && fault["rejoin_s"].is_f64(), "{fault}");
     }
@@ -99,6 +100,27 @@ fn full_execution_runs_on_all_replicas_and_selective_execution_does_not() {
     };
     let selective_count = get_execution_count("--replicas 4 --workers 2");
     assert!((2.0..get_execution_count("--replicas 4 --execution full")).contains(&selective_count));
+}
+
+#[test]
+fn sleeping_executions_are_checked_and_reported_and_need_fault_injection() {
+    let (workspace, _lock) = create_workspace("");
+    let cost = "--set cost.min_ms=4 --set cost.max_ms=4 --set cost.sleep=true";
+    let report = run_bench(&workspace, "sleep", &format!("--replicas 4 --workers 1 {cost}"));
+    assert_eq!(report["sleeping_executions"], true);
+    assert_eq!(report["check"]["checked_count"], report["accepted_count"]);
+    let [first_reply_ms, last_reply_ms] = ["first_reply_ms", "last_reply_ms"]
+        .map(|name| report["phases"][0][name][0].as_f64().unwrap());
+    assert!((4.0..last_reply_ms).contains(&first_reply_ms), "{report:#}");
+    for (_, name) in selex_types::Activity::ALL {
+        assert!(report["activity_ms"][name][2].as_f64().unwrap() > 0.0, "{name}");
+    }
+
+    workspace.run_command("init --cluster plain --replicas 4 --workload workload.toml");
+    workspace.assert_error(
+        "replica --cluster plain --replica 0 --sleeping-executions",
+        "needs --enable-fault-injection",
+    );
 }
 
 #[test]

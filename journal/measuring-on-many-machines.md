@@ -1,0 +1,41 @@
+# Measuring on many machines
+
+The coordinator's limit shows only with 200 workers, and the full size costs 28 core-hours a minute. A run needed one command per role, a start time chosen
+by hand, copies of each generator's files, and a check of every reply before its first combined figure. Kills and wipes had to be timed by hand.
+
+## Executions that sleep
+
+| Option | Result |
+|---|---|
+| A workload without cost | Short requests skip speculation, so the coordinator takes another path |
+| An environment variable that the service reads, as in the first experiments | Replies depend on each process's environment, and so does the checker |
+| **The cluster's settings have no filler iterations, and workers sleep for the declared cost** | Chosen. Replies depend only on replicated state, and no format changes |
+
+The weakness of this choice is a cluster without filler whose workers do not sleep either: its requests are nearly free. So the workers count their sleeping
+executions, the report's label comes from that counter, and a run with `cost.sleep` and a count of 0 fails.
+
+## One command on each machine
+
+The first generator waits for health and hands out the start time. Each machine then injects its own faults, and sends its files back. The merge has a mode without
+the check, which is a separate step over all runs since the state was loaded.
+
+On seven virtual machines, with ten replicas and 2 million portfolios of 3 KB, one eighth of 75,315 replies and 252,750 final objects were checked in 5.5 s.
+The run's files took 19 MB.
+
+**What failed.** Machines without a part in a run returned at once. In a sequence of commands they went on to stop their processes while the generators were still
+waiting to start, and six of seven runs in such sequences were lost. With `--all-machines`, each machine waits for the end of the run.
+
+## Does the load generator limit the figures?
+
+Pairs are p50/p99 in ms. These are single runs of release 0.2 with sleeping executions.
+
+| Machines | Replicas | Rate per process | Cores: client thread; all others | Send delay | Wait |
+|---|---|---|---|---|---|
+| Generators on 4-core virtual machines | 10 | 1,250/s | 0.29 to 0.34; 0.07 to 0.09 | 0.3/1.8 | overloaded |
+| The same | 4 | 20,000/s | 0.72; 0.50 | 0.6/12.1 | 250/367, 36% polled |
+| One machine with a load average of 100 | 4 | 20,000/s | 0.36; 0.37, and 0.56; 0.43 | 1.1/9.0 and 0.5/4.3 | 156/264 and 536/2,432 |
+| The same, four processes | 4 | 5,000/s | 0.19; 0.15, and 0.16; 0.15 | 0.7/8.6 and 0.8/12.9 | 71/147 and 115/234 |
+
+One process offers 20,000/s in full, but it is not shown to be neutral there. Its send delay had a p99 of 12 ms, and waits were longer with one process than with
+four in both pairs, though that machine was too busy to resolve the cause. The same comparison on quiet machines was among the lost runs. So the setups use six processes,
+which is 6,700/s each at 40,000/s, and every summary prints the send delay and the generators' CPU time.

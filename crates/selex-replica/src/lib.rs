@@ -11,6 +11,7 @@ mod migration;
 mod monitoring;
 mod process;
 mod supervisor;
+mod threads;
 pub mod worker;
 mod worker_link;
 mod worker_process;

@@ -3,6 +3,7 @@
 //! Processes are crash-only: any signal may end one, and any local I/O error does.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, ensure};
 use rustix::process::{self, Resource, Signal};
@@ -16,6 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::arguments::ProcessArguments;
 use crate::layout::OBJECT_DIRECTORY;
+use crate::threads;
 use crate::worker::{WorkerDriver, WorkerOptions};
 
 const MIN_OPEN_FILE_COUNT: u64 = 256;
@@ -92,7 +94,7 @@ impl Process {
 }
 
 /// Runs `main` on the calling thread. Other tasks share that thread if `thread_count` is 1, and
-/// otherwise run on a pool of half as many threads.
+/// otherwise run on a pool.
 pub(crate) fn run_on_threads(
     thread_count: u16,
     main: impl Future<Output = anyhow::Result<()>> + Send + 'static,
@@ -101,7 +103,14 @@ pub(crate) fn run_on_threads(
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
-    builder.worker_threads(usize::from(thread_count.div_ceil(2))).thread_name("protocol");
+    // The runtime starts its own threads first, and then those for blocking work.
+    let pool_size = if thread_count == 1 { 0 } else { threads::divide_threads(thread_count).0 };
+    let started_count = AtomicUsize::new(0);
+    builder.worker_threads(pool_size.max(1)).on_thread_start(threads::pin_thread);
+    builder.thread_name_fn(move || match started_count.fetch_add(1, Ordering::Relaxed) {
+        index if index < pool_size => threads::name_connection_thread(index),
+        _ => threads::JOB.into(),
+    });
     if thread_count == 1 {
         builder.on_thread_park(crate::coalescing::delay_next_wake);
     }
@@ -132,7 +141,10 @@ pub(crate) fn spawn_critical_task<T: Send + 'static>(
         return Ok(());
     }
     let (sender, result) = oneshot::channel();
-    let run_task = move || drop(sender.send(runtime.block_on(task)));
+    let run_task = move || {
+        threads::pin_thread();
+        drop(sender.send(runtime.block_on(task)))
+    };
     std::thread::Builder::new().name(name.into()).spawn(run_task)?;
     tasks
         .spawn(async move { result.await.with_context(|| format!("the {name} thread panicked"))? });

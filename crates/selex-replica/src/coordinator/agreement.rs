@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use super::events::{AgreementEvent, EventSender};
 use super::peers::PeerLinks;
 use crate::process::{CriticalTasks, Process, spawn_critical_task};
+use crate::threads;
 
 /// Empty until agreement has started.
 #[derive(Clone, Default)]
@@ -88,6 +89,8 @@ impl AgreementLink {
         position: Position,
         memberships: Vec<Membership>,
     ) -> anyhow::Result<()> {
+        // The log's thread inherits the core.
+        threads::pin_thread_as(threads::AGREEMENT);
         let agreement = Agreement::open(Config {
             cluster: self.process.cluster.id,
             replica: self.process.id.replica,
@@ -97,9 +100,10 @@ impl AgreementLink {
             memberships,
             timeouts: Timeouts::default(),
         })?;
+        threads::pin_thread();
         self.slot.0.get_or_init(|| agreement.get_handle());
         let task = agreement.run(self.peers.clone(), DriverApplication(self.events.clone()));
-        spawn_critical_task(&mut self.task, "agreement", async {
+        spawn_critical_task(&mut self.task, threads::AGREEMENT, async {
             task.await?;
             anyhow::bail!("agreement has stopped")
         })?;

@@ -3,7 +3,7 @@
 //! Each half of the state machine has a task that drives it. Agreement, the mesh and each client or
 //! worker connection are further tasks, which decode their input and queue it as [`events`]. With one
 //! thread, none of these hand-offs needs a system call. With several, each half and agreement have a
-//! thread to themselves, and the connections and the signature checks each get half as many.
+//! thread to themselves, and the connections and the signature checks share the rest.
 //! An embedded worker has its own thread and runtime.
 
 mod agreement;
@@ -39,6 +39,7 @@ use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY
 use crate::listening::select_listen_address;
 use crate::monitoring::MonitoringServer;
 use crate::process::{CriticalTasks, Process, run_on_threads, spawn_critical_task};
+use crate::threads;
 use agreement::AgreementLink;
 use client_table::ClientTable;
 use ordering::OrderingDriver;
@@ -71,6 +72,9 @@ pub fn run_replica(arguments: ReplicaArguments, factory: ServiceFactory) -> anyh
         Some(_) => core_count.div_ceil(CORES_PER_PROTOCOL_THREAD),
         None => core_count,
     });
+    if settings.embedded_worker.is_none() {
+        threads::assign_cores(thread_count)?;
+    }
     run_on_threads(thread_count, async move {
         let mut drivers = start_drivers(process, settings, thread_count).await?;
         drivers.join_next().await.expect("the drivers were started")?

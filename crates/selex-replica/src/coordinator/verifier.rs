@@ -2,7 +2,8 @@
 //!
 //! A coordinator with threads to spare starts a batch whenever none is running, so batches grow with
 //! the rate and no request waits for a timer. One that shares its cores with execution collects the
-//! requests until the next proposal or vote. The pool of threads is apart from the runtime, so that
+//! requests until a batch is long, or until the next proposal or vote.
+//! The pool of threads is apart from the runtime, so that
 //! agreement and the links never queue behind signature checks.
 
 use std::mem::take;
@@ -18,10 +19,11 @@ use selex_types::ClusterId;
 use tokio::sync::oneshot;
 
 use super::clients::ClientPermit;
+use crate::threads;
 
 /// A larger batch is hardly cheaper per signature.
 const BATCH_LENGTH: usize = 256;
-/// A shorter batch does not start beside a running one.
+/// A shorter batch waits for a running one, or for the next block.
 const MIN_PARALLEL_BATCH_LENGTH: usize = 64;
 /// A block's unpooled requests are checked without a wake-up of the pool, up to this many.
 const MAX_INLINE_BATCH_LENGTH: usize = 24;
@@ -47,8 +49,9 @@ pub(super) type VerifiedBatch = Vec<(Arc<ClientPermit>, Result<VerifiedRequest, 
 impl Verifier {
     pub fn new(cluster: ClusterId, protocol_thread_count: u16) -> anyhow::Result<Self> {
         let pool = ThreadPoolBuilder::new()
-            .thread_name(|index| format!("verify-{index}"))
-            .num_threads(protocol_thread_count.div_ceil(2).into())
+            .thread_name(threads::name_verifier_thread)
+            .start_handler(|_| threads::pin_thread())
+            .num_threads(threads::divide_threads(protocol_thread_count).1)
             .build()?;
         let checker = SignatureChecker { cluster, pool: Arc::new(pool) };
         let (requests, permits, pending) = Default::default();
@@ -86,8 +89,8 @@ impl Verifier {
     }
 
     pub fn start_batch_if_due(&mut self) {
-        if self.is_continuous
-            && (self.pending.is_empty() || self.requests.len() >= MIN_PARALLEL_BATCH_LENGTH)
+        if self.requests.len() >= MIN_PARALLEL_BATCH_LENGTH
+            || (self.is_continuous && self.pending.is_empty())
         {
             self.start_batch();
         }

@@ -135,7 +135,7 @@ async fn start_drivers(
     let [ordering_steps, tracking_steps] = step_recorders.clone();
     spawn_critical_task(
         &mut drivers,
-        "ordering",
+        threads::ORDERING,
         run_rounds(driver, Activity::OrderingStep, ordering_steps),
     )?;
     if let Some(server) = listeners.monitoring {
@@ -157,7 +157,7 @@ async fn start_drivers(
     let driver = TrackingDriver::new(tracking, tracking_inbox, outputs);
     spawn_critical_task(
         &mut drivers,
-        "tracking",
+        threads::TRACKING,
         run_rounds(driver, Activity::TrackingStep, tracking_steps),
     )?;
     Ok(drivers)

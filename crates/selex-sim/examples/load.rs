@@ -57,6 +57,9 @@ struct Arguments {
     /// Overrides the share of hedges. 0 turns them off.
     #[arg(long)]
     hedge_percent: Option<u64>,
+    /// Overrides the standbys per bucket.
+    #[arg(long)]
+    standbys: Option<u8>,
     /// What orders the blocks.
     #[arg(long, value_enum, default_value_t = AgreementKind::Model)]
     agreement: AgreementKind,
@@ -93,6 +96,7 @@ fn main() {
         options.hardware.is_page_cache_warm = false;
     }
     options.tuning.hedge_percent = arguments.hedge_percent.unwrap_or(options.tuning.hedge_percent);
+    options.max_standby_count = arguments.standbys.unwrap_or(options.max_standby_count);
     options.agreement = arguments.agreement;
     if let Some(round_trip_ms) = arguments.round_trip_ms {
         options.hardware.one_way_delay = Duration::from_millis(round_trip_ms) / 2;

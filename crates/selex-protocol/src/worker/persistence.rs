@@ -327,7 +327,8 @@ impl Persister {
                 }
             }
             Some((PendingOperation::Search(key), StoreResult::Presence(results))) => {
-                if results != [Presence::Present] {
+                let is_present = results == [Presence::Present];
+                if !is_present {
                     context.outbox.report_event(WorkerEvent::Absent(key));
                 }
             }

@@ -18,6 +18,8 @@ pub struct Tuning {
     /// delay that they add to other requests.
     pub heavy_client_window: Duration,
     pub low_priority_window: Duration,
+    /// With an embedded worker, the block interval grows with the load. Otherwise it is fixed.
+    pub shares_cores_with_worker: bool,
 
     // Execution and failure detection
     /// The shortest wait for an executor's receipt after a request's first one, until a substitute
@@ -73,6 +75,7 @@ impl Default for Tuning {
             low_priority_window: Duration::from_millis(14),
 
             // Execution and failure detection
+            shares_cores_with_worker: true,
             min_receipt_timeout: Duration::from_millis(80),
             min_hedge_delay: Duration::from_millis(12),
             max_hedge_delay: Duration::from_millis(1250),

@@ -72,6 +72,8 @@ pub(crate) struct Subscription {
 pub(crate) struct OrderingStatus {
     pub administrator_keys: Vec<PublicKey>,
     pub pooled_request_count: u64,
+    /// Refusals count as overload only then, since anyone can cause one.
+    pub is_saturated: bool,
     /// The uncertified work at which a proposer stops.
     pub window_cost_us: u64,
     /// These two count from the previous status.

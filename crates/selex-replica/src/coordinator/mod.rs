@@ -177,6 +177,7 @@ fn create_coordinator_config(process: &Process, settings: &ReplicaSettings) -> C
         nonce_seed: rand::random(),
         expected_workers: settings.list_worker_ids(),
         tuning: Tuning {
+            shares_cores_with_worker: settings.embedded_worker.is_some(),
             min_receipt_timeout: Duration::from_millis(settings.receipt_timeout_ms.into()),
             history_repair_bytes_per_second: settings
                 .embedded_worker

@@ -86,11 +86,16 @@ fn measure_load(
     compute_figures(cluster, &handles, duration)
 }
 
+fn count_overloaded_replicas(cluster: &Cluster) -> u64 {
+    cluster.sum_statuses(|status| status.progress.is_overloaded.into())
+}
+
 #[test]
 fn overload_is_refused_quickly_and_wastes_no_capacity() {
     for (share, duration) in [(3.0, 6 * SECOND), (10.0, 2 * SECOND)] {
         let mut cluster = start_loaded_cluster();
         let [overload, _] = offer_load(&mut cluster, &create_load(share), duration, |_| vec![]);
+        assert_eq!(count_overloaded_replicas(&cluster), 4);
         offer_load(&mut cluster, &create_load(0.5), 2 * SECOND, |_| vec![]);
         let after = measure_load(&mut cluster, &create_load(0.5), SECOND, |_| vec![]);
         let during = compute_figures(&cluster, &overload, duration);
@@ -159,4 +164,69 @@ fn administrator_suspends_a_client_at_once_under_overload() {
     let handle = cluster.submit_admin(ADMINISTRATOR, command);
     offer_load(&mut cluster, &load, 100 * MILLISECOND, |_| vec![]);
     assert!(cluster.get_submission(handle).get_result().is_ok());
+}
+
+#[test]
+fn client_with_a_hot_object_gets_its_other_requests_accepted_promptly() {
+    let mut cluster = start_loaded_cluster();
+    let load = Load { client: Some(GREEDY_CLIENT), zipf_exponent: 2.0, ..create_load(0.02) };
+    let hot_write = Operation { cost_us: 4000, ..Operation::write(ObjectId(1999)) };
+    let mut time_ms = 0;
+    let mut add_traffic = |cluster: &mut Cluster| {
+        time_ms += 1;
+        if time_ms % 3 == 0 {
+            cluster.submit_operation(GREEDY_CLIENT, hot_write.clone());
+        } else if time_ms % 10 == 0 {
+            cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+        }
+        vec![]
+    };
+    offer_load(&mut cluster, &load, SECOND, |_| vec![]);
+    offer_load(&mut cluster, &load, 5 * SECOND, &mut add_traffic);
+    let figures = measure_load(&mut cluster, &load, 3 * SECOND, &mut add_traffic);
+    assert!(figures.p99 < 50 * MILLISECOND && figures.failure_p99.is_none(), "{figures:?}");
+}
+
+#[test]
+fn stall_below_the_capacity_causes_no_refusal() {
+    let mut cluster = start_loaded_cluster();
+    let load = Load { timeout: 1500 * MILLISECOND, ..create_load(0.15) };
+    let busy_load = Load { client: Some(GREEDY_CLIENT), ..load.clone() };
+    let mut time_ms = 0;
+    let mut add_traffic = |cluster: &mut Cluster| {
+        time_ms += 1;
+        for replica in [ReplicaId(0), ReplicaId(1)] {
+            match time_ms {
+                1000 => cluster.pause_replica(replica),
+                1400 => cluster.resume_replica(replica),
+                _ => {}
+            }
+        }
+        Vec::from_iter((time_ms % 3 == 0).then(|| cluster.submit_load_request(&busy_load)))
+    };
+    let handles = offer_load(&mut cluster, &load, 3 * SECOND, &mut add_traffic).concat();
+    cluster.run_for(2 * SECOND);
+    let figures = compute_figures(&cluster, &handles, 3 * SECOND);
+    assert!(figures.p99 < 600 * MILLISECOND && figures.failure_p99.is_none(), "{figures:?}");
+    assert_eq!(cluster.sum_statuses(|status| status.counters.refused_request_count), 0);
+}
+
+#[test]
+fn refusals_of_unsigned_requests_do_not_make_the_status_overloaded() {
+    for (lifetime, is_forbidden) in
+        [(3600 * SECOND, false), (SECOND, true), (Duration::ZERO, false)]
+    {
+        let mut cluster = start_cluster(1);
+        cluster.run_for(6 * SECOND);
+        for _ in 0..20 {
+            let command =
+                cluster.create_command(Operation { is_forbidden, ..Operation::read(OBJECT) });
+            let mut request = cluster.create_request(CLIENT, command);
+            request.body.terms.as_mut().unwrap().deadline = cluster.now() + lifetime;
+            request.signature = selex_types::Signature([0; 64]);
+            cluster.submit_request(request);
+        }
+        cluster.run_for(SECOND);
+        assert_eq!(count_overloaded_replicas(&cluster), 0, "{lifetime:?}");
+    }
 }

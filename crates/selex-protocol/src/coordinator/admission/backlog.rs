@@ -138,7 +138,11 @@ impl Backlog {
 }
 
 /// Removes the entry once it is 0.
-fn subtract_from_entry<K: Hash + Eq>(sums: &mut RandomHashMap<K, u64>, key: K, amount: u64) {
+pub(super) fn subtract_from_entry<K: Hash + Eq>(
+    sums: &mut RandomHashMap<K, u64>,
+    key: K,
+    amount: u64,
+) {
     if let Entry::Occupied(mut entry) = sums.entry(key) {
         *entry.get_mut() -= amount;
         if *entry.get() == 0 {

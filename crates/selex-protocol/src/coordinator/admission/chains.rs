@@ -32,7 +32,7 @@ struct Chain {
 }
 
 impl Chains {
-    /// Returns how long the inputs of `plan` take to become ready.
+    #[cfg(test)]
     pub fn get_wait_us(&self, plan: &Plan) -> u64 {
         self.find_slowest_input(plan).map_or(0, |(wait_us, _)| wait_us)
     }
@@ -42,8 +42,8 @@ impl Chains {
         let input = self.find_slowest_input(plan);
         let wait_us = input.map_or(0, |(wait_us, _)| wait_us);
         let link = plan.iter_writes().next().map(|_| {
-            let chain_index = match input {
-                Some((_, link)) if self.chains[link.chain_index].end_us == link.finish_us => {
+            let chain_index = match input.map(|(_, object)| self.writes[&object]) {
+                Some(link) if self.chains[link.chain_index].end_us == link.finish_us => {
                     link.chain_index
                 }
                 _ => self.chains.insert(Chain { end_us: wait_us, ..Chain::default() }),
@@ -73,11 +73,16 @@ impl Chains {
         }
     }
 
-    fn find_slowest_input(&self, plan: &Plan) -> Option<(u64, Link)> {
-        let links = plan.accesses.iter().filter_map(|access| self.writes.get(&access.object));
-        let get_wait_us =
-            |link: &Link| link.finish_us.saturating_sub(self.chains[link.chain_index].finished_us);
-        links.map(|link| (get_wait_us(link), *link)).max_by_key(|&(wait_us, _)| wait_us)
+    /// Returns the object of `plan` whose unfinished writes take longest, after their time.
+    pub fn find_slowest_input(&self, plan: &Plan) -> Option<(u64, ObjectId)> {
+        let waits = plan.accesses.iter().filter_map(|access| {
+            let link = self.writes.get(&access.object)?;
+            Some((
+                link.finish_us.saturating_sub(self.chains[link.chain_index].finished_us),
+                access.object,
+            ))
+        });
+        waits.max()
     }
 }
 

@@ -4,14 +4,15 @@
 //!
 //! | Step | Modules |
 //! |---|---|
-//! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool` |
-//! | Bound the unfinished work | `backlog`, `cost`, `window`, `isolation`, `chains`, `pacing` |
+//! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
+//! | Bound the unfinished work | `backlog`, `cost`, `window`, `chains`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `voting` |
 
 mod backlog;
 mod chains;
 mod cost;
-mod isolation;
+mod fairness;
+mod lanes;
 mod pacing;
 mod planning;
 mod pool;
@@ -20,6 +21,7 @@ mod proposing;
 mod recent_reads;
 mod requests;
 mod shedding;
+mod timers;
 mod verification;
 mod voting;
 mod window;
@@ -45,13 +47,10 @@ pub use verification::*;
 pub(super) struct Admission {
     service: Arc<dyn Service>,
     pool: pool::Pool,
-    expiry_scanned_at: LocalTime,
     recent_reads: recent_reads::RecentReads,
     forbidden_request_limits: shedding::ForbiddenRequestLimits,
     costs: cost::CostModel,
     window: window::Window,
-    isolation: isolation::Isolation,
-    wait_correction: shedding::WaitCorrection,
     pacing: pacing::Pacing,
     light_client_seen_at: Option<LocalTime>,
     /// The blocks whose requests are the proposed ones of `backlog`.
@@ -64,13 +63,10 @@ impl Admission {
         Self {
             service,
             pool: Default::default(),
-            expiry_scanned_at: Default::default(),
             recent_reads: Default::default(),
             forbidden_request_limits: Default::default(),
             costs: Default::default(),
             window: Default::default(),
-            isolation: Default::default(),
-            wait_correction: Default::default(),
             pacing: Default::default(),
             light_client_seen_at: None,
             unapplied_blocks: VecDeque::new(),
@@ -80,6 +76,11 @@ impl Admission {
 
     pub fn count_pooled_requests(&self) -> usize {
         self.pool.len()
+    }
+
+    /// Returns whether verified requests with a normal priority wait for capacity, or for an archiver.
+    pub fn is_saturated(&self, context: &Context) -> bool {
+        self.pacing.is_saturated || !context.conditions.over_share_clients.is_empty()
     }
 
     pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox) {
@@ -109,6 +110,7 @@ impl Admission {
         }
         let pooled = self.pool.remove(request.digest);
         if context.is_caught_up {
+            self.pacing.last_ordered_at = context.now;
             let period = &mut self.pacing.period;
             period.request_count += 1;
             period.cost_us += request.get_charged_cost_us();
@@ -118,9 +120,7 @@ impl Admission {
             };
         }
         let Some(pooled) = pooled else { return Subscribers::default() };
-        let block_age = context.block_clock.duration_since(context.state.position.time);
         let received_at = pooled.request.received_at.unwrap_or(pooled.arrived_at);
-        let wait = context.now.duration_since(received_at).saturating_sub(block_age);
         // Only the proposer has both ends of these stages on one clock.
         if let Some(proposed_at) = block.proposed_at {
             outbox.stages.record_duration(Stage::Pool, proposed_at.duration_since(received_at));
@@ -128,7 +128,6 @@ impl Admission {
                 .stages
                 .record_duration(Stage::Agreement, context.now.duration_since(proposed_at));
         }
-        self.wait_correction.record_wait(&pooled, wait);
         pooled.subscribers
     }
 

@@ -9,10 +9,11 @@ use super::window::Sample;
 use crate::coordinator::AgreementCommand;
 use crate::coordinator::ordering::{Context, Outbox};
 
-/// Each block costs every replica CPU time, so blocks are spaced more widely as executors get
-/// busier: pairs of utilization in percent and block interval (journal/block-pacing.md).
+const BLOCK_INTERVAL: Duration = Duration::from_millis(5);
+/// Each block takes CPU time from an embedded worker, so blocks are then spaced more widely as executors
+/// get busier: pairs of utilization in percent and block interval (journal/block-pacing.md).
 const BLOCK_INTERVALS: [(u64, Duration); 3] =
-    [(0, Duration::from_millis(5)), (40, Duration::from_millis(8)), (58, LOADED_BLOCK_INTERVAL)];
+    [(0, BLOCK_INTERVAL), (40, Duration::from_millis(8)), (58, LOADED_BLOCK_INTERVAL)];
 /// The least interval between blocks while the executors are near their capacity.
 pub const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(11);
 /// A longer interval costs no latency while the executors' queues outlast it, so it grows to the
@@ -24,6 +25,9 @@ const PACING_PERIOD: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Pacing {
     pub block_interval: Duration,
+    /// See [`Sample::is_saturated`].
+    pub is_saturated: bool,
+    pub last_ordered_at: LocalTime,
     pub period: Period,
 }
 
@@ -37,6 +41,8 @@ pub(super) struct Period {
     pub time_ns: u64,
     /// The least uncertified work.
     min_backlog_us: u64,
+    /// The least time for the pooled normal requests.
+    min_pooled_ns: u64,
     /// The counters at `start`.
     certified_count: u64,
     certification_wait_us: u64,
@@ -47,6 +53,10 @@ impl Admission {
     pub(super) fn update_pacing(&mut self, context: &Context, outbox: &mut Outbox) {
         let period = &mut self.pacing.period;
         period.min_backlog_us = period.min_backlog_us.min(self.backlog.get_ordered_cost_us());
+        // A stall says nothing about the capacity.
+        let is_stalled = context.now > self.pacing.last_ordered_at + PACING_PERIOD;
+        let pooled_ns = if is_stalled { 0 } else { self.pool.queue.get_normal_time_ns() };
+        period.min_pooled_ns = period.min_pooled_ns.min(pooled_ns);
         let elapsed = context.now.duration_since(period.start);
         if elapsed < PACING_PERIOD {
             return;
@@ -54,6 +64,7 @@ impl Admission {
         let next = Period {
             start: context.now,
             min_backlog_us: u64::MAX,
+            min_pooled_ns: u64::MAX,
             certified_count: context.conditions.certified_count,
             certification_wait_us: context.conditions.certification_wait_us,
             ..Period::default()
@@ -64,19 +75,23 @@ impl Admission {
         // A period in which all executions are stuck says nothing about the delay.
         if let Some(wait_us) = wait_us.or((self.backlog.get_ordered_cost_us() == 0).then_some(0)) {
             let mean_cost_us = period.cost_us / period.request_count.max(1);
+            let throughput = period.time_ns as f64 / elapsed.as_nanos() as f64;
+            // Requests stay pooled until they are final. Little's law gives how long they wait.
+            let max_wait = context.config.tuning.window + self.window.get_ordering_delay();
+            self.pacing.is_saturated =
+                Duration::from_nanos(period.min_pooled_ns) > max_wait.mul_f64(throughput);
             let sample = Sample {
-                throughput: period.time_ns as f64 / elapsed.as_nanos() as f64,
+                throughput,
+                is_saturated: self.pacing.is_saturated,
                 delay: Duration::from_micros(wait_us.saturating_sub(2 * mean_cost_us)),
                 has_pooled_requests: self.pool.len() > 0,
             };
-            self.window.update_scale(sample, self.get_nominal_window(context));
-            if period.request_count > 0 {
-                let wait = Duration::from_micros(wait_us.saturating_sub(mean_cost_us));
-                self.isolation.update_scale(self.window.get_ordering_delay() + wait);
-            }
+            self.window.record_sample(sample, self.get_nominal_window(context));
         }
-        self.wait_correction.decay_factor();
-        let block_interval = self.choose_block_interval(&period, elapsed);
+        let block_interval = match context.config.tuning.shares_cores_with_worker {
+            true => self.choose_block_interval(&period, elapsed),
+            false => BLOCK_INTERVAL,
+        };
         if std::mem::replace(&mut self.pacing.block_interval, block_interval) != block_interval {
             outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));
         }

@@ -107,8 +107,12 @@ impl Admission {
     }
 
     pub(super) fn truncate_unapplied_blocks(&mut self, block_count: usize) {
-        let discarded = self.unapplied_blocks.drain(block_count..);
-        self.backlog.discard_proposed(discarded.map(|block| block.requests.len()).sum());
+        let mut request_count = 0;
+        for block in self.unapplied_blocks.drain(block_count..) {
+            request_count += block.requests.len();
+            block.requests.iter().for_each(|request| self.pool.restore_request(request.digest));
+        }
+        self.backlog.discard_proposed(request_count);
     }
 
     /// See [`super::backlog::Backlog::push_proposed`].

@@ -1,41 +1,33 @@
-//! Verified requests that wait to be ordered, in weighted fair order across clients.
+//! Verified requests that wait to be ordered.
 //!
-//! Within its class, each request gets a start-time fair queueing tag. A client's requests for one object form a
-//! lane, and only lane heads are ranked, so a blocked object costs a proposer one step. Requests
-//! are ranked only when a proposer visits them, so other replicas spend nothing on the order.
-//!
-//! A short backlog is served in arrival order. Strict fair order would make the busiest client wait
-//! until the whole backlog has drained, which takes many times as long as the stall that caused it.
+//! No operation takes longer with more pooled requests, apart from lookups in trees. Requests are
+//! ranked only for a proposal or in a backlog, so other replicas usually spend nothing on the order.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::ops::Bound;
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use selex_types::{ClientId, Digest, LocalTime, ObjectId, Request, Timestamp, prefetch};
+use selex_types::{Digest, LocalTime, Now, ObjectId, Plan, Request, Timestamp, prefetch};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::PlannedRequest;
+use super::backlog::subtract_from_entry;
+use super::fairness::{Demand, FairQueue, Tag};
+use super::lanes::{Lane, Lanes};
 use super::prefetching::Group;
+use super::timers::Timers;
 use crate::RandomHashMap;
 use crate::coordinator::ConnectionId;
 
-/// Beyond this, only clients that hold less than an equal share are admitted.
-const POOL_BYTES: usize = 128 << 20;
-const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
 const MAX_SUBSCRIBER_COUNT: usize = 8;
-/// Requests are ranked after this many arrivals even without a proposal.
-const MAX_UNRANKED_COUNT: usize = 16_384;
-/// A request does not advance its client's tags while the time for the client's pooled requests,
-/// and for all of its class, is below these limits.
-const CLIENT_BURST_NS: u64 = 8_000_000;
-const CLASS_BURST_NS: u64 = 200_000_000;
-/// A request is expected to wait for at most this many times the backlog that it finds.
-const MAX_PASSING_FACTOR: u64 = 16;
+/// A request is ranked after this many later arrivals, even without a proposal.
+const MAX_UNRANKED_COUNT: usize = 4096;
+/// One call moves or expires at most this many requests.
+const MAX_STEP_COUNT: usize = 8192;
 
 /// The connections that wait for one request's reply, each with whether it has polled.
 #[derive(Default)]
@@ -52,101 +44,51 @@ impl Subscribers {
     }
 }
 
-/// Each class is served before the next one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Class {
-    /// An administrator's command.
-    Administration,
-    Normal,
-    Low,
-}
-
-/// How a request is queued.
-#[derive(Clone, Copy)]
-pub(super) struct Demand {
-    pub client: ClientId,
-    pub class: Class,
-    pub weight: u16,
-    /// The cluster's time for the request.
-    pub time_ns: u64,
-}
-
-/// The class, the virtual start time, and the arrival number.
-type Tag = (Class, u64, u64);
-type Lane = (ClientId, Class, Option<ObjectId>);
-
 pub(super) struct PooledRequest {
     /// The latest attempt.
     pub request: Arc<PlannedRequest>,
     pub subscribers: Subscribers,
     pub arrived_at: LocalTime,
     pub demand: Demand,
-    /// [`Pool::estimate_wait`] on its arrival.
-    pub estimated_wait: Duration,
     tag: Tag,
-    /// Copies, so that lookups and scans need not read `request`.
+    /// A copy, so that lookups need not read `request`.
     digest: Digest,
-    deadline: Timestamp,
-    /// `None` until the request is ranked.
-    lane: Option<Lane>,
-    /// The indexes of its neighbors in its lane.
-    previous: Option<usize>,
-    next: Option<usize>,
+    /// When the request becomes urgent, and then when it expires.
+    timer: Timestamp,
+    state: State,
 }
 
-/// What one client has in one class.
-#[derive(Default)]
-struct ClientUsage {
-    byte_count: usize,
-    time_ns: u64,
-    /// What the client adds to [`ClassUsage::weight`].
-    weight: u64,
-    next_start: u64,
-}
-
-#[derive(Default)]
-struct ClassUsage {
-    byte_count: usize,
-    time_ns: u64,
-    /// The sum of the weights of the clients that have a request here.
-    weight: u64,
-    virtual_time: u64,
-}
-
-impl PooledRequest {
-    /// Replaces the attempt by `request` if that is newer, and keeps its position.
-    pub fn update_attempt(&mut self, request: Arc<PlannedRequest>) {
-        if request.supersedes(&self.request) {
-            self.deadline = request.get_deadline();
-            self.request = request;
-        }
-    }
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Unranked,
+    Ranked(Lane),
+    /// See [`Visit::Withdraw`].
+    Withdrawn,
 }
 
 /// A proposer's decision on one pooled request.
 pub(super) enum Visit {
-    /// The request is in this block or an ancestor, or has expired, so its lane goes on.
-    Continue,
+    /// It is in an unapplied block or has expired. It is not visited again until it is restored.
+    Withdraw,
+    /// It waits for this object, and its client's other requests pass it.
+    WaitFor(ObjectId),
     SkipLane,
     Stop,
 }
 
 #[derive(Default)]
 pub(super) struct Pool {
+    pub queue: FairQueue,
     requests: Slab<PooledRequest>,
     /// Indexes of `requests`, by the hash of their digests.
     indexes: HashTable<u32>,
     hasher: RandomState,
-    /// Has the index of every request that is not ranked, and those of some that were removed.
-    unranked: Vec<usize>,
-    /// The indexes of the first and the last request of each lane.
-    heads: BTreeMap<Tag, usize>,
-    tails: RandomHashMap<Lane, usize>,
-    clients: RandomHashMap<(ClientId, Class), ClientUsage>,
-    classes: [ClassUsage; 3],
-    /// No request has an earlier deadline.
-    earliest_deadline: Timestamp,
-    arrival_count: u64,
+    /// The indexes and numbers of the latest arrivals, some of which were removed.
+    unranked: VecDeque<(usize, u64)>,
+    lanes: Lanes,
+    timers: Timers,
+    /// The cost of each object's pooled writes.
+    write_costs_us: RandomHashMap<ObjectId, u64>,
 }
 
 impl Pool {
@@ -176,58 +118,36 @@ impl Pool {
         buckets.into_iter().for_each(|&index| prefetch(&self.requests[index as usize]));
     }
 
-    pub fn prefetch_usage(&self, client: ClientId) {
-        self.clients.get(&(client, Class::Normal)).inspect(|&usage| prefetch(usage));
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = &PooledRequest> {
         self.requests.iter().map(|(_, pooled)| pooled)
     }
 
-    /// Returns the cluster's time for the pooled requests that would be served
-    /// before a new one.
-    pub fn estimate_wait(&self, demand: Demand) -> Duration {
-        let (earlier, own) = self.classes.split_at(demand.class as usize);
-        let own_wait_ns = match self.clients.get(&(demand.client, demand.class)) {
-            // While its client's queue drains, every other client gets at most its share.
-            Some(usage) if usage.weight > 0 => {
-                usage.time_ns.saturating_mul(own[0].weight) / usage.weight
-            }
-            _ => demand.time_ns.saturating_mul(own[0].weight) / u64::from(demand.weight),
-        };
-        let earlier_ns: u64 = earlier.iter().map(|class| class.time_ns).sum();
-        // A client that has had more than its share is passed by later arrivals too, until the
-        // virtual time reaches its tag. That lasts only while the class has a backlog.
-        let next_start =
-            self.clients.get(&(demand.client, demand.class)).map_or(0, |usage| usage.next_start);
-        let lead_ns = next_start.saturating_sub(own[0].virtual_time).saturating_mul(own[0].weight);
-        let wait_ns =
-            own_wait_ns.min(own[0].time_ns).max(lead_ns.min(MAX_PASSING_FACTOR * own[0].time_ns));
-        Duration::from_nanos(earlier_ns + wait_ns)
+    pub fn get_write_cost_us(&self, object: ObjectId) -> u64 {
+        self.write_costs_us.get(&object).copied().unwrap_or(0)
     }
 
-    /// Returns whether the client's and its class's limits on memory allow another request.
-    pub fn has_space(&self, demand: Demand, client_count: usize) -> bool {
-        let limit = if self.classes[demand.class as usize].byte_count < POOL_BYTES {
-            CLIENT_BYTES_PER_WEIGHT * usize::from(demand.weight)
-        } else {
-            POOL_BYTES / client_count.max(1)
-        };
-        let usage = self.clients.get(&(demand.client, demand.class));
-        usage.is_none_or(|usage| usage.byte_count < limit)
+    /// Returns the unshared object of `plan` with the most pooled writes, if they cost over `min_cost_us`.
+    pub fn find_hot_object(&self, plan: &Plan, min_cost_us: u64) -> Option<ObjectId> {
+        let objects =
+            plan.accesses.iter().map(|access| access.object).filter(|object| !object.is_shared());
+        let (cost_us, object) =
+            objects.map(|object| (self.get_write_cost_us(object), object)).max()?;
+        (cost_us > min_cost_us).then_some(object)
     }
 
-    /// Returns the requests whose deadlines precede `time`. The caller must remove them.
-    pub fn list_expired(&mut self, time: Timestamp) -> Vec<Digest> {
+    /// Handles a batch of the timers before `time`, and returns the requests that have expired. The
+    /// caller must remove them.
+    pub fn handle_timers(&mut self, time: Timestamp) -> Vec<Digest> {
+        let indexes: Vec<_> = self.timers.drain_expired(time).take(MAX_STEP_COUNT).collect();
         let mut expired = Vec::new();
-        if self.earliest_deadline < time {
-            self.earliest_deadline = Timestamp(u64::MAX);
-            for (_, pooled) in &self.requests {
-                if pooled.deadline < time {
+        for index in indexes {
+            match self.requests.get_mut(index).filter(|pooled| pooled.timer < time) {
+                Some(pooled) if pooled.request.get_deadline() < time => {
+                    pooled.timer = Timestamp(u64::MAX);
                     expired.push(pooled.digest);
-                } else {
-                    self.earliest_deadline = self.earliest_deadline.min(pooled.deadline);
                 }
+                Some(_) => self.promote_request(index),
+                None => {}
             }
         }
         expired
@@ -238,92 +158,89 @@ impl Pool {
         &mut self,
         request: Arc<PlannedRequest>,
         demand: Demand,
-        now: LocalTime,
+        now: Now,
     ) -> &mut PooledRequest {
         let (digest, deadline) = (request.digest, request.get_deadline());
-        let estimated_wait = self.estimate_wait(demand);
-        let usage = self.clients.entry((demand.client, demand.class)).or_default();
-        let class = &mut self.classes[demand.class as usize];
-        if usage.weight == 0 {
-            usage.weight = demand.weight.into();
-            class.weight += usage.weight;
-        }
-        usage.byte_count += request.get_pooled_bytes();
-        class.byte_count += request.get_pooled_bytes();
-        usage.time_ns += demand.time_ns;
-        class.time_ns += demand.time_ns;
-        let is_burst = usage.time_ns <= CLIENT_BURST_NS && class.time_ns <= CLASS_BURST_NS;
-        let start = usage.next_start.max(class.virtual_time);
-        usage.next_start = if is_burst { start } else { start + get_virtual_duration(demand) };
-        self.earliest_deadline = self.earliest_deadline.min(deadline);
-        self.arrival_count += 1;
-        let tag = (demand.class, start, self.arrival_count);
-        if self.unranked.len() == MAX_UNRANKED_COUNT {
-            self.rank_requests();
+        let tag = self.queue.add_request(demand);
+        for object in request.plan.iter_writes() {
+            *self.write_costs_us.entry(object).or_default() += demand.cost_us;
         }
         let index = self.requests.insert(PooledRequest {
             request,
             subscribers: Subscribers::default(),
-            arrived_at: now,
+            arrived_at: now.local,
             tag,
             demand,
-            estimated_wait,
             digest,
-            deadline,
-            lane: None,
-            previous: None,
-            next: None,
+            timer: deadline,
+            state: State::Unranked,
         });
         let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
         self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
-        self.unranked.push(index);
+        self.schedule_urgency(index, now.block);
+        self.unranked.push_back((index, tag.arrival_number));
+        self.rank_arrivals(MAX_UNRANKED_COUNT);
         &mut self.requests[index]
+    }
+
+    /// Replaces the pooled attempt by `request` if that is newer, and keeps its position.
+    pub fn update_attempt(
+        &mut self,
+        request: &Arc<PlannedRequest>,
+        time: Timestamp,
+    ) -> Option<&mut PooledRequest> {
+        let index = self.find_index(request.digest)?;
+        let pooled = &mut self.requests[index];
+        if request.supersedes(&pooled.request) {
+            pooled.request = request.clone();
+            self.schedule_urgency(index, time);
+            self.restore_request(request.digest);
+        }
+        Some(&mut self.requests[index])
+    }
+
+    /// Lets proposers visit the request again, if it is pooled and was withdrawn.
+    pub fn restore_request(&mut self, digest: Digest) {
+        if let Some(index) = self.find_index(digest)
+            && self.requests[index].state == State::Withdrawn
+        {
+            self.rank_request(index, self.requests[index].demand.hot_object);
+        }
     }
 
     pub fn remove(&mut self, digest: Digest) -> Option<PooledRequest> {
         let is_match = |&index: &u32| self.requests[index as usize].digest == digest;
         let (index, _) =
             self.indexes.find_entry(self.hasher.hash_one(digest), is_match).ok()?.remove();
+        self.withdraw_request(index as usize);
         let pooled = self.requests.remove(index as usize);
-        self.unlink_request(&pooled);
-        // A request that passes its client's blocked lane has a late tag. A jump to that tag would
-        // put other clients' next requests behind the whole lane.
-        let demand = pooled.demand;
-        let class = &mut self.classes[demand.class as usize];
-        let latest = class.virtual_time + get_virtual_duration(demand);
-        class.virtual_time = pooled.tag.1.clamp(class.virtual_time, latest);
-        let usage = self.clients.entry((demand.client, demand.class)).or_default();
-        usage.byte_count -= pooled.request.get_pooled_bytes();
-        class.byte_count -= pooled.request.get_pooled_bytes();
-        usage.time_ns -= demand.time_ns;
-        class.time_ns -= demand.time_ns;
-        if usage.byte_count == 0 {
-            class.weight -= std::mem::take(&mut usage.weight);
+        self.queue.remove_request(pooled.demand, pooled.tag);
+        for object in pooled.request.plan.iter_writes() {
+            subtract_from_entry(&mut self.write_costs_us, object, pooled.demand.cost_us);
         }
         Some(pooled)
     }
 
     /// Offers requests to `visit` in fair order.
     pub fn visit_requests(&mut self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
-        self.rank_requests();
-        let mut heads = self.heads.iter().map(|(&tag, &index)| (tag, index)).peekable();
-        let mut successors = BinaryHeap::new();
-        loop {
-            let is_before_successors =
-                |head: &_| successors.peek().is_none_or(|Reverse(successor)| head < successor);
-            let next = heads.next_if(is_before_successors).or_else(|| Some(successors.pop()?.0));
-            let Some((_, index)) = next else { return };
+        self.rank_arrivals(0);
+        let (mut start, mut step_count) = (Bound::Unbounded, 0);
+        while let Some(index) = self.lanes.find_head(start).filter(|_| step_count < MAX_STEP_COUNT)
+        {
             let pooled = &self.requests[index];
-            match visit(pooled) {
-                Visit::Continue => successors.extend(self.find_next(pooled).map(Reverse)),
-                Visit::SkipLane => {}
-                Visit::Stop => return,
+            start = Bound::Excluded(pooled.tag);
+            match (visit(pooled), pooled.state) {
+                (Visit::Withdraw, _) => self.withdraw_request(index),
+                // A request moves only once, or the requests for two hot objects would move with each block.
+                (Visit::WaitFor(object), State::Ranked((_, _, None))) => {
+                    self.withdraw_request(index);
+                    self.rank_request(index, Some(object));
+                }
+                (Visit::WaitFor(_) | Visit::SkipLane, _) => continue,
+                (Visit::Stop, _) => return,
             }
+            step_count += 1;
         }
-    }
-
-    fn find_next(&self, pooled: &PooledRequest) -> Option<(Tag, usize)> {
-        pooled.next.map(|next| (self.requests[next].tag, next))
     }
 
     fn find_index(&self, digest: Digest) -> Option<usize> {
@@ -331,111 +248,142 @@ impl Pool {
         self.indexes.find(self.hasher.hash_one(digest), is_match).map(|&index| index as usize)
     }
 
-    /// Appends each request that is not ranked to its lane.
-    fn rank_requests(&mut self) {
-        let pooled =
-            self.unranked.drain(..).filter_map(|index| Some((self.requests.get(index)?, index)));
-        let unranked = pooled.filter(|(pooled, _)| pooled.lane.is_none());
-        let mut unranked: Vec<_> = unranked.map(|(pooled, index)| (pooled.tag, index)).collect();
-        unranked.sort_unstable();
-        unranked.dedup();
-        // A client's tags increase, so each request is last in its lane.
-        for (tag, index) in unranked {
-            let pooled = &mut self.requests[index];
-            let lane = *pooled.lane.insert(get_lane(pooled));
-            pooled.previous = self.tails.insert(lane, index);
-            match pooled.previous {
-                Some(previous) => self.requests[previous].next = Some(index),
-                None => drop(self.heads.insert(tag, index)),
+    /// A request is urgent in the last third of its time. Its wait has then exceeded the estimate.
+    fn schedule_urgency(&mut self, index: usize, time: Timestamp) {
+        let pooled = &mut self.requests[index];
+        pooled.timer = time + pooled.request.get_deadline().duration_since(time) * 2 / 3;
+        self.timers.insert(pooled.timer, index);
+    }
+
+    /// Moves an urgent request ahead of the fair order, so that what was admitted is also served.
+    fn promote_request(&mut self, index: usize) {
+        let pooled = &mut self.requests[index];
+        let tag = pooled.tag.to_urgent();
+        if let State::Ranked(lane) = pooled.state {
+            self.lanes.remove(lane, pooled.tag);
+            self.lanes.insert(lane, tag, index);
+        }
+        pooled.tag = tag;
+        pooled.timer = pooled.request.get_deadline();
+        self.timers.insert(pooled.timer, index);
+    }
+
+    /// Ranks all but the last `kept_count` arrivals.
+    fn rank_arrivals(&mut self, kept_count: usize) {
+        while self.unranked.len() > kept_count
+            && let Some((index, number)) = self.unranked.pop_front()
+        {
+            if let Some(pooled) =
+                self.requests.get(index).filter(|pooled| pooled.tag.arrival_number == number)
+            {
+                self.rank_request(index, pooled.demand.hot_object);
             }
         }
     }
 
-    /// Closes the gap that `removed` has left in its lane.
-    fn unlink_request(&mut self, removed: &PooledRequest) {
-        let Some(lane) = removed.lane else { return };
-        match removed.previous {
-            Some(previous) => self.requests[previous].next = removed.next,
-            None => {
-                self.heads.remove(&removed.tag);
-                self.heads.extend(self.find_next(removed));
-            }
-        }
-        match (removed.previous, removed.next) {
-            (previous, Some(next)) => self.requests[next].previous = previous,
-            (Some(previous), None) => drop(self.tails.insert(lane, previous)),
-            (None, None) => drop(self.tails.remove(&lane)),
+    fn rank_request(&mut self, index: usize, awaited_object: Option<ObjectId>) {
+        let pooled = &mut self.requests[index];
+        let lane = (pooled.demand.client, pooled.demand.class, awaited_object);
+        pooled.state = State::Ranked(lane);
+        self.lanes.insert(lane, pooled.tag, index);
+    }
+
+    fn withdraw_request(&mut self, index: usize) {
+        let pooled = &mut self.requests[index];
+        if let State::Ranked(lane) = std::mem::replace(&mut pooled.state, State::Withdrawn) {
+            self.lanes.remove(lane, pooled.tag);
         }
     }
-}
-
-fn get_lane(pooled: &PooledRequest) -> Lane {
-    let mut objects = pooled.request.plan.accesses.iter().map(|access| access.object);
-    (pooled.demand.client, pooled.demand.class, objects.find(|object| !object.is_shared()))
-}
-
-fn get_virtual_duration(demand: Demand) -> u64 {
-    demand.time_ns / u64::from(demand.weight)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use selex_types::RequestNumber;
+    use selex_types::{ClientId, RequestNumber};
 
     use super::*;
+    use crate::coordinator::admission::fairness::Class;
     use crate::coordinator::testing::create_planned_request;
 
-    const REQUEST_TIME: Duration = Duration::from_millis(3);
-
-    fn create_demand(client: u32, class: Class) -> Demand {
-        let time_ns = REQUEST_TIME.as_nanos() as u64;
-        Demand { client: ClientId(client), class, weight: 1, time_ns }
-    }
-
-    fn insert_request(pool: &mut Pool, demand: Demand, object: u64) -> &mut PooledRequest {
-        let number = RequestNumber(pool.arrival_count);
-        let planned = create_planned_request(demand.client, number, ObjectId(object));
-        pool.insert(Arc::new(planned), demand, LocalTime(0))
+    fn insert_request(
+        pool: &mut Pool,
+        number: u64,
+        client: u32,
+        class: Class,
+        object: u64,
+    ) -> &PooledRequest {
+        let client = ClientId(client);
+        let planned = create_planned_request(client, RequestNumber(number), ObjectId(object));
+        let demand = Demand {
+            client,
+            class,
+            weight: 1,
+            time_ns: 3_000_000,
+            cost_us: 1,
+            byte_count: 1,
+            hot_object: None,
+        };
+        pool.insert(Arc::new(planned), demand, Now { local: LocalTime(0), block: Timestamp(0) })
     }
 
     #[test]
-    fn requests_are_visited_by_tag_and_a_skipped_lane_only_once() {
+    fn requests_are_taken_by_tag_except_those_of_a_blocked_object() {
         let (mut random, mut pool) = (StdRng::seed_from_u64(1), Pool::default());
-        let mut expected: BTreeMap<Tag, (Digest, Lane)> = BTreeMap::new();
-        for _ in 0..3000 {
+        let mut expected: BTreeMap<Tag, (Digest, u64)> = BTreeMap::new();
+        for number in 0..3000 {
             let class = [Class::Normal, Class::Low][random.random_range(0..2)];
-            let demand = create_demand(random.random_range(0..3), class);
-            let pooled = insert_request(&mut pool, demand, random.random_range(0..3));
-            let skipped = get_lane(pooled);
-            expected.insert(pooled.tag, (pooled.digest, skipped));
+            let (client, blocked) = (random.random_range(0..3), random.random_range(0..3));
+            let pooled = insert_request(&mut pool, number, client, class, blocked);
+            expected.insert(pooled.tag, (pooled.digest, blocked));
             while let Some(&tag) = expected.keys().nth(random.random_range(0..200)) {
                 pool.remove(expected.remove(&tag).unwrap().0).unwrap();
             }
             if random.random_ratio(1, 10) {
-                let mut visited = Vec::new();
+                let mut taken = Vec::new();
                 pool.visit_requests(|pooled| {
-                    visited.push(pooled.digest);
-                    if pooled.lane == Some(skipped) { Visit::SkipLane } else { Visit::Continue }
+                    if pooled.request.plan.accesses[0].object == ObjectId(blocked) {
+                        return Visit::WaitFor(ObjectId(blocked));
+                    }
+                    taken.push(pooled.digest);
+                    Visit::Withdraw
                 });
-                let mut is_first = true;
-                let reachable = (expected.values())
-                    .filter(|(_, lane)| *lane != skipped || std::mem::take(&mut is_first));
-                assert_eq!(visited, reachable.map(|(digest, _)| *digest).collect::<Vec<_>>());
+                let unblocked = expected.values().filter(|(_, object)| *object != blocked);
+                assert_eq!(taken, unblocked.map(|(digest, _)| *digest).collect::<Vec<_>>());
+                taken.into_iter().for_each(|digest| pool.restore_request(digest));
             }
         }
     }
 
     #[test]
-    fn backlog_adds_to_the_wait_of_its_own_client_and_of_later_classes() {
+    fn steps_do_not_grow_with_200_000_pooled_requests() {
+        const REQUEST_COUNT: u64 = 200_000;
         let mut pool = Pool::default();
-        (0..100).for_each(|_| _ = insert_request(&mut pool, create_demand(1, Class::Normal), 0));
-        let get_wait = |client, class| pool.estimate_wait(create_demand(client, class));
-        assert_eq!(get_wait(1, Class::Normal), 100 * REQUEST_TIME);
-        assert_eq!(get_wait(2, Class::Normal), REQUEST_TIME);
-        assert_eq!(get_wait(2, Class::Low), 100 * REQUEST_TIME);
-        assert_eq!(get_wait(1, Class::Administration), Duration::ZERO);
+        for number in 0..REQUEST_COUNT {
+            insert_request(&mut pool, number, number as u32 % 3, Class::Normal, number);
+        }
+        assert_eq!(pool.unranked.len(), MAX_UNRANKED_COUNT);
+        let count_visits = |_| {
+            let mut visit_count = 0;
+            pool.visit_requests(|pooled| {
+                visit_count += 1;
+                match pooled.demand.client.0 {
+                    0 => Visit::Withdraw,
+                    1 => Visit::WaitFor(ObjectId(0)),
+                    _ => Visit::SkipLane,
+                }
+            });
+            visit_count
+        };
+        let visit_counts: Vec<usize> = (0..20).map(count_visits).collect();
+        assert_eq!((visit_counts.iter().max(), visit_counts[19]), (Some(&(MAX_STEP_COUNT + 2)), 2));
+        while pool.len() > 0 {
+            let expired = pool.handle_timers(Timestamp(1_000_000));
+            assert_eq!(expired.len(), pool.len().min(MAX_STEP_COUNT));
+            expired.into_iter().for_each(|digest| drop(pool.remove(digest)));
+        }
     }
 
     #[test]

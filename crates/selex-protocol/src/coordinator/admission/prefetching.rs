@@ -35,7 +35,7 @@ impl Admission {
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
     ) -> Group<&'a Session> {
         let sessions = self.prefetch_sessions(context, requests.clone());
-        requests.for_each(|request| self.pool.prefetch_usage(request.request.body.id.client));
+        requests.for_each(|request| self.pool.queue.prefetch_flows(request.request.body.id.client));
         sessions
     }
 

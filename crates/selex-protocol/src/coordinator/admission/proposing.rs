@@ -12,8 +12,9 @@ use std::time::Duration;
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES};
 use selex_types::{Block, BlockPayload, Report, SelectionHints, Signed, StartNonce, Timestamp};
 
+use super::fairness::Class;
 use super::planning::PlannedBlock;
-use super::pool::{Class, Visit};
+use super::pool::Visit;
 use super::requests::find_new_request_client;
 use super::{Admission, PlannedRequest};
 use crate::coordinator::ordering::Context;
@@ -108,13 +109,14 @@ impl Admission {
         if self.pool.len() == 0 {
             return requests;
         }
-        let (tuning, scale) = (&context.config.tuning, self.get_window_scale(context));
+        let (tuning, scale) =
+            (&context.config.tuning, self.window.get_scale() * get_open_share(context));
         let create_limit = |queue, scale| {
             Limit::new(self.window.get_nominal_length(queue, self.pacing.block_interval), scale)
         };
         let limit = create_limit(tuning.window, scale);
         let [heavy_limit, low_limit] = [tuning.heavy_client_window, tuning.low_priority_window]
-            .map(|queue| create_limit(queue, scale * self.isolation.get_scale()));
+            .map(|queue| create_limit(queue, scale));
         let light_time_ns = limit.time_ns / HEAVY_CLIENT_DIVISOR;
         let has_light_clients =
             self.light_client_seen_at.is_some_and(|time| context.now < time + LIGHT_CLIENT_TIMEOUT);
@@ -123,10 +125,7 @@ impl Admission {
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
             if backlog.is_proposed(request.digest) || request.get_deadline() < block_time {
-                return Visit::Continue;
-            }
-            if demand.class == Class::Low {
-                self.isolation.record_request(tuning.low_priority_window);
+                return Visit::Withdraw;
             }
             let class_time_ns = match demand.class {
                 Class::Administration => u64::MAX,
@@ -142,36 +141,28 @@ impl Admission {
             let client_time_ns = backlog.get_client_time_ns(demand.client);
             let is_heavy =
                 has_light_clients && client_time_ns > light_time_ns * u64::from(demand.weight);
-            let shorter_limit = match demand.class {
-                Class::Administration => None,
-                Class::Normal => is_heavy.then_some(heavy_limit),
-                Class::Low => Some(low_limit),
+            let chain_limit_us = match demand.class {
+                Class::Normal if is_heavy && backlog.get_time_ns() >= heavy_limit.time_ns => {
+                    return Visit::SkipLane;
+                }
+                Class::Normal if is_heavy => heavy_limit.chain_us,
+                Class::Administration | Class::Normal => limit.chain_us,
+                Class::Low => low_limit.chain_us,
             };
-            if is_heavy && demand.class == Class::Normal {
-                self.isolation.record_request(tuning.heavy_client_window);
-            }
-            let start_us = if request
-                .plan
-                .accesses
-                .iter()
-                .any(|access| reserved_objects.contains(&access.object))
-            {
-                u64::MAX
-            } else {
-                (backlog.get_chains().get_wait_us(&request.plan) as f64
-                    * self.costs.get_factor(demand.client)) as u64
-            };
-            if shorter_limit.is_some_and(|limit| {
-                backlog.get_time_ns() >= limit.time_ns || start_us > limit.chain_us
-            }) {
-                return Visit::SkipLane;
-            }
-            if start_us > limit.chain_us {
+            let mut objects = request.plan.accesses.iter().map(|access| access.object);
+            let blocking_object =
+                objects.find(|object| reserved_objects.contains(object)).or_else(|| {
+                    let (wait_us, object) =
+                        backlog.get_chains().find_slowest_input(&request.plan)?;
+                    (wait_us as f64 * self.costs.get_factor(demand.client) > chain_limit_us as f64)
+                        .then_some(object)
+                });
+            if let Some(object) = blocking_object {
                 if context.now.duration_since(pooled.arrived_at) > RESERVATION_AGE {
                     reserved_objects
                         .extend(request.plan.iter_writes().filter(|object| !object.is_shared()));
                 }
-                return Visit::SkipLane;
+                return Visit::WaitFor(object);
             }
             if find_new_request_client(context, &self.recent_reads, request).is_err() {
                 if ineffective_bytes + request.byte_count > MAX_PROPOSED_INEFFECTIVE_BYTES {
@@ -182,7 +173,7 @@ impl Admission {
             backlog.push_proposed(request.clone(), self.costs.estimate_time_ns(request));
             byte_count += request.byte_count;
             requests.push(request.clone());
-            Visit::Continue
+            Visit::Withdraw
         });
         if backlog.has_client_within(light_time_ns) {
             self.light_client_seen_at = Some(context.now);
@@ -198,12 +189,11 @@ impl Admission {
     pub(super) fn get_nominal_window(&self, context: &Context) -> Duration {
         self.window.get_nominal_length(context.config.tuning.window, self.pacing.block_interval)
     }
+}
 
-    /// Returns the share of the nominal window that the delay and the checkpoints leave open.
-    pub(super) fn get_window_scale(&self, context: &Context) -> f64 {
-        self.window.get_scale()
-            * (4.0 - 4.0 * context.conditions.checkpoint_backlog).clamp(0.0, 1.0)
-    }
+/// Returns the share of the window that unwritten checkpoints leave open.
+pub(super) fn get_open_share(context: &Context) -> f64 {
+    (4.0 - 4.0 * context.conditions.checkpoint_backlog).clamp(0.0, 1.0)
 }
 
 pub(super) fn get_max_report_count(context: &Context) -> usize {

@@ -1,7 +1,6 @@
 //! Clients' submissions and polls, and the replies to them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, Timestamp,
@@ -16,9 +15,6 @@ use crate::coordinator::ordering::{Context, Outbox};
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::state::session::{Disposition, classify_request, find_request};
 
-/// The pool is scanned for expired requests at most this often.
-const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_millis(20);
-
 impl Admission {
     /// Returns the submitted requests whose signatures must be checked, and answers the others.
     /// One that is pooled or was ordered counts as a poll.
@@ -29,6 +25,7 @@ impl Admission {
         connection: ConnectionId,
         requests: Vec<UnverifiedRequest>,
     ) -> Vec<UnverifiedRequest> {
+        self.pool.queue.advance_clock(context.get_now());
         let mut new_requests = Vec::with_capacity(requests.len());
         handle_in_groups(
             self,
@@ -93,15 +90,14 @@ impl Admission {
         request: Arc<PlannedRequest>,
     ) {
         let digest = request.digest;
-        if let Some(pooled) = self.pool.get_mut(digest) {
-            pooled.update_attempt(request);
+        if let Some(pooled) = self.pool.update_attempt(&request, context.block_clock) {
             return pooled.subscribers.add(connection, false);
         }
         let disposition = match find_new_request_client(context, &self.recent_reads, &request) {
             Ok(record) => {
-                let demand = self.compute_demand(record, &request);
-                if self.pool.has_space(demand, context.state.registry.get_client_count()) {
-                    let pooled = self.pool.insert(request, demand, context.now);
+                let demand = self.compute_demand(context, record, &request);
+                if self.pool.queue.has_space(demand, context.state.registry.get_client_count()) {
+                    let pooled = self.pool.insert(request, demand, context.get_now());
                     pooled.subscribers.add(connection, false);
                     return outbox.notify_work();
                 }
@@ -120,7 +116,9 @@ impl Admission {
         (id, digest, deadline): (RequestId, Digest, Timestamp),
     ) {
         let disposition = match self.pool.get_mut(digest) {
-            Some(pooled) if pooled.request.get_deadline() >= deadline => {
+            Some(pooled)
+                if pooled.request.get_deadline() >= deadline.max(context.state.position.time) =>
+            {
                 return pooled.subscribers.add(connection, true);
             }
             _ => find_ordered_request(context, &self.recent_reads, id, digest, deadline),
@@ -139,18 +137,15 @@ impl Admission {
         self.backlog.apply_oldest(None);
         if self.is_pooled(request) {
             self.drop_request(outbox, request.digest, disposition);
+        } else {
+            self.pool.restore_request(request.digest);
         }
     }
 
     /// Removes the pooled requests whose deadlines the order has passed.
     pub(super) fn drop_expired_requests(&mut self, context: &Context, outbox: &mut Outbox) {
-        if context.now < self.expiry_scanned_at + EXPIRY_SCAN_INTERVAL {
-            return;
-        }
-        self.expiry_scanned_at = context.now;
-        for digest in self.pool.list_expired(context.state.position.time) {
+        for digest in self.pool.handle_timers(context.state.position.time) {
             let pooled = self.pool.get(digest).expect("a listed request is pooled");
-            self.wait_correction.record_wait(pooled, context.now.duration_since(pooled.arrived_at));
             self.drop_request(
                 outbox,
                 digest,
@@ -161,8 +156,8 @@ impl Admission {
 
     /// Empties the backlog, and removes the pooled requests that an adopted checkpoint has settled.
     pub fn handle_installed_state(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.truncate_unapplied_blocks(0);
         self.backlog = Default::default();
-        self.unapplied_blocks.clear();
         // The log no longer has the reads that the checkpoint covers.
         self.recent_reads = RecentReads::default();
         let settled: Vec<_> = (self.pool.iter())

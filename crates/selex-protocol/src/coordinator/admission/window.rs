@@ -5,6 +5,8 @@
 //! the bottleneck, such as a disk. The window then shrinks to the work that the cluster completes in
 //! the target delay. Excess requests thus wait in the pool, where they are served fairly and can be
 //! refused, and not in the executors' queues, where they would look like faults.
+//!
+//! If the cluster is faster than its costs say, the window grows with it, so no cost limits the rate.
 
 use std::time::Duration;
 
@@ -23,8 +25,10 @@ const THROUGHPUT_DECAY_PER_PERIOD: f64 = 0.9;
 /// What one period has measured.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sample {
-    /// The cluster's time for the ordered requests, per unit of time. At most about 1.
+    /// The cluster's time for the ordered requests, per unit of time.
     pub throughput: f64,
+    /// Requests waited in the pool throughout the period.
+    pub is_saturated: bool,
     /// The mean time from final to certified, less twice the mean cost.
     pub delay: Duration,
     pub has_pooled_requests: bool,
@@ -36,11 +40,13 @@ pub(super) struct Window {
     /// The share of the nominal window that is open.
     scale: f64,
     peak_throughput: f64,
+    /// The throughput that the cluster is expected to reach. It is 1 if the costs are right.
+    speed: f64,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { ordering_delay: Duration::ZERO, scale: 1.0, peak_throughput: 0.0 }
+        Self { ordering_delay: Duration::ZERO, scale: 1.0, peak_throughput: 0.0, speed: 1.0 }
     }
 }
 
@@ -62,13 +68,20 @@ impl Window {
         self.scale
     }
 
-    pub fn update_scale(&mut self, sample: Sample, nominal_length: Duration) {
+    pub fn get_speed(&self) -> f64 {
+        self.speed
+    }
+
+    pub fn record_sample(&mut self, sample: Sample, nominal_length: Duration) {
         self.peak_throughput =
             sample.throughput.max(self.peak_throughput * THROUGHPUT_DECAY_PER_PERIOD);
+        // It changes in steps, since one slow period may be the onset of a fault.
+        let expected_speed = if sample.is_saturated { self.speed / 2.0 } else { self.speed * 2.0 };
+        self.speed = expected_speed.clamp(MIN_SCALE, 1.0).max(self.peak_throughput);
         if sample.delay <= TARGET_DELAY_FACTOR * nominal_length {
             // The delay grows at most in proportion to the window.
             let headroom = nominal_length.div_duration_f64(sample.delay);
-            self.scale = (self.scale * headroom.max(MIN_SCALE_GROWTH)).min(1.0);
+            self.scale = (self.scale * headroom.max(MIN_SCALE_GROWTH)).min(self.speed.max(1.0));
         } else if sample.has_pooled_requests {
             let sufficient_scale = self.peak_throughput * f64::from(TARGET_DELAY_FACTOR);
             self.scale = sufficient_scale.clamp(MIN_SCALE, self.scale);
@@ -89,8 +102,9 @@ mod tests {
             let length = NOMINAL_LENGTH.mul_f64(window.get_scale());
             let delay = length.div_f64(speed).max(min_delay);
             let throughput = length.div_duration_f64(delay);
-            let sample = Sample { throughput, delay, has_pooled_requests: true };
-            window.update_scale(sample, NOMINAL_LENGTH);
+            let sample =
+                Sample { throughput, delay, is_saturated: true, has_pooled_requests: true };
+            window.record_sample(sample, NOMINAL_LENGTH);
             sample
         };
         (0..40).map(run_period).collect::<Vec<_>>()[39]
@@ -105,6 +119,12 @@ mod tests {
             assert!(sample.delay <= 3 * NOMINAL_LENGTH, "{sample:?}");
         }
         assert_eq!(window.get_scale(), 1.0);
+    }
+
+    #[test]
+    fn costs_that_are_too_high_do_not_limit_the_throughput() {
+        let sample = run_overload(&mut Window::default(), 20.0, Duration::from_millis(50));
+        assert!(sample.throughput > 19.9, "{sample:?}");
     }
 
     #[test]

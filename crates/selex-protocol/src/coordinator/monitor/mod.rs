@@ -72,7 +72,13 @@ impl ProgressMonitor {
     }
 
     /// `waiting_count` is the number of pooled and uncertified requests.
-    pub fn handle_tick(&mut self, context: &Context, outbox: &Outbox, waiting_count: u64) {
+    pub fn handle_tick(
+        &mut self,
+        context: &Context,
+        outbox: &Outbox,
+        waiting_count: u64,
+        is_saturated: bool,
+    ) {
         if context.now < self.next_sample_at {
             return;
         }
@@ -82,7 +88,7 @@ impl ProgressMonitor {
             self.progressed_at = context.now;
         }
         let is_waiting_long = pool_waits.compute_mean_since(&self.pool_waits) > Some(OVERLOAD_WAIT);
-        let is_refusing = counters.refused_request_count > self.refused_count;
+        let is_refusing = is_saturated && counters.refused_request_count > self.refused_count;
         if context.is_ready() && (is_waiting_long || is_refusing) {
             self.overloaded_until = context.now + OVERLOAD_MEMORY;
         }
@@ -150,7 +156,7 @@ mod tests {
                 RequestLog::new(context.state.position.sequence, context.quorums.replica_count);
             let mut is_overloaded_after = |elapsed, outbox: &Outbox| {
                 context.now = context.now + elapsed;
-                monitor.handle_tick(&context, outbox, 0);
+                monitor.handle_tick(&context, outbox, 0, true);
                 monitor.get_progress(&context, &log, &ScrubStatus::default()).is_overloaded
             };
             outbox.stages.record_duration(Stage::Pool, OVERLOAD_WAIT / 10);

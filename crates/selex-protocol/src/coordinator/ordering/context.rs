@@ -50,6 +50,10 @@ impl Context {
         }
     }
 
+    pub fn get_now(&self) -> Now {
+        Now { local: self.now, block: self.block_clock }
+    }
+
     pub fn is_ready(&self) -> bool {
         self.is_voting && self.is_caught_up
     }

@@ -145,6 +145,7 @@ impl OrderingHalf {
         let status = OrderingStatus {
             administrator_keys: context.state.registry.get_administrator_keys().to_vec(),
             pooled_request_count: admission.count_pooled_requests() as u64,
+            is_saturated: admission.is_saturated(context),
             window_cost_us: admission.get_window_cost_us(context),
             refused_request_count: take(&mut outbox.refused_request_count),
             stages: take(&mut outbox.stages),

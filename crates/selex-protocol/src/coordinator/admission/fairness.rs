@@ -1,0 +1,225 @@
+//! Start-time fair queueing across clients, and the waits that follow from it.
+//!
+//! A short backlog is served in arrival order. Strict fair order would make the busiest client wait
+//! until the whole backlog has drained, which takes many times as long as the stall that caused it.
+//!
+//! A client's requests for hot objects form a second flow, so that its other requests do not wait
+//! behind them. Each counts against the client's share when it leaves the pool.
+
+use std::time::Duration;
+
+use selex_types::{ClientId, Now, ObjectId, prefetch};
+
+use crate::RandomHashMap;
+
+/// Beyond this, only clients that hold less than an equal share are admitted.
+const POOL_BYTES: usize = 128 << 20;
+const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
+/// A request does not advance its client's tags while the time for the client's pooled requests,
+/// and for all of its class, is below these limits.
+const CLIENT_BURST_NS: u64 = 8_000_000;
+const CLASS_BURST_NS: u64 = 200_000_000;
+/// A request is expected to wait for at most this many times the backlog that it finds.
+const MAX_PASSING_FACTOR: f64 = 16.0;
+/// The time constant of the average of the offered load.
+const LOAD_AVERAGING_TIME: Duration = Duration::from_millis(200);
+
+/// Each class is served before the next one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Class {
+    /// An administrator's command.
+    Administration,
+    Normal,
+    Low,
+}
+
+/// How a request is queued.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub client: ClientId,
+    pub class: Class,
+    pub weight: u16,
+    /// The cluster's time for the request.
+    pub time_ns: u64,
+    /// The time of one execution.
+    pub cost_us: u64,
+    pub byte_count: usize,
+    /// An object of the request that has more pooled writes than fit in the window.
+    pub hot_object: Option<ObjectId>,
+}
+
+impl Demand {
+    fn get_flow_index(self) -> usize {
+        self.hot_object.is_some().into()
+    }
+
+    fn get_virtual_duration(self) -> u64 {
+        self.time_ns / u64::from(self.weight)
+    }
+}
+
+/// A request's position in the fair order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Tag {
+    class: Class,
+    virtual_start: u64,
+    pub arrival_number: u64,
+}
+
+impl Tag {
+    /// Returns a tag at the front of the class. The flow's later tags still include the request.
+    pub fn to_urgent(self) -> Self {
+        Self { virtual_start: 0, ..self }
+    }
+}
+
+/// Sums over the pooled requests of one flow, or of several.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    byte_count: usize,
+    time_ns: u64,
+    /// The weights of the flows that have a request.
+    weight: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Flow {
+    usage: Usage,
+    cost_us: u64,
+    next_start: u64,
+}
+
+#[derive(Default)]
+struct ClassState {
+    /// Of the clients' main flows, and of those for hot objects.
+    usages: [Usage; 2],
+    virtual_time: u64,
+    /// A decaying sum of the cluster's time for the arriving requests, admitted or not.
+    offered_ns: f64,
+}
+
+#[derive(Default)]
+pub(super) struct FairQueue {
+    /// Each client's main flow, and that for hot objects.
+    flows: RandomHashMap<(ClientId, Class), [Flow; 2]>,
+    classes: [ClassState; 3],
+    arrival_count: u64,
+    clock: Option<Now>,
+    /// A decaying sum of this replica's pauses, after which the requests sent meanwhile arrive at once.
+    recent_pause: Duration,
+}
+
+impl FairQueue {
+    pub fn prefetch_flows(&self, client: ClientId) {
+        self.flows.get(&(client, Class::Normal)).inspect(|&flows| prefetch(flows));
+    }
+
+    pub fn record_offer(&mut self, demand: Demand) {
+        self.classes[demand.class as usize].offered_ns += demand.time_ns as f64;
+    }
+
+    /// Ages the offered loads. `now.local` excludes this replica's pauses.
+    pub fn advance_clock(&mut self, now: Now) {
+        let previous = self.clock.replace(now).unwrap_or(now);
+        let elapsed = now.local.duration_since(previous.local);
+        let factor = (-elapsed.div_duration_f64(LOAD_AVERAGING_TIME)).exp();
+        self.classes.iter_mut().for_each(|class| class.offered_ns *= factor);
+        self.recent_pause = self.recent_pause.mul_f64(factor)
+            + now.block.duration_since(previous.block).saturating_sub(elapsed);
+    }
+
+    /// Returns the cluster's time for the normal requests that wait for no hot object.
+    pub fn get_normal_time_ns(&self) -> u64 {
+        self.classes[Class::Normal as usize].usages[0].time_ns
+    }
+
+    /// Returns the seconds until a new request's turn, if the cluster serves `speed` units of
+    /// estimated time per unit of time.
+    pub fn estimate_wait_s(&self, demand: Demand, speed: f64) -> f64 {
+        let (earlier, class) =
+            (&self.classes[..demand.class as usize], &self.classes[demand.class as usize]);
+        let usages = &class.usages[..=demand.get_flow_index()];
+        let class_ns = usages.iter().map(|usage| usage.time_ns).sum::<u64>() as f64;
+        let class_weight = usages.iter().map(|usage| usage.weight).sum::<u64>() as f64;
+        let averaging_ns = (LOAD_AVERAGING_TIME + self.recent_pause).as_nanos() as f64;
+        let subtract_load = |speed: f64, offered_ns: f64| {
+            (speed - offered_ns / averaging_ns).max(speed / MAX_PASSING_FACTOR)
+        };
+        let class_speed = subtract_load(speed, earlier.iter().map(|class| class.offered_ns).sum());
+        let flow = self.get_flows(demand)[demand.get_flow_index()];
+        // While its flow drains, every other flow gets at most its share.
+        let flow_ns = flow.usage.time_ns as f64 * class_weight / f64::from(demand.weight);
+        // A flow that has had more than its share is passed by later arrivals too, until the virtual
+        // time reaches its tag or the class has no backlog left.
+        let lead_ns = flow.next_start.saturating_sub(class.virtual_time) as f64 * class_weight;
+        let busy_ns = class_ns * class_speed / subtract_load(class_speed, class.offered_ns);
+        let earlier_ns: u64 = earlier.iter().map(|class| class.usages[0].time_ns).sum();
+        (earlier_ns as f64 + flow_ns.min(class_ns).max(lead_ns.min(busy_ns))) / class_speed / 1e9
+    }
+
+    /// Returns the most that the chains of hot objects execute while the client's flow for them drains.
+    pub fn estimate_chain_wait_us(&self, demand: Demand) -> u64 {
+        let [_, flow] = self.get_flows(demand);
+        let [_, usage] = self.classes[demand.class as usize].usages;
+        flow.cost_us.saturating_mul(usage.weight) / u64::from(demand.weight)
+    }
+
+    /// Returns whether the client's and its class's limits on memory allow another request.
+    pub fn has_space(&self, demand: Demand, client_count: usize) -> bool {
+        let usages = self.classes[demand.class as usize].usages;
+        let limit = if usages.iter().map(|usage| usage.byte_count).sum::<usize>() < POOL_BYTES {
+            CLIENT_BYTES_PER_WEIGHT * usize::from(demand.weight)
+        } else {
+            POOL_BYTES / client_count.max(1)
+        };
+        let [main_bytes, hot_bytes] = self.get_flows(demand).map(|flow| flow.usage.byte_count);
+        main_bytes + hot_bytes < limit && (demand.hot_object.is_none() || hot_bytes < limit / 2)
+    }
+
+    pub fn add_request(&mut self, demand: Demand) -> Tag {
+        let flows = self.flows.entry((demand.client, demand.class)).or_default();
+        let class = &mut self.classes[demand.class as usize];
+        let main_start = flows[0].next_start.max(class.virtual_time);
+        let (flow, total) =
+            (&mut flows[demand.get_flow_index()], &mut class.usages[demand.get_flow_index()]);
+        let added_weight = if flow.usage.weight == 0 { demand.weight.into() } else { 0 };
+        for usage in [&mut flow.usage, &mut *total] {
+            usage.byte_count += demand.byte_count;
+            usage.time_ns += demand.time_ns;
+            usage.weight += added_weight;
+        }
+        flow.cost_us += demand.cost_us;
+        let is_burst = flow.usage.time_ns <= CLIENT_BURST_NS && total.time_ns <= CLASS_BURST_NS;
+        let virtual_start = flow.next_start.max(main_start);
+        flow.next_start = virtual_start + if is_burst { 0 } else { demand.get_virtual_duration() };
+        self.arrival_count += 1;
+        Tag { class: demand.class, virtual_start, arrival_number: self.arrival_count }
+    }
+
+    pub fn remove_request(&mut self, demand: Demand, tag: Tag) {
+        let flows = self.flows.entry((demand.client, demand.class)).or_default();
+        let class = &mut self.classes[demand.class as usize];
+        if demand.hot_object.is_some() {
+            flows[0].next_start =
+                flows[0].next_start.max(class.virtual_time) + demand.get_virtual_duration();
+        }
+        // A request that passes a blocked one may have a late tag. A jump to that tag would put
+        // other clients' next requests behind all blocked ones.
+        let latest = class.virtual_time + demand.get_virtual_duration();
+        class.virtual_time = tag.virtual_start.clamp(class.virtual_time, latest);
+        let (flow, total) =
+            (&mut flows[demand.get_flow_index()], &mut class.usages[demand.get_flow_index()]);
+        let removed_weight =
+            if flow.usage.byte_count == demand.byte_count { flow.usage.weight } else { 0 };
+        for usage in [&mut flow.usage, total] {
+            usage.byte_count -= demand.byte_count;
+            usage.time_ns -= demand.time_ns;
+            usage.weight -= removed_weight;
+        }
+        flow.cost_us -= demand.cost_us;
+    }
+
+    fn get_flows(&self, demand: Demand) -> [Flow; 2] {
+        self.flows.get(&(demand.client, demand.class)).copied().unwrap_or_default()
+    }
+}

@@ -179,8 +179,6 @@ impl Acquirer {
             return;
         }
         let base = context.memory.find_base(key);
-        // The disk is rarely ahead of memory, so the first round skips it then.
-        let skips_disk = base.is_some_and(|(version, _)| version < key.version);
         let timeout = self.sources.get_ranking(is_repair).get_timeout();
         let mut acquisition = Acquisition {
             digest,
@@ -203,11 +201,7 @@ impl Acquirer {
         {
             return self.finish_acquisition(verified);
         }
-        if skips_disk {
-            self.ask_next_source(context, key, &mut acquisition);
-        } else {
-            start_load(context, key, &mut acquisition);
-        }
+        start_load(context, key, &mut acquisition);
         self.insert_acquisition(key, acquisition);
     }
 
@@ -424,6 +418,10 @@ impl Acquirer {
 }
 
 fn start_load(context: &mut Context, key: ObjectVersion, acquisition: &mut Acquisition) {
-    let purpose = if acquisition.is_repair { LoadPurpose::Repair } else { LoadPurpose::Foreground };
+    let purpose = match acquisition {
+        Acquisition { is_repair: true, .. } => LoadPurpose::Repair,
+        Acquisition { base: Some(_), .. } => LoadPurpose::Refresh,
+        _ => LoadPurpose::Foreground,
+    };
     acquisition.stage = Stage::Loading(context.outbox.start_load(key, purpose));
 }

@@ -83,9 +83,18 @@ pub struct LoadId(pub u64);
 pub enum LoadPurpose {
     /// A task or a checkpoint waits for it.
     Foreground,
-    /// A peer asked for it. An older version is of no use, so it may be reported as absent.
+    /// The same, but memory has another version as the base of a fetch.
+    Refresh,
+    /// A peer asked for it.
     Serving,
     Repair,
+}
+
+impl LoadPurpose {
+    /// Returns whether an older version is of no use, so that it may be reported as absent.
+    pub fn needs_exact_version(self) -> bool {
+        matches!(self, Self::Refresh | Self::Serving)
+    }
 }
 
 #[derive(Debug)]

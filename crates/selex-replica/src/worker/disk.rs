@@ -127,7 +127,7 @@ impl DiskClient {
     fn run_new_loads(&mut self, inputs: &mut Vec<Input>) {
         let mut remaining_bytes = MAX_INLINE_LOAD_BYTES;
         for (id, key, purpose) in std::mem::take(&mut self.new_loads) {
-            let oldest = if purpose == LoadPurpose::Serving { key.version } else { Sequence(0) };
+            let oldest = if purpose.needs_exact_version() { key.version } else { Sequence(0) };
             let Some(loaded) = self.threads.store.try_load_version(key, oldest, remaining_bytes)
             else {
                 self.submit_load(id, key, purpose);
@@ -142,7 +142,7 @@ impl DiskClient {
 
     fn submit_load(&self, id: LoadId, key: ObjectVersion, purpose: LoadPurpose) {
         let queue = match purpose {
-            LoadPurpose::Foreground => &self.threads.foreground_loads,
+            LoadPurpose::Foreground | LoadPurpose::Refresh => &self.threads.foreground_loads,
             LoadPurpose::Serving => &self.threads.serving_loads,
             LoadPurpose::Repair => &self.threads.background_loads,
         };
@@ -246,7 +246,7 @@ fn load_version(
     key: ObjectVersion,
     purpose: LoadPurpose,
 ) -> Result<LoadResult, StoreError> {
-    if purpose == LoadPurpose::Serving && store.get_digests(&[key]) == [None] {
+    if purpose.needs_exact_version() && store.get_digests(&[key]) == [None] {
         return Ok(LoadResult::Absent);
     }
     store.load_version(key).map(convert_loaded)

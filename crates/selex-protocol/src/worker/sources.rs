@@ -66,7 +66,9 @@ impl Sources {
         let avoided = directory.demoted.union(directory.suspected).without(own.replica);
 
         let bucket = placement.get_bucket(key.object);
-        let maintainers = placement.get_maintainers(bucket, directory.demoted);
+        // A substitute's copy of most objects is outdated, so it is asked with the other replicas.
+        let maintainers =
+            placement.get_maintainers(bucket, ReplicaSet::EMPTY).difference(directory.demoted);
         // All askers of one version choose the same source, which then reads it once.
         let spread = key.object.0.wrapping_add(key.version.0);
         let is_usable = |source: &WorkerAddress| {

@@ -11,13 +11,14 @@ use selex_protocol::coordinator::{
     TrackingEvents, UnverifiedRequest,
 };
 use selex_types::{
-    Block, Digest, PeerMessage, Query, ReplicaId, RequestId, Timestamp, WorkerCommand, WorkerEvent,
-    WorkerId, WorkerInfo,
+    Block, Digest, PeerMessage, Query, ReplicaId, RequestId, Timestamp, WorkerEvent, WorkerId,
+    WorkerInfo,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::clients::{ClientConnection, ClientPermit};
+use super::workers::CommandSender;
 use crate::monitoring::Report;
 use selex_protocol::coordinator::ConnectionId;
 
@@ -84,7 +85,7 @@ pub(super) enum WorkerLinkEvent {
     /// Dropping `commands` closes the link.
     Joined {
         info: WorkerInfo,
-        commands: UnboundedSender<Vec<WorkerCommand>>,
+        commands: CommandSender,
     },
     Events(Vec<WorkerEvent>),
     Left,

@@ -9,7 +9,7 @@ use selex_config::{ClusterDirectory, EMBEDDED_WORKER, WorkerSettings};
 use selex_protocol::coordinator::Input;
 use selex_transport::{Connection, FrameReceiver, FrameSender};
 use selex_types::{PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
-use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::oneshot;
 
 use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
@@ -21,9 +21,16 @@ use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
 #[derive(Default)]
 pub(super) struct WorkerTable(BTreeMap<WorkerId, ConnectedWorker>);
 
+/// Dropping it closes the link.
+pub(super) enum CommandSender {
+    Embedded(UnboundedSender<Vec<WorkerCommand>>),
+    /// The driver encodes the commands, so that the thread that allocated them also frees them.
+    Remote(FrameSender),
+}
+
 struct ConnectedWorker {
     link: WorkerLinkId,
-    commands: UnboundedSender<Vec<WorkerCommand>>,
+    commands: CommandSender,
     unsent_commands: Vec<WorkerCommand>,
 }
 
@@ -37,11 +44,7 @@ impl WorkerTable {
         self.0.remove(&worker).map(|_| Input::WorkerLeft(worker))
     }
 
-    pub fn add_worker(
-        &mut self,
-        link: WorkerLinkId,
-        commands: UnboundedSender<Vec<WorkerCommand>>,
-    ) {
+    pub fn add_worker(&mut self, link: WorkerLinkId, commands: CommandSender) {
         self.0.insert(link.worker, ConnectedWorker { link, commands, unsent_commands: Vec::new() });
     }
 
@@ -53,8 +56,12 @@ impl WorkerTable {
 
     pub fn flush_commands(&mut self) {
         for connected in self.0.values_mut().filter(|worker| !worker.unsent_commands.is_empty()) {
+            let batch = std::mem::take(&mut connected.unsent_commands);
             // A link that has ended is about to report it.
-            drop(connected.commands.send(std::mem::take(&mut connected.unsent_commands)));
+            match &connected.commands {
+                CommandSender::Embedded(sender) => _ = sender.send(batch),
+                CommandSender::Remote(sender) => _ = send_batch(sender, &batch),
+            }
         }
     }
 }
@@ -91,6 +98,7 @@ pub(super) async fn start_embedded_worker(
 async fn run_embedded_worker(mut worker: WorkerDriver, events: EventSender) -> anyhow::Result<()> {
     let link = WorkerLinkId { worker: EMBEDDED_WORKER, generation: 0 };
     let (commands, command_receiver) = mpsc::unbounded_channel();
+    let commands = CommandSender::Embedded(commands);
     events.send_worker_event(link, WorkerLinkEvent::Joined { info: worker.get_info(), commands });
     let send_events = |batch| events.send_worker_event(link, WorkerLinkEvent::Events(batch));
     worker.run(&mut EmbeddedLink { commands: command_receiver, send_events }).await
@@ -150,17 +158,15 @@ impl WorkerAcceptor {
         let info: WorkerInfo = decode(&receiver.receive().await?)?;
         ensure!((info.id, info.key) == (link.worker, key), "it runs as worker {}", info.id);
         tracing::info!(worker = %info.id, thread_count = info.thread_count, "worker joined");
-        let (commands, command_receiver) = mpsc::unbounded_channel();
+        let commands = CommandSender::Remote(sender);
         self.events.send_worker_event(link, WorkerLinkEvent::Joined { info, commands });
-        self.exchange_batches(link, sender, receiver, command_receiver).await
+        self.receive_events(link, receiver).await
     }
 
-    async fn exchange_batches(
+    async fn receive_events(
         &self,
         link: WorkerLinkId,
-        sender: FrameSender,
         mut receiver: FrameReceiver,
-        mut commands: UnboundedReceiver<Vec<WorkerCommand>>,
     ) -> anyhow::Result<Infallible> {
         // Ticks are counted instead of time, so a pause of this process does not look like silence.
         let (mut timer, mut silent_tick_count) = (create_timer(HEARTBEAT_INTERVAL), 0);
@@ -170,9 +176,6 @@ impl WorkerAcceptor {
                     silent_tick_count = 0;
                     let batch = WorkerLinkEvent::Events(decode(&frame?)?);
                     self.events.send_worker_event(link, batch);
-                }
-                batch = commands.recv() => {
-                    send_batch(&sender, &batch.context("a newer connection replaced this one")?)?;
                 }
                 _ = timer.tick() => silent_tick_count += 1,
             }

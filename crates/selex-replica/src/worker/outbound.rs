@@ -1,13 +1,15 @@
-//! The links on which this worker fetches. Each is dialed at its first request.
+//! The links on which this worker fetches. A handshake takes three round trips, so each worker is
+//! dialed once when it is first announced. After that, only a request opens a link.
 //!
 //! A link ends if its source sends anything but one response per request. It also ends if it cannot
 //! connect and is not used, since a faulty replica can announce any host's address.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::task::{Context, Poll, ready};
 
 use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
+use rand::seq::SliceRandom;
 use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Purpose};
 use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
@@ -16,6 +18,8 @@ use selex_types::{Directory, FetchMessage, WorkerAddress, WorkerInfo, decode};
 use super::faults::FaultInjector;
 
 const LINK_LIMITS: Limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 1 << 20);
+/// Limits [`OutboundLinks::dial_new_workers`], so that handshakes do not hold up requests.
+const MAX_DIAL_COUNT: usize = 8;
 
 struct OpenLink {
     info: WorkerInfo,
@@ -37,6 +41,9 @@ pub struct OutboundLinks {
     faults: FaultInjector,
     workers: Vec<Vec<WorkerInfo>>,
     links: HashMap<WorkerAddress, OpenLink>,
+    /// Every worker that was ever announced.
+    known_workers: HashSet<WorkerAddress>,
+    undialed_workers: Vec<WorkerAddress>,
     pub rejected_count: u64,
     events: SelectAll<BoxStream<'static, (WorkerAddress, LinkEvent)>>,
 }
@@ -46,12 +53,14 @@ fn find_worker(workers: &[Vec<WorkerInfo>], address: WorkerAddress) -> Option<&W
 }
 
 impl OutboundLinks {
-    pub fn new(endpoint: Endpoint, faults: FaultInjector) -> Self {
+    pub fn new(own_address: WorkerAddress, endpoint: Endpoint, faults: FaultInjector) -> Self {
         Self {
             endpoint,
             faults,
             workers: Vec::new(),
             links: HashMap::new(),
+            known_workers: HashSet::from([own_address]),
+            undialed_workers: Vec::new(),
             rejected_count: 0,
             events: SelectAll::new(),
         }
@@ -60,6 +69,21 @@ impl OutboundLinks {
     pub fn set_directory(&mut self, directory: &Directory) {
         self.workers.clone_from(&directory.workers);
         self.links.retain(|&address, link| find_worker(&self.workers, address) == Some(&link.info));
+        for (replica, workers) in directory.membership.quorums().all().iter().zip(&self.workers) {
+            let addresses = workers.iter().map(|info| WorkerAddress { replica, worker: info.id });
+            self.undialed_workers
+                .extend(addresses.filter(|&address| self.known_workers.insert(address)));
+        }
+        // Otherwise all workers would dial the same ones at the same time.
+        self.undialed_workers.shuffle(&mut rand::rng());
+    }
+
+    /// Dials some of the workers that have never been dialed. Call it periodically.
+    pub fn dial_new_workers(&mut self, context: &mut Context) {
+        let first_index = self.undialed_workers.len().saturating_sub(MAX_DIAL_COUNT);
+        for source in self.undialed_workers.split_off(first_index) {
+            self.open_link(context, source);
+        }
     }
 
     pub fn send_request(
@@ -68,7 +92,15 @@ impl OutboundLinks {
         source: WorkerAddress,
         message: FetchMessage,
     ) {
-        let Some(info) = find_worker(&self.workers, source) else { return };
+        let Some(link) = self.open_link(context, source) else { return };
+        link.unanswered_count += 1;
+        link.is_used = true;
+        self.faults.send_message(&self.links[&source].sender, Some(source.replica), message);
+    }
+
+    /// Returns the link to `source`, and dials it if there is none.
+    fn open_link(&mut self, context: &mut Context, source: WorkerAddress) -> Option<&mut OpenLink> {
+        let info = find_worker(&self.workers, source)?;
         let link = self.links.entry(source).or_insert_with(|| {
             let (sender, link) =
                 Link::dial(&self.endpoint, &info.address, info.key, Purpose::Fetch, LINK_LIMITS);
@@ -84,9 +116,7 @@ impl OutboundLinks {
                 abort_handle,
             }
         });
-        link.unanswered_count += 1;
-        link.is_used = true;
-        self.faults.send_message(&link.sender, Some(source.replica), message);
+        Some(link)
     }
 
     /// Returns `None` for an event that is not an input.

@@ -58,7 +58,7 @@ impl<'a> Session<'a> {
             executor: executor.context("cannot start the execution threads")?,
             disk: driver.disk.create_client(driver.faults.clone()),
             inbound: InboundConnections::new(faults.clone()),
-            outbound: OutboundLinks::new(driver.endpoint.clone(), faults),
+            outbound: OutboundLinks::new(driver.config.address, driver.endpoint.clone(), faults),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             maintenance_timer,
             inputs: Vec::new(),
@@ -83,6 +83,7 @@ impl<'a> Session<'a> {
         let mut events = self.dispatch_actions(context)?;
         while self.maintenance_timer.poll_tick(context).is_ready() {
             self.disk.start_scrub_step();
+            self.outbound.dial_new_workers(context);
             self.executor.check_timeouts(MAINTENANCE_INTERVAL);
             events.push(WorkerEvent::StepDurations(std::mem::take(&mut self.step_durations)));
             events.push(self.create_counters_event());

@@ -19,6 +19,7 @@ const CLUSTER: ClusterId = ClusterId([1; 16]);
 struct TestWorker {
     info: WorkerInfo,
     faults: FaultSwitch,
+    directory: Option<Directory>,
     commands: UnboundedSender<Vec<WorkerCommand>>,
     events: UnboundedReceiver<Vec<WorkerEvent>>,
 }
@@ -47,7 +48,7 @@ impl TestWorker {
         let send_events = move |batch| drop(event_sender.send(batch));
         let mut link = EmbeddedLink { commands: command_receiver, send_events };
         tokio::spawn(async move { driver.run(&mut link).await.unwrap() });
-        Self { info, faults, commands, events }
+        Self { info, faults, directory: None, commands, events }
     }
 
     /// Returns the first `count` values that `select` finds in the events.
@@ -102,7 +103,7 @@ async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWo
         parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),
         membership: Membership { epoch: 0, first_height: Height(1), members: vec![member; 4] },
     };
-    let workers = [
+    let mut workers = [
         TestWorker::start(&cluster, 0, root.path().join("0")).await,
         TestWorker::start(&cluster, 1, root.path().join("1")).await,
     ];
@@ -114,7 +115,8 @@ async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWo
         demoted: ReplicaSet::EMPTY,
         suspected: ReplicaSet::EMPTY,
     };
-    for worker in &workers {
+    for worker in &mut workers {
+        worker.directory = Some(directory.clone());
         worker.commands.send(vec![WorkerCommand::Directory(directory.clone().into())]).unwrap();
     }
     (root, workers)
@@ -209,4 +211,19 @@ async fn message_that_is_no_request_closes_its_connection_and_is_counted() {
         _ => None,
     };
     worker.collect_events(1, is_counted).await;
+}
+
+#[tokio::test]
+async fn announced_worker_is_dialed_before_any_request() {
+    let (_root, [worker, _other]) = start_workers(&SecretKey::generate()).await;
+    let key = SecretKey::generate();
+    let endpoint = Endpoint::new(CLUSTER, Some(&key));
+    let mut listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
+    let source = WorkerAddress { replica: ReplicaId(2), worker: WorkerId(0) };
+    let address = listener.local_address().to_string();
+    let mut directory = worker.directory.unwrap();
+    directory.workers.push(vec![WorkerInfo::create_signed(CLUSTER, &key, source, &address, 1)]);
+    worker.commands.send(vec![WorkerCommand::Directory(directory.into())]).unwrap();
+    let connection = tokio::time::timeout(Duration::from_secs(60), listener.accept()).await;
+    assert_eq!(connection.unwrap().peer_key(), Some(worker.info.key));
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `scheduler` | collects each task's inputs, and executes the oldest ready task first |
 //! | `speculation` | keeps the outputs of tasks whose block is not final |
+//! | `result_batch` | reports the results of such tasks together |
 //! | `persistence` | puts the versions of persist jobs on disk, within the budgets for background work |
 //! | `patching` | fetches and verifies changed pages for `persistence`, without loading their base |
 //! | `serving` | answers fetches |
@@ -20,6 +21,7 @@ mod memory;
 mod outbox;
 mod patching;
 mod persistence;
+mod result_batch;
 mod scheduler;
 mod serving;
 mod sources;
@@ -40,6 +42,7 @@ pub use interface::*;
 use memory::Memory;
 use outbox::Outbox;
 use persistence::Persister;
+use result_batch::{ResultBatch, SpeculativeResult};
 pub use scheduler::Rank;
 use scheduler::Scheduler;
 use serving::Server;
@@ -50,6 +53,7 @@ use speculation::{Confirmation, Outputs, Speculations};
 pub struct Worker {
     scheduler: Scheduler,
     speculations: Speculations,
+    result_batch: ResultBatch,
     persister: Persister,
     server: Server,
     acquirer: Acquirer,
@@ -71,6 +75,7 @@ impl Worker {
         Self {
             scheduler: Scheduler::new(config.thread_count),
             speculations: Speculations::default(),
+            result_batch: ResultBatch::default(),
             persister: Persister::new(config.repair_bytes_per_second),
             server: Server::default(),
             acquirer: Acquirer::new(config.address),
@@ -113,12 +118,18 @@ impl Worker {
         if let Some(percent) = self.context.memory.take_output_percent() {
             self.context.outbox.report_event(WorkerEvent::OutputMemory { percent });
         }
+        self.result_batch.report_if_due(&mut self.context, &self.scheduler, &self.speculations);
         self.context.outbox.drain_into(actions);
     }
 
     /// Returns when to call [`Worker::poll_actions`] if no input arrives first.
     pub fn get_deadline(&self) -> Option<LocalTime> {
-        self.acquirer.get_deadline().into_iter().chain(self.persister.get_deadline()).min()
+        self.acquirer
+            .get_deadline()
+            .into_iter()
+            .chain(self.persister.get_deadline())
+            .chain(self.result_batch.get_deadline())
+            .min()
     }
 
     /// Returns the counters, except the bytes sent and written, which the driver knows.
@@ -206,6 +217,7 @@ impl Worker {
     fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {
         let ExecutionOutput { sequence, outcome, versions } = output;
         let is_abandoned = self.scheduler.is_abandoned(sequence);
+        let received_at = self.scheduler.get_received_at(sequence);
         let usage = self.scheduler.finish_task(self.context.now, sequence, cpu_us);
         let kept = if is_abandoned {
             Ok(SpeculationId::default())
@@ -213,11 +225,11 @@ impl Worker {
             self.speculations.keep_outputs(sequence, versions)
         };
         match kept {
-            Ok(id) => self.context.outbox.report_event(WorkerEvent::Speculated {
-                id,
+            Ok(id) => self.result_batch.push(SpeculativeResult {
                 sequence,
-                outcome,
-                usage,
+                received_at,
+                finished_at: self.context.now,
+                event: WorkerEvent::Speculated { id, sequence, outcome, usage },
             }),
             Err(outputs) => {
                 self.context.outbox.report_event(WorkerEvent::Executed {

@@ -24,6 +24,10 @@ impl Outbox {
         self.push(Action::Report(event));
     }
 
+    pub fn has_events(&self) -> bool {
+        self.actions.iter().any(|action| matches!(action, Action::Report(_)))
+    }
+
     pub fn report_damage(&mut self, object: ObjectId) {
         self.counters.damaged_object_count += 1;
         self.report_event(WorkerEvent::Damaged(object));

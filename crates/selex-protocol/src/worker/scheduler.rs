@@ -192,6 +192,15 @@ impl Scheduler {
         self.running.get(&sequence).is_some_and(|running| running.is_abandoned)
     }
 
+    /// Returns when the running task at `sequence` was received.
+    pub fn get_received_at(&self, sequence: Sequence) -> LocalTime {
+        self.running[&sequence].progress.received_at
+    }
+
+    pub fn has_execution_received_at(&self, time: LocalTime) -> bool {
+        self.running.values().any(|running| running.progress.received_at == time)
+    }
+
     pub fn cancel_tasks_through(&mut self, sequence: Sequence) {
         while let Some((&oldest, _)) = self.tasks.range(..=sequence).next() {
             self.cancel_task(oldest);

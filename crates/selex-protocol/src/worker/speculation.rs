@@ -59,4 +59,8 @@ impl Speculations {
         speculation.outputs = Some(outputs);
         Ok(speculation.id)
     }
+
+    pub fn contains(&self, sequence: Sequence) -> bool {
+        self.0.contains_key(&sequence)
+    }
 }

@@ -99,3 +99,28 @@ fn speculation_is_dropped_if_any_field_of_the_final_task_differs() {
         assert_eq!(take_reports(&mut harness), [(1, Some(1)), (1, None)]);
     }
 }
+
+#[test]
+fn result_waits_for_its_batch_until_a_timeout_or_its_confirmation() {
+    let finish_first_of_two = || {
+        let mut harness = Harness::new();
+        harness.send_commands([1, 2].map(|id| create_speculation(id, id, TaskInput::Absent)));
+        let second = harness.executions.pop_back().unwrap();
+        harness.assert_executions(&[(1, 1)]);
+        harness.executions.push_back(second);
+        harness.advance_ms(2);
+        assert_eq!(take_reports(&mut harness), []);
+        harness
+    };
+    let mut harness = finish_first_of_two();
+    harness.assert_executions(&[(2, 1)]);
+    assert_eq!(take_reports(&mut harness), [(1, Some(1)), (2, Some(2))]);
+
+    let mut harness = finish_first_of_two();
+    harness.advance_ms(1);
+    assert_eq!(take_reports(&mut harness), [(1, Some(1))]);
+
+    let mut harness = finish_first_of_two();
+    harness.send_command(create_task(1, OBJECT, TaskInput::Absent));
+    assert_eq!(take_reports(&mut harness), [(1, Some(1))]);
+}

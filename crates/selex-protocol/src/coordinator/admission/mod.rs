@@ -156,3 +156,6 @@ impl Admission {
         self.window.record_ordering_delay(delay);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,197 @@
+//! Admission alone, on a cluster that needs 1 ms for each request.
+
+use std::ops::Range;
+
+use selex_testing::IncrementService;
+use selex_types::{
+    Answer, Block, ClientProfile, ClientRecord, ControlState, Digest, Height, Now, ObjectId,
+    PublicKey, RequestNumber, RequestOptions, RequestPriority, RequestTerms, ServerMessage,
+    Snapshot,
+};
+
+use super::*;
+use crate::coordinator::state::ReplicatedState;
+use crate::coordinator::testing::{MILLISECOND, create_context, create_planned_request};
+use crate::coordinator::{ConnectionId, OrderingAction};
+
+const BUSY: ClientId = ClientId(0);
+const OTHER: ClientId = ClientId(1);
+
+struct Fixture {
+    admission: Admission,
+    context: Context,
+    outbox: Outbox,
+    ancestors: Vec<Block>,
+    request_count: u64,
+    /// Of the next requests.
+    lifetime: Duration,
+    options: RequestOptions,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let tracking = create_context(1);
+        let (config, now) =
+            (tracking.config, Now { local: tracking.now, block: tracking.block_clock });
+        let profile = ClientProfile {
+            name: String::new(),
+            key: PublicKey([0; 32]),
+            roles: 0,
+            is_administrator: false,
+            weight: 1,
+            object_quota: 0,
+        };
+        let clients = [BUSY, OTHER].map(|client| (client, ClientRecord::new(profile.clone())));
+        let control = ControlState::new(config.parameters.clone(), config.membership.clone());
+        let genesis = Arc::new(Snapshot::create_genesis(control, Sequence(0), clients, []));
+        let state = ReplicatedState::decode(genesis).unwrap();
+        let mut context = Context {
+            is_voting: true,
+            is_caught_up: true,
+            ..Context::new(config, tracking.max_logic_version, state, now)
+        };
+        context.conditions.median_thread_count = 8;
+        let admission = Admission::new(Arc::new(IncrementService { object_bytes: 1 }));
+        let (outbox, ancestors, request_count, options) = Default::default();
+        let mut fixture = Self {
+            admission,
+            context,
+            outbox,
+            ancestors,
+            request_count,
+            lifetime: 1000 * MILLISECOND,
+            options,
+        };
+        fixture.advance_clock(Duration::ZERO);
+        fixture
+    }
+
+    fn advance_clock(&mut self, duration: Duration) {
+        self.context.now = self.context.now + duration;
+        self.context.block_clock = self.context.block_clock + duration;
+        self.context.state.position.time = self.context.block_clock;
+        self.admission.handle_tick(&self.context, &mut self.outbox);
+    }
+
+    /// Submits a write of 20 ms for each of `objects`, and returns how many are admitted.
+    fn submit_writes(&mut self, client: ClientId, objects: impl IntoIterator<Item = u64>) -> usize {
+        let Self { admission, context, outbox, .. } = self;
+        let initial_count = admission.count_pooled_requests();
+        for object in objects {
+            self.request_count += 1;
+            let mut planned =
+                create_planned_request(client, RequestNumber(self.request_count), ObjectId(object));
+            planned.request.body.terms =
+                Some(RequestTerms::new(context.block_clock + self.lifetime, self.options));
+            planned.digest = planned.request.compute_digest();
+            planned.request.signature.0[..32].copy_from_slice(&planned.digest.0);
+            let (connection, requests) =
+                (ConnectionId(0), vec![UnverifiedRequest(Arc::new(planned))]);
+            for request in admission.filter_new_requests(context, outbox, connection, requests) {
+                admission.handle_submissions(
+                    context,
+                    outbox,
+                    vec![(connection, VerifiedRequest(request.0))],
+                );
+            }
+        }
+        admission.count_pooled_requests() - initial_count
+    }
+
+    /// Returns the object of each request of the next block.
+    fn propose_block(&mut self) -> Vec<u64> {
+        let time = self.context.block_clock;
+        let proposal =
+            self.admission.propose(&self.context, &mut Default::default(), time, &self.ancestors);
+        let Some(block) = proposal else { return Vec::new() };
+        let height = Height(self.ancestors.len() as u64 + 1);
+        self.ancestors.push(Block {
+            height,
+            time,
+            digest: Digest::ZERO,
+            payload: block.payload.clone(),
+        });
+        block.requests.iter().map(|request| request.plan.accesses[0].object.0).collect()
+    }
+}
+
+#[track_caller]
+fn assert_within(count: usize, expected: Range<usize>) {
+    assert!(expected.contains(&count), "{count} is not in {expected:?}");
+}
+
+#[test]
+fn backlog_gets_only_its_own_client_and_lower_priorities_refused() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.submit_writes(BUSY, 0..245), 245);
+    assert_within(fixture.submit_writes(BUSY, 245..3000), 240..260);
+    assert_eq!(fixture.submit_writes(OTHER, 0..50), 50);
+    fixture.options.priority = RequestPriority::Low;
+    assert_eq!(fixture.submit_writes(OTHER, 0..50), 0);
+}
+
+#[test]
+fn proposals_follow_the_fair_order_and_stop_at_the_window() {
+    let mut fixture = Fixture::new();
+    fixture.options.priority = RequestPriority::Low;
+    fixture.submit_writes(OTHER, [2000]);
+    fixture.options.priority = RequestPriority::Normal;
+    fixture.submit_writes(BUSY, 0..200);
+    fixture.submit_writes(OTHER, [1000]);
+    let objects = fixture.propose_block();
+    assert_within(objects.len(), 60..70);
+    assert!(objects[..10].contains(&1000) && !objects.contains(&2000), "{objects:?}");
+    assert_eq!(fixture.propose_block().len(), 0);
+}
+
+#[test]
+fn full_chain_delays_and_refuses_only_the_requests_for_its_object() {
+    let mut fixture = Fixture::new();
+    assert_within(fixture.submit_writes(BUSY, [7; 1000]), 20..32);
+    assert_eq!(fixture.submit_writes(BUSY, [1, 2, 3]), 3);
+    assert_eq!(fixture.propose_block(), [7, 7, 7, 7, 1, 2, 3]);
+}
+
+#[test]
+fn requests_are_proposed_again_only_if_their_block_is_abandoned() {
+    let mut fixture = Fixture::new();
+    for object in [1, 2] {
+        fixture.submit_writes(BUSY, [object]);
+        assert_eq!(fixture.propose_block(), [object]);
+    }
+    fixture.ancestors.pop();
+    assert_eq!(fixture.propose_block(), [2]);
+}
+
+#[test]
+fn admitted_request_passes_later_arrivals_before_it_expires() {
+    let mut fixture = Fixture::new();
+    fixture.submit_writes(BUSY, 0..100);
+    fixture.advance_clock(700 * MILLISECOND);
+    assert_eq!(fixture.submit_writes(OTHER, 100..120), 20);
+    assert_eq!(fixture.propose_block()[..60], Vec::from_iter(0..60));
+    fixture.advance_clock(320 * MILLISECOND);
+    let is_expiry = |action: &OrderingAction| {
+        matches!(
+            action,
+            OrderingAction::SendToClient {
+                message: ServerMessage::Reply { answer: Answer::Expired { .. }, .. },
+                ..
+            }
+        )
+    };
+    assert_eq!(fixture.outbox.drain().into_iter().filter(is_expiry).count(), 100);
+    assert_eq!(fixture.admission.count_pooled_requests(), 20);
+}
+
+#[test]
+fn measured_costs_raise_the_declared_ones() {
+    let mut fixture = Fixture::new();
+    let execution_costs =
+        vec![ExecutionCost { client: BUSY, declared_us: 20_000, measured_us: 200_000 }];
+    fixture
+        .admission
+        .record_progress(&fixture.context, &Progress { execution_costs, ..Default::default() });
+    assert_within(fixture.submit_writes(BUSY, 0..1000), 45..55);
+    assert_eq!(fixture.propose_block().len(), 7);
+}

@@ -118,13 +118,17 @@ impl Driver {
             if timeout < timer.deadline() {
                 timer.as_mut().reset(timeout);
             }
+            // Tokio would let this task start thousands of calls before it polls sockets and timers.
+            if !commands.is_empty() {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
     /// While `is_backlogged`, it refuses the calls that have waited too long to succeed.
     fn handle_command(&mut self, command: Command, is_backlogged: bool, now: Instant) {
         match command {
-            Command::Send(_, waiter) if is_backlogged && waiter.is_half_elapsed(now) => {
+            Command::Send(_, waiter) if is_backlogged && waiter.has_queued_too_long(now) => {
                 waiter.sender.send_result(Err(CallError::Overloaded { timeout: waiter.timeout }));
             }
             Command::Send(request, waiter) => self.tracker.submit_request(request, waiter, now),

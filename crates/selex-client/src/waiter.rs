@@ -56,10 +56,9 @@ impl<S> Waiter<S> {
         Self { sender, timeout, ends_at: now + timeout.min(MAX_TIMEOUT), order_by: None }
     }
 
-    /// Returns whether over half of the time in which the request may be ordered has passed.
-    pub(crate) fn is_half_elapsed(&self, now: Instant) -> bool {
-        self.get_lifetime(now)
-            .is_some_and(|lifetime| lifetime < get_ordering_timeout(self.timeout) / 2)
+    /// Returns whether a call that has not started has used over an eighth of its timeout.
+    pub(crate) fn has_queued_too_long(&self, now: Instant) -> bool {
+        self.order_by.is_some() && self.ends_at - now < self.timeout.min(MAX_TIMEOUT) / 8 * 7
     }
 
     /// Returns how long from `now` an attempt for this call may last.

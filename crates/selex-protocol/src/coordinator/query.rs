@@ -64,7 +64,7 @@ impl TrackingHalf {
     }
 
     pub(super) fn get_recovery_status(&self) -> RecoveryStatus {
-        let complete = self.replicator.find_complete_position(&self.context).filter(|position| {
+        let complete = self.replicator.find_complete_position().filter(|position| {
             self.history.is_complete() && position.sequence <= self.history.get_synced_sequence()
         });
         RecoveryStatus {
@@ -105,7 +105,7 @@ impl TrackingHalf {
             checkpoint_backlog_percent: (100.0 * self.context.checkpoint_backlog) as u32,
             demoted: demoted.collect(),
             suspected: self.context.suspicion.suspected,
-            incomplete_bucket_count: self.replicator.count_incomplete_buckets(&self.context) as u32,
+            incomplete_bucket_count: self.replicator.count_incomplete_buckets() as u32,
             recovery,
             repairing: self.replicator.get_repairing().union(unrecovered),
             stored_request_count: self.tracker.get_log().len() as u64,

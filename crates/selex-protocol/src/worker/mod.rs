@@ -27,6 +27,7 @@ mod serving;
 mod sources;
 mod speculation;
 mod store_queue;
+mod superseded;
 #[cfg(test)]
 mod tests;
 

@@ -13,15 +13,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, Digest, LocalTime, Object, ObjectDelta, ObjectEntry, ObjectId, ObjectPatch,
-    ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, WorkerAddress, WorkerEvent,
-    get_bucket,
+    BucketId, Digest, LocalTime, Object, ObjectDelta, ObjectEntry, ObjectPatch, ObjectVersion,
+    PersistJob, PersistJobId, PersistPriority, Sequence, WorkerAddress, WorkerEvent,
 };
 
 use super::acquisition::Acquirer;
 use super::budget::Budget;
 use super::patching::PatchFetcher;
 use super::store_queue::StoreQueue;
+use super::superseded::{JobNumber, SupersededVersions};
 use super::{Context, Presence, StoreOperation, StoreResult, VersionWrite};
 use crate::HashMap;
 
@@ -40,10 +40,6 @@ const REPAIR_BURST_INTERVAL: Duration = Duration::from_millis(5);
 /// Outdated copies are fetched at the rate of repair divided by this, since nothing waits for them.
 const STANDBY_RATE_DIVISOR: u64 = 8;
 
-/// The position of a job in the order of arrival.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct JobNumber(u64);
-
 struct Job {
     id: PersistJobId,
     priority: PersistPriority,
@@ -60,6 +56,12 @@ struct Entry {
     patch_base: Option<Vec<Digest>>,
     /// When its acquisition started.
     started_at: LocalTime,
+}
+
+impl Entry {
+    fn is_obsolete(&self, context: &Context, superseded: &SupersededVersions) -> bool {
+        superseded.contains(self.row.key(), self.job) || context.lost.contains(&self.row.key())
+    }
 }
 
 /// Returns by how much the rate limit of `priority` is below that of repair, if it has one.
@@ -85,29 +87,6 @@ struct Lane {
     /// The rate limit lets the next entry start at this time.
     next_start_at: Option<LocalTime>,
     is_rate_limited: bool,
-}
-
-/// The versions that the jobs so far no longer need.
-#[derive(Default)]
-struct SupersededVersions {
-    bucket_count: u16,
-    /// Older versions of each object are superseded.
-    stable_versions: HashMap<ObjectId, Sequence>,
-    /// Versions up to the sequence are released, for jobs before the number.
-    releases: HashMap<BucketId, (Sequence, JobNumber)>,
-}
-
-impl SupersededVersions {
-    fn contains(&self, context: &Context, entry: &Entry) -> bool {
-        let ObjectEntry { object, version, .. } = entry.row;
-        let is_released = || {
-            let release = self.releases.get(&get_bucket(object, self.bucket_count));
-            release.is_some_and(|&(sequence, end)| version <= sequence && entry.job < end)
-        };
-        self.stable_versions.get(&object).is_some_and(|&stable| version < stable)
-            || (!self.releases.is_empty() && is_released())
-            || context.lost.contains(&ObjectVersion { object, version })
-    }
 }
 
 /// A store operation whose result is awaited.
@@ -201,10 +180,7 @@ impl Persister {
         if self.jobs.is_empty() {
             return;
         }
-        for key in keys {
-            let stable = self.superseded.stable_versions.entry(key.object).or_default();
-            *stable = key.version.max(*stable);
-        }
+        keys.iter().for_each(|&key| self.superseded.record_stable_version(key));
         self.finish_superseded_acquisitions(context);
     }
 
@@ -215,7 +191,7 @@ impl Persister {
     /// Has the effect of completing the earlier jobs first: they write nothing that is released.
     pub fn release_bucket(&mut self, context: &mut Context, bucket: BucketId, sequence: Sequence) {
         if !self.jobs.is_empty() {
-            self.superseded.releases.insert(bucket, (sequence, self.next_job));
+            self.superseded.record_release(bucket, sequence, self.next_job);
             self.finish_superseded_acquisitions(context);
         }
         self.submit_patches(context);
@@ -488,7 +464,7 @@ impl Persister {
 
     /// Finishes an entry that is superseded or in memory, and returns any other.
     fn finish_without_fetch(&mut self, context: &Context, entry: Entry) -> Option<Entry> {
-        if !self.superseded.contains(context, &entry) {
+        if !entry.is_obsolete(context, &self.superseded) {
             let key = entry.row.key();
             let Some(object) = context.memory.peek_version(key, Some(entry.row.digest)) else {
                 return Some(entry);
@@ -504,8 +480,9 @@ impl Persister {
     fn finish_superseded_acquisitions(&mut self, context: &Context) {
         let mut superseded = Vec::new();
         self.acquiring.retain(|_, entries| {
-            superseded
-                .extend(entries.extract_if(.., |entry| self.superseded.contains(context, entry)));
+            superseded.extend(
+                entries.extract_if(.., |entry| entry.is_obsolete(context, &self.superseded)),
+            );
             !entries.is_empty()
         });
         for entry in superseded {
@@ -547,8 +524,7 @@ impl Persister {
             }
         }
         if self.jobs.is_empty() {
-            let bucket_count = self.superseded.bucket_count;
-            self.superseded = SupersededVersions { bucket_count, ..SupersededVersions::default() };
+            self.superseded.clear();
         }
         self.store.report_after_sync(id, now);
     }

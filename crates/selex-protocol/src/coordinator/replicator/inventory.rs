@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{BucketId, Height, PersistJobId, PersistPriority, Sequence, WorkerId};
+use selex_types::{BucketId, BucketSet, Height, PersistJobId, PersistPriority, Sequence, WorkerId};
 
 use crate::HashMap;
 
@@ -93,6 +93,10 @@ impl Bucket {
 
 pub(super) struct Inventory {
     buckets: Vec<Bucket>,
+    /// This replica's buckets while none is demoted.
+    maintained: BucketSet,
+    /// How many of those have each value of `complete_through`.
+    maintained_counts: BTreeMap<Option<Sequence>, usize>,
     /// The stable checkpoint.
     stable: Sequence,
     job_buckets: HashMap<PersistJobId, BucketId>,
@@ -103,9 +107,11 @@ pub(super) struct Inventory {
 }
 
 impl Inventory {
-    pub fn new(bucket_count: u16, stable: Sequence) -> Self {
+    pub fn new(bucket_count: u16, maintained: BucketSet, stable: Sequence) -> Self {
         Self {
             buckets: vec![Bucket::default(); bucket_count.into()],
+            maintained_counts: BTreeMap::from([(None, maintained.count_members())]),
+            maintained,
             stable,
             job_buckets: HashMap::default(),
             job_count: 0,
@@ -117,7 +123,26 @@ impl Inventory {
 
     pub fn set_stable_sequence(&mut self, stable: Sequence) {
         self.stable = stable;
-        self.buckets.iter_mut().for_each(|bucket| bucket.close_jobs(stable, &mut self.closed));
+        for bucket in (0..self.buckets.len() as u16).map(BucketId) {
+            let previous = self.get_complete_through(bucket);
+            self.buckets[bucket.index()].close_jobs(stable, &mut self.closed);
+            self.update_counts(bucket, previous);
+        }
+        self.maintained_counts.retain(|_, count| *count > 0);
+    }
+
+    /// Returns how many of this replica's own buckets are not complete through `sequence`.
+    pub fn count_incomplete_buckets(&self, sequence: Sequence) -> usize {
+        self.maintained_counts.range(..Some(sequence)).map(|(_, count)| count).sum()
+    }
+
+    /// Follows each change to a bucket, which was complete through `previous` before it.
+    fn update_counts(&mut self, bucket: BucketId, previous: Option<Sequence>) {
+        let current = self.get_complete_through(bucket);
+        if current != previous && self.maintained.contains(bucket) {
+            *self.maintained_counts.entry(previous).or_default() -= 1;
+            *self.maintained_counts.entry(current).or_default() += 1;
+        }
     }
 
     pub fn add_worker(&mut self, worker: WorkerId) {
@@ -137,8 +162,9 @@ impl Inventory {
     pub fn invalidate_bucket(&mut self, bucket: BucketId) {
         let state = &mut self.buckets[bucket.index()];
         let holders = std::mem::take(&mut state.holders);
-        let Bucket { jobs, repair, .. } =
+        let Bucket { jobs, repair, complete_through, .. } =
             std::mem::replace(state, Bucket { holders, ..Bucket::default() });
+        self.update_counts(bucket, complete_through);
         self.repair_count -= usize::from(repair.is_some());
         for id in jobs.iter().filter_map(|(_, id)| *id).chain(repair.map(|(_, id)| id)) {
             self.job_buckets.remove(&id);
@@ -237,6 +263,7 @@ impl Inventory {
     pub fn finish_job(&mut self, id: PersistJobId) {
         let Some(bucket) = self.job_buckets.remove(&id) else { return };
         let state = &mut self.buckets[bucket.index()];
+        let previous = state.complete_through;
         if let Some((job, _)) = state.repair.take_if(|(_, repair)| *repair == id) {
             self.repair_count -= 1;
             state.record_span(job.span);
@@ -247,6 +274,7 @@ impl Inventory {
                 .for_each(|(_, running)| _ = running.take_if(|running| *running == id));
             state.close_jobs(self.stable, &mut self.closed);
         }
+        self.update_counts(bucket, previous);
     }
 
     pub fn take_closed_jobs(&mut self) -> Vec<ClosedJob> {
@@ -259,6 +287,12 @@ mod tests {
     use super::*;
 
     const BUCKET: BucketId = BucketId(1);
+
+    fn create_inventory() -> Inventory {
+        let mut maintained = BucketSet::default();
+        maintained.insert(BUCKET);
+        Inventory::new(2, maintained, Sequence(5))
+    }
 
     /// Opens the job for the checkpoint at `sequence`, and returns it with the start of its span.
     fn open_job(inventory: &mut Inventory, sequence: u64) -> (PersistJobId, u64) {
@@ -277,7 +311,7 @@ mod tests {
 
     #[test]
     fn job_that_continues_another_is_claimed_only_after_it() {
-        let mut inventory = Inventory::new(2, Sequence(5));
+        let mut inventory = create_inventory();
         let [(first, 5), (second, 10)] =
             [10, 20].map(|sequence| open_job(&mut inventory, sequence))
         else {
@@ -291,7 +325,7 @@ mod tests {
 
     #[test]
     fn job_that_the_stable_checkpoint_has_passed_blocks_nothing() {
-        let mut inventory = Inventory::new(2, Sequence(5));
+        let mut inventory = create_inventory();
         let [_, (second, _)] = [10, 20].map(|sequence| open_job(&mut inventory, sequence));
         inventory.finish_job(second);
         inventory.set_stable_sequence(Sequence(10));
@@ -299,8 +333,27 @@ mod tests {
     }
 
     #[test]
+    fn bucket_is_incomplete_until_its_repair_and_again_after_damage() {
+        let mut inventory = create_inventory();
+        let (changes, _) = open_job(&mut inventory, 10);
+        inventory.finish_job(changes);
+        assert_eq!(inventory.count_incomplete_buckets(Sequence(5)), 1);
+        let span = Span { after: None, through: Sequence(5) };
+        let repair =
+            Job { bucket: BUCKET, span, priority: PersistPriority::Repair, height: Height(5) };
+        let repair = inventory.open_job(repair, WorkerId(0));
+        inventory.finish_job(repair);
+        assert_eq!(
+            [10, 11].map(|sequence| inventory.count_incomplete_buckets(Sequence(sequence))),
+            [0, 1]
+        );
+        inventory.invalidate_bucket(BUCKET);
+        assert_eq!(inventory.count_incomplete_buckets(Sequence(5)), 1);
+    }
+
+    #[test]
     fn span_starts_at_the_stable_checkpoint_after_damage_or_a_later_job() {
-        let mut inventory = Inventory::new(2, Sequence(5));
+        let mut inventory = create_inventory();
         let (first, _) = open_job(&mut inventory, 20);
         assert_eq!(open_job(&mut inventory, 10).1, 5);
         inventory.invalidate_bucket(BUCKET);

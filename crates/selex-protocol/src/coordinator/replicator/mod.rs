@@ -62,7 +62,11 @@ impl Replicator {
             }
         }
         Self {
-            inventory: Inventory::new(placement.bucket_count(), stable.position().sequence),
+            inventory: Inventory::new(
+                placement.bucket_count(),
+                maintained[context.config.replica.index()].clone(),
+                stable.position().sequence,
+            ),
             outdated_copies: standby::OutdatedCopies::default(),
             retention: retention::Retention::new(stable.clone()),
             maintained,

@@ -82,15 +82,13 @@ impl Replicator {
         }
     }
 
-    pub fn count_incomplete_buckets(&self, context: &Context) -> usize {
-        let maintained = &self.maintained[context.config.replica.index()];
-        let buckets = context.state.placement.iter_buckets();
-        buckets.filter(|&bucket| maintained.contains(bucket) && self.is_incomplete(bucket)).count()
+    pub fn count_incomplete_buckets(&self) -> usize {
+        self.inventory.count_incomplete_buckets(self.retention.get_complete_position().sequence)
     }
 
     /// Returns a stable checkpoint through which all of this replica's buckets are on disk, if any.
-    pub fn find_complete_position(&self, context: &Context) -> Option<Position> {
-        let is_complete = self.count_incomplete_buckets(context) == 0;
+    pub fn find_complete_position(&self) -> Option<Position> {
+        let is_complete = self.count_incomplete_buckets() == 0;
         is_complete.then_some(self.retention.get_complete_position())
     }
 

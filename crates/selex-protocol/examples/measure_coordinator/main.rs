@@ -20,13 +20,14 @@ use workload::{CLUSTER, PlanService};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const REPLICA_COUNT: usize = 10;
-const WORKER_COUNT: u16 = 16;
+const WORKER_COUNT: u16 = 20;
+const THREAD_COUNT: u16 = 16;
 const LEADER: ReplicaId = ReplicaId(0);
 
 const STEP: Duration = Duration::from_millis(2);
-const REQUESTS_PER_STEP: usize = 80;
-const STEP_COUNT: usize = 5000;
-const WARM_UP_STEP_COUNT: usize = 2000;
+const REQUESTS_PER_STEP: usize = 200;
+const STEP_COUNT: usize = 2500;
+const WARM_UP_STEP_COUNT: usize = 1000;
 const STEPS_PER_BLOCK: usize = 4;
 const STEPS_PER_TICK: usize = 5;
 const STEPS_PER_EXECUTION: usize = 3;
@@ -92,7 +93,7 @@ impl<'a> Replica<'a> {
         for worker in (0..WORKER_COUNT).map(WorkerId) {
             let key = workload::create_key("worker", u32::from(id.0) << 16 | u32::from(worker.0));
             let worker = selex_types::WorkerAddress { replica: id, worker };
-            let info = WorkerInfo::create_signed(CLUSTER, &key, worker, "", 8);
+            let info = WorkerInfo::create_signed(CLUSTER, &key, worker, "", THREAD_COUNT);
             tracking.handle_input(get_time(0), Input::WorkerJoined(info));
         }
         let (worker_events, jobs, cpu_times, tracking_events) = Default::default();
@@ -197,6 +198,12 @@ impl<'a> Replica<'a> {
             Action::SendToWorker { worker, command } => {
                 let event = match command {
                     WorkerCommand::Execute(task) => WorkerEvent::Executed {
+                        sequence: task.sequence,
+                        outcome: workload::create_outcome(&task),
+                        usage: Default::default(),
+                    },
+                    WorkerCommand::Speculate { id, task } => WorkerEvent::Speculated {
+                        id,
                         sequence: task.sequence,
                         outcome: workload::create_outcome(&task),
                         usage: Default::default(),

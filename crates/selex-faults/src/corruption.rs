@@ -1,7 +1,7 @@
 //! Makes values wrong but well-formed. The same `variant` gives the same wrong value everywhere.
 
 use bytes::Bytes;
-use selex_types::{Digest, HistoryChunk, ObjectDelta, Outcome, RequestResult, SyncResponse};
+use selex_types::{Digest, HistoryChunk, ObjectDelta, ReceiptContent, RequestResult, SyncResponse};
 
 pub(crate) fn corrupt_digest(digest: Digest, variant: u64) -> Digest {
     Digest::of_value("selex corruption", &(digest, variant))
@@ -18,11 +18,15 @@ pub(crate) fn corrupt_result(result: &mut RequestResult, variant: u64) {
     *result = Ok(corrupt_bytes(result.as_deref().unwrap_or_default(), variant));
 }
 
-pub(crate) fn corrupt_outcome(outcome: &mut Outcome, variant: u64) {
-    corrupt_result(&mut outcome.result, variant);
-    for digest in &mut outcome.write_digests {
-        *digest = corrupt_digest(*digest, variant);
-    }
+pub(crate) fn corrupt_receipt(content: &mut ReceiptContent, variant: u64) {
+    let digests = match content {
+        ReceiptContent::Full { outcome, .. } => {
+            corrupt_result(&mut outcome.result, variant);
+            &mut outcome.write_digests[..]
+        }
+        ReceiptContent::Abbreviated(digest) => std::slice::from_mut(digest),
+    };
+    digests.iter_mut().for_each(|digest| *digest = corrupt_digest(*digest, variant));
 }
 
 pub(crate) fn corrupt_delta(delta: &mut ObjectDelta) {

@@ -8,7 +8,7 @@ use selex_types::{
 };
 
 use crate::corruption::{
-    corrupt_chunks, corrupt_delta, corrupt_digest, corrupt_outcome, corrupt_result,
+    corrupt_chunks, corrupt_delta, corrupt_digest, corrupt_receipt, corrupt_result,
     corrupt_sync_response,
 };
 use crate::{Faults, SLOW_MESSAGE_DELAY};
@@ -67,7 +67,7 @@ impl FaultContext {
                 if let Some(variant) = self.choose_wrong_variant(recipient) {
                     receipts
                         .iter_mut()
-                        .for_each(|item| corrupt_outcome(&mut item.outcome, variant));
+                        .for_each(|item| corrupt_receipt(&mut item.content, variant));
                 }
             }
             PeerMessage::CheckpointVote(vote) => {

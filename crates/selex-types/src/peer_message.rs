@@ -72,10 +72,27 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     pub sequence: Sequence,
-    pub request_digest: Digest,
-    pub outcome: Outcome,
+    pub content: ReceiptContent,
     /// The sender's worker that executed the request and has its outputs, if any did.
     pub worker: Option<WorkerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReceiptContent {
+    Full {
+        request_digest: Digest,
+        outcome: Outcome,
+    },
+    /// The digest of the full content. Only f replicas, which the order determines, may send it, so
+    /// any f + 1 matching receipts include a full one.
+    Abbreviated(Digest),
+}
+
+impl ReceiptContent {
+    /// Returns the digest that abbreviates [`Self::Full`] with these fields.
+    pub fn compute_digest(request_digest: &Digest, outcome: &Outcome) -> Digest {
+        Digest::compute_sha256(&[b"selex receipt", &request_digest.0, &crate::encode(outcome)])
+    }
 }
 
 /// A request for checkpoint state. Naming a checkpoint leases it for a bounded time.

@@ -85,16 +85,18 @@ pub enum WorkerCommand {
     Directory(Box<Directory>),
     /// Execute once every input is available, oldest task first, shared writes before others.
     /// A task for a sequence that is still pending is ignored.
-    /// If an equal task was given by [`Self::Speculate`], this confirms it: its outputs become
-    /// versions, and its outcome is reported only once.
+    /// A speculation at that sequence is dropped.
     Execute(Task),
     /// Execute a task of a block that is not final, and report [`WorkerEvent::Speculated`] unless it
-    /// is confirmed first. The worker may ignore this. An earlier speculation at the sequence must
-    /// have been cancelled.
+    /// is confirmed first. The driver may answer [`WorkerEvent::Declined`] instead. An earlier
+    /// speculation at the sequence must have been cancelled.
     Speculate {
         id: SpeculationId,
         task: Task,
     },
+    /// The speculations at these sequences equal the final tasks, so their outputs become versions.
+    /// Each outcome is reported only once. A sequence without a speculation is ignored.
+    Confirm(Vec<Sequence>),
     /// The digest of a version that a task was given without a location is now trusted.
     Resolve {
         key: ObjectVersion,
@@ -153,22 +155,6 @@ pub struct Task {
     pub plan: Plan,
     /// One per access of `plan`.
     pub inputs: Vec<TaskInput>,
-}
-
-impl Task {
-    /// Returns whether the tasks are equal apart from the locations of their inputs.
-    pub fn has_same_outcome(&self, other: &Self) -> bool {
-        let remove_locations = |task: &Self| {
-            let mut task = task.clone();
-            for input in &mut task.inputs {
-                if let TaskInput::Version { location, .. } = input {
-                    *location = None;
-                }
-            }
-            task
-        };
-        remove_locations(self) == remove_locations(other)
-    }
 }
 
 /// Distinguishes the speculations at one sequence. A coordinator counts from 1.
@@ -263,6 +249,11 @@ pub enum WorkerEvent {
         sequence: Sequence,
         outcome: Outcome,
         usage: ExecutionUsage,
+    },
+    /// The worker has ignored this speculation, and needs [`WorkerCommand::Execute`] for its task.
+    Declined {
+        id: SpeculationId,
+        sequence: Sequence,
     },
     /// No source delivered this version. The worker keeps trying, and also takes the output of a
     /// later execution of the version's request.

@@ -117,6 +117,7 @@ impl<'a> Replica<'a> {
             for input in inputs.into_iter().chain(events.map(Input::Ordering)) {
                 self.tracking.handle_input(get_time(step as u32), input);
             }
+            self.tracking.handle_timeouts();
             let actions = self.tracking.drain_actions();
             self.cpu_times[0] += ordered_at - started_at;
             self.cpu_times[1] += get_thread_time() - ordered_at;

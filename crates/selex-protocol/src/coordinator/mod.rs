@@ -145,6 +145,8 @@ impl TrackingHalf {
             traffic: TrafficMonitor::new(&context, service),
             context,
         };
+        coordinator.context.suspicion =
+            coordinator.detector.compute_suspicion(&coordinator.context);
         coordinator.update_membership();
         if has_state {
             coordinator.anchor_history();
@@ -176,6 +178,13 @@ impl TrackingHalf {
         self.route_events();
     }
 
+    /// Checks the timers for which a tick is too coarse, at the time of the last input. Call it when
+    /// no input is queued, so that no timeout precedes its answer.
+    pub fn handle_timeouts(&mut self) {
+        self.tracker.handle_timeouts(&self.context, &mut self.outbox);
+        self.route_events();
+    }
+
     /// Returns the effects of the calls since the last drain, in the order to carry them out.
     pub fn drain_actions(&mut self) -> Vec<Action> {
         let Self { context, outbox, tracker, .. } = self;
@@ -188,7 +197,7 @@ impl TrackingHalf {
                 Progress { height, load_corrections_us, ..std::mem::take(&mut outbox.progress) };
             outbox.send_to_ordering(TrackingEvent::Progress(progress));
         }
-        outbox.drain()
+        outbox.drain(context.now)
     }
 
     fn handle_tick(&mut self) {
@@ -210,7 +219,7 @@ impl TrackingHalf {
         self.send_conditions();
     }
 
-    /// Delivers the components' events, and publishes the failure detector's conclusions.
+    /// Delivers the components' events.
     fn route_events(&mut self) {
         while let Some(event) = self.outbox.pop_event() {
             match event {
@@ -218,9 +227,6 @@ impl TrackingHalf {
                     self.detector.record_observation(&self.context, peer, observation);
                 }
             }
-        }
-        if self.detector.is_outdated() {
-            self.context.suspicion = self.detector.compute_suspicion(&self.context);
         }
     }
 }

@@ -1,17 +1,21 @@
 //! Collects what components produce: actions for the driver, events for each other, and counts.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use selex_types::{
-    CoordinatorCounters, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
-    ReplicaSet, ServerMessage, StageHistograms, WorkerCommand, WorkerId, get_encoded_length,
+    CoordinatorCounters, LocalTime, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
+    ReplicaSet, Sequence, ServerMessage, StageHistograms, WorkerCommand, WorkerId,
+    get_encoded_length,
 };
 
 use super::exchange::{Progress, TrackingEvent, TrackingEvents};
 use super::{Action, AgreementCommand, Asker, ConnectionId, Observation};
-use crate::PeerError;
+use crate::{HashMap, PeerError};
 
 const MAX_RECEIPT_BATCH_BYTES: usize = 1 << 20;
+/// The least time between two broadcasts of receipts for which no peer waits.
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What one component tells another. The coordinator routes it before the input's handling ends.
 #[derive(Debug, PartialEq)]
@@ -31,7 +35,12 @@ pub(crate) struct Outbox {
     /// Every replica but this one.
     peers: ReplicaSet,
     actions: Vec<Action>,
+    /// For each worker, the index in `actions` of its confirmation, unless a speculation follows that.
+    confirmation_indexes: HashMap<WorkerId, usize>,
     receipts: Vec<Receipt>,
+    /// When the oldest of `receipts` was queued.
+    receipts_queued_at: LocalTime,
+    next_receipts_at: LocalTime,
     /// Peers that wait for a receipt that may still be queued.
     waiting_peers: ReplicaSet,
     ordering_events: Vec<TrackingEvent>,
@@ -91,7 +100,21 @@ impl Outbox {
     }
 
     pub fn send_to_worker(&mut self, worker: WorkerId, command: WorkerCommand) {
+        if matches!(command, WorkerCommand::Speculate { .. }) {
+            self.confirmation_indexes.remove(&worker);
+        }
         self.push(Action::SendToWorker { worker, command });
+    }
+
+    /// Adds `sequence` to the worker's one [`WorkerCommand::Confirm`] for the block.
+    pub fn confirm_speculation(&mut self, worker: WorkerId, sequence: Sequence) {
+        let index = *self.confirmation_indexes.entry(worker).or_insert(self.actions.len());
+        match self.actions.get_mut(index) {
+            Some(Action::SendToWorker { command: WorkerCommand::Confirm(sequences), .. }) => {
+                sequences.push(sequence)
+            }
+            _ => self.send_to_worker(worker, WorkerCommand::Confirm(vec![sequence])),
+        }
     }
 
     pub fn send_to_agreement(&mut self, command: AgreementCommand) {
@@ -103,24 +126,28 @@ impl Outbox {
     }
 
     /// Queues a receipt for all peers. It leaves with other traffic unless a peer waits for it.
-    pub fn broadcast_receipt(&mut self, receipt: Receipt) {
+    pub fn broadcast_receipt(&mut self, receipt: Receipt, now: LocalTime) {
+        if self.receipts.is_empty() {
+            self.receipts_queued_at = now;
+        }
         self.receipts.push(receipt);
     }
 
     pub fn send_receipts(
         &mut self,
         recipients: ReplicaSet,
-        receipts: Vec<Receipt>,
+        mut receipts: Vec<Receipt>,
         is_urgent: bool,
     ) {
-        let mut receipts = receipts.into_iter().peekable();
-        while receipts.peek().is_some() {
-            let (mut batch, mut byte_count) = (Vec::new(), 0);
-            while let Some(receipt) = receipts.next_if(|_| byte_count < MAX_RECEIPT_BATCH_BYTES) {
-                byte_count += get_encoded_length(&receipt);
-                batch.push(receipt);
-            }
-            let message = PeerMessage::Receipts(batch);
+        while !receipts.is_empty() {
+            let mut byte_count = 0;
+            let fitting = receipts.iter().take_while(|&receipt| {
+                let has_capacity = byte_count < MAX_RECEIPT_BATCH_BYTES;
+                byte_count += get_encoded_length(receipt);
+                has_capacity
+            });
+            let remaining = receipts.split_off(fitting.count());
+            let message = PeerMessage::Receipts(std::mem::replace(&mut receipts, remaining));
             self.push(Action::SendToPeers { recipients, message, is_urgent });
         }
     }
@@ -129,10 +156,17 @@ impl Outbox {
         self.waiting_peers = self.waiting_peers.union(peers.intersection(self.peers));
     }
 
-    pub fn drain(&mut self) -> Vec<Action> {
-        let receipts = std::mem::take(&mut self.receipts);
-        self.send_receipts(self.peers, receipts, false);
+    pub fn drain(&mut self, now: LocalTime) -> Vec<Action> {
+        self.confirmation_indexes.clear();
         let waiting_peers = std::mem::take(&mut self.waiting_peers);
+        if !self.receipts.is_empty() && (now >= self.next_receipts_at || !waiting_peers.is_empty())
+        {
+            self.next_receipts_at = now + RECEIPT_INTERVAL;
+            // Without inputs, receipts wait here for a tick. They must not wait for other traffic too.
+            let is_urgent = now > self.receipts_queued_at + 3 * RECEIPT_INTERVAL;
+            let receipts = std::mem::take(&mut self.receipts);
+            self.send_receipts(self.peers, receipts, is_urgent);
+        }
         if !waiting_peers.is_empty() {
             self.push(Action::FlushPeers(waiting_peers));
         }

@@ -47,7 +47,7 @@ use result_batch::{ResultBatch, SpeculativeResult};
 pub use scheduler::Rank;
 use scheduler::Scheduler;
 use serving::Server;
-use speculation::{Confirmation, Outputs, Speculations};
+use speculation::{Outputs, Speculations};
 
 /// Give it any number of inputs with [`Worker::handle`], then call [`Worker::poll_actions`]. Also
 /// call that at [`Worker::get_deadline`]. The time must not decrease.
@@ -147,13 +147,19 @@ impl Worker {
             }
             WorkerCommand::Execute(task) => self.handle_final_task(task),
             WorkerCommand::Speculate { id, task } => {
-                self.speculations.insert(id, task.clone());
+                self.speculations.insert(id, task.sequence);
                 self.scheduler.add_task(context.now, task);
+            }
+            WorkerCommand::Confirm(sequences) => {
+                for sequence in sequences {
+                    let outputs = self.speculations.remove(sequence);
+                    self.publish_outputs(outputs.unwrap_or_default());
+                }
             }
             WorkerCommand::Resolve { key, location } => {
                 self.scheduler.resolve_input(key, &location)
             }
-            WorkerCommand::Cancel(sequence) if self.speculations.remove(sequence) => {
+            WorkerCommand::Cancel(sequence) if self.speculations.remove(sequence).is_some() => {
                 self.scheduler.abandon_task(sequence);
             }
             WorkerCommand::Cancel(sequence) => self.scheduler.cancel_task(sequence),
@@ -204,15 +210,10 @@ impl Worker {
     }
 
     fn handle_final_task(&mut self, task: Task) {
-        match self.speculations.confirm_task(&task) {
-            Confirmation::NoSpeculation => self.scheduler.add_task(self.context.now, task),
-            Confirmation::Mismatch => {
-                self.scheduler.abandon_task(task.sequence);
-                self.scheduler.add_task(self.context.now, task);
-            }
-            Confirmation::Pending => self.scheduler.resolve_inputs(&task),
-            Confirmation::Finished(outputs) => self.publish_outputs(outputs),
+        if self.speculations.remove(task.sequence).is_some() {
+            self.scheduler.abandon_task(task.sequence);
         }
+        self.scheduler.add_task(self.context.now, task);
     }
 
     fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {

@@ -141,18 +141,6 @@ impl Scheduler {
         self.tasks.insert(sequence, pending);
     }
 
-    /// Takes the locations of a task that was added earlier with fewer of them.
-    pub fn resolve_inputs(&mut self, task: &Task) {
-        for (access, input) in task.plan.accesses.iter().zip(&task.inputs) {
-            if let TaskInput::Version { version, location: Some(location) } = input {
-                self.resolve_input(
-                    ObjectVersion { object: access.object, version: *version },
-                    location,
-                );
-            }
-        }
-    }
-
     pub fn resolve_input(&mut self, key: ObjectVersion, location: &Location) {
         for sequence in self.list_waiting_tasks(key) {
             let pending = self.tasks.get_mut(&sequence).expect("a waiting task is pending");

@@ -1,51 +1,25 @@
-//! The speculative tasks that no final task has confirmed.
+//! The speculative tasks that the coordinator has not confirmed.
 //!
 //! Their outputs stay here, so that no other task, peer or disk gets them.
 
-use selex_types::{Object, ObjectVersion, Sequence, SpeculationId, Task};
+use selex_types::{Object, ObjectVersion, Sequence, SpeculationId};
 
 use crate::HashMap;
 
 pub type Outputs = Vec<(ObjectVersion, Object)>;
 
-struct Speculation {
-    id: SpeculationId,
-    task: Task,
-    outputs: Option<Outputs>,
-}
-
-/// What a final task finds.
-pub enum Confirmation {
-    NoSpeculation,
-    /// The speculation at its sequence was for another task, and must be abandoned.
-    Mismatch,
-    /// The scheduler has the task, which is now an ordinary one.
-    Pending,
-    Finished(Outputs),
-}
-
+/// The outputs are empty until the execution has finished.
 #[derive(Default)]
-pub struct Speculations(HashMap<Sequence, Speculation>);
+pub struct Speculations(HashMap<Sequence, (SpeculationId, Outputs)>);
 
 impl Speculations {
-    pub fn insert(&mut self, id: SpeculationId, task: Task) {
-        self.0.insert(task.sequence, Speculation { id, task, outputs: None });
+    pub fn insert(&mut self, id: SpeculationId, sequence: Sequence) {
+        self.0.insert(sequence, (id, Outputs::new()));
     }
 
-    /// Returns whether there was a speculation at `sequence`.
-    pub fn remove(&mut self, sequence: Sequence) -> bool {
-        self.0.remove(&sequence).is_some()
-    }
-
-    /// Ends the speculation at the sequence of the final `task`.
-    pub fn confirm_task(&mut self, task: &Task) -> Confirmation {
-        match self.0.remove(&task.sequence) {
-            None => Confirmation::NoSpeculation,
-            Some(speculation) if !speculation.task.has_same_outcome(task) => Confirmation::Mismatch,
-            Some(speculation) => {
-                speculation.outputs.map_or(Confirmation::Pending, Confirmation::Finished)
-            }
-        }
+    /// Ends the speculation at `sequence`, if there is one, and returns its outputs so far.
+    pub fn remove(&mut self, sequence: Sequence) -> Option<Outputs> {
+        self.0.remove(&sequence).map(|(_, outputs)| outputs)
     }
 
     /// Keeps the `outputs` of an unconfirmed speculation and returns its identifier. Gives those of
@@ -55,9 +29,9 @@ impl Speculations {
         sequence: Sequence,
         outputs: Outputs,
     ) -> Result<SpeculationId, Outputs> {
-        let Some(speculation) = self.0.get_mut(&sequence) else { return Err(outputs) };
-        speculation.outputs = Some(outputs);
-        Ok(speculation.id)
+        let Some((id, kept)) = self.0.get_mut(&sequence) else { return Err(outputs) };
+        *kept = outputs;
+        Ok(*id)
     }
 
     pub fn contains(&self, sequence: Sequence) -> bool {

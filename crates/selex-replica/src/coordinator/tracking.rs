@@ -45,11 +45,13 @@ impl Driver for TrackingDriver {
             self.handle_tick();
             event_count += 1;
         }
-        match (urgent_count, event_count) {
-            (0, 0) => Poll::Pending,
-            (_, 0) => Poll::Ready(Ok(())),
-            _ => Poll::Ready(self.perform_actions()),
+        if urgent_count + event_count == 0 {
+            return Poll::Pending;
         }
+        if event_count < MAX_PEER_EVENT_COUNT && urgent_count < MAX_WORKER_EVENT_COUNT {
+            self.half.handle_timeouts();
+        }
+        Poll::Ready(self.perform_actions())
     }
 
     fn has_queued_events(&self) -> bool {

@@ -126,10 +126,12 @@ impl<'a> Session<'a> {
                     }
                     WorkerCommand::Interrupt(sequence) => self.executor.interrupt_task(*sequence),
                     // After a crash, only a final request may risk another.
-                    WorkerCommand::Speculate { task, .. }
+                    WorkerCommand::Speculate { id, task }
                         if !self.driver.crash_log.is_empty()
                             || task.logic_version > self.driver.service.get_max_logic_version() =>
                     {
+                        let event = WorkerEvent::Declined { id: *id, sequence: task.sequence };
+                        self.coordinator.send_events(vec![event]);
                         continue;
                     }
                     _ => {}

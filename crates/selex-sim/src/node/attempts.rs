@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use selex_types::{
-    Attempt, AttemptHistory, AttemptRecord, ReplicaId, Sequence, Task, TaskMode, WorkerId,
+    Attempt, AttemptHistory, AttemptRecord, ReplicaId, Sequence, Task, TaskMode, WorkerCommand,
+    WorkerEvent, WorkerId,
 };
 
 use crate::{Cluster, DataLoss};
@@ -17,7 +18,26 @@ pub(crate) struct Attempts {
 }
 
 impl Attempts {
-    pub fn find_refusal(&mut self, worker: WorkerId, task: &Task) -> Option<AttemptRecord> {
+    /// Returns the driver's answer to a command that must not reach the worker.
+    pub fn check_command(
+        &mut self,
+        worker: WorkerId,
+        command: &WorkerCommand,
+    ) -> Option<WorkerEvent> {
+        match *command {
+            WorkerCommand::Execute(ref task) => {
+                let record = self.find_refusal(worker, task)?;
+                Some(WorkerEvent::Refused { sequence: task.sequence, record })
+            }
+            WorkerCommand::Speculate { id, ref task } => {
+                let has_crashed = self.histories.keys().any(|&(recorded, _)| recorded == worker);
+                has_crashed.then_some(WorkerEvent::Declined { id, sequence: task.sequence })
+            }
+            _ => None,
+        }
+    }
+
+    fn find_refusal(&mut self, worker: WorkerId, task: &Task) -> Option<AttemptRecord> {
         if task.mode == TaskMode::Abandon {
             self.add_record(worker, task.sequence, AttemptRecord::Abandoned);
         }

@@ -56,6 +56,7 @@ impl Cluster {
             workers: BTreeMap::new(),
             paused_events: None,
             is_saving: false,
+            speculated_tasks: Default::default(),
             link_times: BTreeMap::new(),
         });
         let workers: Vec<_> = state.disks.stores.keys().copied().collect();
@@ -88,6 +89,7 @@ impl Cluster {
         let now = self.read_clocks(node);
         let Some(Process { tracking, .. }) = &mut self.nodes[node].process else { return };
         tracking.handle_input(now, input);
+        tracking.handle_timeouts();
         for action in tracking.drain_actions() {
             if self.nodes[node].process.is_some() {
                 self.perform_action(node, action);
@@ -159,9 +161,7 @@ impl Cluster {
                 self.send_to_client(node, connection, message);
             }
             Action::SendToWorker { worker, command } => {
-                if let WorkerCommand::Execute(task) = &command {
-                    self.oracle.record_task(task);
-                }
+                self.check_command(node, &command);
                 self.send_command(node, worker, command);
             }
             Action::SendToOrdering(events) => self.send_between_halves(
@@ -178,6 +178,23 @@ impl Cluster {
             Action::SaveCheckpoint(checkpoint) => self.start_save(node, checkpoint),
             Action::Halt(_) if self.is_replaced(node) => self.nodes[node].process = None,
             Action::Halt(message) => panic!("node {node} halted: {message}"),
+        }
+    }
+
+    /// Shows the oracle each final task, whether it is sent or confirmed.
+    fn check_command(&mut self, node: NodeId, command: &WorkerCommand) {
+        match command {
+            WorkerCommand::Execute(task) => self.oracle.record_task(task),
+            WorkerCommand::Speculate { task, .. } => {
+                self.get_process(node).speculated_tasks.insert(task.sequence, task.clone());
+            }
+            WorkerCommand::Confirm(sequences) => {
+                for sequence in sequences {
+                    let task = self.get_process(node).speculated_tasks.remove(sequence);
+                    self.oracle.record_task(&task.expect("a confirmation follows its speculation"));
+                }
+            }
+            _ => {}
         }
     }
 

@@ -13,7 +13,8 @@ use std::time::Duration;
 use selex_protocol::coordinator::{Input, Job, OrderingHalf, OrderingInput, TrackingHalf};
 use selex_types::{
     HistoryWrite, LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey, ReplicaId,
-    ReplicaSet, ReplicaStatus, SecretKey, StableCheckpoint, Timestamp, WorkerId, find_bucket_owner,
+    ReplicaSet, ReplicaStatus, SecretKey, Sequence, StableCheckpoint, Task, Timestamp, WorkerId,
+    find_bucket_owner,
 };
 
 pub(crate) use self::disk::Disks;
@@ -100,6 +101,8 @@ pub(crate) struct Process {
     is_saving: bool,
     /// When the latest message on the link between the coordinator and each worker arrives.
     pub link_times: BTreeMap<WorkerId, Timestamp>,
+    /// The latest unconfirmed speculation at each sequence.
+    speculated_tasks: BTreeMap<Sequence, Task>,
 }
 
 impl Node {

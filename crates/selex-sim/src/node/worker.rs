@@ -88,16 +88,9 @@ impl Cluster {
                 // The actions of the ended process must not be performed for its successor.
                 return self.schedule_on_node(node, Duration::ZERO, NodeEvent::ExpireWatchdog);
             }
-            if let WorkerCommand::Execute(task) = &command
-                && let Some(record) = attempts.find_refusal(worker, task)
-            {
-                let events =
-                    vec![(worker, WorkerEvent::Refused { sequence: task.sequence, record })];
-                return self.send_to_coordinator(
-                    node,
-                    worker,
-                    coordinator::Input::WorkerEvents(events),
-                );
+            if let Some(event) = attempts.check_command(worker, &command) {
+                let input = coordinator::Input::WorkerEvents(vec![(worker, event)]);
+                return self.send_to_coordinator(node, worker, input);
             }
             let delay = self.draw_link_delay(node, worker);
             self.schedule_on_worker(

@@ -16,8 +16,8 @@ use bytes::Bytes;
 use selex_service::plan_request;
 use selex_types::{
     AccessMode, Answer, Block, Command, Digest, Failure, Height, ObjectEntry, ObjectId, Outcome,
-    Receipt, Request, RequestId, RequestResult, Sequence, Snapshot, StableCheckpoint, Task,
-    TaskInput, Timestamp,
+    Receipt, ReceiptContent, Request, RequestId, RequestResult, Sequence, Snapshot,
+    StableCheckpoint, Task, TaskInput, Timestamp,
 };
 
 use self::model::Model;
@@ -32,6 +32,7 @@ struct Record {
     task: Option<Task>,
     result: Option<RequestResult>,
     write_digests: Option<Vec<Digest>>,
+    receipt_digest: Option<Digest>,
 }
 
 /// A request in the final blocks.
@@ -155,14 +156,23 @@ impl Oracle {
         if outcome.result == Err(Failure::OutcomeLost) && sequence > self.modeled_sequence {
             record.result = None;
             record.write_digests = None;
+            record.receipt_digest = None;
         }
         check_agreement(&mut record.result, &outcome.result, sequence);
         check_agreement(&mut record.write_digests, &outcome.write_digests, sequence);
     }
 
     pub fn record_receipt(&mut self, receipt: &Receipt) {
-        self.record_request(receipt.sequence, receipt.request_digest);
-        self.record_outcome(receipt.sequence, &receipt.outcome);
+        let digest = match &receipt.content {
+            ReceiptContent::Abbreviated(digest) => *digest,
+            ReceiptContent::Full { request_digest, outcome } => {
+                self.record_request(receipt.sequence, *request_digest);
+                self.record_outcome(receipt.sequence, outcome);
+                ReceiptContent::compute_digest(request_digest, outcome)
+            }
+        };
+        let record = self.records.entry(receipt.sequence).or_default();
+        check_agreement(&mut record.receipt_digest, &digest, receipt.sequence);
     }
 
     pub fn record_answer(&mut self, request_digest: Digest, answer: &Answer) {

@@ -79,8 +79,6 @@ pub(super) struct FailureDetector {
     /// These two have an entry per replica.
     lateness: Vec<Lateness>,
     faults: Vec<FaultRecord>,
-    /// An observation has changed the conclusions since they were last computed.
-    is_outdated: bool,
     /// The latest report of each reporter on each subject.
     reports: BTreeMap<(ReplicaId, ReplicaId), Signed<Report>>,
     /// When this replica was last not ready.
@@ -93,7 +91,6 @@ impl FailureDetector {
         Self {
             lateness: replicas().map(|_| Lateness::default()).collect(),
             faults: replicas().map(|_| FaultRecord::new(context.now)).collect(),
-            is_outdated: true,
             reports: BTreeMap::new(),
             not_ready_at: context.now,
         }
@@ -107,11 +104,6 @@ impl FailureDetector {
     pub fn find_refilling(&self, context: &Context) -> ReplicaSet {
         let replicas = context.quorums.all().iter();
         replicas.filter(|peer| self.faults[peer.index()].is_refilling(context.now)).collect()
-    }
-
-    /// Returns whether [`Self::compute_suspicion`] should not wait for the next tick.
-    pub fn is_outdated(&self) -> bool {
-        self.is_outdated
     }
 
     pub fn record_observation(
@@ -128,22 +120,13 @@ impl FailureDetector {
         match observation {
             Observation::Ready => faults.record_ready(now),
             Observation::Receipt { worker, sequence, lag } => {
-                let previous = lateness.get_health(worker, now);
                 lateness.record_receipt(worker, sequence, lag, hedge_delay, now);
-                self.is_outdated |= previous != WorkerHealth::Timely;
             }
             Observation::Late { worker, sequence } => {
-                lateness.record_late(worker, sequence, hedge_delay, now);
-                self.is_outdated = true;
+                lateness.record_late(worker, sequence, hedge_delay, now)
             }
-            Observation::Overdue { worker } => {
-                lateness.record_overdue(worker, now);
-                self.is_outdated = true;
-            }
-            Observation::Fault(kind) => {
-                self.is_outdated |= faults.find_proof(now).is_none();
-                faults.record_proof(kind, now);
-            }
+            Observation::Overdue { worker } => lateness.record_overdue(worker, now),
+            Observation::Fault(kind) => faults.record_proof(kind, now),
             Observation::CheckpointVote { is_complete, incomplete_bucket_count } => {
                 faults.record_checkpoint_vote(is_complete);
                 faults.record_incomplete_buckets(incomplete_bucket_count, now);
@@ -152,7 +135,6 @@ impl FailureDetector {
     }
 
     pub fn compute_suspicion(&mut self, context: &Context) -> Suspicion {
-        self.is_outdated = false;
         let (tuning, demoted) = (&context.config.tuning, context.state.control.get_demoted());
         let (mut suspects, mut slow_workers) = (Vec::new(), Vec::new());
         for replica in context.get_peer_ids().iter() {

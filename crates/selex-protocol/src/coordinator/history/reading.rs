@@ -6,7 +6,7 @@ use std::sync::Arc;
 use selex_service::Service;
 use selex_types::{
     ClusterId, HistoryChunk, HistoryEntry, HistoryItem, HistoryLocation, HistoryRecord, Membership,
-    PeerMessage, QueryResponse, Receipt, ReplicaId, Sequence, decode, verify_trust,
+    PeerMessage, QueryResponse, Receipt, ReceiptContent, ReplicaId, Sequence, decode, verify_trust,
 };
 
 use super::certificates::FetchedCheckpoint;
@@ -117,7 +117,8 @@ fn create_receipts(chunks: &[HistoryChunk], sequences: &BTreeSet<Sequence>) -> V
     let requested = records.filter(|(sequence, _)| sequences.contains(sequence));
     let receipts = requested.filter_map(|(sequence, bytes)| {
         let HistoryRecord { request, outcome, .. }: HistoryRecord = decode(bytes).ok()?;
-        Some(Receipt { sequence, request_digest: request.compute_digest(), outcome, worker: None })
+        let content = ReceiptContent::Full { request_digest: request.compute_digest(), outcome };
+        Some(Receipt { sequence, content, worker: None })
     });
     receipts.collect()
 }

@@ -24,7 +24,7 @@ impl TrackingHalf {
                     tracker.prefetch_tasks(context, requests)
                 },
                 |tracker, (request, prediction)| {
-                    tracker.start_speculation(context, outbox, &request, prediction)
+                    tracker.start_speculation(context, outbox, request, prediction)
                 },
             ),
             OrderingEvent::Applied(block) => self.track_block(*block),

@@ -34,7 +34,10 @@ impl TrackingHalf {
             events,
             |this, group| {
                 this.tracker.prefetch_tallies(group.iter().filter_map(|(_, event)| match event {
-                    WorkerEvent::Executed { sequence, outcome, .. } => Some((*sequence, outcome)),
+                    WorkerEvent::Executed { sequence, outcome, .. }
+                    | WorkerEvent::Speculated { sequence, outcome, .. } => {
+                        Some((*sequence, Some(outcome)))
+                    }
                     _ => None,
                 }))
             },
@@ -72,6 +75,9 @@ impl TrackingHalf {
             }
             WorkerEvent::Speculated { id, sequence, outcome, usage } => {
                 tracker.handle_speculated(context, outbox, id, sequence, outcome, usage);
+            }
+            WorkerEvent::Declined { id, sequence } => {
+                tracker.handle_declined(context, outbox, id, sequence)
             }
             WorkerEvent::Unavailable(key) => {
                 self.loss_detector.handle_unavailable(context, tracker.get_log(), key);

@@ -2,8 +2,8 @@
 
 use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_TEXT_BYTES};
 use selex_types::{
-    Answer, Failure, FaultKind, Outcome, Plan, Receipt, ReplicaId, ReplicaSet, Sequence,
-    ServerMessage, Stage, WorkerId,
+    Answer, Failure, FaultKind, Outcome, Plan, Receipt, ReceiptContent, ReplicaId, ReplicaSet,
+    Sequence, ServerMessage, Stage, WorkerId,
 };
 
 use super::RequestTracker;
@@ -24,9 +24,10 @@ impl RequestTracker {
             self,
             receipts,
             |this, group| {
-                this.prefetch_tallies(
-                    group.iter().map(|receipt| (receipt.sequence, &receipt.outcome)),
-                )
+                this.prefetch_tallies(group.iter().map(|receipt| match &receipt.content {
+                    ReceiptContent::Full { outcome, .. } => (receipt.sequence, Some(outcome)),
+                    ReceiptContent::Abbreviated(_) => (receipt.sequence, None),
+                }))
             },
             |this, receipt| this.handle_receipt(context, outbox, sender, receipt),
         );
@@ -46,9 +47,14 @@ impl RequestTracker {
         if stored.assignment.executors.is_empty() {
             return;
         }
-        if receipt.request_digest != stored.request.digest
-            || !is_outcome_possible(&stored.request.plan, &receipt.outcome)
-        {
+        let is_possible = match &receipt.content {
+            ReceiptContent::Full { request_digest, outcome } => {
+                *request_digest == stored.request.digest
+                    && is_outcome_possible(&stored.request.plan, outcome)
+            }
+            ReceiptContent::Abbreviated(_) => stored.may_abbreviate(context, sender),
+        };
+        if !is_possible {
             outbox.reject_input(sender, PeerError::ImpossibleReceipt(receipt.sequence));
             return self.record_wrong_receipts(outbox, ReplicaSet::single(sender));
         }
@@ -58,7 +64,7 @@ impl RequestTracker {
             receipt.sequence,
             sender,
             receipt.worker,
-            receipt.outcome,
+            receipt.content,
         );
     }
 
@@ -80,14 +86,14 @@ impl RequestTracker {
         sequence: Sequence,
         sender: ReplicaId,
         worker: Option<WorkerId>,
-        outcome: Outcome,
+        content: ReceiptContent,
     ) {
         let stored = &mut self.log[sequence];
         let tally = &mut stored.tally;
         let (was_trusted, was_certified) = (tally.get_trusted().is_some(), tally.is_certified());
         let known_wrong_senders = tally.find_wrong_senders();
         let is_own = sender == context.config.replica;
-        if tally.add_receipt(sender, worker, outcome, is_own, context.quorums.weak()).is_err() {
+        if tally.add_receipt(sender, worker, content, is_own, context.quorums.weak()).is_err() {
             return outbox.push(Action::Halt(format!(
                 "this replica's outcome of request {sequence} contradicts that of f + 1 replicas; \
                  the service is not deterministic, this machine is faulty, or the others have lost an \
@@ -97,7 +103,10 @@ impl RequestTracker {
         let (is_trusted, is_certified) = (tally.get_trusted().is_some(), tally.is_certified());
         let wrong_senders = tally.find_wrong_senders().difference(known_wrong_senders);
         let has_mismatch = tally.has_mismatch();
-        stored.timing.first_receipt_at.get_or_insert(context.now);
+        if stored.timing.first_receipt_at.is_none() {
+            self.start_hedge_timer(context, sequence);
+        }
+        let stored = &self.log[sequence];
         let lag = stored.timing.get_lag(context.now);
         let bucket = stored.assignment.get_anchor(sender).bucket;
         if worker.is_some()
@@ -120,9 +129,8 @@ impl RequestTracker {
         let stored = &self.log[sequence];
         if !is_certified && has_mismatch && !stored.timing.is_late {
             self.escalate_request(context, outbox, sequence, 0);
-        } else if is_certified && stored.timing.expected.is_empty() && !stored.is_running() {
-            self.log.open.remove(&sequence);
         }
+        self.log.close_if_complete(sequence);
     }
 
     /// Completes the session's result and replies, once the outcome is first trusted.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use selex_types::{ExecutionMode, PeerMessage, Sequence};
+use selex_types::{ExecutionMode, LocalTime, PeerMessage, Sequence};
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose};
@@ -29,6 +29,34 @@ const MAX_QUERY_LENGTH: usize = 8192;
 const MAX_OVERDUE_QUERY_LENGTH: usize = 96;
 
 impl RequestTracker {
+    /// Records the first receipt for a request, from which the others' lag counts.
+    pub(super) fn start_hedge_timer(&mut self, context: &Context, sequence: Sequence) {
+        let stored = &self.log[sequence];
+        let is_ready = !stored.timing.is_late
+            && (stored.timing.ready_at.is_some() || self.log.are_inputs_certified(stored));
+        let timing = &mut self.log[sequence].timing;
+        timing.first_receipt_at = Some(context.now);
+        if is_ready {
+            timing.ready_at.get_or_insert(context.now);
+            self.hedge_timers.push_back((context.now, sequence));
+        }
+    }
+
+    /// Hedges the requests whose hedge delay has just passed. It reads no request that is complete.
+    pub(super) fn check_hedge_timers(&mut self, context: &Context, outbox: &mut Outbox) {
+        let is_expired =
+            |started_at: LocalTime| context.now > started_at + context.suspicion.hedge_delay;
+        while let Some((_, sequence)) = self.hedge_timers.pop_front_if(|timer| is_expired(timer.0))
+        {
+            if self.log.open.contains(sequence) {
+                self.report_lateness(context, outbox, sequence, 0);
+                if !self.log[sequence].tally.is_certified() {
+                    self.advance_request(context, outbox, sequence, 0);
+                }
+            }
+        }
+    }
+
     /// Checks the timers of the oldest open requests, and returns their number.
     pub(super) fn check_open_requests(
         &mut self,
@@ -39,8 +67,11 @@ impl RequestTracker {
         let mut head_cost_us = HEAD_WINDOW_COUNT * window_cost_us;
         let mut budget_us = context.config.tuning.max_substitute_queue.as_micros() as u64
             * context.workers.count_threads();
+        // No timer of a younger request has expired, and most requests never reach this age.
+        let min_age = context.suspicion.hedge_delay.min(MAX_QUERY_DELAY);
         let head = self.log.iter_open().take_while(|stored| {
-            let is_in_head = head_cost_us > 0;
+            let is_in_head = head_cost_us > 0
+                && (stored.timing.is_late || context.now > stored.timing.ordered_at + min_age);
             if !stored.tally.is_certified() {
                 head_cost_us = head_cost_us.saturating_sub(stored.get_charged_cost_us());
             }
@@ -56,7 +87,10 @@ impl RequestTracker {
                 // An executor keeps certified requests, so that its peers can judge it. Once one is
                 // overdue it cancels them all, or each later receipt would be just too late as well.
                 is_behind |= timeouts > 0 && self.is_cancellable(context, sequence);
-                self.close_request(context, outbox, sequence, is_behind);
+                if is_behind && self.is_cancellable(context, sequence) {
+                    self.cancel_execution(context, outbox, sequence);
+                }
+                self.log.close_if_complete(sequence);
                 continue;
             }
             let is_late = self.log[sequence].timing.is_late;
@@ -136,23 +170,6 @@ impl RequestTracker {
         context.config.parameters.execution == ExecutionMode::Selective
             && !stored.assignment.is_shared_write
             && matches!(stored.execution, Execution::Running(_, Purpose::Assigned))
-    }
-
-    /// Stops tracking a certified request once nothing more is expected of it.
-    fn close_request(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        sequence: Sequence,
-        is_behind: bool,
-    ) {
-        if is_behind && self.is_cancellable(context, sequence) {
-            self.cancel_execution(context, outbox, sequence);
-        }
-        let stored = &self.log[sequence];
-        if stored.timing.expected.is_empty() && !stored.is_running() {
-            self.log.open.remove(&sequence);
-        }
     }
 
     /// Returns whether to ask the peers now for their receipts of an uncertified request.

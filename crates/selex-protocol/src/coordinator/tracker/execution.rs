@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use selex_types::{
-    Caller, Command, ExecutionMode, ExecutionUsage, Location, LogicVersion, ObjectId,
-    ObjectVersion, Outcome, ReplicaId, ReplicaSet, Sequence, Stage, Task, TaskInput, TaskMode,
-    Timestamp, WorkerAddress, WorkerCommand, WorkerId,
+    ExecutionMode, ExecutionUsage, LocalTime, Location, ObjectId, ObjectVersion, Outcome,
+    ReceiptContent, ReplicaId, ReplicaSet, Sequence, Stage, Task, TaskInput, TaskMode,
+    WorkerAddress, WorkerCommand, WorkerId,
 };
 use smallvec::{SmallVec, smallvec};
 
 use super::log::{Execution, Purpose};
 use super::{RequestTracker, StoredRequest};
-use crate::coordinator::admission::PlannedRequest;
 use crate::coordinator::exchange::ExecutionCost;
 use crate::coordinator::{Context, Outbox};
 
@@ -23,21 +22,6 @@ impl StoredRequest {
         if self.tally.is_certified() && !(is_full && self.is_running()) {
             outbox.progress.finished.push(self.sequence);
         }
-    }
-
-    /// Returns the request's task without locations, unless it is not for the service.
-    pub(super) fn create_task(&self, mode: TaskMode) -> Option<Task> {
-        let Self { sequence, block_time, running_time, caller, logic_version, .. } = *self;
-        let task = create_task(
-            &self.request,
-            sequence,
-            block_time,
-            running_time,
-            caller,
-            logic_version,
-            &self.assignment.inputs,
-        )?;
-        Some(Task { mode, ..task })
     }
 }
 
@@ -115,6 +99,7 @@ impl RequestTracker {
             self.loads.remove_load(worker, stored.get_charged_cost_us());
         }
         stored.report_if_finished(context, outbox);
+        self.log.close_if_complete(sequence);
         self.end_speculation(sequence);
         self.resolve_waiting_workers(context, outbox, sequence);
     }
@@ -132,12 +117,22 @@ impl RequestTracker {
             return;
         }
         for (worker, object) in std::mem::take(&mut producer.waiting_workers) {
-            let key = ObjectVersion { object, version };
-            if let Some(location) = self.locate_or_wait(context, key, worker)
-                && context.workers.contains(worker)
-            {
-                outbox.send_to_worker(worker, WorkerCommand::Resolve { key, location });
-            }
+            self.resolve_input(context, outbox, ObjectVersion { object, version }, worker);
+        }
+    }
+
+    /// Tells `worker` where it can get a version, now or once that is known.
+    pub(super) fn resolve_input(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        key: ObjectVersion,
+        worker: WorkerId,
+    ) {
+        if let Some(location) = self.locate_or_wait(context, key, worker)
+            && context.workers.contains(worker)
+        {
+            outbox.send_to_worker(worker, WorkerCommand::Resolve { key, location });
         }
     }
 
@@ -164,18 +159,20 @@ impl RequestTracker {
         });
         record_stages(outbox, context.now.duration_since(stored.timing.dispatched_at), usage);
         self.log[sequence].timing.executed_at.get_or_insert(context.now);
+        let content =
+            ReceiptContent::Full { request_digest: self.log[sequence].request.digest, outcome };
         self.count_receipt(
             context,
             outbox,
             sequence,
             context.config.replica,
             Some(worker),
-            outcome,
+            content,
         );
         self.end_execution(context, outbox, sequence, Execution::Finished(worker));
         let stored = &self.log[sequence];
-        if is_first && let Some(receipt) = stored.create_receipt() {
-            outbox.broadcast_receipt(receipt);
+        if is_first && let Some(receipt) = stored.create_shortest_receipt(context) {
+            outbox.broadcast_receipt(receipt, context.now);
             outbox.flush_peers(stored.waiting_peers);
         }
     }
@@ -189,25 +186,41 @@ impl RequestTracker {
         worker: WorkerId,
     ) {
         let Some(mode) = self.select_task_mode(context, sequence) else { return };
-        let stored = &mut self.log[sequence];
-        let Some(task) = stored.create_task(mode) else { return };
-        stored.execution = Execution::Running(worker, purpose);
-        stored.timing.dispatched_at = context.now;
-        self.loads.add_load(worker, stored.get_charged_cost_us());
+        self.record_dispatch(sequence, purpose, worker, context.now);
         outbox.counters.escalated_request_count += u64::from(purpose == Purpose::Substitute);
         outbox.counters.hedged_request_count += u64::from(purpose == Purpose::Hedge);
         outbox.counters.replayed_request_count += u64::from(purpose == Purpose::Replay);
-        let recipients = self.list_task_recipients(context, sequence, worker);
-        for (&recipient, task) in recipients.iter().zip(std::iter::repeat_n(task, recipients.len()))
-        {
-            let task = self.locate_inputs(
-                context,
-                task,
-                self.log[sequence].assignment.executors,
-                recipient,
-            );
-            outbox.send_to_worker(recipient, WorkerCommand::Execute(task));
+        for recipient in self.list_task_recipients(context, sequence, worker) {
+            self.send_task(context, outbox, sequence, mode.clone(), recipient);
         }
+    }
+
+    pub(super) fn record_dispatch(
+        &mut self,
+        sequence: Sequence,
+        purpose: Purpose,
+        worker: WorkerId,
+        dispatched_at: LocalTime,
+    ) {
+        let stored = &mut self.log[sequence];
+        stored.execution = Execution::Running(worker, purpose);
+        stored.timing.dispatched_at = dispatched_at;
+        self.loads.add_load(worker, stored.get_charged_cost_us());
+    }
+
+    pub(super) fn send_task(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        mode: TaskMode,
+        worker: WorkerId,
+    ) {
+        let stored = &self.log[sequence];
+        let task = stored.define_task().create_task(mode);
+        let task = task.expect("a request with executors is for the service");
+        let task = self.locate_inputs(context, task, stored.assignment.executors, worker);
+        outbox.send_to_worker(worker, WorkerCommand::Execute(task));
     }
 
     /// Adds the locations of the inputs that final requests have written, as far as they are known.
@@ -316,36 +329,6 @@ impl RequestTracker {
             covered.filter(|stored| stored.is_running()).map(|stored| stored.sequence).collect();
         running.into_iter().for_each(|sequence| self.cancel_execution(context, outbox, sequence));
     }
-}
-
-pub(super) fn create_task(
-    request: &PlannedRequest,
-    sequence: Sequence,
-    time: Timestamp,
-    running_time: Timestamp,
-    caller: Caller,
-    logic_version: LogicVersion,
-    inputs: &[Option<Sequence>],
-) -> Option<Task> {
-    let body = &request.request.body;
-    let Command::Service(payload) = &body.command else { return None };
-    let create_input = |input: &Option<Sequence>| {
-        input.map_or(TaskInput::Absent, |version| TaskInput::Version { version, location: None })
-    };
-    Some(Task {
-        sequence,
-        time,
-        running_time,
-        revision: body.get_revision(),
-        caller,
-        logic_version,
-        idempotency_key: body.get_idempotency_key().map(|key| key.0),
-        mode: TaskMode::Execute,
-        rejection: request.rejection.clone(),
-        payload: payload.clone(),
-        plan: request.plan.clone(),
-        inputs: inputs.iter().map(create_input).collect(),
-    })
 }
 
 pub(super) fn count_execution(outbox: &mut Outbox, usage: ExecutionUsage) {

@@ -161,7 +161,9 @@ impl RequestTracker {
         let Interruption::Abandoning { confirmed_workers } = &self.interruptions[&sequence] else {
             return;
         };
-        let Some(task) = self.log[sequence].create_task(TaskMode::Abandon) else { return };
+        let Some(task) = self.log[sequence].define_task().create_task(TaskMode::Abandon) else {
+            return;
+        };
         // After a restart, any worker can get the request.
         let workers = context.workers.iter_ids().chain(context.config.expected_workers.clone());
         let remaining: BTreeSet<_> =

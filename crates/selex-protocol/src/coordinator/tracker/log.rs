@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use selex_types::{
     Caller, LocalTime, Location, LogicVersion, ObjectEntry, ObjectId, ObjectVersion, Receipt,
-    ReplicaId, ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
+    ReceiptContent, ReplicaId, ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
 };
 
 use super::sequence_set::SequenceSet;
@@ -116,19 +116,38 @@ impl StoredRequest {
         Some(Location { digest, producers: producers.to_vec() })
     }
 
-    /// Returns this replica's receipt, if it trusts the outcome.
+    /// Returns this replica's full receipt, if it trusts the outcome.
     pub fn create_receipt(&self) -> Option<Receipt> {
         let outcome = self.tally.get_trusted()?.clone();
-        let worker = match self.execution {
+        let content = ReceiptContent::Full { request_digest: self.request.digest, outcome };
+        Some(Receipt { sequence: self.sequence, content, worker: self.get_finished_worker() })
+    }
+
+    /// Returns the shortest receipt that this replica may send. A failure is never abbreviated, because
+    /// the decision on a lost input depends on each replica's kind of failure.
+    pub(super) fn create_shortest_receipt(&self, context: &Context) -> Option<Receipt> {
+        let (outcome, digest) = (self.tally.get_trusted()?, self.tally.get_trusted_digest()?);
+        if outcome.result.is_err() || !self.may_abbreviate(context, context.config.replica) {
+            return self.create_receipt();
+        }
+        let content = ReceiptContent::Abbreviated(digest);
+        Some(Receipt { sequence: self.sequence, content, worker: self.get_finished_worker() })
+    }
+
+    /// Returns whether `sender` is one of the f executors that may abbreviate their receipts. They
+    /// rotate with the sequence, so all replicas send equally many bytes.
+    pub(super) fn may_abbreviate(&self, context: &Context, sender: ReplicaId) -> bool {
+        let executors = self.assignment.executors;
+        executors.iter().position(|executor| executor == sender).is_some_and(|index| {
+            (index + self.sequence.0 as usize) % executors.len() < context.quorums.max_faults()
+        })
+    }
+
+    fn get_finished_worker(&self) -> Option<WorkerId> {
+        match self.execution {
             Execution::Finished(worker) => Some(worker),
             _ => None,
-        };
-        Some(Receipt {
-            sequence: self.sequence,
-            request_digest: self.request.digest,
-            outcome,
-            worker,
-        })
+        }
     }
 }
 
@@ -226,6 +245,15 @@ impl RequestLog {
         let cost_us = stored.get_charged_cost_us();
         removed.iter().for_each(|executor| self.expected_costs_us[executor.index()] -= cost_us);
         removed
+    }
+
+    /// Stops the timers of a request of which nothing more is expected.
+    pub(super) fn close_if_complete(&mut self, sequence: Sequence) {
+        let stored = &self[sequence];
+        if stored.tally.is_certified() && stored.timing.expected.is_empty() && !stored.is_running()
+        {
+            self.open.remove(&sequence);
+        }
     }
 
     pub(super) fn record_certification(&mut self, sequence: Sequence) {

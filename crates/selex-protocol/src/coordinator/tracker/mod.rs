@@ -19,9 +19,10 @@ mod speculation;
 mod statements;
 mod substitution;
 mod tally;
+mod task;
 mod tracking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use selex_types::{
     Answer, LocalTime, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage,
@@ -37,8 +38,6 @@ pub(super) use prefetching::prefetch_history;
 /// With more open requests, their timers are checked less often. Otherwise the checks of a backlog
 /// would take the time that is needed to drain it.
 const SCANNED_REQUESTS_PER_TICK: usize = 1024;
-/// A tick frees one of this many discarded chunks of the log, rounded up.
-const FREEING_DIVISOR: usize = 32;
 
 pub(super) struct RequestTracker {
     log: RequestLog,
@@ -54,10 +53,9 @@ pub(super) struct RequestTracker {
     lost_inputs: BTreeMap<Sequence, lost_inputs::LostInput>,
     /// The first request that is known to have been ordered after this process started.
     first_new_sequence: Option<Sequence>,
-    /// The requests that the last check of timers visited, less the allowance of the ticks since.
-    scan_debt: usize,
-    /// Parts of the log that a stable checkpoint covers, and that are not yet freed.
-    discarded_chunks: Vec<Vec<StoredRequest>>,
+    ticks_until_scan: usize,
+    /// Requests with the times of their first receipts, oldest first.
+    hedge_timers: VecDeque<(LocalTime, Sequence)>,
 }
 
 impl RequestTracker {
@@ -76,8 +74,8 @@ impl RequestTracker {
             lost_inputs: BTreeMap::new(),
             first_new_sequence: None,
             fingerprints: Fingerprints::new(fingerprints),
-            scan_debt: 0,
-            discarded_chunks: Vec::new(),
+            ticks_until_scan: 0,
+            hedge_timers: VecDeque::new(),
         }
     }
 
@@ -90,19 +88,27 @@ impl RequestTracker {
         self.fingerprints.take_unwritten()
     }
 
+    /// Checks the timers for which a tick is too coarse.
+    pub fn handle_timeouts(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.check_hedge_timers(context, outbox);
+    }
+
     /// Checks timers. `window_cost_us` is the uncertified work at which a proposer stops.
     pub fn handle_tick(&mut self, context: &Context, outbox: &mut Outbox, window_cost_us: u64) {
         for (owners, workers) in self.owners.iter_mut().zip(context.peers.iter_workers()) {
             owners.set_workers(workers);
         }
-        self.scan_debt = self.scan_debt.saturating_sub(SCANNED_REQUESTS_PER_TICK);
-        if self.scan_debt == 0 {
-            self.scan_debt = self.check_open_requests(context, outbox, window_cost_us);
-        }
+        self.handle_timeouts(context, outbox);
+        self.ticks_until_scan = match self.ticks_until_scan {
+            0 => {
+                self.check_open_requests(context, outbox, window_cost_us)
+                    / SCANNED_REQUESTS_PER_TICK
+            }
+            count => count - 1,
+        };
         self.discard_old_speculations(context, outbox);
         self.advance_interruptions(context, outbox);
         self.statements.send_announcement(context, outbox, &self.log);
-        self.free_discarded_chunks(outbox);
     }
 
     /// Replies once the request has a result. One that has left the log has it.
@@ -126,7 +132,10 @@ impl RequestTracker {
         // Later tasks must not wait for an execution that the workers are about to drop.
         self.cancel_through(context, outbox, last);
         self.fingerprints.discard_through(last);
-        self.discarded_chunks.extend(self.log.discard_through(last));
+        let chunks = self.log.discard_through(last);
+        if !chunks.is_empty() {
+            outbox.push(Action::RunJob(Job::drop_value(chunks)));
+        }
     }
 
     /// Drops all requests, and continues after the checkpoint at `stable_sequence`.
@@ -141,14 +150,5 @@ impl RequestTracker {
     fn is_repeated(&self, sequence: Sequence) -> bool {
         self.first_new_sequence.is_none_or(|first| sequence < first)
             || self.fingerprints.is_recorded(sequence)
-    }
-
-    /// Frees a few chunks. All at once would take a core from execution for tens of milliseconds.
-    fn free_discarded_chunks(&mut self, outbox: &mut Outbox) {
-        let chunks = &mut self.discarded_chunks;
-        let freed = chunks.split_off(chunks.len() - chunks.len().div_ceil(FREEING_DIVISOR));
-        if !freed.is_empty() {
-            outbox.push(Action::RunJob(Job::drop_value(freed)));
-        }
     }
 }

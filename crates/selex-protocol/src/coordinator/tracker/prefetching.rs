@@ -27,14 +27,14 @@ impl RequestTracker {
         context.state.base.prefetch_objects(&objects);
     }
 
-    /// Prefetches outcomes, and what counting each for its request reads.
+    /// Prefetches what counting receipts reads. An abbreviated one has no outcome.
     pub fn prefetch_tallies<'a>(
         &self,
-        outcomes: impl Iterator<Item = (Sequence, &'a Outcome)> + Clone,
+        receipts: impl Iterator<Item = (Sequence, Option<&'a Outcome>)> + Clone,
     ) {
-        let requests = outcomes.clone().filter_map(|(sequence, _)| self.log.get(sequence));
+        let requests = receipts.clone().filter_map(|(sequence, _)| self.log.get(sequence));
         requests.clone().for_each(prefetch);
-        outcomes.for_each(|(_, outcome)| prefetch_outcome(outcome));
+        receipts.filter_map(|(_, outcome)| outcome).for_each(prefetch_outcome);
         for stored in requests.clone() {
             prefetch(&stored.request.digest);
             prefetch(&stored.request.plan);

@@ -38,6 +38,12 @@ impl SequenceSet {
         }
     }
 
+    pub fn contains(&self, sequence: Sequence) -> bool {
+        let index = (sequence.0 / WORD_BITS).checked_sub(self.first_word_index);
+        let word = index.and_then(|index| self.words.get(index as usize));
+        word.is_some_and(|word| word >> (sequence.0 % WORD_BITS) & 1 == 1)
+    }
+
     pub fn first(&self) -> Option<Sequence> {
         self.iter().next()
     }
@@ -76,6 +82,7 @@ mod tests {
             } else {
                 let member = expected.iter().nth(random.random_range(0..4)).copied();
                 let removed = member.unwrap_or(Sequence(last - 200 + random.random_range(0..400)));
+                assert_eq!(set.contains(removed), expected.contains(&removed));
                 set.remove(&removed);
                 expected.remove(&removed);
             }

@@ -5,17 +5,20 @@
 //! task exists, the outcome stays in this module and the outputs stay apart in the worker: no reply,
 //! receipt, fetch or other task sees them, and nothing has to be rolled back.
 
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::{
-    ExecutionMode, ExecutionUsage, LocalTime, Outcome, RateLimiter, Sequence, SpeculationId, Task,
-    WorkerCommand, WorkerId,
+    ExecutionMode, ExecutionUsage, LocalTime, ObjectVersion, Outcome, RateLimiter, Sequence,
+    SpeculationId, TaskMode, WorkerCommand, WorkerId,
 };
 
 use super::RequestTracker;
-use super::execution::{count_execution, create_task};
+use super::execution::count_execution;
 use super::log::Purpose;
+use super::task::{TaskDefinition, TaskParameters};
+use crate::HashMap;
 use crate::coordinator::admission::PlannedRequest;
 use crate::coordinator::state::Prediction;
 use crate::coordinator::{Context, Outbox};
@@ -30,8 +33,9 @@ const WASTE_BURST: Duration = Duration::from_secs(1);
 struct Speculation {
     id: SpeculationId,
     worker: WorkerId,
-    /// Without locations.
-    task: Task,
+    definition: TaskDefinition,
+    /// The last final request at its start. The worker has no locations of later versions.
+    located_through: Sequence,
     cost_us: u64,
     started_at: LocalTime,
     state: SpeculationState,
@@ -41,12 +45,12 @@ enum SpeculationState {
     Running,
     /// With the time from its dispatch to its outcome.
     Finished(Outcome, ExecutionUsage, Duration),
-    /// The final task was dispatched, but the speculative outcome may already be on its way.
+    /// The request is final, but the speculative outcome may already be on its way.
     Confirmed,
 }
 
 pub(super) struct Speculations {
-    by_sequence: BTreeMap<Sequence, Speculation>,
+    by_sequence: HashMap<Sequence, Speculation>,
     started_count: u64,
     waste: RateLimiter,
 }
@@ -54,7 +58,7 @@ pub(super) struct Speculations {
 impl Default for Speculations {
     fn default() -> Self {
         Self {
-            by_sequence: BTreeMap::new(),
+            by_sequence: HashMap::default(),
             started_count: 0,
             waste: RateLimiter::new(WASTE_BURST),
         }
@@ -68,7 +72,7 @@ impl RequestTracker {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        request: &PlannedRequest,
+        request: Arc<PlannedRequest>,
         prediction: Prediction,
     ) {
         let Prediction { sequence, time, running_time, caller, assignment } = prediction;
@@ -80,20 +84,15 @@ impl RequestTracker {
         {
             return;
         }
-        let Some(task) = create_task(
-            request,
-            sequence,
-            time,
-            running_time,
-            caller,
-            logic_version,
-            &assignment.inputs,
-        ) else {
-            return;
-        };
+        let (executors, anchor) =
+            (assignment.executors, assignment.get_anchor(context.config.replica));
+        let inputs = assignment.inputs;
+        let parameters =
+            TaskParameters { sequence, time, running_time, caller, logic_version, inputs };
+        let definition = TaskDefinition { request, parameters };
+        let Some(task) = definition.create_task(TaskMode::Execute) else { return };
         self.discard_speculation(context, outbox, sequence);
-        let worker =
-            self.loads.choose_worker(context, assignment.get_anchor(context.config.replica));
+        let worker = self.loads.choose_worker(context, anchor);
         let max_queue = context.config.tuning.max_speculation_queue;
         let Some(worker) =
             worker.filter(|&worker| self.loads.has_queue_within(context, worker, max_queue))
@@ -102,14 +101,23 @@ impl RequestTracker {
         };
 
         self.speculations.started_count += 1;
-        let (id, cost_us) =
-            (SpeculationId(self.speculations.started_count), request.get_charged_cost_us());
+        let (id, cost_us) = (
+            SpeculationId(self.speculations.started_count),
+            definition.request.get_charged_cost_us(),
+        );
         self.loads.add_load(worker, cost_us);
-        let located = self.locate_inputs(context, task.clone(), assignment.executors, worker);
+        let located = self.locate_inputs(context, task, executors, worker);
         outbox.send_to_worker(worker, WorkerCommand::Speculate { id, task: located });
         outbox.counters.speculated_request_count += 1;
-        let state = SpeculationState::Running;
-        let speculation = Speculation { id, worker, task, cost_us, started_at: context.now, state };
+        let speculation = Speculation {
+            id,
+            worker,
+            definition,
+            located_through: context.state.position.sequence,
+            cost_us,
+            started_at: context.now,
+            state: SpeculationState::Running,
+        };
         self.speculations.by_sequence.insert(sequence, speculation);
     }
 
@@ -136,8 +144,28 @@ impl RequestTracker {
         self.loads.remove_load(worker, speculation.cost_us);
     }
 
-    /// Dispatches a request that has just been ordered to the worker that has speculated on it, and
-    /// returns true, if that speculation was right. Otherwise it discards the speculation.
+    /// Forgets a speculation that its worker has ignored, and sends the task if it is final.
+    pub fn handle_declined(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        id: SpeculationId,
+        sequence: Sequence,
+    ) {
+        let Entry::Occupied(entry) = self.speculations.by_sequence.entry(sequence) else { return };
+        if entry.get().id != id {
+            return;
+        }
+        let Speculation { worker, cost_us, state, .. } = entry.remove();
+        if let SpeculationState::Confirmed = state {
+            self.send_task(context, outbox, sequence, TaskMode::Execute, worker);
+        } else {
+            self.loads.remove_load(worker, cost_us);
+        }
+    }
+
+    /// Confirms the speculation on a request that has just been ordered, and returns true, if it was
+    /// right. Otherwise it discards the speculation.
     pub(super) fn confirm_speculation(
         &mut self,
         context: &Context,
@@ -151,23 +179,26 @@ impl RequestTracker {
         };
         let stored = &self.log[sequence];
         if !stored.assignment.executors.contains(context.config.replica)
-            || mode.and_then(|mode| stored.create_task(mode)).as_ref() != Some(&speculation.task)
+            || mode != Some(TaskMode::Execute)
+            || stored.define_task() != speculation.definition
         {
             self.discard_speculation(context, outbox, sequence);
             return false;
         }
-        let Speculation { worker, cost_us, started_at, .. } = *speculation;
+        let Speculation { worker, cost_us, started_at, located_through, .. } = *speculation;
         let state = std::mem::replace(&mut speculation.state, SpeculationState::Confirmed);
-        self.dispatch_task(context, outbox, sequence, Purpose::Assigned, worker);
-        let timing = &mut self.log[sequence].timing;
+        outbox.confirm_speculation(worker, sequence);
         if let SpeculationState::Finished(outcome, usage, elapsed) = state {
             // The wait for the final block is no part of the task's stages.
-            timing.dispatched_at = context.now - elapsed;
+            self.record_dispatch(sequence, Purpose::Assigned, worker, context.now - elapsed);
             self.handle_executed(context, outbox, worker, sequence, outcome, usage);
-        } else {
-            timing.dispatched_at = started_at;
-            self.loads.remove_load(worker, cost_us);
+            return true;
         }
+        let unlocated: Vec<ObjectVersion> =
+            stored.iter_inputs().filter(|input| input.version > located_through).collect();
+        self.loads.remove_load(worker, cost_us);
+        self.record_dispatch(sequence, Purpose::Assigned, worker, started_at);
+        unlocated.into_iter().for_each(|key| self.resolve_input(context, outbox, key, worker));
         true
     }
 
@@ -252,7 +283,7 @@ mod tests {
             caller,
             assignment,
         };
-        tracker.start_speculation(context, outbox, &request, prediction);
+        tracker.start_speculation(context, outbox, request.into(), prediction);
     }
 
     #[test]

@@ -27,25 +27,26 @@ impl RequestTracker {
         timeout_count: u32,
     ) {
         let stored = &self.log[sequence];
-        let hedge_round = compute_hedge_round(context, stored);
-        let suspicion = &context.suspicion;
-        let is_normal = timeout_count == 0
-            && hedge_round == 0
-            && !stored.tally.has_mismatch()
-            && !stored.assignment.executors.iter().any(|executor| {
-                suspicion.suspected.contains(executor)
-                    || suspicion.slow_workers.iter().any(|(worker, _)| worker.replica == executor)
-            });
-        if is_normal || stored.execution != Execution::NotStarted {
+        if stored.execution != Execution::NotStarted {
             return;
         }
+        let (hedge_round, executors) =
+            (compute_hedge_round(context, stored), stored.assignment.executors);
+        if timeout_count == 0
+            && hedge_round == 0
+            && !stored.tally.has_mismatch()
+            && self.find_slow_replicas(context, stored, executors, WorkerHealth::Stalled).is_empty()
+        {
+            return;
+        }
+        let all = context.quorums.all();
         let bucket = stored.assignment.get_anchor(context.config.replica).bucket;
-        let suspected = self.find_slow_replicas(context, stored, WorkerHealth::Recovering);
+        let suspected = self.find_slow_replicas(context, stored, all, WorkerHealth::Recovering);
         if timeout_count >= LAST_ROUND || is_replacement(context, stored, suspected, timeout_count)
         {
             return self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
         }
-        let stalled = self.find_slow_replicas(context, stored, WorkerHealth::Stalled);
+        let stalled = self.find_slow_replicas(context, stored, all, WorkerHealth::Stalled);
         if !stored.timing.is_late
             && is_replacement(context, stored, stalled, hedge_round)
             && let Some(worker) =
@@ -55,19 +56,23 @@ impl RequestTracker {
         }
     }
 
-    /// Returns the suspected replicas, and those whose worker for `stored` has `health` or worse.
+    /// Returns the `replicas` that are suspected, or whose worker for `stored` has `health` or worse.
     fn find_slow_replicas(
         &self,
         context: &Context,
         stored: &StoredRequest,
+        replicas: ReplicaSet,
         health: WorkerHealth,
     ) -> ReplicaSet {
         let workers = context.suspicion.slow_workers.iter().filter(|&&(address, actual)| {
-            let bucket = stored.assignment.get_anchor(address.replica).bucket;
+            let get_bucket = || stored.assignment.get_anchor(address.replica).bucket;
             actual >= health
-                && self.owners[address.replica.index()].get_owner(bucket) == Some(address.worker)
+                && replicas.contains(address.replica)
+                && self.owners[address.replica.index()].get_owner(get_bucket())
+                    == Some(address.worker)
         });
-        context.suspicion.suspected.union(workers.map(|(address, _)| address.replica).collect())
+        let suspected = context.suspicion.suspected.intersection(replicas);
+        suspected.union(workers.map(|(address, _)| address.replica).collect())
     }
 }
 

@@ -1,11 +1,15 @@
 //! Counts the receipts for one request, and holds the outcome that this replica trusts.
 
-use selex_types::{Outcome, ReplicaId, ReplicaSet, WorkerAddress, WorkerId};
+use selex_types::{
+    Digest, Outcome, ReceiptContent, ReplicaId, ReplicaSet, WorkerAddress, WorkerId,
+};
 use smallvec::{SmallVec, smallvec};
 
 /// The replicas that stated one outcome.
 struct Claim {
-    outcome: Outcome,
+    digest: Digest,
+    /// `None` while all its receipts are abbreviated, which at most f are.
+    outcome: Option<Outcome>,
     senders: ReplicaSet,
     producers: SmallVec<[WorkerAddress; 4]>,
 }
@@ -26,8 +30,8 @@ pub(crate) struct Contradiction;
 impl Tally {
     /// Returns the tally of an outcome that the order alone decides.
     pub fn from_order(outcome: Outcome) -> Self {
-        let senders = ReplicaSet::EMPTY;
-        let claims = smallvec![Claim { outcome, senders, producers: SmallVec::new() }];
+        let (digest, outcome, senders) = (Digest::ZERO, Some(outcome), ReplicaSet::EMPTY);
+        let claims = smallvec![Claim { digest, outcome, senders, producers: SmallVec::new() }];
         Self { claims, senders, is_trusted: true, is_certified: true }
     }
 
@@ -37,22 +41,31 @@ impl Tally {
         &mut self,
         sender: ReplicaId,
         worker: Option<WorkerId>,
-        outcome: Outcome,
+        content: ReceiptContent,
         is_own: bool,
         quorum: usize,
     ) -> Result<(), Contradiction> {
-        let index = self.claims.iter().position(|claim| claim.outcome == outcome);
+        let (digest, outcome) = match content {
+            ReceiptContent::Abbreviated(digest) => (digest, None),
+            ReceiptContent::Full { request_digest, outcome } => {
+                (ReceiptContent::compute_digest(&request_digest, &outcome), Some(outcome))
+            }
+        };
+        let index = self.claims.iter().position(|claim| claim.digest == digest);
         let is_repeated = index.is_some_and(|index| self.claims[index].senders.contains(sender));
         if !self.senders.insert(sender) && !is_repeated && !is_own {
             return Ok(());
         }
         let index = index.unwrap_or_else(|| {
             let (senders, producers) = (ReplicaSet::EMPTY, SmallVec::new());
-            self.claims.push(Claim { outcome, senders, producers });
+            self.claims.push(Claim { digest, outcome: None, senders, producers });
             self.claims.len() - 1
         });
         let claim = &mut self.claims[index];
         claim.senders.insert(sender);
+        if claim.outcome.is_none() {
+            claim.outcome = outcome;
+        }
         if let Some(worker) = worker {
             claim.producers.retain(|producer| producer.replica != sender);
             claim.producers.push(WorkerAddress { replica: sender, worker });
@@ -70,11 +83,15 @@ impl Tally {
     }
 
     pub fn get_trusted(&self) -> Option<&Outcome> {
-        self.is_trusted.then(|| &self.claims[0].outcome)
+        self.get_first_outcome().filter(|_| self.is_trusted)
+    }
+
+    pub fn get_trusted_digest(&self) -> Option<Digest> {
+        self.is_trusted.then(|| self.claims[0].digest)
     }
 
     pub fn get_first_outcome(&self) -> Option<&Outcome> {
-        self.claims.first().map(|claim| &claim.outcome)
+        self.claims.first()?.outcome.as_ref()
     }
 
     pub fn is_certified(&self) -> bool {
@@ -87,7 +104,8 @@ impl Tally {
 
     /// Returns the senders of the outcomes that `is_selected` accepts.
     pub fn find_senders(&self, is_selected: impl Fn(&Outcome) -> bool) -> ReplicaSet {
-        let claims = self.claims.iter().filter(|claim| is_selected(&claim.outcome));
+        let claims =
+            self.claims.iter().filter(|claim| claim.outcome.as_ref().is_some_and(&is_selected));
         claims.flat_map(|claim| claim.senders.iter()).collect()
     }
 
@@ -131,7 +149,8 @@ mod tests {
         reply: &'static str,
     ) -> Result<(), Contradiction> {
         let outcome = Outcome::from_result(Ok(reply.into()));
-        tally.add_receipt(ReplicaId(sender), None, outcome, sender == 0, 2)
+        let content = ReceiptContent::Full { request_digest: Digest::ZERO, outcome };
+        tally.add_receipt(ReplicaId(sender), None, content, sender == 0, 2)
     }
 
     #[test]

@@ -39,7 +39,7 @@ fn outputs_reach_no_peer_and_no_task_until_the_task_is_final() {
     ]);
     harness.assert_executions(&[(1, 1)]);
     assert!(!is_served(&mut harness, 1));
-    harness.send_command(create_task(1, OBJECT, TaskInput::Absent));
+    harness.send_command(WorkerCommand::Confirm(vec![Sequence(1)]));
     harness.assert_executions(&[(2, 2)]);
     assert!(is_served(&mut harness, 1) && !is_served(&mut harness, 2));
     assert_eq!(take_reports(&mut harness), [(1, Some(1)), (2, Some(2))]);
@@ -49,7 +49,7 @@ fn outputs_reach_no_peer_and_no_task_until_the_task_is_final() {
 fn task_that_is_confirmed_while_it_runs_executes_once_as_an_ordinary_one() {
     let mut harness = Harness::new();
     harness.send_command(create_speculation(1, 1, TaskInput::Absent));
-    harness.send_command(create_task(1, OBJECT, TaskInput::Absent));
+    harness.send_command(WorkerCommand::Confirm(vec![Sequence(1), Sequence(2)]));
     harness.assert_executions(&[(1, 1)]);
     assert_eq!(take_reports(&mut harness), [(1, None)]);
     assert!(is_served(&mut harness, 1));
@@ -79,28 +79,6 @@ fn wrong_speculation_is_dropped_whether_it_has_finished_or_was_cancelled() {
 }
 
 #[test]
-fn speculation_is_dropped_if_any_field_of_the_final_task_differs() {
-    let changes: [fn(&mut Task); 5] = [
-        |task| task.time.0 += 1,
-        |task| task.caller.roles += 1,
-        |task| task.logic_version.0 += 1,
-        |task| task.payload = "other".into(),
-        |task| task.plan.max_reply_bytes += 1,
-    ];
-    for change_task in changes {
-        let mut harness = Harness::new();
-        let mut speculation = create_speculation(1, 1, TaskInput::Absent);
-        let WorkerCommand::Speculate { task, .. } = &mut speculation else { unreachable!() };
-        change_task(task);
-        harness.send_command(speculation);
-        harness.assert_executions(&[(1, 1)]);
-        harness.send_command(create_task(1, OBJECT, TaskInput::Absent));
-        harness.assert_executions(&[(1, 1)]);
-        assert_eq!(take_reports(&mut harness), [(1, Some(1)), (1, None)]);
-    }
-}
-
-#[test]
 fn result_waits_for_its_batch_until_a_timeout_or_its_confirmation() {
     let finish_first_of_two = || {
         let mut harness = Harness::new();
@@ -121,6 +99,6 @@ fn result_waits_for_its_batch_until_a_timeout_or_its_confirmation() {
     assert_eq!(take_reports(&mut harness), [(1, Some(1))]);
 
     let mut harness = finish_first_of_two();
-    harness.send_command(create_task(1, OBJECT, TaskInput::Absent));
+    harness.send_command(WorkerCommand::Confirm(vec![Sequence(1)]));
     assert_eq!(take_reports(&mut harness), [(1, Some(1))]);
 }

@@ -147,7 +147,10 @@ impl Fixture {
             }
         }
         self.history.handle_tick(&mut self.outbox, self.now);
-        self.outbox.drain().into_iter().for_each(|action| self.perform_action(action));
+        self.outbox
+            .drain(Default::default())
+            .into_iter()
+            .for_each(|action| self.perform_action(action));
     }
 
     fn perform_action(&mut self, action: Action) {

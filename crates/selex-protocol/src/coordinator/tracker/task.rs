@@ -1,0 +1,111 @@
+//! Everything that determines a task's outcome.
+
+use std::sync::Arc;
+
+use selex_types::{Caller, Command, LogicVersion, Sequence, Task, TaskInput, TaskMode, Timestamp};
+
+use super::StoredRequest;
+use crate::coordinator::admission::PlannedRequest;
+use crate::coordinator::state::Inputs;
+
+/// What the order adds to a request.
+#[derive(Clone, PartialEq)]
+pub(super) struct TaskParameters {
+    pub sequence: Sequence,
+    pub time: Timestamp,
+    pub running_time: Timestamp,
+    pub caller: Caller,
+    pub logic_version: LogicVersion,
+    pub inputs: Inputs,
+}
+
+/// Equal definitions give equal tasks. Comparing them needs no copy of the payload or the plan.
+#[derive(Clone)]
+pub(super) struct TaskDefinition {
+    pub request: Arc<PlannedRequest>,
+    pub parameters: TaskParameters,
+}
+
+impl PartialEq for TaskDefinition {
+    fn eq(&self, other: &Self) -> bool {
+        self.parameters == other.parameters
+            && (Arc::ptr_eq(&self.request, &other.request)
+                || self.create_task(TaskMode::Execute) == other.create_task(TaskMode::Execute))
+    }
+}
+
+impl TaskDefinition {
+    /// Returns the task without locations, unless the request is not for the service.
+    pub fn create_task(&self, mode: TaskMode) -> Option<Task> {
+        let TaskParameters { sequence, time, running_time, caller, logic_version, ref inputs } =
+            self.parameters;
+        let body = &self.request.request.body;
+        let Command::Service(payload) = &body.command else { return None };
+        let create_input = |input: &Option<Sequence>| {
+            input
+                .map_or(TaskInput::Absent, |version| TaskInput::Version { version, location: None })
+        };
+        Some(Task {
+            sequence,
+            time,
+            running_time,
+            revision: body.get_revision(),
+            caller,
+            logic_version,
+            idempotency_key: body.get_idempotency_key().map(|key| key.0),
+            mode,
+            rejection: self.request.rejection.clone(),
+            payload: payload.clone(),
+            plan: self.request.plan.clone(),
+            inputs: inputs.iter().map(create_input).collect(),
+        })
+    }
+}
+
+impl StoredRequest {
+    pub(super) fn define_task(&self) -> TaskDefinition {
+        let Self { sequence, block_time: time, running_time, caller, logic_version, .. } = *self;
+        let inputs = Inputs::from_slice(&self.assignment.inputs);
+        let parameters =
+            TaskParameters { sequence, time, running_time, caller, logic_version, inputs };
+        TaskDefinition { request: self.request.clone(), parameters }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{ClientId, Failure, ObjectId, RequestNumber};
+
+    use super::*;
+    use crate::coordinator::testing::create_planned_request;
+
+    #[test]
+    fn definitions_differ_if_any_field_of_their_tasks_does() {
+        let request = create_planned_request(ClientId(1), RequestNumber(0), ObjectId(7));
+        let parameters = TaskParameters {
+            sequence: Sequence(1),
+            time: Timestamp(0),
+            running_time: Timestamp(0),
+            caller: Caller { client: ClientId(1), roles: 0 },
+            logic_version: LogicVersion::INITIAL,
+            inputs: Inputs::from_slice(&[None]),
+        };
+        let original = TaskDefinition { request: request.clone().into(), parameters };
+        assert!(original == TaskDefinition { request: request.into(), ..original.clone() });
+        let changes: [fn(&mut TaskParameters, &mut PlannedRequest); 8] = [
+            |parameters, _| parameters.time.0 += 1,
+            |parameters, _| parameters.running_time.0 += 1,
+            |parameters, _| parameters.caller.roles += 1,
+            |parameters, _| parameters.logic_version.0 += 1,
+            |parameters, _| parameters.inputs[0] = Some(Sequence(0)),
+            |_, request| request.request.body.command = Command::Service("other".into()),
+            |_, request| request.plan.max_reply_bytes += 1,
+            |_, request| request.rejection = Some(Failure::UnknownObject(ObjectId(7)).into()),
+        ];
+        for (index, change_field) in changes.into_iter().enumerate() {
+            let mut changed = original.clone();
+            change_field(&mut changed.parameters, Arc::make_mut(&mut changed.request));
+            assert!(changed != original, "change {index} is not detected");
+        }
+    }
+}

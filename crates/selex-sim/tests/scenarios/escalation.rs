@@ -1,9 +1,9 @@
 //! Executors that are silent, lie or withhold.
 
 use selex_faults::Faults;
-use selex_sim::byzantine::{Traffic, Withhold};
+use selex_sim::byzantine::{Behavior, Rewritten, Sender, Traffic, Withhold, send_at_once};
 use selex_sim::{Operation, OutdatedCopyFault};
-use selex_types::AccessMode;
+use selex_types::{AccessMode, PeerMessage, Receipt, ReceiptContent};
 
 use crate::*;
 
@@ -211,4 +211,43 @@ fn faulty_replicas_add_little_latency_once_they_are_known() {
         let steady = measure_max_latency(&mut cluster, 3 * SECOND);
         assert!(onset < SECOND && steady < 400 * MILLISECOND, "{faults:?}: {onset:?}, {steady:?}");
     }
+}
+
+/// Abbreviates every receipt correctly, also those that must be full.
+#[derive(Debug)]
+struct AbbreviateReceipts;
+
+impl Behavior for AbbreviateReceipts {
+    fn rewrite_peer_message(
+        &self,
+        _: &mut Sender,
+        _: ReplicaId,
+        mut message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        if let PeerMessage::Receipts(receipts) = &mut message {
+            for Receipt { content, .. } in receipts {
+                if let ReceiptContent::Full { request_digest, outcome } = content {
+                    *content = ReceiptContent::Abbreviated(ReceiptContent::compute_digest(
+                        request_digest,
+                        outcome,
+                    ));
+                }
+            }
+        }
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn executor_that_abbreviates_the_full_receipt_is_replaced_and_demoted() {
+    let mut cluster = start_cluster(3);
+    let faulty_replica = cluster.rank_replicas(OBJECT)[0];
+    cluster.run_for(4 * SECOND);
+    cluster.add_behavior(faulty_replica, AbbreviateReceipts);
+    for _ in 0..4 {
+        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+        cluster.run_for(60 * MILLISECOND);
+        assert_eq!(cluster.sum_statuses(|status| status.uncertified_request_count), 0);
+    }
+    cluster.wait_until_demoted(ReplicaSet::single(faulty_replica));
 }

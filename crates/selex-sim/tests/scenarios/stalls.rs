@@ -116,3 +116,27 @@ fn forced_abort_does_not_affect_a_certified_request() {
     assert!(force_abort(&mut cluster, ADMINISTRATOR));
     cluster.wait_for_checkpoint();
 }
+
+#[test]
+fn worker_that_declines_speculations_executes_each_final_request_at_once() {
+    // Without a delay, some blocks are final before the worker's answer arrives.
+    for one_way_delay in [Duration::ZERO, 3 * MILLISECOND] {
+        let mut options = Options::new(1);
+        options.hardware.one_way_delay = one_way_delay;
+        let mut cluster = Cluster::start(options);
+        let replicas = cluster.get_replicas();
+        set_stalling(&mut cluster, replicas, true);
+        let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+        expire_watchdogs(&mut cluster, replicas);
+        set_stalling(&mut cluster, replicas, false);
+        cluster.wait_for_answer(request);
+        cluster.wait_until_settled();
+        for _ in 0..20 {
+            let operation = Operation { cost_us: 2000, ..Operation::write(OBJECT) };
+            let request = cluster.submit_operation(CLIENT, operation);
+            assert!(cluster.wait_for_answer(request).get_latency() < Some(60 * MILLISECOND));
+        }
+        assert!(cluster.sum_statuses(|status| status.counters.speculated_request_count) >= 20);
+        assert_eq!(cluster.sum_statuses(|status| status.counters.discarded_speculation_count), 0);
+    }
+}

@@ -362,10 +362,10 @@ impl LossDetector {
         if std::mem::replace(&mut self.stable_height, stable_height) != stable_height {
             self.round = Round::default();
             self.lost.0.retain(|&object, versions| {
-                if let Some(entry) = context.state.base.find_object(object) {
-                    *versions = versions.split_off(&entry.version);
-                }
-                !versions.is_empty()
+                let Some(entry) = context.state.base.find_object(object) else { return true };
+                *versions = versions.split_off(&entry.version);
+                // The checkpoint may have ended the search for a version without bytes.
+                !versions.is_empty() || entry.digest == Digest::LOST
             });
         }
     }

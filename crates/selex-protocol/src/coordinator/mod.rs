@@ -226,6 +226,9 @@ impl TrackingHalf {
                 Event::Observed(peer, observation) => {
                     self.detector.record_observation(&self.context, peer, observation);
                 }
+                Event::LossCertified(key) => {
+                    self.loss_detector.search_version(&self.context, self.tracker.get_log(), key);
+                }
             }
         }
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use selex_types::{
-    CoordinatorCounters, LocalTime, PeerErrorCount, PeerMessage, QueryResponse, Receipt, ReplicaId,
-    ReplicaSet, Sequence, ServerMessage, StageHistograms, WorkerCommand, WorkerId,
-    get_encoded_length,
+    CoordinatorCounters, LocalTime, ObjectVersion, PeerErrorCount, PeerMessage, QueryResponse,
+    Receipt, ReplicaId, ReplicaSet, Sequence, ServerMessage, StageHistograms, WorkerCommand,
+    WorkerId, get_encoded_length,
 };
 
 use super::exchange::{Progress, TrackingEvent, TrackingEvents};
@@ -22,6 +22,8 @@ const RECEIPT_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) enum Event {
     /// For the failure detector.
     Observed(ReplicaId, Observation),
+    /// For the loss detector: a request has failed because this input is lost.
+    LossCertified(ObjectVersion),
 }
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use super::RequestTracker;
 use super::log::{Execution, Purpose};
 use crate::PeerError;
 use crate::coordinator::prefetching::handle_in_groups;
-use crate::coordinator::{Action, Context, Observation, Outbox};
+use crate::coordinator::{Action, Context, Event, Observation, Outbox};
 
 impl RequestTracker {
     pub fn handle_receipts(
@@ -174,6 +174,11 @@ impl RequestTracker {
         let stored = &self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("a certified outcome is trusted");
         self.fingerprints.record_certified(sequence, outcome);
+        if let Err(Failure::ObjectLost(object)) = outcome.result
+            && let Some(input) = stored.iter_inputs().find(|input| input.object == object)
+        {
+            outbox.emit(Event::LossCertified(input));
+        }
         stored.report_if_finished(context, outbox);
         let wait = context.now.duration_since(stored.timing.ordered_at);
         if let Some(executed_at) = stored.timing.executed_at {

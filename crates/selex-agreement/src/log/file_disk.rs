@@ -16,8 +16,7 @@ use super::format::ALIGNMENT;
 use super::{Disk, SEGMENT_BYTES, Segments, Write};
 use crate::Error;
 
-/// Preallocation writes this much at a time, and keeps pace with the log instead of running at the
-/// disk's full speed, so that it delays no vote for long.
+/// Preallocation writes this much at a time, so that it delays no vote for long.
 const PREALLOCATION_CHUNK_BYTES: usize = 256 << 10;
 
 type Job = (Write, oneshot::Sender<Result<(), Error>>);
@@ -88,14 +87,8 @@ struct Writer {
     current: Option<(usize, File)>,
     /// The files below this index exist, or are being preallocated.
     file_count: usize,
-    preallocation: Option<Preallocation>,
+    preallocation: Option<JoinHandle<Result<(), Error>>>,
     buffer: Vec<u8>,
-}
-
-struct Preallocation {
-    thread: JoinHandle<Result<(), Error>>,
-    /// Each message allows one chunk. Closing the channel allows all.
-    permits: mpsc::Sender<()>,
 }
 
 impl Writer {
@@ -114,13 +107,6 @@ impl Writer {
         file.write_all_at(aligned, write.offset as u64)
             .map_err(describe_failure("write", &path))?;
         self.current = Some((write.file_index, file));
-        if let Some(preallocation) = &self.preallocation {
-            // Two bytes are preallocated for each byte that is logged.
-            let count_chunks = |offset: usize| 2 * offset / PREALLOCATION_CHUNK_BYTES;
-            for _ in count_chunks(write.offset)..count_chunks(write.offset + write.bytes.len()) {
-                let _ = preallocation.permits.send(());
-            }
-        }
         Ok(())
     }
 
@@ -131,33 +117,28 @@ impl Writer {
         self.finish_preallocation()?;
         let mut indices = std::mem::replace(&mut self.file_count, file_count)..file_count;
         let directory = self.directory.clone();
-        let (permits, permit_receiver) = mpsc::channel();
         let preallocate = move || {
             indices.try_for_each(|index| {
                 let path = get_file_path(&directory, index);
-                preallocate_file(&path, &permit_receiver)
-                    .map_err(describe_failure("preallocate", &path))
+                preallocate_file(&path).map_err(describe_failure("preallocate", &path))
             })?;
             sync_directory(&directory).map_err(describe_failure("sync", &directory))
         };
         let thread = thread::Builder::new().name("agreement-zero".to_owned()).spawn(preallocate);
         let thread = thread.map_err(describe_failure("extend", &self.directory))?;
-        self.preallocation = Some(Preallocation { thread, permits });
+        self.preallocation = Some(thread);
         Ok(())
     }
 
     fn finish_preallocation(&mut self) -> Result<(), Error> {
-        let Some(Preallocation { thread, permits }) = self.preallocation.take() else {
-            return Ok(());
-        };
-        drop(permits);
+        let Some(thread) = self.preallocation.take() else { return Ok(()) };
         thread.join().expect("preallocation does not panic")
     }
 }
 
 /// Creates a file of zeros, unless it exists. `fallocate` would not do: the first write to each of
 /// its blocks still commits the file system's journal.
-fn preallocate_file(path: &Path, permits: &mpsc::Receiver<()>) -> io::Result<()> {
+fn preallocate_file(path: &Path) -> io::Result<()> {
     if path.try_exists()? {
         return Ok(());
     }
@@ -165,7 +146,6 @@ fn preallocate_file(path: &Path, permits: &mpsc::Receiver<()>) -> io::Result<()>
     let mut buffer = Vec::new();
     let zeros = get_aligned_slice(&mut buffer, PREALLOCATION_CHUNK_BYTES);
     for offset in (0..SEGMENT_BYTES).step_by(PREALLOCATION_CHUNK_BYTES) {
-        let _ = permits.recv();
         file.write_all_at(zeros, offset as u64)?;
     }
     file.sync_all()

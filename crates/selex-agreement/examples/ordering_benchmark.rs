@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::time::{ClockId, clock_gettime};
 use selex_agreement::{
-    Agreement, Application, BlockId, Config, Handle, Network, Timeouts, Urgency, Verdict,
+    Agreement, Application, BlockId, Config, Handle, Network, Timeouts, Verdict,
 };
 use selex_transport::{Endpoint, Limits, Listener, Mesh, Priority};
 use selex_types::{
@@ -200,10 +200,8 @@ fn read_cpu_time() -> Duration {
 struct MeshNetwork(Mesh);
 
 impl Network for MeshNetwork {
-    fn send(&self, recipients: ReplicaSet, message: Bytes, urgency: Urgency) {
-        let is_deferred = urgency == Urgency::Deferred;
-        let priority = if is_deferred { Priority::Deferred } else { Priority::Immediate };
-        self.0.send(recipients, &message, priority);
+    fn send(&self, recipients: ReplicaSet, message: Bytes) {
+        self.0.send(recipients, &message, Priority::Immediate);
     }
 }
 

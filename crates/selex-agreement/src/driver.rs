@@ -150,7 +150,7 @@ impl Operations {
         application: &mut impl Application,
     ) {
         match action {
-            Action::Send(recipients, frame, urgency) => network.send(recipients, frame, urgency),
+            Action::Send(recipients, frame) => network.send(recipients, frame),
             Action::Write(write) => {
                 let (started_at, completion) = (Instant::now(), disk.write(write));
                 self.write = Some(Box::pin(completion.map_ok(move |()| started_at.elapsed())));

@@ -7,14 +7,7 @@ use selex_types::{Block, Height, ReplicaSet, Timestamp};
 /// Authenticated, lossy, bounded links to the other replicas.
 pub trait Network: Send + 'static {
     /// Queues `message` (at most 8 MiB) without blocking. `recipients` excludes this replica.
-    fn send(&self, recipients: ReplicaSet, message: Bytes, urgency: Urgency);
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    Immediate,
-    /// Leaves before the next immediate message to the same peer, or within about 10 ms.
-    Deferred,
+    fn send(&self, recipients: ReplicaSet, message: Bytes);
 }
 
 /// Builds, checks and consumes blocks.

@@ -37,7 +37,7 @@ pub use config::{BlockId, Config, Timeouts};
 pub use driver::Agreement;
 pub use error::Error;
 pub use handle::{Handle, Status};
-pub use interface::{Application, Network, Urgency, Verdict};
+pub use interface::{Application, Network, Verdict};
 
 /// The state machine under [`Agreement`], for a simulation that supplies its own time, network and
 /// disk.

@@ -170,7 +170,7 @@ impl Cluster {
 
     fn perform_simplex_action(&mut self, node: NodeId, action: Action) {
         match action {
-            Action::Send(recipients, frame, _) => {
+            Action::Send(recipients, frame) => {
                 recipients.iter().for_each(|recipient| self.send_frame(node, recipient, &frame));
             }
             Action::Write(write) => {

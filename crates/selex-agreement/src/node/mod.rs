@@ -18,7 +18,7 @@ use selex_types::{Block, Height, ReplicaSet, Timestamp, WallTime};
 
 use self::proposing::Proposal;
 use self::receiving::{PeerError, PeerLimits};
-use self::voting::Verification;
+use self::voting::{EarlyCheck, Verification};
 use crate::block_clock::{BlockClock, BlockClockReading};
 use crate::chain::Chain;
 use crate::engine::{CertifyRequest, Engine, Event, Input};
@@ -31,11 +31,11 @@ use crate::log::{EpochRecord, Log, Segments, Write};
 use crate::outbox::{Finalization, Outbox};
 use crate::rejoin::Rejoin;
 use crate::wire::{Channel, Header, Message};
-use crate::{Config, Error, Status, Urgency};
+use crate::{Config, Error, Status};
 
 /// What the driver of a [`Node`] must do.
 pub enum Action {
-    Send(ReplicaSet, Bytes, Urgency),
+    Send(ReplicaSet, Bytes),
     Write(Write),
     Deliver(Block),
     /// Calls the application, in place of any earlier call of the same kind that is in progress.
@@ -71,6 +71,7 @@ pub struct Node {
     rejoin: Rejoin,
     proposal: Option<Proposal>,
     verification: Option<Verification>,
+    early_check: Option<EarlyCheck>,
     certifications: Vec<CertifyRequest>,
     fetcher: Fetcher,
     /// The absent blocks that the engine's requests wait for.
@@ -115,6 +116,7 @@ impl Node {
             rejoin: Rejoin::new(random.random(), now),
             proposal: None,
             verification: None,
+            early_check: None,
             certifications: Vec::new(),
             fetcher: Fetcher::default(),
             fetches: Vec::new(),
@@ -277,11 +279,7 @@ impl Node {
     fn poll_block_clock(&mut self) {
         self.block_clock.observe_block(self.chain.get_delivered().time, self.now);
         if let Some(token) = self.block_clock.poll_round(self.now, self.wall_time) {
-            self.send_messages(
-                self.peers,
-                vec![Message::ClockRequest { token }],
-                Urgency::Immediate,
-            );
+            self.send_messages(self.peers, vec![Message::ClockRequest { token }]);
         }
     }
 
@@ -299,7 +297,7 @@ impl Node {
             );
         }
         if let Some((recipients, nonce)) = self.rejoin.poll_probe(self.peers, self.now) {
-            self.send_messages(recipients, vec![Message::Probe { nonce }], Urgency::Immediate);
+            self.send_messages(recipients, vec![Message::Probe { nonce }]);
         }
     }
 

@@ -10,14 +10,10 @@ use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::{Digest, Height, Timestamp};
 
 use super::{Action, Node};
-use crate::Urgency;
 use crate::block::BlockBody;
 use crate::block_clock::MIN_BLOCK_TIME_STEP;
 use crate::engine::ProposeRequest;
 use crate::wire::Message;
-
-/// A smaller block waits for the leader's vote, and shares its system call.
-const IMMEDIATE_BLOCK_BYTES: usize = 32 << 10;
 
 pub struct Proposal {
     request: ProposeRequest,
@@ -90,9 +86,7 @@ impl Node {
         }
         let Build { height, time, started_at } = build;
         let block = BlockBody { height, time, parent: request.parent, payload };
-        let urgency =
-            if byte_count < IMMEDIATE_BLOCK_BYTES { Urgency::Deferred } else { Urgency::Immediate };
-        self.send_messages(self.peers, vec![Message::Proposal(block.clone())], urgency);
+        self.send_messages(self.peers, vec![Message::Proposal(block.clone())]);
         // The block is logged before the finalize vote, which keeps the notarize vote's write small.
         let digest = self.chain.add_block(self.config.replica, block);
         self.finish_proposal(digest, started_at, byte_count > 0);
@@ -100,6 +94,7 @@ impl Node {
 
     fn finish_proposal(&mut self, digest: Digest, started_at: Instant, has_payload: bool) {
         if let Some(proposal) = self.proposal.take() {
+            self.permit_early_check(proposal.request.view, digest);
             let _ = proposal.request.reply.send(digest.0.into());
             self.pacemaker.record_own_proposal(
                 proposal.request.view,

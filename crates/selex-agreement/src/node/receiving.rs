@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use selex_types::{RateLimiter, ReplicaId, ReplicaSet};
 
 use super::Node;
-use crate::Urgency;
 use crate::block::BlockBody;
 use crate::engine::{Input, Kind, Statement};
 use crate::fetcher::{self, Fetch};
@@ -96,7 +95,8 @@ impl Node {
                 self.inputs.push(Input::new(sender, epoch, channel, bytes));
             }
             Message::Proposal(block) => {
-                self.chain.add_block(sender, block);
+                let digest = self.chain.add_block(sender, block);
+                self.start_early_check(sender, digest);
             }
             Message::BlockRequest { digest, block_count } => {
                 self.send_blocks(sender, Fetch { digest, block_count });
@@ -201,6 +201,6 @@ impl Node {
     }
 
     fn send_reply(&mut self, peer: ReplicaId, messages: Vec<Message>) {
-        self.send_messages(ReplicaSet::single(peer), messages, Urgency::Immediate);
+        self.send_messages(ReplicaSet::single(peer), messages);
     }
 }

@@ -5,7 +5,6 @@ use std::time::Instant;
 use selex_types::ReplicaSet;
 
 use super::{Action, Node};
-use crate::Urgency;
 use crate::engine::Engine;
 use crate::fetcher::Fetch;
 use crate::wire::{self, Header, Message};
@@ -29,7 +28,7 @@ impl Node {
         while let Some((recipients, messages)) =
             self.outbox.release_frame(self.peers, &self.log, self.now)
         {
-            self.send_messages(recipients, messages, Urgency::Immediate);
+            self.send_messages(recipients, messages);
         }
         self.fetches.extend(self.chain.list_fetches());
         let (suspects, timeout) =
@@ -38,11 +37,11 @@ impl Node {
             self.fetcher.update_requests(&self.fetches, self.peers, suspects, timeout, self.now);
         for (peer, Fetch { digest, block_count }) in requests {
             let request = Message::BlockRequest { digest, block_count };
-            self.send_messages(ReplicaSet::single(peer), vec![request], Urgency::Immediate);
+            self.send_messages(ReplicaSet::single(peer), vec![request]);
         }
         if self.get_announcement_deadline().is_some_and(|deadline| deadline <= self.now) {
             let certificates = self.outbox.take_unsent_certificates();
-            self.send_messages(self.peers, certificates, Urgency::Immediate);
+            self.send_messages(self.peers, certificates);
         }
     }
 
@@ -67,20 +66,15 @@ impl Node {
         retries.chain(heartbeat_interval.map(|interval| announced_at + interval)).min()
     }
 
-    pub(super) fn send_messages(
-        &mut self,
-        recipients: ReplicaSet,
-        messages: Vec<Message>,
-        urgency: Urgency,
-    ) {
+    pub(super) fn send_messages(&mut self, recipients: ReplicaSet, messages: Vec<Message>) {
         let header = self.create_header();
-        if recipients == self.peers && urgency == Urgency::Immediate {
+        if recipients == self.peers {
             self.announcement = (header, self.now);
         }
         let mut emit = |(recipients, messages): (ReplicaSet, Vec<Message>)| {
             if !recipients.is_empty() {
                 let frame = wire::encode_frame(header, &messages);
-                self.actions.push(Action::Send(recipients, frame, urgency));
+                self.actions.push(Action::Send(recipients, frame));
             }
         };
         match self.equivocator.as_mut().zip(self.engine.as_ref()) {

@@ -33,6 +33,7 @@ pub struct World {
 pub struct ReplicaState {
     pub applied_height: Height,
     pub behavior: Behavior,
+    pub check_count: usize,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -103,8 +104,9 @@ impl Application for TestApplication {
     }
 
     fn verify(&mut self, block: Block, ancestors: Vec<Block>) -> BoxFuture<'static, Verdict> {
-        let request_count =
-            self.world.lock().count_requests(self.instance, block.height, &ancestors);
+        let mut world = self.world.lock();
+        world.replicas[self.instance].check_count += 1;
+        let request_count = world.count_requests(self.instance, block.height, &ancestors);
         let is_valid = decode_range(&block).is_none_or(|(start, _)| start == request_count);
         Box::pin(std::future::ready(if is_valid { Verdict::Valid } else { Verdict::Invalid }))
     }

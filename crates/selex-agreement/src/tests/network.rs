@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::engine::{Kind, Statement};
 use crate::wire::{self, Channel, Header, Message};
-use crate::{Handle, Network, Urgency};
+use crate::{Handle, Network};
 
 pub type SharedLinks = Arc<Mutex<Links>>;
 type Rewrite = Box<dyn Fn(&mut Header, &mut Vec<Message>) + Send>;
@@ -80,7 +80,7 @@ impl Links {
 }
 
 impl Network for Port {
-    fn send(&self, recipients: ReplicaSet, frame: Bytes, _urgency: Urgency) {
+    fn send(&self, recipients: ReplicaSet, frame: Bytes) {
         let links = &mut *self.links.lock();
         let (_, messages) = wire::decode_frame(&frame).unwrap();
         messages.iter().for_each(|message| links.monitor_vote(self.instance, message));

@@ -30,6 +30,43 @@ async fn busy_cluster_orders_a_block_per_interval_with_two_syncs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_block_of_the_leader_is_checked_before_its_vote() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.is_loaded = false;
+    cluster.run_for(millis(1000)).await;
+    let height = cluster.get_height();
+    while cluster.get_height() == height {
+        cluster.run_for(millis(10)).await;
+    }
+    cluster.run_for(millis(20)).await;
+    let leader = cluster.get_status(0).leader.unwrap();
+    let (follower, other) = ((leader.index() + 1) % 4, ReplicaId((leader.0 + 2) % 4));
+    let parent = cluster.world.lock().order.values().next_back().unwrap().0;
+    let get_counts = |cluster: &Cluster| {
+        let vote_count = cluster.update_endpoint(follower, |endpoint| endpoint.vote_count);
+        (cluster.world.lock().replicas[follower].check_count, vote_count)
+    };
+    let (check_count, vote_count) = get_counts(&cluster);
+    for (sender, delay_ms, expected_count) in [(other, 1, 0), (leader, 2, 1), (leader, 3, 1)] {
+        let (height, time) = (parent.height.next(), parent.time + millis(delay_ms));
+        let block = BlockBody { height, time, parent: parent.digest, payload: Bytes::new() };
+        let frame = wire::encode_frame(Header::default(), &[Message::Proposal(block)]);
+        cluster.get_handle(follower).receive_message(sender, frame);
+        cluster.run_for(millis(10)).await;
+        assert_eq!(get_counts(&cluster), (check_count + expected_count, vote_count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_block_is_checked_once() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.run_for(millis(2000)).await;
+    let check_count: usize =
+        cluster.world.lock().replicas.iter().map(|replica| replica.check_count).sum();
+    assert!(check_count as u64 <= 3 * (cluster.get_height().0 + 2), "{check_count} checks");
+}
+
+#[tokio::test(start_paused = true)]
 async fn single_replica_orders_requests() {
     let mut cluster = Cluster::start(1, 1).await;
     assert!(cluster.measure_max_latency(millis(500)).await <= millis(32));

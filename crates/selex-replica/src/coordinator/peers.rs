@@ -2,7 +2,7 @@
 //! [`PeerMessage`]. Injected faults apply here, to both directions.
 
 use bytes::Bytes;
-use selex_agreement::{Network, Urgency};
+use selex_agreement::Network;
 use selex_faults::{Delivery, FaultContext};
 use selex_protocol::coordinator::Input;
 use selex_transport::{Limits, Listener, Mesh, MeshReceiver, Priority, Purpose};
@@ -110,12 +110,9 @@ impl PeerLinks {
 }
 
 impl Network for PeerLinks {
-    fn send(&self, recipients: ReplicaSet, message: Bytes, urgency: Urgency) {
+    fn send(&self, recipients: ReplicaSet, message: Bytes) {
         let frame = Bytes::from([&[AGREEMENT_TAG], &message[..]].concat());
-        let priority = match urgency {
-            Urgency::Immediate => Priority::Immediate,
-            Urgency::Deferred => Priority::Deferred,
-        };
+        let priority = Priority::Immediate;
         let faults = self.process.faults.get_faults();
         if faults.is_empty() {
             return self.mesh.send(recipients, &frame, priority);

@@ -125,6 +125,26 @@ pub(crate) fn run_on_threads(
     result
 }
 
+/// In a runtime with several threads, starts another on one thread with `name`. Its tasks reach each
+/// other, their sockets and their timers without a wake-up. Otherwise returns the current runtime.
+pub(crate) fn start_event_loop(name: &str) -> anyhow::Result<Handle> {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return Ok(Handle::current());
+    }
+    let runtime = Builder::new_current_thread()
+        .thread_name(threads::JOB)
+        .on_thread_start(threads::pin_thread)
+        .enable_all()
+        .build()?;
+    let handle = runtime.handle().clone();
+    let run_tasks = move || {
+        threads::pin_thread();
+        runtime.block_on(std::future::pending::<()>())
+    };
+    std::thread::Builder::new().name(name.into()).spawn(run_tasks)?;
+    Ok(handle)
+}
+
 /// Tasks whose error or panic ends the process.
 pub(crate) type CriticalTasks<T> = JoinSet<anyhow::Result<T>>;
 

@@ -91,6 +91,13 @@ impl Connection {
         (sender, receiver)
     }
 
+    /// Makes the calling task's runtime poll the socket, in place of the one that accepted it.
+    pub(crate) fn move_to_current_runtime(&mut self) -> std::io::Result<()> {
+        let socket = self.stream.get_mut().0.get_mut();
+        *socket = TcpStream::from_std(socket2::SockRef::from(&*socket).try_clone()?.into())?;
+        Ok(())
+    }
+
     pub(crate) fn attach_queue(
         mut self,
         queue: Arc<Queue>,

@@ -80,7 +80,10 @@ impl Link {
     ) -> (FrameSender, Self) {
         Self::spawn(limits, |driver| async move {
             let mut next = connections.recv().await;
-            while let Some(connection) = next {
+            while let Some(mut connection) = next {
+                if let Err(error) = connection.move_to_current_runtime() {
+                    tracing::warn!(%error, "a peer's connection stays on the listener's threads");
+                }
                 next = tokio::select! {
                     biased;
                     () = driver.run_connection(connection) => connections.recv().await,

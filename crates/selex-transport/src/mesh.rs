@@ -13,6 +13,7 @@ use futures::stream::{AbortHandle, Abortable, SelectAll};
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
 use selex_types::{Member, Membership, ReplicaId, ReplicaSet};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::{Connection, Endpoint, FrameSender, Limits, Link, LinkEvent, Priority, Purpose};
@@ -22,6 +23,7 @@ use crate::{Connection, Endpoint, FrameSender, Limits, Link, LinkEvent, Priority
 pub struct Mesh(Arc<Shared>);
 
 struct Shared {
+    runtime: Handle,
     endpoint: Endpoint,
     local: ReplicaId,
     limits: Limits,
@@ -47,7 +49,7 @@ impl Drop for Peer {
 
 impl Mesh {
     /// Starts to connect `local` to the other members. The caller passes accepted connections of
-    /// [`Purpose::Peer`] to [`Self::adopt_connection`]. Must be called within a Tokio runtime.
+    /// [`Purpose::Peer`] to [`Self::adopt_connection`]. All links run on the current Tokio runtime.
     pub fn new(
         endpoint: &Endpoint,
         local: ReplicaId,
@@ -56,13 +58,14 @@ impl Mesh {
     ) -> (Self, MeshReceiver) {
         let (new_streams, stream_receiver) = mpsc::unbounded_channel();
         let (endpoint, peers) = (endpoint.clone(), RwLock::default());
-        let mesh = Self(Arc::new(Shared { endpoint, local, limits, peers, new_streams }));
+        let runtime = Handle::current();
+        let mesh = Self(Arc::new(Shared { runtime, endpoint, local, limits, peers, new_streams }));
         mesh.set_membership(membership);
         (mesh, MeshReceiver { new_streams: stream_receiver, streams: SelectAll::new() })
     }
 
     /// Replaces the links of the members that changed. No frame of a replaced member is received
-    /// after this returns. Must be called within a Tokio runtime.
+    /// after this returns.
     pub fn set_membership(&self, membership: &Membership) {
         let mut peers = self.0.peers.write();
         peers.resize_with(membership.members.len(), || None);
@@ -75,7 +78,8 @@ impl Mesh {
     }
 
     fn start_peer(&self, replica: ReplicaId, member: &Member) -> Peer {
-        let Shared { endpoint, limits, .. } = &*self.0;
+        let Shared { runtime, endpoint, limits, .. } = &*self.0;
+        let _context = runtime.enter();
         let ((sender, link), connections) = if replica < self.0.local {
             (Link::dial(endpoint, &member.peer_address, member.key, Purpose::Peer, *limits), None)
         } else {

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use super::events::{AgreementEvent, EventSender};
 use super::peers::PeerLinks;
-use crate::process::{CriticalTasks, Process, spawn_critical_task};
+use crate::process::{CriticalTasks, Process};
 use crate::threads;
 
 /// Empty until agreement has started.
@@ -103,10 +103,11 @@ impl AgreementLink {
         threads::pin_thread();
         self.slot.0.get_or_init(|| agreement.get_handle());
         let task = agreement.run(self.peers.clone(), DriverApplication(self.events.clone()));
-        spawn_critical_task(&mut self.task, threads::AGREEMENT, async {
+        let run_agreement = async {
             task.await?;
             anyhow::bail!("agreement has stopped")
-        })?;
+        };
+        self.task.spawn_on(run_agreement, &self.peers.runtime);
         let commands = std::mem::take(&mut self.early_commands);
         commands.into_iter().try_for_each(|command| self.perform_command(command))
     }

@@ -11,32 +11,63 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// What a queued message counts for besides its encoding.
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
-/// A peer may send 50,000 frames, 500 MB or 300,000 receipts per second, or a mix of these.
+/// A peer may send 50,000 frames, 500 MB or 500,000 receipts per second, or a mix of these.
 const FRAME_COST: Duration = Duration::from_micros(20);
 const BYTE_COST: Duration = Duration::from_nanos(2);
-const RECEIPT_COST: Duration = Duration::from_micros(3);
+const RECEIPT_COST: Duration = Duration::from_micros(2);
+// One peer may execute all of 120,000 requests/s, and send receipts of 250 bytes in 30,000 frames.
+const _: () = assert!(
+    120_000 * (RECEIPT_COST.as_nanos() + 250 * BYTE_COST.as_nanos())
+        + 30_000 * FRAME_COST.as_nanos()
+        < Duration::from_secs(1).as_nanos()
+);
 const BURST: Duration = Duration::from_millis(500);
 /// How long a peer is ignored after a malformed message, which can cost far more than its size.
 const BAN_DURATION: Duration = Duration::from_secs(1);
 /// How long it is ignored after it has reached a limit, as a correct peer can.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(10);
 
-pub(super) struct PeerIngress {
+/// Bounds one peer's bytes between its socket and the driver.
+pub(super) struct QueueLimit {
     queued_bytes: Arc<Semaphore>,
+    ignored_until: LocalTime,
+}
+
+impl QueueLimit {
+    pub fn new() -> Self {
+        Self {
+            queued_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            ignored_until: LocalTime(0),
+        }
+    }
+
+    /// Returns `None` while the peer is ignored after an error.
+    pub fn acquire_permit(
+        &mut self,
+        now: LocalTime,
+        frame_bytes: usize,
+    ) -> Option<Result<OwnedSemaphorePermit, PeerError>> {
+        let byte_count = (frame_bytes + MESSAGE_OVERHEAD_BYTES) as u32;
+        (now >= self.ignored_until).then(|| {
+            self.queued_bytes.clone().try_acquire_many_owned(byte_count).map_err(|_| {
+                self.ignored_until = now + OVERLOAD_PAUSE;
+                PeerError::OverBudget
+            })
+        })
+    }
+}
+
+pub(super) struct PeerIngress {
     rate: RateLimiter,
     ignored_until: LocalTime,
 }
 
-/// A message with the permit for its bytes, or the reason that it was dropped.
-pub(super) type DecodedFrame = Result<(PeerMessage, OwnedSemaphorePermit), PeerError>;
+/// A message, or the reason that it was dropped.
+type DecodedFrame = Result<PeerMessage, PeerError>;
 
 impl PeerIngress {
     pub fn new() -> Self {
-        Self {
-            queued_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
-            rate: RateLimiter::new(BURST),
-            ignored_until: LocalTime(0),
-        }
+        Self { rate: RateLimiter::new(BURST), ignored_until: LocalTime(0) }
     }
 
     /// Returns `None` while the peer is ignored, which also bounds the rate of errors.
@@ -50,16 +81,14 @@ impl PeerIngress {
     }
 
     fn admit_message(&mut self, now: LocalTime, bytes: &[u8]) -> DecodedFrame {
-        let byte_count = (bytes.len() + MESSAGE_OVERHEAD_BYTES) as u32;
-        let permit = self.queued_bytes.clone().try_acquire_many_owned(byte_count).ok();
-        let cost = FRAME_COST + BYTE_COST * bytes.len() as u32;
-        let permit =
-            permit.filter(|_| self.rate.try_charge(now, cost)).ok_or(PeerError::OverBudget)?;
+        if !self.rate.try_charge(now, FRAME_COST + BYTE_COST * bytes.len() as u32) {
+            return Err(PeerError::OverBudget);
+        }
         let message = decode(bytes).map_err(PeerError::Malformed)?;
         if let PeerMessage::Receipts(receipts) = &message {
             self.rate.charge_cost(now, RECEIPT_COST * receipts.len() as u32);
         }
-        Ok((message, permit))
+        Ok(message)
     }
 }
 
@@ -68,6 +97,16 @@ mod tests {
     use selex_types::{Heartbeat, encode};
 
     use super::*;
+
+    #[test]
+    fn full_queue_refuses_frames_until_a_permit_is_released() {
+        let (mut limit, now) = (QueueLimit::new(), LocalTime(1));
+        let permit = limit.acquire_permit(now, MAX_QUEUED_BYTES - MESSAGE_OVERHEAD_BYTES);
+        assert!(matches!(limit.acquire_permit(now, 0), Some(Err(PeerError::OverBudget))));
+        drop(permit);
+        assert!(limit.acquire_permit(now, 0).is_none());
+        assert!(matches!(limit.acquire_permit(now + OVERLOAD_PAUSE, 0), Some(Ok(_))));
+    }
 
     #[test]
     fn malformed_frame_bans_its_sender_for_a_time() {

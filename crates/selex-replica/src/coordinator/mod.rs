@@ -31,7 +31,7 @@ use selex_protocol::coordinator::{
 };
 use selex_service::ServiceFactory;
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
-use selex_transport::{Endpoint, Listener, Mesh};
+use selex_transport::{Endpoint, Listener};
 use selex_types::{Activity, ActivityRecorder, StableCheckpoint};
 
 use crate::ReplicaArguments;
@@ -110,21 +110,16 @@ async fn start_drivers(
     if let Some(worker_settings) = settings.embedded_worker.clone() {
         workers::start_embedded_worker(&process, worker_settings, &events, &mut tasks).await?;
     }
-    let (mesh, mesh_receiver) = Mesh::new(&endpoint, replica, &cluster.membership, peers::LIMITS);
-    let peers = peers::PeerLinks::new(&process, mesh.clone());
+    let (peers, mesh_receiver) = peers::PeerLinks::start(&process, &endpoint)?;
     let agreement_directory = data_directory.join(AGREEMENT_DIRECTORY);
     let mut agreement = AgreementLink::new(&process, agreement_directory, &peers, &events);
     if let Some(position) = position {
         agreement.start_agreement(position, ordering.list_memberships())?;
     }
-    tasks.spawn(peers.clone().receive_frames(
-        mesh_receiver,
-        agreement.slot.clone(),
-        events.clone(),
-    ));
+    peers.start_receiving(mesh_receiver, agreement.slot.clone(), &events, &mut tasks);
     let worker_timeout = Duration::from_millis(settings.worker_timeout_ms.into());
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
-    tasks.spawn(peers::accept_connections(listeners.peer, mesh, acceptor));
+    tasks.spawn(peers::accept_connections(listeners.peer, peers.mesh.clone(), acceptor));
     tasks.spawn(clients::accept_connections(listeners.client, service, events.clone()));
     let verifier = Verifier::new(cluster.id, thread_count)?;
     let (slot, clients) = (agreement.slot.clone(), ClientTable::new(peers.clone()));

@@ -1,36 +1,57 @@
 //! The links to other coordinators. A frame's first byte says whether the rest is agreement's or a
 //! [`PeerMessage`]. Injected faults apply here, to both directions.
+//!
+//! The links share a thread with agreement, so that a vote needs no wake-up on its way to or from a
+//! socket. Other threads, if there are any, decode the [`PeerMessage`]s.
 
 use bytes::Bytes;
+use futures::FutureExt;
 use selex_agreement::Network;
 use selex_faults::{Delivery, FaultContext};
+use selex_protocol::PeerError;
 use selex_protocol::coordinator::Input;
-use selex_transport::{Limits, Listener, Mesh, MeshReceiver, Priority, Purpose};
+use selex_transport::{Endpoint, Limits, Listener, Mesh, MeshReceiver, Priority, Purpose};
 use selex_types::limits::{MAX_PEER_MESSAGE_BYTES, MAX_REPLICA_COUNT};
 use selex_types::{LocalTime, PeerMessage, ReplicaId, ReplicaSet, WallTime, encode};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::agreement::HandleSlot;
 use super::events::{ControlEvent, EventSender, PeerEvent};
-use super::ingress::PeerIngress;
+use super::ingress::{PeerIngress, QueueLimit};
 use super::workers::WorkerAcceptor;
 use crate::delay::DelayLine;
-use crate::process::Process;
+use crate::process::{CriticalTasks, Process, start_event_loop};
+use crate::threads;
 
-pub(super) const LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 32 << 20);
+const LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 32 << 20);
+/// Agreement gets a turn after this many frames or bytes have been read.
+const MAX_TURN_FRAME_COUNT: usize = 256;
+const MAX_TURN_BYTES: usize = 128 << 10;
 
 const AGREEMENT_TAG: u8 = 0;
 const COORDINATOR_TAG: u8 = 1;
 
+/// A peer's encoded [`PeerMessage`], with the permit for its bytes.
+type QueuedFrame = (ReplicaId, Bytes, OwnedSemaphorePermit);
+
 #[derive(Clone)]
 pub(super) struct PeerLinks {
     pub mesh: Mesh,
+    /// Runs the links and agreement.
+    pub runtime: Handle,
     pub delay_line: DelayLine,
     process: Process,
 }
 
 impl PeerLinks {
-    pub fn new(process: &Process, mesh: Mesh) -> Self {
-        Self { mesh, delay_line: DelayLine::start(), process: process.clone() }
+    pub fn start(process: &Process, endpoint: &Endpoint) -> anyhow::Result<(Self, MeshReceiver)> {
+        let (delay_line, runtime) = (DelayLine::start(), start_event_loop(threads::AGREEMENT)?);
+        let (mesh, receiver) = {
+            let _context = runtime.enter();
+            Mesh::new(endpoint, process.id.replica, &process.cluster.membership, LIMITS)
+        };
+        Ok((Self { mesh, runtime, delay_line, process: process.clone() }, receiver))
     }
 
     /// Returns `None` while no fault is injected.
@@ -73,40 +94,91 @@ impl PeerLinks {
         self.delay_line.send_after(delay, send_frame);
     }
 
-    /// Passes agreement's frames straight to it, so that they never wait for the driver.
-    pub async fn receive_frames(
+    pub fn start_receiving(
+        &self,
+        receiver: MeshReceiver,
+        agreement: HandleSlot,
+        events: &EventSender,
+        tasks: &mut CriticalTasks<ControlEvent>,
+    ) {
+        let (decoder, batches) = mpsc::unbounded_channel();
+        let reader = self.clone().route_frames(receiver, agreement, decoder, events.clone());
+        tasks.spawn_on(reader, &self.runtime);
+        tasks.spawn(decode_frames(batches, events.clone()));
+    }
+
+    /// Passes agreement's frames straight to it, and the others in batches to `decoder`.
+    async fn route_frames(
         self,
         mut receiver: MeshReceiver,
         agreement: HandleSlot,
+        decoder: mpsc::UnboundedSender<Vec<QueuedFrame>>,
         events: EventSender,
     ) -> anyhow::Result<ControlEvent> {
-        let mut ingresses: [_; MAX_REPLICA_COUNT] = std::array::from_fn(|_| PeerIngress::new());
+        let mut limits: [_; MAX_REPLICA_COUNT] = std::array::from_fn(|_| QueueLimit::new());
+        let mut frames = Vec::new();
         loop {
-            let (sender, frame) = receiver.receive().await;
-            // The receiver returns buffered frames without ever yielding.
-            tokio::task::coop::consume_budget().await;
-            if self.process.faults.get_faults().unreachable.contains(sender) {
-                continue;
-            }
-            if frame.first() == Some(&AGREEMENT_TAG) {
-                agreement.get().inspect(|handle| handle.receive_message(sender, frame.slice(1..)));
-                continue;
-            }
-            let bytes = frame.strip_prefix(&[COORDINATOR_TAG]).unwrap_or_default();
-            match ingresses[sender.index()].decode_frame(LocalTime::now(), bytes) {
-                Some(Ok((message, permit))) => {
-                    events.send_peer_event(PeerEvent { sender, message, _permit: permit });
+            let has_backlog = receive_frames(&mut receiver, &mut frames).await;
+            let unreachable = self.process.faults.get_faults().unreachable;
+            let (now, mut batch) = (LocalTime::now(), Vec::new());
+            for (sender, frame) in frames.drain(..).filter(|frame| !unreachable.contains(frame.0)) {
+                if frame.first() == Some(&AGREEMENT_TAG) {
+                    agreement
+                        .get()
+                        .inspect(|handle| handle.receive_message(sender, frame.slice(1..)));
+                    continue;
                 }
-                Some(Err(error)) => {
-                    events.send_control_event(ControlEvent::Input(Input::PeerError {
-                        sender,
-                        error,
-                    }));
+                match limits[sender.index()].acquire_permit(now, frame.len()) {
+                    Some(Ok(permit)) => batch.push((sender, frame, permit)),
+                    Some(Err(error)) => report_error(&events, sender, error),
+                    None => {}
                 }
-                None => {}
+            }
+            if !batch.is_empty() {
+                decoder.send(batch)?;
+            }
+            if has_backlog {
+                tokio::task::yield_now().await;
             }
         }
     }
+}
+
+/// Waits for a frame, and appends those that have arrived. Returns whether more may remain.
+async fn receive_frames(receiver: &mut MeshReceiver, frames: &mut Vec<(ReplicaId, Bytes)>) -> bool {
+    let (mut next, mut byte_count) = (Some(receiver.receive().await), 0);
+    while let Some((sender, frame)) = next {
+        byte_count += frame.len();
+        frames.push((sender, frame));
+        if frames.len() >= MAX_TURN_FRAME_COUNT || byte_count >= MAX_TURN_BYTES {
+            return true;
+        }
+        next = receiver.receive().now_or_never();
+    }
+    false
+}
+
+async fn decode_frames(
+    mut batches: mpsc::UnboundedReceiver<Vec<QueuedFrame>>,
+    events: EventSender,
+) -> anyhow::Result<ControlEvent> {
+    let mut ingresses: [_; MAX_REPLICA_COUNT] = std::array::from_fn(|_| PeerIngress::new());
+    while let Some(batch) = batches.recv().await {
+        for (sender, frame, _permit) in batch {
+            let bytes = frame.strip_prefix(&[COORDINATOR_TAG]).unwrap_or_default();
+            match ingresses[sender.index()].decode_frame(LocalTime::now(), bytes) {
+                Some(Ok(message)) => events.send_peer_event(PeerEvent { sender, message, _permit }),
+                Some(Err(error)) => report_error(&events, sender, error),
+                None => {}
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+    anyhow::bail!("the reader of the peers' frames has stopped")
+}
+
+fn report_error(events: &EventSender, sender: ReplicaId, error: PeerError) {
+    events.send_control_event(ControlEvent::Input(Input::PeerError { sender, error }));
 }
 
 impl Network for PeerLinks {

@@ -201,7 +201,7 @@ struct MeshNetwork(Mesh);
 
 impl Network for MeshNetwork {
     fn send(&self, recipients: ReplicaSet, message: Bytes) {
-        self.0.send(recipients, &message, Priority::Immediate);
+        self.0.send(recipients, &message, Priority::Urgent);
     }
 }
 

@@ -18,9 +18,10 @@ const MAX_BATCH_LENGTH: usize = 256;
 pub(crate) fn send_batch<T: BorshSerialize>(
     sender: &FrameSender,
     batch: &[T],
+    priority: Priority,
 ) -> Result<(), SendError> {
     let mut chunks = batch.chunks(MAX_BATCH_LENGTH);
-    chunks.try_for_each(|chunk| sender.send(encode(chunk), Priority::Immediate))
+    chunks.try_for_each(|chunk| sender.send(encode(chunk), priority))
 }
 
 /// Returns a timer that ticks once after a pause of the process, however long that was.

@@ -112,7 +112,7 @@ impl CoordinatorLink for RemoteLink<'_> {
     }
 
     fn send_events(&mut self, events: Vec<WorkerEvent>) {
-        _ = send_batch(&self.sender, &events);
+        _ = send_batch(&self.sender, &events, Priority::Immediate);
         for event in events {
             if let WorkerEvent::Counters(counters) = event {
                 self.status.send_modify(|status| status.counters = counters);

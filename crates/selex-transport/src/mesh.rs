@@ -122,7 +122,7 @@ impl Mesh {
         });
     }
 
-    /// Sends the deferred frames for `recipients` now.
+    /// Makes the deferred frames for `recipients` immediate.
     pub fn flush(&self, recipients: ReplicaSet) {
         self.visit_senders(recipients, FrameSender::flush);
     }

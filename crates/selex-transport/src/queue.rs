@@ -1,4 +1,7 @@
-//! The byte-bounded queue between senders and a connection's writer.
+//! The byte-bounded queue between senders and a connection's writer. It decides when to write.
+//!
+//! A write costs far more than a frame: a system call, a packet, its acknowledgement and a wake-up.
+//! So a busy connection collects frames for a short time, while any other has no delay.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,6 +16,11 @@ use tokio::time::Instant;
 use crate::frame::MAX_SEGMENT_BYTES;
 use crate::{SendError, TransportError};
 
+/// After a burst, short writes are limited to one per interval (journal/write-pacing.md).
+const WRITE_INTERVAL: Duration = Duration::from_millis(2);
+const WRITE_BURST: Duration = WRITE_INTERVAL.saturating_mul(16);
+/// This many bytes are written without delay.
+const FULL_WRITE_BYTES: usize = 64 << 10;
 const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(10);
 /// A lossy queue drops older frames, so a peer that returns gets current data first.
 const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
@@ -22,9 +30,11 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// Leaves when the sending task yields, in one write with all that was queued until then.
+    Urgent,
+    /// The same, but it waits for up to 2 ms on a connection with over 500 writes per second.
     Immediate,
-    /// Leaves with the next immediate frame, on [`FrameSender::flush`], or after about 10 ms. It
-    /// keeps its order among immediate frames.
+    /// Leaves with the next write, on [`FrameSender::flush`], or after about 10 ms. It
+    /// keeps its order among urgent and immediate frames.
     Deferred,
     /// Leaves in fragments, between which the other frames pass.
     Bulk,
@@ -46,7 +56,7 @@ impl Drop for SenderGuard {
     fn drop(&mut self) {
         self.0.update_and_wake(|state| {
             state.has_senders = false;
-            state.is_flush_due = true;
+            state.schedule_write(Instant::now());
             true
         });
     }
@@ -54,7 +64,7 @@ impl Drop for SenderGuard {
 
 impl FrameSender {
     pub(crate) fn new(limit: usize, overflow: Overflow) -> Self {
-        let state = Mutex::new(State { has_senders: true, ..State::default() });
+        let state = Mutex::new(State::new());
         let limit = limit.min(MAX_SEGMENT_BYTES);
         let queue = Queue { state, limit, overflow, drained: Notify::new(), closed: Notify::new() };
         Self(Arc::new(SenderGuard(Arc::new(queue))))
@@ -70,11 +80,10 @@ impl FrameSender {
         self.0.0.push_frame(frame, priority)
     }
 
-    /// Sends the deferred frames now.
+    /// Makes the deferred frames immediate.
     pub fn flush(&self) {
         self.0.0.update_and_wake(|state| {
-            state.is_flush_due = !state.ordinary.frames.is_empty();
-            state.is_flush_due
+            !state.ordinary.frames.is_empty() && state.schedule_write(state.paced_write_at)
         });
     }
 
@@ -110,21 +119,44 @@ pub(crate) struct Queue {
     closed: Notify,
 }
 
-#[derive(Default)]
 struct State {
     ordinary: Lane,
     bulk: Lane,
     /// The size of the batch that the writer is sending.
     batch_bytes: usize,
-    is_flush_due: bool,
+    /// When the frames in `ordinary` must be written.
+    write_at: Option<Instant>,
+    /// When the token bucket of writes has its next token.
+    paced_write_at: Instant,
     has_senders: bool,
     is_closed: bool,
     writer: Option<Waker>,
-    /// The writer's timer fires within [`DEFERRAL_TIMEOUT`], so a deferred frame need not wake it.
-    is_timer_armed: bool,
+    /// The deadline of the writer's timer. A frame that is due no earlier need not wake the writer.
+    timer_deadline: Option<Instant>,
 }
 
 impl State {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            ordinary: Lane::default(),
+            bulk: Lane::default(),
+            batch_bytes: 0,
+            write_at: None,
+            paced_write_at: now - WRITE_BURST,
+            has_senders: true,
+            is_closed: false,
+            writer: None,
+            timer_deadline: None,
+        }
+    }
+
+    /// Returns whether to wake the writer.
+    fn schedule_write(&mut self, time: Instant) -> bool {
+        self.write_at = Some(self.write_at.map_or(time, |earlier| earlier.min(time)));
+        self.timer_deadline.is_none_or(|deadline| time < deadline)
+    }
+
     fn count_lane_bytes(&self) -> usize {
         self.ordinary.byte_count + self.bulk.byte_count
     }
@@ -162,7 +194,7 @@ pub(crate) struct Batch {
 
 pub(crate) enum QueueStatus {
     Ready,
-    /// The writer is woken by a frame, and must poll again at the deadline of a deferred one.
+    /// The writer is woken by a frame, and must poll again at the deadline.
     Waiting(Option<Instant>),
     /// The senders are gone and all their frames were taken.
     Finished,
@@ -190,9 +222,16 @@ impl Queue {
                 lane.frames.push_back((frame, now));
                 lane.byte_count += byte_count;
             }
+            let is_short = lane.byte_count < FULL_WRITE_BYTES.min(limit / 2);
             state.is_closed = !is_queued;
-            state.is_flush_due |= priority == Priority::Immediate;
-            priority != Priority::Deferred || !state.is_timer_armed
+            match priority {
+                Priority::Immediate if is_short => state.schedule_write(state.paced_write_at),
+                Priority::Deferred if is_short => state.schedule_write(now + DEFERRAL_TIMEOUT),
+                _ => {
+                    state.schedule_write(now);
+                    true
+                }
+            }
         });
         if !is_queued {
             self.close();
@@ -217,7 +256,7 @@ impl Queue {
 
     /// Discards the queued frames and refuses new ones.
     pub fn close(&self) {
-        *self.state.lock() = State { is_closed: true, has_senders: true, ..State::default() };
+        *self.state.lock() = State { is_closed: true, ..State::new() };
         self.drained.notify_waiters();
         self.closed.notify_one();
     }
@@ -228,50 +267,74 @@ impl Queue {
         TransportError::QueueOverflow { limit: self.limit }
     }
 
-    /// Fills `batch` with about `max_bytes` of the frames that are due. `is_timer_armed` says
-    /// whether the writer's deferral timer is still pending.
+    /// Fills `batch` with about `max_bytes` of the frames that are due. `timer_deadline` is that of
+    /// the writer's timer, if it is still pending.
     pub fn take_batch(
         &self,
         batch: &mut Batch,
         max_bytes: usize,
-        is_timer_armed: bool,
+        timer_deadline: Option<Instant>,
         writer: &Waker,
     ) -> QueueStatus {
         let state = &mut *self.state.lock();
-        let mut deadline = None;
-        if state.count_lane_bytes() > 0 {
-            let now = Instant::now();
-            if self.overflow == Overflow::DropOldest {
-                state.ordinary.drop_old_frames(now, self.limit);
-                state.bulk.drop_old_frames(now, self.limit);
-            }
-            let oldest = state.ordinary.frames.front();
-            deadline = oldest.map(|&(_, queued_at)| queued_at + DEFERRAL_TIMEOUT);
-            state.is_flush_due |= deadline.is_some_and(|deadline| deadline <= now);
+        let now = Instant::now();
+        if self.overflow == Overflow::DropOldest {
+            state.ordinary.drop_old_frames(now, self.limit);
+            state.bulk.drop_old_frames(now, self.limit);
         }
         let previous_bytes = state.count_lane_bytes();
         if batch.bulk_frame.is_none() {
             batch.bulk_frame = state.bulk.pop_frame();
         }
-        if state.is_flush_due || batch.bulk_frame.is_some() {
+        if state.write_at.is_some_and(|time| time <= now) || batch.bulk_frame.is_some() {
             let remaining_bytes = state.ordinary.byte_count.saturating_sub(max_bytes);
             while state.ordinary.byte_count > remaining_bytes {
                 batch.frames.extend(state.ordinary.pop_frame());
             }
-            state.is_flush_due = !state.ordinary.frames.is_empty();
+            state.write_at = (!state.ordinary.frames.is_empty()).then_some(now);
         }
         state.batch_bytes = batch.frames.iter().chain(&batch.bulk_frame).map(Bytes::len).sum();
         if previous_bytes > self.limit / 2 {
             self.drained.notify_waiters();
         }
         if !batch.frames.is_empty() || batch.bulk_frame.is_some() {
+            state.paced_write_at =
+                state.paced_write_at.clamp(now - WRITE_BURST, now) + WRITE_INTERVAL;
             return QueueStatus::Ready;
         }
         if !state.has_senders {
             return QueueStatus::Finished;
         }
         state.writer = Some(writer.clone());
-        state.is_timer_armed = is_timer_armed || deadline.is_some();
-        QueueStatus::Waiting(deadline)
+        state.timer_deadline = [timer_deadline, state.write_at].into_iter().flatten().min();
+        QueueStatus::Waiting(state.timer_deadline)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of writes for 10,000 frames in one second.
+    async fn count_writes(priority: Priority, frame_bytes: usize) -> usize {
+        let (sender, frame) =
+            (FrameSender::new(1 << 20, Overflow::Close), Bytes::from(vec![0; frame_bytes]));
+        let mut write_count = 0;
+        for _ in 0..10_000 {
+            sender.send(frame.clone(), priority).unwrap();
+            let status =
+                sender.get_queue().take_batch(&mut Batch::default(), 1 << 20, None, Waker::noop());
+            write_count += usize::from(matches!(status, QueueStatus::Ready));
+            tokio::time::advance(Duration::from_micros(100)).await;
+        }
+        write_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_short_writes_without_an_urgent_frame_are_paced() {
+        assert_eq!(count_writes(Priority::Immediate, 100).await, 516);
+        assert_eq!(count_writes(Priority::Deferred, 100).await, 99);
+        assert_eq!(count_writes(Priority::Urgent, 100).await, 10_000);
+        assert_eq!(count_writes(Priority::Immediate, FULL_WRITE_BYTES).await, 10_000);
     }
 }

@@ -13,7 +13,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, Interval, Sleep};
+use tokio::time::{Interval, Sleep};
 
 use crate::TransportError;
 use crate::connection::{ACCEPTANCE, Stream};
@@ -26,10 +26,6 @@ const BATCH_BYTES: usize = 256 << 10;
 const FRAGMENT_BYTES: usize = 64 << 10;
 /// A longer body is encrypted from its own buffer, instead of being copied next to the headers.
 const MAX_COPIED_BYTES: usize = 16 << 10;
-/// Short writes are limited to one per interval, after a burst. A busy connection thus sends fewer,
-/// larger packets and needs fewer wake-ups, while any other has no delay (journal/scaling.md).
-const SHORT_WRITE_INTERVAL: Duration = Duration::from_millis(1);
-const SHORT_WRITE_BURST_COUNT: u32 = 16;
 
 pub(crate) struct Writer {
     output: Output,
@@ -46,19 +42,9 @@ struct Output {
     buffer: Vec<u8>,
     /// Long bodies, each with the offset in `buffer` at which it belongs.
     long_bodies: Vec<(usize, Bytes)>,
-    deferral_timer: Pin<Box<Sleep>>,
+    write_timer: Pin<Box<Sleep>>,
     heartbeat_timer: Interval,
     liveness: Arc<Liveness>,
-}
-
-/// Takes a token from a token bucket that is full at `burst_restored_at`, and waits if it is empty.
-async fn pace_short_write(burst_restored_at: &mut Instant) {
-    let now = Instant::now();
-    *burst_restored_at = now.max(*burst_restored_at) + SHORT_WRITE_INTERVAL;
-    if *burst_restored_at > now + SHORT_WRITE_INTERVAL * SHORT_WRITE_BURST_COUNT {
-        // Tokio rounds a deadline up to its next tick, and ticks once per `SHORT_WRITE_INTERVAL`.
-        tokio::time::sleep_until(now).await;
-    }
 }
 
 impl Writer {
@@ -77,7 +63,7 @@ impl Writer {
             batch: Batch::default(),
             buffer: if listener_permit.is_some() { ACCEPTANCE.to_vec() } else { Vec::new() },
             long_bodies: Vec::new(),
-            deferral_timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            write_timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             heartbeat_timer: liveness.create_timer(),
             liveness,
         };
@@ -102,14 +88,9 @@ impl Writer {
 
 impl Output {
     async fn write_batches(&mut self) -> Result<(), TransportError> {
-        let mut burst_restored_at = Instant::now();
         loop {
             if !self.buffer.is_empty() {
-                let is_short = self.long_bodies.is_empty() && self.buffer.len() < FRAGMENT_BYTES;
                 self.write_buffer().await?;
-                if is_short {
-                    pace_short_write(&mut burst_restored_at).await;
-                }
             }
             if !poll_fn(|context| self.poll_batch(context)).await {
                 let shutdown = |context: &mut Context| {
@@ -123,14 +104,14 @@ impl Output {
     /// Fills the buffer, or returns false if nothing will ever be queued again.
     fn poll_batch(&mut self, context: &mut Context) -> Poll<bool> {
         loop {
-            let is_timer_armed = self.deferral_timer.as_mut().poll(context).is_pending();
+            let is_timer_armed = self.write_timer.as_mut().poll(context).is_pending();
+            let timer_deadline = is_timer_armed.then(|| self.write_timer.deadline());
             let waker = context.waker();
-            match self.queue.take_batch(&mut self.batch, BATCH_BYTES, is_timer_armed, waker) {
+            match self.queue.take_batch(&mut self.batch, BATCH_BYTES, timer_deadline, waker) {
                 QueueStatus::Ready => break,
                 QueueStatus::Finished => return Poll::Ready(false),
-                // An armed timer is left alone: it fires no later than the deadline.
-                QueueStatus::Waiting(Some(deadline)) if !is_timer_armed => {
-                    self.deferral_timer.as_mut().reset(deadline);
+                QueueStatus::Waiting(Some(deadline)) if timer_deadline != Some(deadline) => {
+                    self.write_timer.as_mut().reset(deadline);
                     ready!(tokio::task::coop::poll_proceed(context)).made_progress();
                 }
                 QueueStatus::Waiting(_) => {

@@ -184,7 +184,7 @@ fn report_error(events: &EventSender, sender: ReplicaId, error: PeerError) {
 impl Network for PeerLinks {
     fn send(&self, recipients: ReplicaSet, message: Bytes) {
         let frame = Bytes::from([&[AGREEMENT_TAG], &message[..]].concat());
-        let priority = Priority::Immediate;
+        let priority = Priority::Urgent;
         let faults = self.process.faults.get_faults();
         if faults.is_empty() {
             return self.mesh.send(recipients, &frame, priority);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use selex_config::{ClusterDirectory, EMBEDDED_WORKER, WorkerSettings};
 use selex_protocol::coordinator::Input;
-use selex_transport::{Connection, FrameReceiver, FrameSender};
+use selex_transport::{Connection, FrameReceiver, FrameSender, Priority};
 use selex_types::{PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::oneshot;
@@ -60,7 +60,7 @@ impl WorkerTable {
             // A link that has ended is about to report it.
             match &connected.commands {
                 CommandSender::Embedded(sender) => _ = sender.send(batch),
-                CommandSender::Remote(sender) => _ = send_batch(sender, &batch),
+                CommandSender::Remote(sender) => _ = send_commands(sender, &batch),
             }
         }
     }
@@ -182,4 +182,12 @@ impl WorkerAcceptor {
         }
         bail!("it sent nothing for {:?}", self.worker_timeout)
     }
+}
+
+/// Speculations start the executions and come once per block, so they are not paced.
+fn send_commands(sender: &FrameSender, commands: &[WorkerCommand]) -> anyhow::Result<()> {
+    let is_urgent =
+        commands.iter().any(|command| matches!(command, WorkerCommand::Speculate { .. }));
+    let priority = if is_urgent { Priority::Urgent } else { Priority::Immediate };
+    Ok(send_batch(sender, commands, priority)?)
 }

@@ -54,6 +54,9 @@ pub struct Tuning {
     /// The delay while at most `max_prompt_copy_count` objects have changed.
     pub prompt_substitution_delay: Duration,
     pub max_prompt_copy_count: usize,
+    /// Once a checkpoint's job is due, the following ones are sent with it until they have this many
+    /// entries. Must be positive.
+    pub persist_batch_entry_count: usize,
     /// Admission stops when all replicas together would need this long to execute again what no stable
     /// checkpoint covers, or when those requests take `max_stored_request_bytes` of memory.
     pub max_replay_time: Duration,
@@ -91,6 +94,7 @@ impl Default for Tuning {
             substitution_delay: Duration::from_secs(4),
             prompt_substitution_delay: Duration::from_millis(400),
             max_prompt_copy_count: 256,
+            persist_batch_entry_count: 1024,
             max_replay_time: Duration::from_secs(60),
             max_stored_request_bytes: 3 << 30,
             history_repair_bytes_per_second: WorkerConfig::DEFAULT_REPAIR_BYTES_PER_SECOND,

@@ -114,6 +114,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
         tuning: Tuning {
             max_prompt_copy_count: if random.random() { 0 } else { 256 },
             min_hedge_delay: Duration::from_millis(random.random_range(1..20)),
+            persist_batch_entry_count: if random.random() { 1 } else { 1024 },
             min_speculation_cost: Duration::from_micros(random.random_range(0..1000)),
             max_replay_time: Duration::from_secs(if random.random_bool(0.2) { 1 } else { 60 }),
             ..Tuning::default()

@@ -17,9 +17,6 @@ use super::Replicator;
 use super::inventory::Job;
 use crate::coordinator::{Context, Outbox, RequestLog};
 
-/// Once a job is due, the following ones are sent with it until they have this many entries.
-const BATCH_ENTRY_COUNT: usize = 1024;
-
 #[derive(Clone, Copy)]
 pub(super) struct OpenJob {
     pub id: PersistJobId,
@@ -64,7 +61,7 @@ impl Replicator {
     ) {
         while self.queued_jobs.front().is_some_and(|queued| queued.due_at <= context.now) {
             let mut entry_count = 0;
-            while entry_count < BATCH_ENTRY_COUNT
+            while entry_count < context.config.tuning.persist_batch_entry_count
                 && let Some(queued) = self.queued_jobs.pop_front()
             {
                 entry_count += self.send_queued_job(context, outbox, queued, Some(log));

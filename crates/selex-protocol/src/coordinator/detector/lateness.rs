@@ -3,12 +3,12 @@
 //! A receipt's lag is its delay after the first receipt for the same request. Overload delays all
 //! executors alike, so it does not make any of them look late (journal/hedging.md).
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{LocalTime, Sequence, WorkerId};
 
 use super::breaker::{Breaker, BreakerState};
+use crate::HashMap;
 
 /// The share of a correct replica's receipts that lag more than the estimate.
 const LATE_SHARE: f32 = 0.02;
@@ -25,7 +25,7 @@ const MAX_OVERDUE_SHARE: f32 = 1.0 / 8.0;
 /// A breaker also opens when every receipt has been late for this long, though none was overdue.
 const MAX_LATE_PERIOD: Duration = Duration::from_millis(500);
 /// A worker that gets no requests stops counting as late after this long.
-const LATENESS_MEMORY: Duration = Duration::from_secs(2);
+const LATENESS_TTL: Duration = Duration::from_secs(2);
 
 /// What can be expected of a worker, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,7 +76,7 @@ pub(super) struct Lateness {
     lag_estimate: Duration,
     /// When a lag last came near the estimate, or the estimate was last halved.
     confirmed_at: LocalTime,
-    workers: BTreeMap<WorkerId, WorkerRecord>,
+    workers: HashMap<WorkerId, WorkerRecord>,
 }
 
 impl Lateness {
@@ -101,7 +101,7 @@ impl Lateness {
         }
         self.lag_estimate = self.lag_estimate.clamp(limits[0], limits[1]);
         self.workers.retain(|&worker, record| {
-            record.late_period.take_if(|period| now > period.extended_at + LATENESS_MEMORY);
+            record.late_period.take_if(|period| now > period.extended_at + LATENESS_TTL);
             is_announced(worker)
         });
     }
@@ -172,5 +172,5 @@ impl Lateness {
 
 /// Saturates, since any number of observations can come before the estimate is next limited.
 fn scale_estimate(estimate: Duration, step: f32) -> Duration {
-    Duration::try_from_secs_f32(estimate.as_secs_f32() * (1.0 + step)).unwrap_or(Duration::MAX)
+    Duration::from_nanos((estimate.as_nanos() as u64 as f32 * (1.0 + step)) as u64)
 }

@@ -3,7 +3,7 @@
 use selex_types::limits::{MAX_KEYED_REPLY_BYTES, MAX_TEXT_BYTES};
 use selex_types::{
     Answer, Failure, FaultKind, Outcome, Plan, Receipt, ReceiptContent, ReplicaId, ReplicaSet,
-    Sequence, ServerMessage, Stage, WorkerId,
+    Sequence, ServerMessage, Stage, WorkerAddress, WorkerId,
 };
 
 use super::RequestTracker;
@@ -71,9 +71,7 @@ impl RequestTracker {
     /// Counts the receipts that arrived before their requests' blocks.
     pub fn apply_early_receipts(&mut self, context: &Context, outbox: &mut Outbox) {
         for peer in context.get_peer_ids().iter() {
-            let pop_receipt =
-                || self.early_receipts.pop_oldest(peer, context.state.position.sequence);
-            let receipts = std::iter::from_fn(pop_receipt).collect();
+            let receipts = self.early_receipts.take_through(peer, context.state.position.sequence);
             self.handle_receipts(context, outbox, peer, receipts);
         }
     }
@@ -106,16 +104,15 @@ impl RequestTracker {
         if stored.timing.first_receipt_at.is_none() {
             self.start_hedge_timer(context, sequence);
         }
-        let stored = &self.log[sequence];
-        let lag = stored.timing.get_lag(context.now);
-        let bucket = stored.assignment.get_anchor(sender).bucket;
-        if worker.is_some()
+        if let Some(worker) = worker
             && !self.log.remove_expected(sequence, ReplicaSet::single(sender)).is_empty()
-            && let Some(worker) = self.owners[sender.index()].get_owner(bucket)
+            && !is_own
         {
-            outbox.observe(
-                sender,
-                Observation::Receipt { worker, sequence, lag: lag.unwrap_or_default() },
+            self.report_receipt(
+                context,
+                outbox,
+                sequence,
+                WorkerAddress { replica: sender, worker },
             );
         }
 
@@ -131,6 +128,30 @@ impl RequestTracker {
             self.escalate_request(context, outbox, sequence, 0);
         }
         self.log.close_if_complete(sequence);
+    }
+
+    /// Tells the failure detector the lag of an expected receipt.
+    fn report_receipt(
+        &self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        producer: WorkerAddress,
+    ) {
+        let (stored, replica) = (&self.log[sequence], producer.replica);
+        let lag = stored.timing.get_lag(context.now).unwrap_or_default();
+        // Lateness counts against a bucket's owner, so a sibling's receipt must clear it. Without
+        // lateness, the lookup is not worth its cache miss.
+        let has_slow_workers =
+            context.suspicion.slow_workers.iter().any(|(slow, _)| slow.replica == replica);
+        let worker = if has_slow_workers || context.suspicion.suspected.contains(replica) {
+            self.owners[replica.index()].get_owner(stored.assignment.get_anchor(replica).bucket)
+        } else {
+            Some(producer.worker)
+        };
+        if let Some(worker) = worker {
+            outbox.observe(replica, Observation::Receipt { worker, sequence, lag });
+        }
     }
 
     /// Completes the session's result and replies, once the outcome is first trusted.

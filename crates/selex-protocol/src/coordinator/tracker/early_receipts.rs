@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use selex_types::{Receipt, ReplicaId, Sequence, get_encoded_length};
 
 const MAX_BYTES_PER_PEER: usize = 16 << 20;
+const GROUP_LENGTH: u64 = 256;
 
 #[derive(Clone, Default)]
 struct Buffer {
-    receipts: BTreeMap<Sequence, Receipt>,
+    /// By sequence divided by [`GROUP_LENGTH`].
+    groups: BTreeMap<u64, Vec<Receipt>>,
     byte_count: usize,
 }
 
@@ -29,18 +31,25 @@ impl EarlyReceipts {
         let buffer = &mut self.0[sender.index()];
         let byte_count = get_buffered_bytes(&receipt);
         if buffer.byte_count + byte_count <= MAX_BYTES_PER_PEER {
-            let replaced = buffer.receipts.insert(receipt.sequence, receipt);
-            buffer.byte_count += byte_count;
-            buffer.byte_count -= replaced.as_ref().map_or(0, get_buffered_bytes);
+            let group = buffer.groups.entry(receipt.sequence.0 / GROUP_LENGTH).or_default();
+            // Each block scans one group, so duplicates must not make that long.
+            if group.len() < 2 * GROUP_LENGTH as usize {
+                group.push(receipt);
+                buffer.byte_count += byte_count;
+            }
         }
     }
 
-    /// Removes and returns the sender's oldest buffered receipt if it is at or before `last`.
-    pub fn pop_oldest(&mut self, sender: ReplicaId, last: Sequence) -> Option<Receipt> {
-        let buffer = &mut self.0[sender.index()];
-        let receipt = buffer.receipts.first_entry().filter(|entry| *entry.key() <= last)?.remove();
-        buffer.byte_count -= get_buffered_bytes(&receipt);
-        Some(receipt)
+    /// Removes and returns the sender's receipts for the requests through `last`.
+    pub fn take_through(&mut self, sender: ReplicaId, last: Sequence) -> Vec<Receipt> {
+        let (buffer, mut taken) = (&mut self.0[sender.index()], Vec::new());
+        let take_from_group = |_: &u64, group: &mut Vec<Receipt>| {
+            taken.extend(group.extract_if(.., |receipt| receipt.sequence <= last));
+            group.is_empty()
+        };
+        buffer.groups.extract_if(..=last.0 / GROUP_LENGTH, take_from_group).for_each(drop);
+        buffer.byte_count -= taken.iter().map(get_buffered_bytes).sum::<usize>();
+        taken
     }
 }
 

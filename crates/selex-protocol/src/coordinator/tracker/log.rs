@@ -153,7 +153,8 @@ impl StoredRequest {
 
 pub(crate) struct RequestLog {
     first: Sequence,
-    len: usize,
+    /// One per request, so that discarding a checkpoint's requests need not read them.
+    charges: VecDeque<Charge>,
     /// Each but the last has `CHUNK_LENGTH` requests.
     chunks: VecDeque<Vec<StoredRequest>>,
     /// How many requests of the first chunk precede `first`.
@@ -172,7 +173,7 @@ impl RequestLog {
     pub fn new(stable_sequence: Sequence, replica_count: usize) -> Self {
         Self {
             first: stable_sequence.next(),
-            len: 0,
+            charges: VecDeque::new(),
             chunks: VecDeque::new(),
             discarded_count: 0,
             open: SequenceSet::default(),
@@ -185,7 +186,7 @@ impl RequestLog {
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.charges.len()
     }
 
     pub fn get(&self, sequence: Sequence) -> Option<&StoredRequest> {
@@ -212,6 +213,7 @@ impl RequestLog {
 
     pub(super) fn push(&mut self, stored: StoredRequest) {
         assert_eq!(stored.sequence.0, self.first.0 + self.len() as u64, "the log has no gaps");
+        self.charges.push_back(stored.charge);
         self.stored_cost_us += u64::from(stored.charge.cost_us);
         self.stored_bytes += stored.charge.byte_count as usize;
         if !stored.tally.is_certified() {
@@ -226,7 +228,6 @@ impl RequestLog {
             self.chunks.push_back(Vec::with_capacity(CHUNK_LENGTH));
         }
         self.chunks.back_mut().expect("a chunk has capacity").push(stored);
-        self.len += 1;
     }
 
     pub fn get_expected_cost_us(&self, executor: ReplicaId) -> u64 {
@@ -270,12 +271,12 @@ impl RequestLog {
             self.remove_expected(sequence, self[sequence].timing.expected);
             self.open.remove(&sequence);
         }
-        while let Some(oldest) = self.get(self.first).filter(|_| self.first <= last) {
-            let Charge { cost_us, byte_count } = oldest.charge;
+        while let Some(Charge { cost_us, byte_count }) =
+            self.charges.pop_front_if(|_| self.first <= last)
+        {
             self.stored_cost_us -= u64::from(cost_us);
             self.stored_bytes -= byte_count as usize;
             self.first = self.first.next();
-            self.len -= 1;
             self.discarded_count += 1;
         }
         let chunk_count = self.discarded_count / CHUNK_LENGTH;

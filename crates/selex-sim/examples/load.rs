@@ -24,6 +24,12 @@ enum Fault {
     ThreeDown,
     /// One replica is down, and two return wrong results.
     ThreeFaulty,
+    /// Three replicas have the benchmark's fault of this kind.
+    Slow,
+    WrongResult,
+    WrongObject,
+    Withhold,
+    Equivocate,
     /// The benchmark's `slow_disk` on every worker.
     SlowDisks,
     /// One worker's disk has 10 MiB/s.
@@ -136,7 +142,16 @@ fn main() {
 
 fn inject_fault(cluster: &mut Cluster, fault: Fault, slow_disk: DiskSpeed) {
     let [first, second, third] = [2, 5, 8].map(ReplicaId);
+    let none = Faults::default();
+    let mut add_behaviors = |faults: Faults| {
+        [first, second, third].into_iter().for_each(|replica| cluster.add_behavior(replica, faults))
+    };
     match fault {
+        Fault::Slow => add_behaviors(Faults { slow: true, ..none }),
+        Fault::WrongResult => add_behaviors(Faults { wrong_result: true, ..none }),
+        Fault::WrongObject => add_behaviors(Faults { wrong_object: true, ..none }),
+        Fault::Withhold => add_behaviors(Faults { withhold: true, ..none }),
+        Fault::Equivocate => add_behaviors(Faults { equivocate: true, ..none }),
         Fault::ThreeDown => {
             for replica in [first, second, third] {
                 cluster.crash_replica(replica, DataLoss::None);

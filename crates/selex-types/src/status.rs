@@ -142,6 +142,8 @@ define_counters! {
         escalated_request_count,
         /// Executions started because another executor was late, though not overdue.
         hedged_request_count,
+        /// Executions started because another worker of this replica was silent.
+        backup_task_count,
         /// Executions started before their block was final.
         speculated_request_count,
         /// Those of them that did not match the final block.

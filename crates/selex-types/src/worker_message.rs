@@ -106,6 +106,13 @@ pub enum WorkerCommand {
     Cancel(Sequence),
     /// If a thread is executing this request, treat its time limit as exceeded. The driver does that.
     Interrupt(Sequence),
+    /// Answer [`WorkerEvent::Pong`].
+    Ping,
+    /// Fetch `entry` from `source` only to verify it, and report [`WorkerEvent::WrongBytes`] on a mismatch.
+    Probe {
+        source: WorkerAddress,
+        entry: ObjectEntry,
+    },
     Persist(PersistJob),
     /// A checkpoint through `sequence` is stable and on disk. Tasks up to it are dropped, and
     /// outputs up to it need not stay in memory once no persist job needs them. `changes` has the
@@ -258,6 +265,7 @@ pub enum WorkerEvent {
     /// No source delivered this version. The worker keeps trying, and also takes the output of a
     /// later execution of the version's request.
     Unavailable(ObjectVersion),
+    Pong,
     Persisted(Vec<PersistJobId>),
     /// The task is dropped because of this record of an earlier attempt.
     Refused {

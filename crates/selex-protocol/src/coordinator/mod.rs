@@ -12,7 +12,7 @@
 //! | `history` | Keeps ordered requests and outcomes on disk, and serves them |
 //! | `replicator` | Keeps checkpointed versions on this replica's disks |
 //! | `state_sync` | Downloads a checkpoint from peers |
-//! | `detector` | Suspects peers, and reports them for demotion |
+//! | `detector` | Suspects peers, reports them for demotion, and probes demoted ones |
 //! | `loss_detector` | Finds objects of which no replica has a copy |
 //! | `announcer` | Sends heartbeats and the directory of workers |
 //! | `monitor` | Tells operators whether requests are served, whose, and which replicas have recovered |
@@ -60,7 +60,7 @@ use announcer::Announcer;
 use checkpointer::Checkpointer;
 use clock::TimerClock;
 use context::{Context, TrackedState};
-use detector::{FailureDetector, Observation};
+use detector::{FailureDetector, Observation, Prober};
 pub use exchange::{OrderingEvents, TrackingEvents};
 use exchange::{OrderingStatus, Progress, TrackingEvent};
 use history::History;
@@ -97,6 +97,7 @@ pub struct TrackingHalf {
     loss_detector: LossDetector,
     state_sync: StateSync,
     detector: FailureDetector,
+    prober: Prober,
     announcer: Announcer,
     progress: ProgressMonitor,
     recovery: RecoveryMonitor,
@@ -139,6 +140,7 @@ impl TrackingHalf {
             loss_detector: LossDetector::default(),
             state_sync: StateSync::default(),
             detector: FailureDetector::new(&context),
+            prober: Prober::default(),
             announcer: Announcer::default(),
             progress: ProgressMonitor::new(&context),
             recovery: RecoveryMonitor::new(&context),
@@ -210,6 +212,7 @@ impl TrackingHalf {
         self.tracker.handle_tick(&self.context, &mut self.outbox, self.ordering.window_cost_us);
         self.route_events();
         self.detector.report_peers(&self.context, &mut self.outbox);
+        self.prober.handle_tick(&self.context, &mut self.outbox, self.tracker.get_log());
         self.advance_checkpoints();
         self.advance_history();
         self.replicator.start_repairs(&self.context, &mut self.outbox);

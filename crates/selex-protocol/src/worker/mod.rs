@@ -42,6 +42,7 @@ use acquisition::{Acquirer, Progress};
 pub use interface::*;
 use memory::Memory;
 use outbox::Outbox;
+use patching::PatchFetcher;
 use persistence::Persister;
 use result_batch::{ResultBatch, SpeculativeResult};
 pub use scheduler::Rank;
@@ -57,6 +58,8 @@ pub struct Worker {
     result_batch: ResultBatch,
     persister: Persister,
     server: Server,
+    /// The fetches for [`WorkerCommand::Probe`].
+    probes: PatchFetcher,
     acquirer: Acquirer,
     context: Context,
 }
@@ -79,6 +82,7 @@ impl Worker {
             result_batch: ResultBatch::default(),
             persister: Persister::new(config.repair_bytes_per_second),
             server: Server::default(),
+            probes: PatchFetcher::default(),
             acquirer: Acquirer::new(config.address),
             context: Context {
                 now: LocalTime(0),
@@ -163,6 +167,11 @@ impl Worker {
                 self.scheduler.abandon_task(sequence);
             }
             WorkerCommand::Cancel(sequence) => self.scheduler.cancel_task(sequence),
+            WorkerCommand::Ping => context.outbox.report_event(WorkerEvent::Pong),
+            WorkerCommand::Probe { source, entry } => {
+                while self.probes.pop_expired(context.now, &mut self.acquirer).is_some() {}
+                self.probes.send_request(context, &mut self.acquirer, source, entry, Vec::new());
+            }
             WorkerCommand::Persist(job) => self.persister.add_job(context.now, job),
             WorkerCommand::Stabilize { sequence, changes } => {
                 self.scheduler.cancel_tasks_through(sequence);
@@ -201,6 +210,11 @@ impl Worker {
                 if self.persister.has_request(source, fetch_id) =>
             {
                 self.persister.handle_response(context, &mut self.acquirer, fetch_id, delta);
+            }
+            (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source))
+                if self.probes.has_request(source, fetch_id) =>
+            {
+                self.probes.verify_response(context, &mut self.acquirer, fetch_id, delta);
             }
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source)) => {
                 self.acquirer.handle_response(context, source, fetch_id, delta);

@@ -37,15 +37,25 @@ impl PatchFetcher {
         producers: &[WorkerAddress],
         base: Vec<Digest>,
     ) -> bool {
-        let (key, now, sources) = (entry.key(), context.now, acquirer.sources_mut());
-        let Some(source) = sources.find_source(now, key, producers, &[]) else { return false };
-        let deadline = now + sources.get_ranking(true).get_timeout();
+        let source = acquirer.sources_mut().find_source(context.now, entry.key(), producers, &[]);
+        source.map(|source| self.send_request(context, acquirer, source, entry, base)).is_some()
+    }
+
+    pub fn send_request(
+        &mut self,
+        context: &mut Context,
+        acquirer: &mut Acquirer,
+        source: WorkerAddress,
+        entry: ObjectEntry,
+        base: Vec<Digest>,
+    ) {
+        let (key, now) = (entry.key(), context.now);
+        let deadline = now + acquirer.sources_mut().get_ranking(true).get_timeout();
         let fetch_id = acquirer.allocate_fetch_id(now);
         let request = FetchMessage::Request { fetch_id, key, base: base.clone() };
         context.outbox.send(Peer::Worker(source), request);
         self.requests
             .insert(fetch_id, PatchRequest { entry, base, source, sent_at: now, deadline });
-        true
     }
 
     pub fn has_request(&self, source: WorkerAddress, fetch_id: u64) -> bool {

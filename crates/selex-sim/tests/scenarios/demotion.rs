@@ -1,7 +1,8 @@
 //! Who is demoted, and who returns.
 
 use selex_faults::Faults;
-use selex_sim::byzantine::{FalseHeights, FalseReports};
+use selex_sim::byzantine::{Behavior, FalseHeights, FalseReports, Rewritten, Sender};
+use selex_types::PeerMessage;
 
 use crate::*;
 
@@ -81,4 +82,42 @@ fn more_than_f_replicas_without_workers_do_not_displace_each_other() {
     assert!((3..=5).contains(&demotion_count), "{demotion_count} demotions");
     ReplicaSet::all(5).iter().for_each(|replica| cluster.resume_replica(replica));
     assert!(cluster.wait_until_demoted(ReplicaSet::EMPTY) < 10 * SECOND);
+}
+
+/// Sends wrong receipts, and correct checkpoint votes.
+#[derive(Debug)]
+struct WrongReceipts;
+
+impl Behavior for WrongReceipts {
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        recipient: ReplicaId,
+        message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        let wrong_result = matches!(message, PeerMessage::Receipts(_));
+        Faults { wrong_result, ..Faults::default() }
+            .rewrite_peer_message(sender, recipient, message)
+    }
+}
+
+fn assert_demoted_while_lying(behavior: impl Behavior + 'static) {
+    let mut cluster = start_cluster(1);
+    let liar = ReplicaId(2);
+    cluster.add_behavior(liar, behavior);
+    cluster.run_workload(60 * SECOND, 100);
+    assert_eq!(cluster.get_status(ReplicaId(0)).counters.demotion_count, 1);
+    assert_eq!(cluster.get_demoted(), ReplicaSet::single(liar));
+    cluster.make_correct(liar);
+    assert!(cluster.wait_until_demoted(ReplicaSet::EMPTY) < 12 * SECOND);
+}
+
+#[test]
+fn replica_is_not_restored_while_it_sends_wrong_receipts() {
+    assert_demoted_while_lying(WrongReceipts);
+}
+
+#[test]
+fn replica_is_not_restored_while_it_serves_wrong_bytes() {
+    assert_demoted_while_lying(Faults { wrong_object: true, ..Faults::default() });
 }

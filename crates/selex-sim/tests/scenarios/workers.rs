@@ -1,5 +1,6 @@
 //! Replicas that span several workers.
 
+use selex_sim::{Load, Operation};
 use selex_types::WorkerId;
 
 use crate::*;
@@ -27,4 +28,29 @@ fn buckets_move_to_an_added_worker_and_survive_the_loss_of_the_first() {
     assert!(cluster.count_stored_versions(ReplicaId(0)) > 0);
     assert!(measure_max_latency(&mut cluster, 2 * SECOND) < 500 * MILLISECOND);
     cluster.wait_until_settled();
+}
+
+fn count_backups(cluster: &Cluster) -> u64 {
+    cluster.sum_statuses(|status| status.counters.backup_task_count)
+}
+
+#[test]
+fn sibling_hides_the_stall_of_a_worker() {
+    let mut options = Options { worker_count: 3, object_count: 2000, ..Options::new(1) };
+    options.hardware.max_stall = 100 * MILLISECOND;
+    // No other replica hedges.
+    options.tuning.min_hedge_delay = SECOND;
+    let mut cluster = Cluster::start(options);
+    let report = cluster.run_load(&Load::new(600), 10 * SECOND);
+    assert!(report.get_latency(99) < 30 * MILLISECOND, "{report}");
+    assert!(count_backups(&cluster) > 0 && report.executions_per_request < 2.1, "{report}");
+    cluster.wait_until_settled();
+}
+
+#[test]
+fn long_task_gets_no_backup() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let operation = Operation { cost_us: 100_000, ..Operation::write(OBJECT) };
+    cluster.call_operation(CLIENT, operation).unwrap();
+    assert_eq!(count_backups(&cluster), 0);
 }

@@ -6,8 +6,8 @@ use selex_types::{FaultKind, LocalTime};
 
 use crate::Tuning;
 
-/// How long a proof is remembered. It outlasts the ordering of the reports.
-const PROOF_MEMORY: Duration = Duration::from_secs(2);
+/// It outlasts the ordering of the reports, and several probes that a faulty replica leaves unanswered.
+const PROOF_TTL: Duration = Duration::from_secs(8);
 const MAX_MISSED_VOTE_COUNT: u32 = 2;
 /// A peer whose count of incomplete buckets is constant for this long is no longer refilling.
 const REFILL_PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
@@ -51,7 +51,7 @@ impl FaultRecord {
     }
 
     pub fn find_proof(&self, now: LocalTime) -> Option<FaultKind> {
-        self.proof.filter(|&(_, time)| now < time + PROOF_MEMORY).map(|(kind, _)| kind)
+        self.proof.filter(|&(_, time)| now < time + PROOF_TTL).map(|(kind, _)| kind)
     }
 
     /// Returns the reason to report the replica for demotion, if any.

@@ -14,6 +14,7 @@
 mod breaker;
 mod faults;
 mod lateness;
+mod probing;
 mod reporting;
 #[cfg(test)]
 mod tests;
@@ -29,11 +30,12 @@ use super::Context;
 use faults::FaultRecord;
 use lateness::Lateness;
 pub(crate) use lateness::WorkerHealth;
+pub(crate) use probing::Prober;
 
 /// A receipt is overdue after this many hedge delays.
 const TIMEOUT_FACTOR: u32 = 4;
 
-/// What a component has seen of one replica. A `worker` is the owner of the request's bucket.
+/// What a component has seen of one replica. A late `worker` is the owner of the request's bucket.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Observation {
     /// Its heartbeat says that it is ready.

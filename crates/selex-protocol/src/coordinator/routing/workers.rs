@@ -69,7 +69,9 @@ impl TrackingHalf {
         if !context.workers.contains(worker) {
             return;
         }
+        tracker.record_activity(context, worker);
         match event {
+            WorkerEvent::Pong => tracker.handle_pong(context, worker),
             WorkerEvent::Executed { sequence, outcome, usage } => {
                 tracker.handle_executed(context, outbox, worker, sequence, outcome, usage);
             }

@@ -28,21 +28,22 @@ impl StoredRequest {
 impl RequestTracker {
     /// Moves the tasks of a worker that has left to the remaining ones.
     pub fn reassign_tasks(&mut self, context: &Context, outbox: &mut Outbox, departed: WorkerId) {
-        self.discard_speculations(context, outbox, |worker, _| worker == departed);
-        let tasks: Vec<_> = (self.log.iter())
-            .filter_map(|stored| match stored.execution {
-                Execution::Running(worker, purpose) if worker == departed => {
-                    Some((stored.sequence, purpose))
-                }
-                _ => None,
-            })
-            .collect();
-        for (sequence, purpose) in tasks {
+        self.discard_speculations(context, outbox, |speculation| speculation.worker == departed);
+        self.remove_liveness(context, departed);
+        for (sequence, purpose) in self.list_tasks(departed) {
             self.end_execution(context, outbox, sequence, Execution::NotStarted);
             if !self.log[sequence].tally.is_certified() {
                 self.start_execution(context, outbox, sequence, purpose, None);
             }
         }
+    }
+
+    pub(super) fn list_tasks(&self, worker: WorkerId) -> Vec<(Sequence, Purpose)> {
+        let find_task = |&sequence: &Sequence| match self.log[sequence].execution {
+            Execution::Running(running, purpose) if running == worker => Some((sequence, purpose)),
+            _ => None,
+        };
+        self.running.iter().filter_map(find_task).collect()
     }
 
     /// Executes a request that is not running, on `worker` or on the most suitable one. Without
@@ -80,6 +81,7 @@ impl RequestTracker {
         outbox: &mut Outbox,
         sequence: Sequence,
     ) {
+        self.cancel_backup(outbox, sequence);
         let Execution::Running(worker, _) = self.log[sequence].execution else { return };
         for recipient in self.list_task_recipients(context, sequence, worker) {
             outbox.send_to_worker(recipient, WorkerCommand::Cancel(sequence));
@@ -97,6 +99,7 @@ impl RequestTracker {
         let stored = &mut self.log[sequence];
         if let Execution::Running(worker, _) = std::mem::replace(&mut stored.execution, next) {
             self.loads.remove_load(worker, stored.get_charged_cost_us());
+            self.running.remove(&sequence);
         }
         stored.report_if_finished(context, outbox);
         self.log.close_if_complete(sequence);
@@ -158,6 +161,13 @@ impl RequestTracker {
             measured_us: selex_types::compute_cost_us(usage.cpu_us.into(), usage.acquired_bytes),
         });
         record_stages(outbox, context.now.duration_since(stored.timing.dispatched_at), usage);
+        if let Execution::Running(silent, _) = stored.execution
+            && self.silent_workers.find_backup(sequence) == Some(worker)
+        {
+            outbox.send_to_worker(silent, WorkerCommand::Cancel(sequence));
+        }
+        self.end_backup(sequence, worker);
+        self.cancel_backup(outbox, sequence);
         self.log[sequence].timing.executed_at.get_or_insert(context.now);
         let content =
             ReceiptContent::Full { request_digest: self.log[sequence].request.digest, outcome };
@@ -206,6 +216,7 @@ impl RequestTracker {
         stored.execution = Execution::Running(worker, purpose);
         stored.timing.dispatched_at = dispatched_at;
         self.loads.add_load(worker, stored.get_charged_cost_us());
+        self.running.insert(sequence);
     }
 
     pub(super) fn send_task(
@@ -250,6 +261,7 @@ impl RequestTracker {
                 } else if producers.is_empty() && !key.object.is_shared() {
                     *producers = self.list_loading_workers(context, key.object, executors);
                 }
+                producers.retain(|&source| !self.silent_workers.contains(context, source));
             }
         }
         task
@@ -324,9 +336,8 @@ impl RequestTracker {
         outbox: &mut Outbox,
         last: Sequence,
     ) {
-        let covered = self.log.iter().take_while(|stored| stored.sequence <= last);
-        let running: Vec<_> =
-            covered.filter(|stored| stored.is_running()).map(|stored| stored.sequence).collect();
+        let mut running = self.list_backups(last);
+        running.extend(self.running.range(..=last));
         running.into_iter().for_each(|sequence| self.cancel_execution(context, outbox, sequence));
     }
 }

@@ -77,6 +77,7 @@ impl RequestTracker {
         if matches!(stored.execution, Execution::Running(running, _) if running == worker) {
             self.end_execution(context, outbox, sequence, Execution::NotStarted);
         }
+        self.end_backup(sequence, worker);
     }
 
     pub(super) fn is_aborted(&self, context: &Context, sequence: Sequence) -> bool {
@@ -145,12 +146,16 @@ impl RequestTracker {
             return;
         }
         // A running execution may yet return, so it must end before the promise is made.
-        match stored.execution {
-            Execution::Running(worker, _) if stored.is_abort_forced => {
+        let running = match stored.execution {
+            Execution::Running(worker, _) => Some(worker),
+            _ => self.silent_workers.find_backup(sequence),
+        };
+        match running {
+            Some(worker) if stored.is_abort_forced => {
                 outbox.send_to_worker(worker, WorkerCommand::Interrupt(sequence));
             }
-            Execution::Running(..) => {}
-            _ => {
+            Some(_) => {}
+            None => {
                 let confirmed_workers = BTreeSet::new();
                 self.interruptions.insert(sequence, Interruption::Abandoning { confirmed_workers });
             }

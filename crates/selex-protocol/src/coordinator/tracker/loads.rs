@@ -13,7 +13,7 @@ pub(super) struct WorkerLoads {
     /// The cost of each worker's unfinished tasks.
     pending_costs_us: BTreeMap<WorkerId, u64>,
     /// The cost of the hedges that assigned work has not yet paid for.
-    hedge_debt_us: u64,
+    used_hedge_tokens_us: u64,
 }
 
 impl WorkerLoads {
@@ -40,20 +40,25 @@ impl WorkerLoads {
         bucket: BucketId,
         cost_us: u64,
     ) -> Option<WorkerId> {
-        let (tuning, workers) = (&context.config.tuning, &context.workers);
-        let owner = workers.get_owner(bucket)?;
-        let burst_us = tuning.hedge_burst.as_micros() as u64 * workers.count_threads();
-        let is_admitted = tuning.hedge_percent > 0
-            && self.hedge_debt_us < burst_us
-            && self.has_queue_within(context, owner, tuning.max_hedge_queue);
-        self.hedge_debt_us += if is_admitted { cost_us } else { 0 };
-        is_admitted.then_some(owner)
+        let owner = context.workers.get_owner(bucket)?;
+        let has_capacity =
+            self.has_queue_within(context, owner, context.config.tuning.max_hedge_queue);
+        (has_capacity && self.take_hedge_tokens(context, cost_us)).then_some(owner)
+    }
+
+    /// Charges `cost_us` to the budget for hedges, unless that is exhausted.
+    pub fn take_hedge_tokens(&mut self, context: &Context, cost_us: u64) -> bool {
+        let tuning = &context.config.tuning;
+        let burst_us = tuning.hedge_burst.as_micros() as u64 * context.workers.count_threads();
+        let has_tokens = tuning.hedge_percent > 0 && self.used_hedge_tokens_us < burst_us;
+        self.used_hedge_tokens_us += if has_tokens { cost_us } else { 0 };
+        has_tokens
     }
 
     /// Adds a share of an assigned request's `cost_us` to the budget for hedges.
-    pub fn earn_hedge_budget(&mut self, context: &Context, cost_us: u64) {
+    pub fn refill_hedge_tokens(&mut self, context: &Context, cost_us: u64) {
         let earned_us = cost_us * context.config.tuning.hedge_percent / 100;
-        self.hedge_debt_us = self.hedge_debt_us.saturating_sub(earned_us);
+        self.used_hedge_tokens_us = self.used_hedge_tokens_us.saturating_sub(earned_us);
     }
 
     /// Returns whether `worker` has at most `max_queue` of pending work per thread.
@@ -109,7 +114,7 @@ mod tests {
             std::iter::from_fn(|| loads.admit_hedge(&context, BUCKET, 4000)).count()
         };
         assert_eq!(count_hedges(&mut loads), 40, "80 ms for each of two threads");
-        (0..100).for_each(|_| loads.earn_hedge_budget(&context, 4000));
+        (0..100).for_each(|_| loads.refill_hedge_tokens(&context, 4000));
         loads.add_load(WorkerId(0), 30_000);
         assert_eq!(count_hedges(&mut loads), 0);
         loads.remove_load(WorkerId(0), 30_000);

@@ -15,6 +15,7 @@ mod log;
 mod lost_inputs;
 mod prefetching;
 mod sequence_set;
+mod silent_workers;
 mod speculation;
 mod statements;
 mod substitution;
@@ -22,7 +23,7 @@ mod tally;
 mod task;
 mod tracking;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use selex_types::{
     Answer, LocalTime, OutcomeFingerprint, OwnerTable, ReplicaId, Sequence, ServerMessage,
@@ -46,6 +47,9 @@ pub(super) struct RequestTracker {
     loads: loads::WorkerLoads,
     /// For each replica, which of its workers is expected to execute a bucket's requests.
     owners: Vec<OwnerTable>,
+    /// The requests whose execution is running.
+    running: BTreeSet<Sequence>,
+    silent_workers: silent_workers::SilentWorkers,
     speculations: speculation::Speculations,
     statements: statements::Statements,
     interruptions: BTreeMap<Sequence, interruptions::Interruption>,
@@ -67,6 +71,8 @@ impl RequestTracker {
             early_receipts: EarlyReceipts::new(replica_count),
             loads: loads::WorkerLoads::default(),
             owners: vec![OwnerTable::new(context.config.parameters.bucket_count); replica_count],
+            running: BTreeSet::new(),
+            silent_workers: silent_workers::SilentWorkers::default(),
             speculations: speculation::Speculations::default(),
             statements: statements::Statements::default(),
             interruptions: BTreeMap::new(),
@@ -90,6 +96,7 @@ impl RequestTracker {
 
     /// Checks the timers for which a tick is too coarse.
     pub fn handle_timeouts(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.check_silent_workers(context, outbox);
         self.check_hedge_timers(context, outbox);
     }
 
@@ -140,7 +147,7 @@ impl RequestTracker {
 
     /// Drops all requests, and continues after the checkpoint at `stable_sequence`.
     pub fn reset(&mut self, context: &Context, outbox: &mut Outbox, stable_sequence: Sequence) {
-        self.discard_speculations(context, outbox, |_, _| true);
+        self.discard_speculations(context, outbox, |_| true);
         self.cancel_through(context, outbox, Sequence(u64::MAX));
         let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
         outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));

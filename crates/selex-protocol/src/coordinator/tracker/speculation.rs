@@ -30,15 +30,21 @@ const SPECULATION_TIMEOUT: Duration = Duration::from_secs(1);
 const WASTE_DIVISOR: u64 = 50;
 const WASTE_BURST: Duration = Duration::from_secs(1);
 
-struct Speculation {
+pub(super) struct Speculation {
     id: SpeculationId,
-    worker: WorkerId,
+    pub worker: WorkerId,
     definition: TaskDefinition,
     /// The last final request at its start. The worker has no locations of later versions.
     located_through: Sequence,
     cost_us: u64,
     started_at: LocalTime,
     state: SpeculationState,
+}
+
+impl Speculation {
+    pub fn is_running_on(&self, worker: WorkerId) -> bool {
+        self.worker == worker && matches!(self.state, SpeculationState::Running)
+    }
 }
 
 enum SpeculationState {
@@ -208,21 +214,20 @@ impl RequestTracker {
     }
 
     pub(super) fn discard_old_speculations(&mut self, context: &Context, outbox: &mut Outbox) {
-        self.discard_speculations(context, outbox, |_, started_at| {
-            context.now > started_at + SPECULATION_TIMEOUT
+        self.discard_speculations(context, outbox, |speculation| {
+            context.now > speculation.started_at + SPECULATION_TIMEOUT
         });
     }
 
-    /// Discards each unconfirmed speculation whose worker and start time `is_selected` accepts.
+    /// Discards each unconfirmed speculation that `is_selected` accepts.
     pub(super) fn discard_speculations(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        is_selected: impl Fn(WorkerId, LocalTime) -> bool,
+        is_selected: impl Fn(&Speculation) -> bool,
     ) {
         let selected = self.speculations.by_sequence.iter().filter(|(_, speculation)| {
-            !matches!(speculation.state, SpeculationState::Confirmed)
-                && is_selected(speculation.worker, speculation.started_at)
+            !matches!(speculation.state, SpeculationState::Confirmed) && is_selected(speculation)
         });
         for sequence in selected.map(|(&sequence, _)| sequence).collect::<Vec<_>>() {
             self.discard_speculation(context, outbox, sequence);

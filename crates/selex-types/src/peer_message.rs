@@ -63,6 +63,8 @@ pub struct Heartbeat {
     pub applied_height: Height,
     pub stable_height: Height,
     pub is_ready: bool,
+    /// The mean cost of the tasks inside the sender's workers, over about the last second.
+    pub load_us: u32,
     pub recovery: crate::RecoveryStatus,
     /// The sender waits for a block that has this nonce.
     pub start_nonce: Option<crate::StartNonce>,

@@ -39,6 +39,7 @@ impl Announcer {
         outbox: &mut Outbox,
         recovery: RecoveryStatus,
         start_nonce: Option<StartNonce>,
+        load_us: u32,
     ) {
         if context.now >= self.next_heartbeat_at {
             self.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
@@ -46,6 +47,7 @@ impl Announcer {
                 applied_height: context.state.position.height,
                 stable_height: context.state.base.position().height,
                 is_ready: context.is_ready() && context.workers.has_owners(),
+                load_us,
                 recovery,
                 start_nonce,
             };

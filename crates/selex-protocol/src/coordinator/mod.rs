@@ -194,7 +194,7 @@ impl TrackingHalf {
         if std::mem::replace(&mut self.reported_height, height) != height
             || !outbox.progress.finished.is_empty()
         {
-            let load_corrections_us = tracker.get_log().compute_load_corrections(context);
+            let load_corrections_us = tracker.compute_load_corrections(context);
             let progress =
                 Progress { height, load_corrections_us, ..std::mem::take(&mut outbox.progress) };
             outbox.send_to_ordering(TrackingEvent::Progress(progress));
@@ -208,7 +208,14 @@ impl TrackingHalf {
         self.assign_buckets_if_due();
         self.update_monitors();
         let (recovery, nonce) = (self.get_recovery_status(), self.recovery.get_unordered_nonce());
-        self.announcer.send_announcements(&self.context, &mut self.outbox, recovery, nonce);
+        let load_us = self.tracker.get_mean_load_us();
+        self.announcer.send_announcements(
+            &self.context,
+            &mut self.outbox,
+            recovery,
+            nonce,
+            load_us,
+        );
         self.tracker.handle_tick(&self.context, &mut self.outbox, self.ordering.window_cost_us);
         self.route_events();
         self.detector.report_peers(&self.context, &mut self.outbox);

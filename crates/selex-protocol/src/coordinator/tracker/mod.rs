@@ -45,6 +45,7 @@ pub(super) struct RequestTracker {
     early_receipts: EarlyReceipts,
     fingerprints: Fingerprints,
     loads: loads::WorkerLoads,
+    mean_loads: balancing::MeanLoads,
     /// For each replica, which of its workers is expected to execute a bucket's requests.
     owners: Vec<OwnerTable>,
     /// The requests whose execution is running.
@@ -70,6 +71,7 @@ impl RequestTracker {
             log: RequestLog::new(context.state.position.sequence, replica_count),
             early_receipts: EarlyReceipts::new(replica_count),
             loads: loads::WorkerLoads::default(),
+            mean_loads: balancing::MeanLoads::new(context),
             owners: vec![OwnerTable::new(context.config.parameters.bucket_count); replica_count],
             running: BTreeSet::new(),
             silent_workers: silent_workers::SilentWorkers::default(),
@@ -113,6 +115,7 @@ impl RequestTracker {
             }
             count => count - 1,
         };
+        self.mean_loads.handle_tick(context, &self.log);
         self.discard_old_speculations(context, outbox);
         self.advance_interruptions(context, outbox);
         self.statements.send_announcement(context, outbox, &self.log);

@@ -79,6 +79,7 @@ pub(super) fn create_planned_request(
         byte_count: 0,
         rejection: None,
         received_at: None,
+        estimated_input_bytes: 0,
         required_logic_version: LogicVersion::INITIAL,
     }
 }

@@ -17,6 +17,7 @@ mod lost_outcomes;
 mod overload;
 mod repair;
 mod report_limits;
+mod selection;
 mod sessions;
 mod slow_disks;
 mod stalls;

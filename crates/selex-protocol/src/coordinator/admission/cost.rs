@@ -10,7 +10,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId};
+use selex_types::{
+    ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId, compute_cost_us,
+};
 
 use super::PlannedRequest;
 use crate::coordinator::exchange::OrderingEvent;
@@ -143,8 +145,9 @@ impl CostModel {
 
     /// Returns the request's share of the whole cluster's time.
     pub fn estimate_time_ns(&self, request: &PlannedRequest) -> u64 {
-        let cost_us =
-            request.get_charged_cost_us() as f64 * self.get_factor(request.request.body.id.client);
+        let declared_us =
+            compute_cost_us(request.get_charged_cost_us(), request.estimated_input_bytes);
+        let cost_us = declared_us as f64 * self.get_factor(request.request.body.id.client);
         // Every replica executes a write to a shared object.
         let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
         let capacity = if is_shared_write { self.thread_count } else { self.capacity };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use selex_types::{
-    Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, Timestamp,
+    Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, SizeClass, Timestamp,
 };
 
 use super::pool::PooledRequest;
@@ -68,8 +68,15 @@ impl Admission {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        submissions: Vec<(ConnectionId, VerifiedRequest)>,
+        mut submissions: Vec<(ConnectionId, VerifiedRequest)>,
     ) {
+        let classes =
+            context.state.list_size_classes(submissions.iter().map(|(_, request)| &request.0));
+        let mut sizes = classes.iter().map(|&class| SizeClass(class).get_byte_count());
+        for (_, VerifiedRequest(request)) in &mut submissions {
+            let object_count = request.plan.iter_ordinary_objects().count();
+            Arc::make_mut(request).estimated_input_bytes = sizes.by_ref().take(object_count).sum();
+        }
         handle_in_groups(
             self,
             submissions,

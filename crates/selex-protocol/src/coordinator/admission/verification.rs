@@ -28,6 +28,8 @@ pub(crate) struct PlannedRequest {
     pub required_logic_version: LogicVersion,
     /// When it reached this coordinator from a client. It then waits for its signature check.
     pub received_at: Option<LocalTime>,
+    /// The size of its objects in this replica's stable checkpoint, or 0 if it was not submitted.
+    pub estimated_input_bytes: u64,
 }
 
 /// What a request counts for in the limits on work and memory.
@@ -81,6 +83,7 @@ impl PlannedRequest {
                 byte_count,
                 required_logic_version,
                 received_at: None,
+                estimated_input_bytes: 0,
             }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
         }

@@ -110,9 +110,12 @@ impl ReplicatedState {
     }
 
     /// Returns [`SelectionHints::size_classes`] for a block of `requests`. The sizes are those of
-    /// the stable checkpoint, which differs between replicas, so only a proposer may use them.
-    pub fn list_size_classes(&self, requests: &[Arc<PlannedRequest>]) -> Bytes {
-        let objects = requests.iter().flat_map(|request| request.plan.iter_ordinary_objects());
+    /// the stable checkpoint, which differs between replicas, so selection gets them from a block.
+    pub fn list_size_classes<'a>(
+        &self,
+        requests: impl IntoIterator<Item = &'a Arc<PlannedRequest>>,
+    ) -> Bytes {
+        let objects = requests.into_iter().flat_map(|request| request.plan.iter_ordinary_objects());
         let objects: Vec<_> = objects.collect();
         let groups =
             objects.chunks(GROUP_LENGTH).inspect(|group| self.base.prefetch_objects(group));

@@ -78,7 +78,7 @@ impl RecordReplayer {
             }
             (_, Command::Admin(command)) if is_replacement(command) => Ok(None),
             (decision, _) => {
-                let outcome = decision.err().map(|result| Outcome::from_result(result));
+                let outcome = decision.err().map(Outcome::from_result);
                 check_outcome(outcome.as_ref(), record).map(|()| None)
             }
         }

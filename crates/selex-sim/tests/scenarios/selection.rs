@@ -29,7 +29,8 @@ fn read_of_two_objects_fetches_the_smaller_one_after_a_restart_and_a_state_sync(
         restart_replicas(&mut cluster, wiped, DataLoss::Wipe);
         cluster.run_for(20 * SECOND);
         cluster.take_fetches();
-        for _ in 0..30 {
+        // Their total cost is less than the difference between the penalties, so none moves.
+        for _ in 0..12 {
             cluster.call_operation(CLIENT, Operation::new(AccessMode::Read, objects)).unwrap();
         }
         let fetches = cluster.take_fetches();

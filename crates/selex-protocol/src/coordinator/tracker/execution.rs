@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use selex_types::{
-    ExecutionMode, ExecutionUsage, LocalTime, Location, ObjectId, ObjectVersion, Outcome,
-    ReceiptContent, ReplicaId, ReplicaSet, Sequence, Stage, Task, TaskInput, TaskMode,
-    WorkerAddress, WorkerCommand, WorkerId,
+    ExecutionMode, ExecutionUsage, LocalTime, Location, ObjectVersion, Outcome, ReceiptContent,
+    Sequence, Stage, Task, TaskInput, TaskMode, WorkerCommand, WorkerId,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -231,7 +230,7 @@ impl RequestTracker {
         let stored = &self.log[sequence];
         let task = stored.define_task().create_task(mode);
         let task = task.expect("a request with executors is for the service");
-        let task = self.locate_inputs(context, task, stored.assignment.executors, worker);
+        let task = self.locate_inputs(context, task, worker);
         outbox.send_to_worker(worker, WorkerCommand::Execute(task));
     }
 
@@ -240,7 +239,6 @@ impl RequestTracker {
         &mut self,
         context: &Context,
         mut task: Task,
-        executors: ReplicaSet,
         worker: WorkerId,
     ) -> Task {
         // Whoever has executed the request is not stalled, and has its inputs in memory.
@@ -259,28 +257,11 @@ impl RequestTracker {
                 let Some(Location { producers, .. }) = location else { continue };
                 if !executed.is_empty() {
                     producers.clone_from(&executed);
-                } else if producers.is_empty() && !key.object.is_shared() {
-                    *producers = self.list_loading_workers(context, key.object, executors);
                 }
                 producers.retain(|&source| !self.silent_workers.contains(context, source));
             }
         }
         task
-    }
-
-    /// Returns the workers of `executors` that read `object` from their own disks for a task anyway.
-    fn list_loading_workers(
-        &self,
-        context: &Context,
-        object: ObjectId,
-        executors: ReplicaSet,
-    ) -> Vec<WorkerAddress> {
-        let bucket = context.state.placement.get_bucket(object);
-        let maintainers = context.state.placement.get_maintainers(bucket, ReplicaSet::EMPTY);
-        let find_owner = |replica: ReplicaId| {
-            Some(WorkerAddress { replica, worker: self.owners[replica.index()].get_owner(bucket)? })
-        };
-        executors.intersection(maintainers).iter().filter_map(find_owner).collect()
     }
 
     /// Every worker reads the shared objects, so each executes their writes.

@@ -90,8 +90,7 @@ impl RequestTracker {
         {
             return;
         }
-        let (executors, anchor) =
-            (assignment.executors, assignment.get_anchor(context.config.replica));
+        let anchor = assignment.get_anchor(context.config.replica);
         let inputs = assignment.inputs;
         let parameters =
             TaskParameters { sequence, time, running_time, caller, logic_version, inputs };
@@ -112,7 +111,7 @@ impl RequestTracker {
             definition.request.get_charged_cost_us(),
         );
         self.loads.add_load(worker, cost_us);
-        let located = self.locate_inputs(context, task, executors, worker);
+        let located = self.locate_inputs(context, task, worker);
         outbox.send_to_worker(worker, WorkerCommand::Speculate { id, task: located });
         outbox.counters.speculated_request_count += 1;
         let speculation = Speculation {

@@ -28,6 +28,8 @@ pub struct Tuning {
     /// The lower limit of the hedge delay, which follows the observed lag between receipts. A receipt
     /// can wait 10 ms for other traffic, so a lower limit hedges the requests of an idle cluster.
     pub min_hedge_delay: Duration,
+    /// The lower limit while requests are ordered in every tick, so that votes carry the receipts.
+    pub min_busy_hedge_delay: Duration,
     /// Its upper limit.
     pub max_hedge_delay: Duration,
     /// The most that hedges add to a replica's assigned work. 0 turns them off.
@@ -81,6 +83,7 @@ impl Default for Tuning {
             shares_cores_with_worker: true,
             min_receipt_timeout: Duration::from_millis(80),
             min_hedge_delay: Duration::from_millis(12),
+            min_busy_hedge_delay: Duration::from_millis(6),
             max_hedge_delay: Duration::from_millis(1250),
             hedge_percent: 4,
             hedge_burst: Duration::from_millis(80),

@@ -39,7 +39,7 @@ fn sibling_hides_the_stall_of_a_worker() {
     let mut options = Options { worker_count: 3, object_count: 2000, ..Options::new(1) };
     options.hardware.max_stall = 100 * MILLISECOND;
     // No other replica hedges.
-    options.tuning.min_hedge_delay = SECOND;
+    options.tuning.min_busy_hedge_delay = SECOND;
     let mut cluster = Cluster::start(options);
     let report = cluster.run_load(&Load::new(600), 10 * SECOND);
     assert!(report.get_latency(99) < 30 * MILLISECOND, "{report}");

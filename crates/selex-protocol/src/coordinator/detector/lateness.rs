@@ -11,7 +11,7 @@ use super::breaker::{Breaker, BreakerState};
 use crate::HashMap;
 
 /// The share of a correct replica's receipts that lag more than the estimate.
-const LATE_SHARE: f32 = 0.02;
+const LATE_SHARE: f32 = 0.04;
 /// How much one such receipt raises the estimate.
 const ESTIMATE_STEP: f32 = 0.05;
 /// How much an overdue receipt raises it, which lags at least four times as long.
@@ -116,7 +116,7 @@ impl Lateness {
         now: LocalTime,
     ) {
         let record = self.workers.entry(worker).or_default();
-        // Stalls are as frequent as `LATE_SHARE`, and would raise the estimate to their own length.
+        // Stalls can be as frequent as `LATE_SHARE`, and would raise the estimate to their own length.
         if record.get_health(now) != WorkerHealth::Stalled {
             if lag > self.lag_estimate / 2 {
                 self.confirmed_at = now;

@@ -34,6 +34,8 @@ pub(crate) use probing::Prober;
 
 /// A receipt is overdue after this many hedge delays.
 const TIMEOUT_FACTOR: u32 = 4;
+/// The cluster is busy once requests were ordered in this many consecutive ticks.
+const MIN_BUSY_TICK_COUNT: u64 = 4;
 
 /// What a component has seen of one replica. A late `worker` is the owner of the request's bucket.
 #[derive(Debug, PartialEq)]
@@ -85,6 +87,9 @@ pub(super) struct FailureDetector {
     reports: BTreeMap<(ReplicaId, ReplicaId), Signed<Report>>,
     /// When this replica was last not ready.
     not_ready_at: LocalTime,
+    /// The last ordered request at the previous tick.
+    previous_sequence: Sequence,
+    busy_tick_count: u64,
 }
 
 impl FailureDetector {
@@ -95,6 +100,8 @@ impl FailureDetector {
             faults: replicas().map(|_| FaultRecord::new(context.now)).collect(),
             reports: BTreeMap::new(),
             not_ready_at: context.now,
+            previous_sequence: context.state.position.sequence,
+            busy_tick_count: 0,
         }
     }
 
@@ -136,8 +143,9 @@ impl FailureDetector {
         }
     }
 
+    /// Call it once per tick.
     pub fn compute_suspicion(&mut self, context: &Context) -> Suspicion {
-        let (tuning, demoted) = (&context.config.tuning, context.state.control.get_demoted());
+        let demoted = context.state.control.get_demoted();
         let (mut suspects, mut slow_workers) = (Vec::new(), Vec::new());
         for replica in context.get_peer_ids().iter() {
             let mut workers = self.rate_workers(context, replica);
@@ -173,14 +181,29 @@ impl FailureDetector {
         let mut lags: Vec<_> =
             peers.map(|peer| self.lateness[peer.index()].get_lag_estimate()).collect();
         lags.sort_unstable();
-        let hedge_delay =
-            lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or(tuning.min_hedge_delay);
+        let median_lag = lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let hedge_delay = median_lag.max(self.update_min_hedge_delay(context));
         Suspicion {
             suspected,
             avoided: avoided.map(|&(_, replica)| replica).collect(),
             slow_workers,
             hedge_delay,
-            receipt_timeout: tuning.min_receipt_timeout.max(TIMEOUT_FACTOR * hedge_delay),
+            receipt_timeout: context
+                .config
+                .tuning
+                .min_receipt_timeout
+                .max(TIMEOUT_FACTOR * hedge_delay),
+        }
+    }
+
+    fn update_min_hedge_delay(&mut self, context: &Context) -> Duration {
+        let (tuning, sequence) = (&context.config.tuning, context.state.position.sequence);
+        let has_advanced = std::mem::replace(&mut self.previous_sequence, sequence) < sequence;
+        self.busy_tick_count = if has_advanced { self.busy_tick_count + 1 } else { 0 };
+        if self.busy_tick_count >= MIN_BUSY_TICK_COUNT {
+            tuning.min_busy_hedge_delay
+        } else {
+            tuning.min_hedge_delay
         }
     }
 
@@ -192,7 +215,7 @@ impl FailureDetector {
     ) -> Vec<(WorkerAddress, WorkerHealth)> {
         let (tuning, infos) = (&context.config.tuning, context.peers.get_workers(replica));
         let lateness = &mut self.lateness[replica.index()];
-        let limits = [tuning.min_hedge_delay, tuning.max_hedge_delay];
+        let limits = [tuning.min_busy_hedge_delay, tuning.max_hedge_delay];
         lateness.expire_records(context.now, limits, |worker| {
             infos.iter().any(|info| info.id == worker)
         });

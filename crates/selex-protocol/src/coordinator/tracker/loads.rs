@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{BucketId, WorkerId, WorkerInfo};
+use selex_types::{WorkerId, WorkerInfo};
 
 use crate::coordinator::Context;
 use crate::coordinator::state::Anchor;
@@ -37,13 +37,13 @@ impl WorkerLoads {
     pub fn admit_hedge(
         &mut self,
         context: &Context,
-        bucket: BucketId,
+        anchor: Anchor,
         cost_us: u64,
     ) -> Option<WorkerId> {
-        let owner = context.workers.get_owner(bucket)?;
+        let worker = self.choose_worker(context, anchor)?;
         let has_capacity =
-            self.has_queue_within(context, owner, context.config.tuning.max_hedge_queue);
-        (has_capacity && self.take_hedge_tokens(context, cost_us)).then_some(owner)
+            self.has_queue_within(context, worker, context.config.tuning.max_hedge_queue);
+        (has_capacity && self.take_hedge_tokens(context, cost_us)).then_some(worker)
     }
 
     /// Charges `cost_us` to the budget for hedges, unless that is exhausted.
@@ -87,6 +87,8 @@ impl WorkerLoads {
 
 #[cfg(test)]
 mod tests {
+    use selex_types::BucketId;
+
     use super::*;
     use crate::coordinator::testing::create_context;
 
@@ -111,7 +113,7 @@ mod tests {
     fn hedges_need_budget_and_a_short_queue() {
         let (context, mut loads) = (create_context(1), WorkerLoads::default());
         let count_hedges = |loads: &mut WorkerLoads| {
-            std::iter::from_fn(|| loads.admit_hedge(&context, BUCKET, 4000)).count()
+            std::iter::from_fn(|| loads.admit_hedge(&context, Anchor::default(), 4000)).count()
         };
         assert_eq!(count_hedges(&mut loads), 40, "80 ms for each of two threads");
         (0..100).for_each(|_| loads.refill_hedge_tokens(&context, 4000));

@@ -40,7 +40,7 @@ impl RequestTracker {
             return;
         }
         let all = context.quorums.all();
-        let bucket = stored.assignment.get_anchor(context.config.replica).bucket;
+        let anchor = stored.assignment.get_anchor(context.config.replica);
         let suspected = self.find_slow_replicas(context, stored, all, WorkerHealth::Recovering);
         if timeout_count >= LAST_ROUND || is_replacement(context, stored, suspected, timeout_count)
         {
@@ -50,7 +50,7 @@ impl RequestTracker {
         if !stored.timing.is_late
             && is_replacement(context, stored, stalled, hedge_round)
             && let Some(worker) =
-                self.loads.admit_hedge(context, bucket, stored.get_charged_cost_us())
+                self.loads.admit_hedge(context, anchor, stored.get_charged_cost_us())
         {
             self.start_execution(context, outbox, sequence, Purpose::Hedge, Some(worker));
         }

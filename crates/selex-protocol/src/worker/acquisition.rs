@@ -195,12 +195,6 @@ impl Acquirer {
             round_backoff: ROUND_BACKOFF,
             has_skipped_broadcast: false,
         };
-        // A declared write that changed nothing leaves another version with the same digest.
-        if let Some(Ok(verified)) =
-            base.map(|(_, base)| acquisition.verify_object(key, base.clone()))
-        {
-            return self.finish_acquisition(verified);
-        }
         start_load(context, key, &mut acquisition);
         self.insert_acquisition(key, acquisition);
     }
@@ -232,11 +226,16 @@ impl Acquirer {
         let Some(mut acquisition) = self.take_acquisition(key) else { return };
         if let Some((version, object)) = found {
             acquisition.byte_count += object.len();
-            let object = match acquisition.verify_object(key, object) {
+            // Another version is only a base, even with the same digest. Otherwise a version could
+            // return after all replicas have answered that they lack it.
+            let is_exact = version == key.version;
+            let result =
+                if is_exact { acquisition.verify_object(key, object) } else { Err(object) };
+            let object = match result {
                 Ok(verified) => return self.finish_acquisition(verified),
                 Err(object) => object,
             };
-            if version == key.version && acquisition.is_first_round() {
+            if is_exact && acquisition.is_first_round() {
                 context.outbox.report_damage(key.object);
             }
             acquisition.base.get_or_insert(object);

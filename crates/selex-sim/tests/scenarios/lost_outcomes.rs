@@ -86,6 +86,34 @@ fn rejection_for_a_lost_object_is_repeated_after_a_restart() {
 }
 
 #[test]
+fn lost_version_does_not_return_through_an_older_one_with_its_digest() {
+    for worker_count in 1..=2 {
+        let options = Options { checkpoint_interval_ms: 10_000, worker_count, ..Options::new(1) };
+        let mut cluster = Cluster::start(options);
+        cluster.wait_for_checkpoint();
+        let maintainers = cluster.get_maintainers(OBJECT);
+        let is_neighbor =
+            |&object: &ObjectId| object != OBJECT && cluster.get_maintainers(object) == maintainers;
+        let neighbor = (0..40).map(ObjectId).find(is_neighbor).unwrap();
+        let transfer = Operation::new(AccessMode::Write, [OBJECT, neighbor]);
+        cluster
+            .call_operation(CLIENT, Operation { ending: selex_sim::Ending::Error, ..transfer })
+            .unwrap_err();
+        cluster.run_for(SECOND);
+        cluster.lose_object(OBJECT);
+        restart_replicas(&mut cluster, maintainers, DataLoss::None);
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap_err();
+        cluster.run_for(SECOND);
+        // They forget the loss of the transfer's outputs, which the others know.
+        restart_replicas(&mut cluster, maintainers, DataLoss::None);
+        cluster.wait_until_ready(maintainers);
+        let result = cluster.call_operation(CLIENT, Operation::write(neighbor));
+        assert_eq!(result, Err(Failure::ObjectLost(neighbor)));
+        cluster.wait_for_checkpoint();
+    }
+}
+
+#[test]
 fn cluster_serves_again_after_losing_objects_under_load() {
     for (seed, is_restarted) in (1..=6).zip([true, false].into_iter().cycle()) {
         let options = Options { seed, checkpoint_interval_ms: 10_000, ..Options::new(1) };

@@ -5,8 +5,9 @@ use selex_types::{CheckpointVote, ObjectEntry, ObjectId, ReplicaId, ReplicaSet, 
 use crate::Cluster;
 use crate::node::{Node, NodeId};
 
-/// The checks read every object at every step, which is too slow for larger states.
-pub(crate) const MAX_CHECKED_OBJECT_COUNT: u64 = 1000;
+/// The checks read every object. So a larger state is checked once per checkpoint and for one of its
+/// voters, not at every step and vote.
+const MAX_SMALL_OBJECT_COUNT: u64 = 1000;
 
 impl Node {
     fn holds_intact_copy(&self, entry: ObjectEntry) -> bool {
@@ -46,8 +47,10 @@ impl Cluster {
 
     /// Checks that each version of the stable checkpoint would still have a correct holder if
     /// further replicas, up to f in all, became faulty.
-    pub(crate) fn check_durability(&self) {
-        if self.options.object_count > MAX_CHECKED_OBJECT_COUNT {
+    pub(crate) fn check_durability(&mut self) {
+        let height = Some(self.get_stable_snapshot().position().height);
+        let is_repeated = std::mem::replace(&mut self.oracle.durable_height, height) == height;
+        if self.options.object_count > MAX_SMALL_OBJECT_COUNT && is_repeated {
             return;
         }
         let (snapshot, faulty) = (self.get_stable_snapshot(), self.get_faulty());
@@ -63,7 +66,8 @@ impl Cluster {
 
     /// Checks that `vote` claims only versions that are durable on the voter's disks.
     pub(crate) fn check_claims(&mut self, node: NodeId, vote: &CheckpointVote) {
-        if self.options.object_count > MAX_CHECKED_OBJECT_COUNT {
+        let is_sampled = vote.height.0 as usize % self.nodes.len() == node;
+        if self.options.object_count > MAX_SMALL_OBJECT_COUNT && !is_sampled {
             return;
         }
         let entries = self.oracle.get_entries(vote.height);

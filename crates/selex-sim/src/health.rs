@@ -9,7 +9,6 @@ use selex_types::{
 };
 
 use crate::Cluster;
-use crate::durability::MAX_CHECKED_OBJECT_COUNT;
 use crate::faults::LOSS_DETECTION_TIME;
 use crate::node::{Node, NodeId};
 
@@ -95,9 +94,7 @@ impl Cluster {
     fn check_recovered_objects(&mut self, id: NodeId, height: Height, start: Start) {
         let (node, block) = (&self.nodes[id], &self.agreement.chain[height.0 as usize - 1]);
         let is_unnoticed = |time| start.time <= time && block.time <= time + LOSS_DETECTION_TIME;
-        if self.options.object_count > MAX_CHECKED_OBJECT_COUNT
-            || node.scrubbed_at.values().copied().chain(node.destroyed_at).any(is_unnoticed)
-        {
+        if node.scrubbed_at.values().copied().chain(node.destroyed_at).any(is_unnoticed) {
             return;
         }
         // A version that a later stable checkpoint replaces is not fetched. Its successor has f + 1 holders.

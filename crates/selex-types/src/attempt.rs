@@ -26,8 +26,7 @@ pub enum TaskMode {
 pub enum AttemptRecord {
     /// The service raised a fatal signal or called `exit`.
     Crashed,
-    /// The execution exceeded its limit on CPU time, or exceeded its limit on elapsed time as all
-    /// earlier ones did.
+    /// The execution exceeded its limit on elapsed time, and no earlier one on this worker returned.
     Hung,
     /// The execution exceeded its limit on elapsed time, but an earlier one may have returned.
     Stalled,
@@ -35,11 +34,19 @@ pub enum AttemptRecord {
     Retried,
     /// The worker has promised never to call the service for the task again.
     Abandoned,
+    /// The execution exceeded its limit on CPU time.
+    ExceededCpuLimit,
 }
 
 impl AttemptRecord {
-    pub const ALL: [Self; 5] =
-        [Self::Crashed, Self::Hung, Self::Stalled, Self::Retried, Self::Abandoned];
+    pub const ALL: [Self; 6] = [
+        Self::Crashed,
+        Self::Hung,
+        Self::Stalled,
+        Self::Retried,
+        Self::Abandoned,
+        Self::ExceededCpuLimit,
+    ];
 
     /// Returns whether the service is never called for the task again.
     pub fn is_final(self) -> bool {
@@ -85,7 +92,7 @@ impl AttemptHistory {
     pub fn plan_attempt(&self, mode: &TaskMode) -> Attempt {
         let has_never_returned = match self.state {
             None => *mode == TaskMode::Execute,
-            Some(state) => state == AttemptRecord::Hung,
+            Some(state) => matches!(state, AttemptRecord::Hung | AttemptRecord::ExceededCpuLimit),
         };
         Attempt {
             retry_count: self.retry_count + u32::from(*mode == TaskMode::Retry),
@@ -103,7 +110,7 @@ impl AttemptHistory {
 pub enum NoResultCause {
     /// See [`AttemptRecord::Crashed`].
     Crashed,
-    /// See [`AttemptRecord::Hung`]. The sender goes on retrying, so this alone decides nothing.
+    /// The execution timed out. The sender goes on retrying, so this alone decides nothing.
     Hung,
     /// Each of the sender's workers has recorded [`AttemptRecord::Abandoned`].
     Abandoned,

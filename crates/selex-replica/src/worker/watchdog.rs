@@ -102,7 +102,7 @@ impl Watchdog {
         self.elapsed_time += interval;
         let factor = 2u32.saturating_pow(self.guard.retry_count.load(Relaxed));
         if cpu_time.saturating_sub(self.initial_cpu_time) >= CPU_TIME_LIMIT * factor {
-            self.end_process(create_entry(entry, AttemptRecord::Hung));
+            self.end_process(create_entry(entry, AttemptRecord::ExceededCpuLimit));
         } else if self.elapsed_time >= ELAPSED_TIME_LIMIT * factor {
             self.end_process(entry);
         }

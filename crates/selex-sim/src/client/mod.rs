@@ -39,6 +39,8 @@ pub struct Submission {
     pub replies: Vec<(Answer, ReplicaSet)>,
     digest: Digest,
     is_abandoned: Arc<AtomicBool>,
+    /// The call has no timeout, and the client can renew the request's deadline.
+    is_unlimited: bool,
     /// The highest sequence that any client had accepted when the request was first sent.
     preceding_sequence: Sequence,
 }
@@ -217,7 +219,11 @@ impl Cluster {
     pub fn submit_request(&mut self, request: Request) -> RequestHandle {
         let unsent = self.clients.unsent.remove(&request.compute_digest());
         let prepared = unsent.filter(|unsent| unsent.get_attempt().as_ref() == Some(&request));
-        self.send_request(&prepared.unwrap_or(PreparedRequest::restore(request)), Duration::MAX)
+        let is_renewable = prepared.is_some();
+        let handle = self
+            .send_request(&prepared.unwrap_or(PreparedRequest::restore(request)), Duration::MAX);
+        self.clients.submissions[handle.0].is_unlimited &= is_renewable;
+        handle
     }
 
     pub fn resubmit_request(&mut self, handle: RequestHandle) {
@@ -231,13 +237,18 @@ impl Cluster {
         let clocks = (0..self.nodes.len()).map(|node| self.get_clock(node));
         let latest_time = clocks.max().expect("the cluster has nodes") + timeout.min(YEAR);
         self.oracle.record_call(request.compute_digest(), latest_time);
-        self.start_call(prepared, request, |call, now| Waiter::for_sending(call, timeout, now))
+        let is_unlimited = timeout == Duration::MAX;
+        self.start_call(prepared, request, is_unlimited, |call, now| {
+            Waiter::for_sending(call, timeout, now)
+        })
     }
 
     /// Waits for the outcome of a request that was sent, without a new attempt.
     pub fn resolve_request(&mut self, prepared: &PreparedRequest) -> RequestHandle {
         let request = prepared.get_attempt().expect("the request was sent");
-        self.start_call(prepared, request, |call, now| Waiter::for_resolving(call, YEAR, now))
+        self.start_call(prepared, request, false, |call, now| {
+            Waiter::for_resolving(call, YEAR, now)
+        })
     }
 
     /// Stops retrying a request.
@@ -268,6 +279,7 @@ impl Cluster {
         &mut self,
         prepared: &PreparedRequest,
         request: Request,
+        is_unlimited: bool,
         create_waiter: impl FnOnce(Call, Instant) -> Waiter<Call>,
     ) -> RequestHandle {
         let (digest, sent_at, now) = (request.compute_digest(), self.now(), self.get_instant());
@@ -282,6 +294,7 @@ impl Cluster {
                 replies: Vec::new(),
                 digest,
                 is_abandoned: Arc::default(),
+                is_unlimited,
                 preceding_sequence: clients.highest_accepted,
             });
             RequestHandle(clients.submissions.len() - 1)
@@ -290,6 +303,7 @@ impl Cluster {
             let submission = &mut clients.submissions[handle.0];
             submission.accepted = None;
             submission.result = None;
+            submission.is_unlimited = is_unlimited;
             submission.is_abandoned = Arc::default();
             let (is_abandoned, results) =
                 (submission.is_abandoned.clone(), clients.result_sender.clone());
@@ -315,6 +329,12 @@ impl Cluster {
             self.oracle.record_answer(submission.digest, answer);
             submission.accepted = Some((answer.clone(), now));
         }
+        let is_key_refused = matches!(result, Err(CallError::Unauthorized { .. }))
+            && self.oracle.may_be_unauthorized(&submission.request.body);
+        assert!(
+            submission.accepted.is_some() || !submission.is_unlimited || is_key_refused,
+            "{id:?} has no timeout, but ended without an answer: {result:?}"
+        );
         if let Some((Answer::Ordered { sequence, .. }, _)) = submission.accepted {
             let preceding = submission.preceding_sequence;
             assert!(

@@ -13,6 +13,7 @@ use crate::{Cluster, DataLoss};
 pub(crate) struct Attempts {
     histories: BTreeMap<(WorkerId, Sequence), AttemptHistory>,
     is_stalling: bool,
+    is_spinning: bool,
     /// The executions that have started and do not return.
     stalled: Vec<(WorkerId, Sequence, Attempt)>,
 }
@@ -73,11 +74,35 @@ impl Cluster {
 
     /// Lets the oldest stalled execution exceed its limit on elapsed time, and restarts `replica`.
     pub fn expire_watchdog(&mut self, replica: ReplicaId) {
+        self.record_timeout(replica);
+        self.crash_replica(replica, DataLoss::None);
+        self.resume_replica(replica);
+    }
+
+    /// Does what [`Self::expire_watchdog`] does, but restarts only that execution's worker.
+    pub fn expire_worker_watchdog(&mut self, replica: ReplicaId) {
+        let worker = self.record_timeout(replica);
+        self.crash_worker(replica, worker);
+        self.resume_replica(replica);
+    }
+
+    /// Makes the stalled executions of `replica` exceed their limit on CPU time instead.
+    pub fn set_spinning(&mut self, replica: ReplicaId) {
+        self.get_node_mut(replica).attempts.is_spinning = true;
+    }
+
+    /// Returns the worker of the oldest stalled execution.
+    fn record_timeout(&mut self, replica: ReplicaId) -> WorkerId {
         let attempts = &mut self.get_node_mut(replica).attempts;
         let stalled = std::mem::take(&mut attempts.stalled);
         let &(worker, sequence, attempt) = stalled.first().expect("an execution is stalled");
-        attempts.add_record(worker, sequence, attempt.timeout_record);
-        self.crash_replica(replica, DataLoss::None);
-        self.resume_replica(replica);
+        let record = if attempts.is_spinning {
+            AttemptRecord::ExceededCpuLimit
+        } else {
+            attempt.timeout_record
+        };
+        attempts.add_record(worker, sequence, record);
+        self.oracle.record_timeout(sequence);
+        worker
     }
 }

@@ -15,9 +15,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_service::plan_request;
 use selex_types::{
-    AccessMode, Answer, Block, Command, Digest, Failure, Height, ObjectEntry, ObjectId, Outcome,
-    Receipt, ReceiptContent, Request, RequestId, RequestResult, Sequence, Snapshot,
-    StableCheckpoint, Task, TaskInput, Timestamp,
+    AccessMode, AdminCommand, Answer, Block, ClientId, Command, Digest, Failure, Height,
+    ObjectEntry, ObjectId, Outcome, PublicKey, Receipt, ReceiptContent, Request, RequestBody,
+    RequestId, RequestResult, Sequence, Snapshot, StableCheckpoint, Task, TaskInput, Timestamp,
 };
 
 use self::model::Model;
@@ -46,6 +46,7 @@ pub(crate) struct Oracle {
     model: Model,
     /// The model has executed every task up to this sequence.
     modeled_sequence: Sequence,
+    initial_keys: BTreeMap<ClientId, PublicKey>,
     records: BTreeMap<Sequence, Record>,
     final_requests: BTreeMap<Digest, FinalRequest>,
     digests_by_payload: BTreeMap<(Timestamp, Bytes), Digest>,
@@ -63,6 +64,8 @@ pub(crate) struct Oracle {
     stable: Arc<Snapshot>,
     /// The epochs in which a checkpoint became stable.
     pub stable_epochs: BTreeSet<u64>,
+    /// The last stable checkpoint whose durability was checked.
+    pub durable_height: Option<Height>,
 }
 
 /// Stores the first statement of a fact, and compares every later one with it.
@@ -77,6 +80,8 @@ fn check_agreement<T: Clone + Debug + PartialEq>(
 
 impl Oracle {
     pub fn new(genesis: &Genesis) -> Self {
+        let tables = genesis.checkpoint.snapshot.decode_client_tables();
+        let clients = tables.expect("the genesis is well-formed").into_iter().flatten();
         Self {
             model: Model::new(&genesis.objects),
             modeled_sequence: Sequence(0),
@@ -91,6 +96,8 @@ impl Oracle {
             positions: BTreeMap::from([(Height(0), Sequence(0))]),
             roots: BTreeMap::new(),
             stable_epochs: BTreeSet::new(),
+            durable_height: None,
+            initial_keys: clients.map(|(id, record)| (id, record.profile.key)).collect(),
             stable: genesis.checkpoint.snapshot.clone(),
         }
     }
@@ -101,6 +108,23 @@ impl Oracle {
 
     pub fn record_lost_object(&mut self, object: ObjectId) {
         self.model.lost_objects.insert(object);
+    }
+
+    pub fn record_timeout(&mut self, sequence: Sequence) {
+        self.model.timed_out_requests.insert(sequence);
+    }
+
+    /// Returns whether `body` lacks its client's initial key, or a command may have changed that.
+    pub fn may_be_unauthorized(&self, body: &RequestBody) -> bool {
+        let mut commands = self.final_requests.values().map(|entry| &entry.request.body.command);
+        self.initial_keys.get(&body.id.client) != Some(&body.key)
+            || commands.any(|command| {
+                let Command::Admin(command) = command else { return false };
+                matches!(
+                    **command,
+                    AdminCommand::RevokeClient { .. } | AdminCommand::RekeyClient { .. }
+                )
+            })
     }
 
     pub fn is_lost(&self, object: ObjectId) -> bool {

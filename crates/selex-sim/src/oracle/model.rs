@@ -19,6 +19,8 @@ pub(crate) struct Model {
     pub lost_objects: BTreeSet<ObjectId>,
     /// These were computed from a lost object, so their versions cannot be rebuilt.
     pub derived_objects: BTreeSet<ObjectId>,
+    /// Only these can be aborted, since the service never crashes.
+    pub timed_out_requests: BTreeSet<Sequence>,
     /// The first version of each object that has [`Digest::LOST`].
     first_unknown_versions: BTreeMap<ObjectId, Sequence>,
 }
@@ -30,6 +32,7 @@ impl Model {
             objects: objects.collect(),
             lost_objects: BTreeSet::new(),
             derived_objects: BTreeSet::new(),
+            timed_out_requests: BTreeSet::new(),
             first_unknown_versions: BTreeMap::new(),
         }
     }
@@ -79,7 +82,7 @@ impl Model {
         let may_lack_input = loss_failure.is_some()
             || plan.accesses.iter().any(|access| self.derived_objects.contains(&access.object));
         let imposed_failure = stated_failure.filter(|&failure| match failure {
-            Failure::Aborted => true,
+            Failure::Aborted => self.timed_out_requests.contains(&sequence),
             Failure::OutcomeLost => may_lack_input,
             // Objects that were in use when they were destroyed may survive in memory.
             Failure::ObjectLost(object) if !self.derived_objects.is_empty() => {

@@ -66,7 +66,27 @@ fn accepted_request_is_not_aborted_when_it_stalls_on_all_replicas_after_a_restar
 
 #[test]
 fn hang_is_aborted_once_the_last_replica_has_timed_out_too() {
+    check_abort_after_last_timeout(start_cluster(1));
     let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    cluster.get_replicas().iter().for_each(|replica| cluster.set_spinning(replica));
+    check_abort_after_last_timeout(cluster);
+}
+
+#[test]
+fn request_that_blocks_separate_workers_is_aborted() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let replicas = cluster.get_replicas();
+    set_stalling(&mut cluster, replicas, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    for _ in 0..2 {
+        cluster.run_for(STALL_DURATION);
+        replicas.iter().for_each(|replica| cluster.expire_worker_watchdog(replica));
+    }
+    assert_eq!(*cluster.wait_for_answer(request).get_result(), Err(Failure::Aborted));
+    cluster.wait_for_checkpoint();
+}
+
+fn check_abort_after_last_timeout(mut cluster: Cluster) {
     let (first, last) = (get_ranked(&cluster, 0..3), get_ranked(&cluster, 3..4));
     set_stalling(&mut cluster, first.union(last), true);
     let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
@@ -139,4 +159,23 @@ fn worker_that_declines_speculations_executes_each_final_request_at_once() {
         assert!(cluster.sum_statuses(|status| status.counters.speculated_request_count) >= 20);
         assert_eq!(cluster.sum_statuses(|status| status.counters.discarded_speculation_count), 0);
     }
+}
+
+#[test]
+fn timeout_on_one_worker_does_not_abort_the_accepted_result_of_another() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let (replicas, ranking) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT));
+    let (replier, liar) = (ranking[0], ranking[1]);
+    cluster.add_behavior(liar, FalseNoResult::new(&[NoResultCause::Abandoned]));
+    cluster.add_behavior(liar, Withhold::drop_all(Traffic::Receipts));
+    set_stalling(&mut cluster, replicas.without(liar), true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(STALL_DURATION);
+    cluster.set_stalling(replier, false);
+    cluster.expire_worker_watchdog(replier);
+    assert!(cluster.wait_for_answer(request).get_result().is_ok());
+    restart_replicas(&mut cluster, ReplicaSet::single(replier), DataLoss::None);
+    get_ranked(&cluster, 2..4).iter().for_each(|replica| cluster.expire_watchdog(replica));
+    set_stalling(&mut cluster, replicas, false);
+    cluster.wait_for_checkpoint();
 }

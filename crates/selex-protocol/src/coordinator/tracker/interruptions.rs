@@ -52,6 +52,11 @@ impl RequestTracker {
         record: AttemptRecord,
     ) {
         let Some(stored) = self.log.get(sequence) else { return };
+        // A worker does not know what the others returned to an earlier process of the coordinator.
+        let may_have_returned =
+            self.is_repeated(sequence) && iter_known_workers(context).any(|other| other != worker);
+        let is_hang = record == AttemptRecord::ExceededCpuLimit
+            || (record == AttemptRecord::Hung && !may_have_returned);
         let interruption = self.interruptions.entry(sequence).or_insert_with(|| {
             let client = stored.caller.client;
             tracing::error!(%sequence, %client, ?record, "a request crashed or hung the service");
@@ -69,7 +74,7 @@ impl RequestTracker {
             (AttemptRecord::Abandoned, Interruption::Retrying { .. }) => {
                 *interruption = Interruption::Abandoning { confirmed_workers: [worker].into() };
             }
-            (AttemptRecord::Hung, Interruption::Retrying { .. }) => {
+            (_, Interruption::Retrying { .. }) if is_hang => {
                 self.statements.set_own_cause(context, sequence, Hung);
             }
             _ => {}
@@ -170,9 +175,9 @@ impl RequestTracker {
             return;
         };
         // After a restart, any worker can get the request.
-        let workers = context.workers.iter_ids().chain(context.config.expected_workers.clone());
-        let remaining: BTreeSet<_> =
-            workers.filter(|worker| !confirmed_workers.contains(worker)).collect();
+        let remaining: BTreeSet<_> = iter_known_workers(context)
+            .filter(|worker| !confirmed_workers.contains(worker))
+            .collect();
         let mut is_complete = true;
         for worker in remaining {
             let is_connected = context.workers.contains(worker);
@@ -185,5 +190,26 @@ impl RequestTracker {
             self.interruptions.insert(sequence, Interruption::Final);
             self.statements.set_own_cause(context, sequence, Abandoned);
         }
+    }
+}
+
+/// Iterates over the connected and the configured workers, with repetitions.
+fn iter_known_workers(context: &Context) -> impl Iterator<Item = WorkerId> {
+    context.workers.iter_ids().chain(context.config.expected_workers.iter().copied())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn request_that_a_state_sync_applies_again_may_have_had_a_result() {
+        let context = create_context(1);
+        let mut tracker = RequestTracker::new(&context, Vec::new());
+        tracker.first_new_sequence = Some(Sequence(1));
+        assert!(!tracker.is_repeated(Sequence(9)));
+        tracker.reset(&context, &mut Outbox::default(), Sequence(5));
+        assert!(tracker.is_repeated(Sequence(9)));
     }
 }

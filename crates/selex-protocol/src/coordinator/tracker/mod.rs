@@ -152,6 +152,8 @@ impl RequestTracker {
     pub fn reset(&mut self, context: &Context, outbox: &mut Outbox, stable_sequence: Sequence) {
         self.discard_speculations(context, outbox, |_| true);
         self.cancel_through(context, outbox, Sequence(u64::MAX));
+        // The later requests are applied again, without the results that they may have had.
+        self.first_new_sequence = None;
         let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
         outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));
     }

@@ -1,5 +1,6 @@
 //! Four replicas of the counter service, and a client.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use selex_client::{CallError, Client, ClientOptions, Identity};
@@ -90,12 +91,21 @@ impl TestCluster {
     }
 
     pub fn set_logic_version(&self, version: u32, timeout: Duration) -> Result<(), CallError> {
-        self.call_admin(AdminCommand::SetLogicVersion { version: LogicVersion(version) }, timeout)
-    }
-
-    pub fn call_admin(&self, command: AdminCommand, timeout: Duration) -> Result<(), CallError> {
+        let command = AdminCommand::SetLogicVersion { version: LogicVersion(version) };
         let request = self.identity.prepare_admin_request(command);
         self.runtime.block_on(self.client.send_request(&request, timeout)).map(drop)
+    }
+
+    /// Runs the command `abort`, and returns its error output if it fails.
+    pub fn run_abort_command(&self, sequence: Sequence) -> Result<(), String> {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.env("SELEX_CLUSTER", self.processes.directory().path());
+        let output = command.args(["abort", &sequence.to_string()]).output().unwrap();
+        if output.status.success() {
+            Ok(())
+        } else {
+            Err(String::from_utf8(output.stderr).unwrap())
+        }
     }
 
     /// Waits until a process ends, and returns the error that reports it with its log's end.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selex_client::{CallError, Rejection};
-use selex_types::{AdminCommand, Failure, IdempotencyKey, ReplicaId, RequestOptions, Sequence};
+use selex_types::{Failure, IdempotencyKey, ReplicaId, RequestOptions, Sequence};
 
 use crate::cluster::{REPLICAS, TIMEOUT, TestCluster};
 use crate::service::{
@@ -94,6 +94,8 @@ pub fn administrator_aborts_a_hang_while_one_replica_is_down() {
     assert!(!error.is_final(), "{error:?}");
     let message = "crashed or hung the service sequence=1 ";
     assert!(cluster.read_logs()[..3].iter().all(|log| log.contains(message)));
-    cluster.call_admin(AdminCommand::AbortRequest { sequence: Sequence(1) }, TIMEOUT).unwrap();
+    let error = cluster.run_abort_command(Sequence(2)).unwrap_err();
+    assert!(error.contains("0 replicas report that request 2 hung"), "{error}");
+    cluster.run_abort_command(Sequence(1)).unwrap();
     assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
 }

@@ -2,8 +2,11 @@
 
 mod cluster;
 mod crashes;
+mod program;
 mod service;
 mod versions;
+
+use std::process::ExitCode;
 
 use clap::Parser;
 use libtest_mimic::Trial;
@@ -21,7 +24,10 @@ macro_rules! list_trials {
     };
 }
 
-fn main() {
+fn main() -> ExitCode {
+    if std::env::var_os("SELEX_CLUSTER").is_some() && std::env::args().any(|word| word == "abort") {
+        return selex_cli::run_program::<program::Program>();
+    }
     if let Ok(Command::Replica(arguments)) = Command::try_parse() {
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
         let get_flag =

@@ -112,6 +112,25 @@ fn speculation_on_a_block_that_never_becomes_final_has_no_effect() {
 }
 
 #[test]
+fn speculative_outcome_is_not_used_for_another_request_at_its_sequence() {
+    let mut cluster = start_with_slow_agreement(MILLISECOND);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.partition_network(get_ranked(&cluster, 0..5));
+    let expiring = cluster.prepare_operation(CLIENT, Operation::write(OBJECT), Default::default());
+    let count_speculations =
+        |cluster: &Cluster| cluster.sum_statuses(|status| status.counters.speculated_request_count);
+    let initial_count = count_speculations(&cluster);
+    cluster.send_request(&expiring, 400 * MILLISECOND);
+    cluster.run_for(450 * MILLISECOND);
+    assert!(count_speculations(&cluster) >= initial_count + 4);
+    cluster.restore_links();
+    // It is too cheap for a speculation of its own, which would replace the other.
+    let operation = Operation { cost_us: 100, ..Operation::write(OBJECT) };
+    cluster.call_operation(OTHER_CLIENT, operation).unwrap();
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
 fn proposed_request_with_a_forged_signature_is_not_executed() {
     let mut cluster = start_with_slow_agreement(Duration::ZERO);
     let command = cluster.create_command(Operation::write(OBJECT));

@@ -67,7 +67,9 @@ pub fn import_directory(directory: &Path) -> Result<Book, String> {
     for (&id, object) in objects.iter().filter(|(id, _)| is_portfolio_object(**id)) {
         let portfolio = Portfolio::decode(id, object, &view).unwrap();
         let margin = portfolio.compute_margin(&view, rules.logic_version.0);
-        margins.extend(margin.map(|margin| (portfolio.name.to_string(), margin)));
+        if !matches!(margin, Err(selex_margin::MarginError::MissingScenarios(_))) {
+            margins.insert(portfolio.name.to_string(), margin.unwrap());
+        }
         portfolios.insert(portfolio.name.to_string(), portfolio);
     }
     let market = MarketData::decode(&objects[&MARKET_OBJECT]).unwrap();

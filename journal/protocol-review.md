@@ -50,3 +50,44 @@ executed, which is part of the rise. A proposer would have to apply its unapplie
 `Node::find_ancestry` advances the block clock to a proposal's parent, which since the lookahead need not be notarized. In
 commonware-consensus 2026.10.0, `optimistic_ancestry_payload` accepts a parent only with a certificate, or with this replica's own
 verification and vote. So a leader cannot move the clock with a parent that was refused.
+
+## A third reading
+
+Another reader, who had written none of it, read the changes after release 0.2: running time and revisions, idempotency keys, start nonces,
+the history's completeness, stalls, lost inputs, the coordinator's two halves, and abbreviated receipts. Not read: the tracking half's driver,
+the history's index and serving, most of the selector, and the standbys.
+
+### Fixed
+
+Each test failed before its fix.
+
+| Finding | Fix | Test |
+|---|---|---|
+| An accepted write became `Aborted`, with one liar. A replica's first worker timed out, its second returned, and its coordinator restarted. The first worker's record then stood for the replica, while the other two had stalled too | With several workers, a timeout of elapsed time counts only for a request from after the coordinator's start. A timeout of CPU time has its own record, and always counts | `timeout_on_one_worker_does_not_abort_the_accepted_result_of_another` |
+| A state sync discards the results of the later requests, but they still counted as never executed. So the replica could state a hang, or that it never had a result, after its own reply | They count as repeated, as after a restart | `request_that_a_state_sync_applies_again_may_have_had_a_result`, a unit test |
+| After a loss beyond f, correct replicas gave one request two outcomes, in 3 of the first 280 seeds of the load test. A write that changes nothing leaves a version with its predecessor's digest. All workers answered that they lacked it, but one later took the predecessor for it | Another version is only the base of a fetch | `lost_version_does_not_return_through_an_older_one_with_its_digest` |
+
+For the first, asking every worker before the statement is not enough: a first attempt that returns leaves no record, and a record for each
+would be a sync per request. For the third, a search that also matches digests is not enough: the predecessor can be rebuilt after the search.
+A promise in the worker's memory ends with a restart. The price is a round trip without pages, where an executor has an older version and no
+write since then has changed anything. It was not measured.
+
+`selex abort` had never run. The test of a forced abort now calls it, and it worked unchanged.
+
+### The simulation's checks
+
+- The model accepted `Aborted` for any request. It now does so only after a timeout of that request.
+- A call that failed counted as answered. A call without a timeout, whose deadline the client can renew, must now end with f + 1 replies,
+  unless its key may be invalid.
+- Nothing on disk was checked above 1,000 objects. Such a state is now checked once per stable checkpoint, for one voter's claims, and at each
+  report of health. A sample at every step was tried first. It still iterated over all objects, and one scenario had not ended after 9 minutes.
+- Two new tests fail without the lower bound on a block's time, and without the comparison of a speculation with its final task.
+
+### Left, by reading
+
+- No order of events between the halves was found that breaks a state sync.
+- Once all correct replicas have timed out, one retry can return while the others abandon the request. If f replicas then fall silent,
+  even a forced abort has only 2f statements, until one of them is back.
+- A coordinator that has restarted does not know a worker that is neither configured nor connected, so the first fix does not cover one.
+- A request counts as from after a start by its block's time, which may be 100 ms ahead. The start nonce would be exact.
+- The model has no quotas, so it lets any keyed read go without a new key table.

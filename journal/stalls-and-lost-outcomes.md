@@ -26,8 +26,7 @@ could return. The command triggers the same durable promise, and lowers the thre
 because no checkpoint covers the command without the request's outcome.
 
 What remains: a retry that returns just as the others promise leaves one result and n - 1 promises, which needs the command. The records are
-per worker, so a replica whose second worker returned can state its first worker's timeout after a restart, if it had no fingerprint yet.
-That matters only if the request timed out on every correct replica.
+per worker; [the later review](protocol-review.md#a-third-reading) has the rule for several workers.
 
 ## Lost inputs
 

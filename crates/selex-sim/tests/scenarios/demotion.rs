@@ -1,8 +1,9 @@
 //! Who is demoted, and who returns.
 
 use selex_faults::Faults;
+use selex_sim::Operation;
 use selex_sim::byzantine::{Behavior, FalseHeights, FalseReports, Rewritten, Sender};
-use selex_types::PeerMessage;
+use selex_types::{AccessMode, PeerMessage};
 
 use crate::*;
 
@@ -105,7 +106,12 @@ fn assert_demoted_while_lying(behavior: impl Behavior + 'static) {
     let mut cluster = start_cluster(1);
     let liar = ReplicaId(2);
     cluster.add_behavior(liar, behavior);
-    cluster.run_workload(60 * SECOND, 100);
+    // A demoted replica would still execute writes of shared objects, so there are none.
+    for index in 0..2000 {
+        let objects = [index % 19, 20 + index % 17].map(ObjectId);
+        cluster.submit_operation(CLIENT, Operation::new(AccessMode::Write, objects));
+        cluster.run_for(30 * MILLISECOND);
+    }
     assert_eq!(cluster.get_status(ReplicaId(0)).counters.demotion_count, 1);
     assert_eq!(cluster.get_demoted(), ReplicaSet::single(liar));
     cluster.make_correct(liar);

@@ -58,6 +58,18 @@ async fn one_block_of_the_leader_is_checked_before_its_vote() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_timers_do_not_lower_the_block_rate() {
+    let mut cluster = Cluster::start(1, 1).await;
+    // Timers round this up to 11 ms.
+    cluster.get_handle(0).set_block_interval(millis(101) / 10);
+    cluster.run_for(millis(200)).await;
+    let height = cluster.get_height();
+    cluster.run_for(millis(2020)).await;
+    let block_count = cluster.get_height().0 - height.0;
+    assert!((199..=201).contains(&block_count), "{block_count} blocks");
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_block_is_checked_once() {
     let mut cluster = Cluster::start(4, 1).await;
     cluster.run_for(millis(2000)).await;

@@ -21,7 +21,7 @@ use crate::wire::{Channel, Message, Position};
 pub struct Outbox {
     held: VecDeque<(WriteNumber, Output)>,
     held_finalizations: VecDeque<(WriteNumber, Finalization)>,
-    pub last_vote_write: WriteNumber,
+    last_vote_write: WriteNumber,
     last_finalize_vote_write: WriteNumber,
     /// The newest released certificate of each kind.
     certificates: BTreeMap<Kind, ReleasedCertificate>,
@@ -54,13 +54,7 @@ const MAX_HELD_COUNT_FOR_RESOLVER: usize = MAX_HELD_COUNT / 4;
 
 impl Outbox {
     pub fn add_vote(&mut self, epoch: u64, bytes: Bytes, log: &mut Log) {
-        self.last_vote_write = if std::env::var_os("SELEX_BATCH_VOTES").is_some()
-            && Statement::decode(&bytes).is_some_and(|vote| vote.kind == Kind::Finalize)
-        {
-            log.get_next_write()
-        } else {
-            log.request_write()
-        };
+        self.last_vote_write = log.request_write();
         if Statement::decode(&bytes).is_some_and(|vote| vote.kind == Kind::Finalize) {
             self.last_finalize_vote_write = self.last_vote_write;
         }

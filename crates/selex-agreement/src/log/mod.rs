@@ -159,9 +159,6 @@ impl Log {
         self.required_write
     }
 
-    pub fn get_next_write(&self) -> WriteNumber {
-        self.started_write + 1
-    }
     pub fn get_durable_write(&self) -> WriteNumber {
         self.durable_write
     }

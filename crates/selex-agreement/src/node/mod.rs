@@ -189,9 +189,6 @@ impl Node {
         self.poll_rejoin();
         self.poll_timeout();
         self.run_until_stalled()?;
-        if self.get_vote_write_deadline().is_some_and(|d| d <= self.now) {
-            self.log.request_write();
-        }
         self.actions.extend(self.log.start_write().map(Action::Write));
         self.send_due_frames();
         Ok(self.actions.drain(..))
@@ -332,7 +329,6 @@ impl Node {
             Some(self.block_clock.get_deadline()),
             self.rejoin.get_deadline(),
             self.fetcher.get_deadline(),
-            self.get_vote_write_deadline(),
             self.get_proposal_deadline(),
             self.get_announcement_deadline(),
         ];
@@ -341,10 +337,6 @@ impl Node {
         future.fold(self.now + self.config.timeouts.max_view, Ord::min)
     }
 
-    fn get_vote_write_deadline(&self) -> Option<Instant> {
-        (self.outbox.last_vote_write == self.log.get_next_write())
-            .then(|| self.pacemaker.get_earliest_proposal() + std::time::Duration::from_millis(5))
-    }
     pub fn get_status(&self) -> Status {
         let header = self.create_header();
         let needs_checkpoint = self.chain.has_discarded_backlog()

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::{
     Certificate, Manifest, ObjectEntry, ObjectId, PartitionInfo, Snapshot, StableCheckpoint,
-    create_object_table, decode, encode, iter_object_table, merge_object_tables,
+    create_object_table, decode, iter_object_table, merge_object_tables,
 };
 
 use crate::directory::Directory;
@@ -132,7 +132,7 @@ impl Writer {
         }
         let manifest = Manifest { partitions: Vec::new(), ..snapshot.manifest().clone() };
         let certificate = Certificate::clone(&checkpoint.certificate);
-        self.journal.append_frame(&encode(&Frame { certificate, manifest, updates }))?;
+        self.journal.append_frame(&Frame { certificate, manifest, updates })?;
         self.saved = Some(snapshot.clone());
         if self.rewrite_cursor == partitions.len() {
             self.rewrite_cursor = 0;

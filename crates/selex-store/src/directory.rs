@@ -11,6 +11,8 @@ use selex_filesystem::lock_directory;
 use crate::error::{IoContext, Result, StoreError};
 
 const FORMAT_FILE_NAME: &str = "FORMAT";
+/// The most that one file has in the device's queue, unless its mode is [`WriteMode::Buffered`].
+const WRITEBACK_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 512 << 10 };
 
 pub(crate) struct Directory {
     path: PathBuf,
@@ -85,10 +87,15 @@ impl Directory {
         Ok(files)
     }
 
-    pub fn create_file(self: &Arc<Self>, number: u32, extension: &str) -> Result<AppendFile> {
+    pub fn create_file(
+        self: &Arc<Self>,
+        number: u32,
+        extension: &str,
+        mode: WriteMode,
+    ) -> Result<AppendFile> {
         let path = self.get_file_path(number, extension);
         let file = File::create_new(&path).add_context("create", &path)?;
-        Ok(AppendFile { directory: self.clone(), path, file, length: 0, synced_length: 0 })
+        Ok(AppendFile { directory: self.clone(), path, file, mode, length: 0, synced_length: 0 })
     }
 
     pub fn remove_file(&self, number: u32, extension: &str) -> Result<()> {
@@ -112,10 +119,23 @@ fn write_atomically(path: &Path, text: &str) -> io::Result<()> {
     fs::rename(temporary_path, path)
 }
 
+/// When appended bytes reach the device. In every mode, only a sync makes them durable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteMode {
+    /// All at once at the next sync, which delays the device's other writes.
+    Buffered,
+    /// In chunks of `WRITEBACK_BYTES`, one at a time, so that a sync of the agreement log waits for
+    /// at most one (journal/incremental-writeback.md).
+    Incremental,
+    /// Like `Incremental`, and each written chunk leaves the page cache, so the next reuses its memory.
+    Uncached,
+}
+
 pub(crate) struct AppendFile {
     directory: Arc<Directory>,
     path: PathBuf,
     file: File,
+    mode: WriteMode,
     length: u64,
     synced_length: u64,
 }
@@ -125,33 +145,40 @@ impl AppendFile {
         self.length
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
-        #[cfg(test)]
-        crate::tests::disk::consume_space(&self.file, bytes).add_context("write", &self.path)?;
-        self.file.write_all(bytes).add_context("write", &self.path)?;
-        self.length += bytes.len() as u64;
-        self.directory.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.write_all(bytes).add_context("write", &self.path)
+    }
+
+    /// Waits for the file's earlier writeback, and asks the kernel to start writing the rest.
+    pub fn start_writeback(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        {
+            let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
+            let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+            #[allow(unsafe_code)]
+            // SAFETY: the descriptor is open, and the call accesses no memory.
+            if unsafe { libc::sync_file_range(descriptor, 0, 0, flags) } != 0 {
+                // The kernel reports a failed writeback only once, so a later sync would succeed.
+                let error = io::Error::last_os_error();
+                if error.raw_os_error() != Some(libc::ENOSYS) {
+                    return Err(error);
+                }
+            }
+        }
         Ok(())
     }
 
-    /// Asks the kernel to start writing the file, without waiting.
-    pub fn start_writeback(&self) {
-        // POSIX_FADV_DONTNEED would start writeback too, but evicts pages that are read again.
-        // A failure shows in the later sync.
+    /// Asks the kernel to drop the written pages before `end_offset` from its cache.
+    pub fn evict_cached_pages(&self, end_offset: u64) {
         #[cfg(target_os = "linux")]
-        #[allow(unsafe_code)]
-        // SAFETY: the descriptor is open, and the call accesses no memory.
-        unsafe {
-            let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
-            libc::sync_file_range(descriptor, 0, 0, libc::SYNC_FILE_RANGE_WRITE);
+        if let length @ Some(_) = std::num::NonZero::new(end_offset) {
+            // A failure only leaves the pages cached.
+            let _ = rustix::fs::fadvise(&self.file, 0, length, rustix::fs::Advice::DontNeed);
         }
-    }
-
-    /// Asks the kernel to drop the file's synced pages from its cache.
-    pub fn evict_cached_pages(&self) {
-        // A failure only leaves the pages cached.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 
     /// Makes the file's contents and its directory entry durable.
@@ -166,6 +193,32 @@ impl AppendFile {
             self.directory.sync()?;
         }
         self.synced_length = self.length;
+        Ok(())
+    }
+}
+
+impl Write for AppendFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let max_byte_count = match self.mode {
+            WriteMode::Buffered => usize::MAX,
+            _ => (WRITEBACK_BYTES - self.length % WRITEBACK_BYTES) as usize,
+        };
+        let bytes = &bytes[..bytes.len().min(max_byte_count)];
+        #[cfg(test)]
+        crate::tests::disk::consume_space(&self.file, bytes)?;
+        self.file.write_all(bytes)?;
+        self.length += bytes.len() as u64;
+        self.directory.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        if bytes.len() == max_byte_count {
+            self.start_writeback()?;
+            if self.mode == WriteMode::Uncached {
+                self.evict_cached_pages(self.length - WRITEBACK_BYTES);
+            }
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

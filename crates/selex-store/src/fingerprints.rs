@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use selex_types::{OutcomeFingerprint, Sequence, decode, encode};
+use selex_types::{OutcomeFingerprint, Sequence, decode};
 
-use crate::directory::{AppendFile, Directory};
+use crate::directory::{AppendFile, Directory, WriteMode};
 use crate::error::Result;
 use crate::frame::{append_frame, replay_file};
 
@@ -52,10 +52,14 @@ impl FingerprintLog {
                     self.directory.remove_file(number, EXTENSION)?;
                 }
                 self.files.push((next_number, Sequence(0)));
-                self.active_file.insert(self.directory.create_file(next_number, EXTENSION)?)
+                self.active_file.insert(self.directory.create_file(
+                    next_number,
+                    EXTENSION,
+                    WriteMode::Uncached,
+                )?)
             }
         };
-        append_frame(file, &encode(fingerprints))?;
+        append_frame(file, &fingerprints)?;
         let (_, last) = self.files.last_mut().expect("the active file is listed");
         *last = find_last_sequence(fingerprints).max(*last);
         Ok(())

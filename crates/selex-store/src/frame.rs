@@ -3,20 +3,60 @@
 //! Each process appends to new files only, so a torn tail is never overwritten and needs no repair.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::Path;
+
+use borsh::BorshSerialize;
 
 use crate::directory::AppendFile;
 use crate::error::{IoContext, Result};
 
 /// The payload's length (8 bytes), its CRC-32, and the CRC-32 of those two fields.
 pub(crate) const HEADER_BYTES: usize = 16;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+/// A payload that is already encoded, and so gets no length prefix.
+pub(crate) struct EncodedPayload<'a>(pub &'a [u8]);
+
+impl BorshSerialize for EncodedPayload<'_> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
+#[derive(Default)]
+struct ChecksumWriter {
+    byte_count: u64,
+    hasher: crc32fast::Hasher,
+}
+
+impl Write for ChecksumWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.byte_count += bytes.len() as u64;
+        self.hasher.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 /// Appends one frame without a sync, and returns its length.
-pub(crate) fn append_frame(file: &mut AppendFile, payload: &[u8]) -> Result<u64> {
-    file.append(&encode_header(payload.len() as u64, crc32fast::hash(payload)))?;
-    file.append(payload)?;
-    Ok((HEADER_BYTES + payload.len()) as u64)
+pub(crate) fn append_frame(file: &mut AppendFile, payload: &impl BorshSerialize) -> Result<u64> {
+    write_frame(file, payload).add_context("write", file.path())
+}
+
+/// Serializes `payload` twice, which is cheaper than the page faults of a buffer for all of it.
+fn write_frame(file: &mut AppendFile, payload: &impl BorshSerialize) -> io::Result<u64> {
+    let mut checksum = ChecksumWriter::default();
+    payload.serialize(&mut checksum)?;
+    let header = encode_header(checksum.byte_count, checksum.hasher.finalize());
+    let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+    let result = (header, payload).serialize(&mut writer).and_then(|()| writer.flush());
+    // Dropping `writer` would retry a failed write.
+    drop(writer.into_parts());
+    result.map(|()| HEADER_BYTES as u64 + checksum.byte_count)
 }
 
 /// Returns the payload of `frame`, if that is one whole, intact frame.

@@ -10,11 +10,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use selex_types::{
-    HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten, StoredHistory,
-    decode, encode,
+    HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten, StoredHistory, decode,
 };
 
-use crate::directory::{AppendFile, Directory};
+use crate::directory::{AppendFile, Directory, WriteMode};
 use crate::error::{FailStop, IoContext, Result, is_damage};
 use crate::fingerprints::FingerprintLog;
 use crate::frame::{HEADER_BYTES, append_frame, extract_payload, replay_file};
@@ -129,16 +128,16 @@ impl Writer {
     fn create_segment(&mut self) -> Result<ActiveSegment> {
         let number = self.next_segment;
         self.next_segment += 1;
-        let file = self.directory.create_file(number, SEGMENT_EXTENSION)?;
+        let file = self.directory.create_file(number, SEGMENT_EXTENSION, WriteMode::Uncached)?;
         Ok(ActiveSegment { number, file, entries: Vec::new() })
     }
 }
 
 impl ActiveSegment {
     fn append_item(&mut self, item: &HistoryItem) -> Result<HistoryEntry> {
-        let (offset, payload) = (self.file.get_length(), encode(item));
-        append_frame(&mut self.file, &payload)?;
-        let entry = create_entry(item, self.number, offset, payload.len());
+        let offset = self.file.get_length();
+        let payload_bytes = append_frame(&mut self.file, item)? as usize - HEADER_BYTES;
+        let entry = create_entry(item, self.number, offset, payload_bytes);
         self.entries.push(entry);
         Ok(entry)
     }
@@ -146,7 +145,7 @@ impl ActiveSegment {
     fn close(mut self, directory: &Arc<Directory>) -> Result<()> {
         self.file.sync()?;
         // Few records are read again, and the page cache is better spent on objects.
-        self.file.evict_cached_pages();
+        self.file.evict_cached_pages(self.file.get_length());
         write_index(directory, self.number, &self.entries)
     }
 }
@@ -164,8 +163,8 @@ fn create_entry(
 
 /// The file needs no sync: if it is lost or torn, the next start rebuilds it.
 fn write_index(directory: &Arc<Directory>, number: u32, entries: &[HistoryEntry]) -> Result<()> {
-    let mut file = directory.create_file(number, INDEX_EXTENSION)?;
-    append_frame(&mut file, &encode(entries)).map(drop)
+    let mut file = directory.create_file(number, INDEX_EXTENSION, WriteMode::Uncached)?;
+    append_frame(&mut file, &entries).map(drop)
 }
 
 fn read_index(directory: &Directory, number: u32) -> Option<Vec<HistoryEntry>> {

@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use crate::directory::{AppendFile, Directory};
+use borsh::BorshSerialize;
+
+use crate::directory::{AppendFile, Directory, WriteMode};
 use crate::error::Result;
 use crate::frame::{append_frame, replay_file};
 
@@ -47,12 +49,12 @@ impl Journal {
     }
 
     /// Appends one frame, atomically and durably.
-    pub fn append_frame(&mut self, payload: &[u8]) -> Result<()> {
+    pub fn append_frame(&mut self, payload: &impl BorshSerialize) -> Result<()> {
         let file = match &mut self.active_file {
             Some(file) => file,
             None => {
                 let number = self.files.last().map_or(0, |(number, _)| number + 1);
-                let file = self.directory.create_file(number, EXTENSION)?;
+                let file = self.directory.create_file(number, EXTENSION, WriteMode::Uncached)?;
                 self.files.push((number, 0));
                 self.active_file.insert(file)
             }

@@ -9,6 +9,7 @@ use selex_types::{BucketId, DiskSpace, Object, ObjectVersion, Sequence, get_buck
 use super::ObjectStore;
 use super::compaction::MAX_STEP_BYTES;
 use super::writer::{Writer, describe_version};
+use crate::directory::WriteMode;
 use crate::error::{Result, StoreError};
 
 /// Fills an empty object store with large sequential writes. Its memory grows only by the index.
@@ -26,6 +27,10 @@ impl BulkLoader {
         if store.get_statistics().object_count > 0 {
             return Err(StoreError::NotEmpty { path: directory.into() });
         }
+        store.apply_change(|writer| {
+            writer.set_write_mode(WriteMode::Buffered);
+            Ok(())
+        })?;
         let (optional_buckets, omits_optional_buckets) = Default::default();
         Ok(Self { store, bucket_count, optional_buckets, omits_optional_buckets })
     }

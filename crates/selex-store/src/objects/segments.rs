@@ -14,7 +14,7 @@ use rustix::io::{ReadWriteFlags, preadv2};
 use selex_types::limits::PAGE_BYTES;
 
 use super::pacing::WritePacer;
-use crate::directory::{AppendFile, Directory};
+use crate::directory::{AppendFile, Directory, WriteMode};
 use crate::error::{IoContext, Result, is_damage};
 
 pub(super) const EXTENSION: &str = "pages";
@@ -53,6 +53,7 @@ pub(super) struct SegmentWriter {
     /// Full segments that are not yet durable, oldest first.
     unsynced_files: VecDeque<AppendFile>,
     pacer: WritePacer,
+    pub write_mode: WriteMode,
     /// Whether each full segment leaves the page cache once the next one is full.
     pub evicts_full_segments: bool,
 }
@@ -68,6 +69,7 @@ impl SegmentWriter {
             buffer,
             unsynced_files,
             pacer: WritePacer::new(Instant::now()),
+            write_mode: WriteMode::Incremental,
             evicts_full_segments: false,
         }
     }
@@ -97,7 +99,11 @@ impl SegmentWriter {
         }
         let file = match &mut self.active_file {
             Some(file) => file,
-            empty => empty.insert(self.directory.create_file(self.active_segment, EXTENSION)?),
+            empty => empty.insert(self.directory.create_file(
+                self.active_segment,
+                EXTENSION,
+                self.write_mode,
+            )?),
         };
         file.append(&self.buffer)?;
         self.buffer.clear();
@@ -122,7 +128,7 @@ impl SegmentWriter {
     fn seal_segment(&mut self) -> Result<()> {
         self.flush()?;
         if let Some(file) = self.active_file.take() {
-            file.start_writeback();
+            file.start_writeback().add_context("write", file.path())?;
             self.unsynced_files.push_back(file);
         }
         (self.active_segment, self.active_length) = (self.active_segment + 1, 0);
@@ -131,7 +137,7 @@ impl SegmentWriter {
         for mut file in self.unsynced_files.drain(..excess_count) {
             file.sync()?;
             if self.evicts_full_segments {
-                file.evict_cached_pages();
+                file.evict_cached_pages(file.get_length());
             }
         }
         Ok(())

@@ -13,7 +13,9 @@ use super::Shared;
 use super::compaction::Compaction;
 use super::segments::{Extent, SegmentId, SegmentWriter};
 use super::version::{StoredPage, StoredVersion, encode_record};
+use crate::directory::WriteMode;
 use crate::error::Result;
+use crate::frame::EncodedPayload;
 use crate::journal::Journal;
 
 /// Bounds the memory for one frame, and the records that one damaged frame loses.
@@ -58,6 +60,10 @@ impl Writer {
 
     pub fn active_segment(&self) -> SegmentId {
         self.segments.active_segment()
+    }
+
+    pub fn set_write_mode(&mut self, mode: WriteMode) {
+        self.segments.write_mode = mode;
     }
 
     pub fn bypass_page_cache(&mut self) {
@@ -234,14 +240,14 @@ impl Writer {
         let mut frame = Vec::new();
         for object in objects {
             if frame.len() >= MAX_FRAME_BYTES {
-                self.journal.append_frame(&frame)?;
+                self.journal.append_frame(&EncodedPayload(&frame))?;
                 frame.clear();
             }
             encode_record(&mut frame, object, index.get_versions(object));
         }
         let Some(budget) = self.journal.plan_rewrite(index.record_bytes(), frame.len() as u64)
         else {
-            return self.journal.append_frame(&frame);
+            return self.journal.append_frame(&EncodedPayload(&frame));
         };
         let frame_limit = frame.len() + budget as usize;
         let mut remaining = index.iter_after(self.rewrite_cursor).peekable();
@@ -249,7 +255,7 @@ impl Writer {
             encode_record(&mut frame, object, versions);
             self.rewrite_cursor = Some(object);
         }
-        self.journal.append_frame(&frame)?;
+        self.journal.append_frame(&EncodedPayload(&frame))?;
         if remaining.peek().is_none() {
             self.rewrite_cursor = None;
             self.journal.finish_rewrite()?;

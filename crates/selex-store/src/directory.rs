@@ -2,17 +2,19 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use selex_filesystem::lock_directory;
+use selex_filesystem::{lock_directory, sync_directory};
 
 use crate::error::{IoContext, Result, StoreError};
 
 const FORMAT_FILE_NAME: &str = "FORMAT";
 /// The most that one file has in the device's queue, unless its mode is [`WriteMode::Buffered`].
 const WRITEBACK_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 512 << 10 };
+const TRUNCATION_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 8 << 20 };
 
 pub(crate) struct Directory {
     path: PathBuf,
@@ -100,10 +102,26 @@ impl Directory {
 
     pub fn remove_file(&self, number: u32, extension: &str) -> Result<()> {
         let path = self.get_file_path(number, extension);
+        let file = File::options().write(true).open(&path);
         match fs::remove_file(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.add_context("remove", &path),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result.add_context("remove", &path)?,
         }
+        // After a failure, closing the file frees its blocks at once.
+        let _ = file.and_then(|file| self.truncate_removed_file(&file));
+        Ok(())
+    }
+
+    /// Frees the blocks of `file` in steps, since one large discard delays the device's other writes.
+    fn truncate_removed_file(&self, file: &File) -> io::Result<()> {
+        let metadata = file.metadata()?;
+        if metadata.nlink() > 0 || metadata.len() <= TRUNCATION_BYTES {
+            return Ok(());
+        }
+        // Otherwise a power loss could undo the removal but not the truncation.
+        sync_directory(&self.path)?;
+        let step_count = metadata.len().div_ceil(TRUNCATION_BYTES);
+        (1..step_count).rev().try_for_each(|index| file.set_len(index * TRUNCATION_BYTES))
     }
 
     fn sync(&self) -> Result<()> {

@@ -159,3 +159,15 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn removal_of_a_journal_file_leaves_its_hard_link_intact() {
+    let directory = tempdir().unwrap();
+    let ([genesis, _], _) = save_two_checkpoints(&directory);
+    let path = &disk::list_files(directory.path(), "journal")[0];
+    let (link_path, expected_length) = (directory.path().join("link"), disk::get_length(path));
+    fs::hard_link(path, &link_path).unwrap();
+    CheckpointStore::open(directory.path()).unwrap().save(&genesis).unwrap();
+    assert!(!path.exists());
+    assert_eq!(disk::get_length(&link_path), expected_length);
+}

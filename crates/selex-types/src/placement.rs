@@ -114,7 +114,9 @@ impl Placement {
     }
 
     pub fn prefetch_maintainers(&self, object: ObjectId) {
-        prefetch(&self.preferred[self.get_bucket(object).index()]);
+        let index = self.get_bucket(object).index();
+        prefetch(&self.preferred[index]);
+        prefetch(&self.standbys[index]);
     }
 
     /// Returns the first f + 1 of [`Self::rank_replicas`].

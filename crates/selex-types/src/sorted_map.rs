@@ -1,5 +1,6 @@
 //! A small map in one allocation.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::io;
 
@@ -77,10 +78,11 @@ impl<K: Copy + Ord, V> SortedMap<K, V> {
     }
 
     fn search_key(&self, key: K) -> Result<usize, usize> {
-        if self.0.back().is_none_or(|(last, _)| *last < key) {
-            return Err(self.0.len());
+        match self.0.back().map(|(last, _)| last.cmp(&key)) {
+            None | Some(Ordering::Less) => Err(self.0.len()),
+            Some(Ordering::Equal) => Ok(self.0.len() - 1),
+            Some(Ordering::Greater) => self.0.binary_search_by_key(&key, |(key, _)| *key),
         }
-        self.0.binary_search_by_key(&key, |(key, _)| *key)
     }
 }
 

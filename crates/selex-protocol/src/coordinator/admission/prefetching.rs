@@ -62,8 +62,9 @@ impl Admission {
         self.pool.prefetch_entries(requests.clone().map(|request| request.digest));
         let accesses = requests.flat_map(|request| &request.plan.accesses);
         let objects = accesses.map(|access| access.object).filter(|object| !object.is_shared());
-        let objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();
+        let mut objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();
         objects.iter().for_each(|&object| context.state.placement.prefetch_maintainers(object));
+        objects.retain(|&mut object| context.state.find_recent_version(object).is_none());
         context.state.base.prefetch_objects(&objects);
     }
 }

@@ -6,8 +6,10 @@
 //! the replicas' queues, so slower replicas get less (journal/placement-rules.md).
 
 use std::cmp::Reverse;
+use std::hint::select_unpredictable;
 
 use bytes::Bytes;
+use selex_types::limits::MAX_REPLICA_COUNT;
 use selex_types::{
     BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Revision,
     SelectionHints, SelectionRules, Sequence, SizeClass, compute_cost_us,
@@ -73,7 +75,7 @@ pub(super) struct Selector {
 impl Selector {
     /// Applies the proposer's corrections, for a block whose requests cost `block_cost_us`.
     pub fn new(control: &mut ControlState, hints: &SelectionHints, block_cost_us: u64) -> Self {
-        if control.rules.revision < Revision::CURRENT {
+        if control.rules.revision < Revision::R2 {
             // Replicas stopped for the upgrade at different checkpoints, so each has balanced a
             // different part of the old requests by the old rules. Only these counters can differ.
             control.replicas.iter_mut().for_each(|record| record.excess_load_us = 0);
@@ -216,22 +218,29 @@ impl Selector {
         anchors: &[Anchor],
     ) -> ReplicaSet {
         let (quorums, rules) = (placement.quorums(), &control.rules.selection);
-        let get_load =
-            |replica: ReplicaId| (control.replicas[replica.index()].excess_load_us, replica);
-        let active = quorums.all().difference(self.excluded);
-        let mut costs: SmallVec<[_; 16]> = active.iter().map(get_load).collect();
+        let mut costs_us = [0; MAX_REPLICA_COUNT];
+        let costs_us = &mut costs_us[..control.replicas.len()];
+        for (cost_us, record) in costs_us.iter_mut().zip(&control.replicas) {
+            *cost_us = record.excess_load_us;
+        }
         for anchor in anchors {
             let maintainers = placement.select_highest_ranked(anchor.bucket, self.excluded);
             let penalty_us = u64::from(anchor.penalty_us) * self.thread_count;
             let standby_us = penalty_us * u64::from(rules.standby_penalty_percent) / 100;
-            for (cost_us, replica) in &mut costs {
+            for (cost_us, replica) in costs_us.iter_mut().zip((0..).map(ReplicaId)) {
                 let fetch_us =
-                    if anchor.holders.contains(*replica) { standby_us } else { penalty_us };
-                *cost_us += u64::from(!maintainers.contains(*replica)) * fetch_us;
+                    select_unpredictable(anchor.holders.contains(replica), standby_us, penalty_us);
+                *cost_us += u64::from(!maintainers.contains(replica)) * fetch_us;
             }
         }
-        costs.sort_unstable();
-        costs[..quorums.weak()].iter().map(|&(_, replica)| replica).collect()
+        self.excluded.iter().for_each(|replica| costs_us[replica.index()] = u64::MAX);
+        // Repeated minimums need no branch that depends on the costs, unlike a sort.
+        let take_cheapest = || {
+            let cheapest = (0..costs_us.len()).min_by_key(|&index| costs_us[index])?;
+            costs_us[cheapest] = u64::MAX;
+            Some(ReplicaId(cheapest as u8))
+        };
+        std::iter::from_fn(take_cheapest).take(quorums.weak()).collect()
     }
 
     /// Adds to each active replica's load, and subtracts the new lowest load from all.

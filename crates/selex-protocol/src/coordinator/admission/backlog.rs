@@ -30,6 +30,9 @@ pub(super) struct Backlog {
 
 struct Item {
     request: Arc<PlannedRequest>,
+    /// Copies, since `request` has left the CPU cache when it finishes.
+    client: ClientId,
+    cost_us: u64,
     time_ns: u64,
     link: Option<Link>,
 }
@@ -71,12 +74,13 @@ impl Backlog {
     /// Returns the declared cost of the longest chain that ends with it.
     pub fn push_proposed(&mut self, request: Arc<PlannedRequest>, time_ns: u64) -> u64 {
         let cost_us = request.get_charged_cost_us();
+        let client = request.request.body.id.client;
         self.time_ns += time_ns;
         self.cost_us += cost_us;
-        *self.client_times_ns.entry(request.request.body.id.client).or_default() += time_ns;
+        *self.client_times_ns.entry(client).or_default() += time_ns;
         *self.proposed_counts.entry(request.digest).or_default() += 1;
         let (chain_us, link) = self.chains.add_request(&request.plan, cost_us);
-        self.proposed.push_back(Item { request, time_ns, link });
+        self.proposed.push_back(Item { request, client, cost_us, time_ns, link });
         chain_us
     }
 
@@ -94,8 +98,7 @@ impl Backlog {
         let mut ordered: Vec<_> = self.ordered.iter_mut().collect();
         ordered.sort_unstable_by_key(|(sequence, _)| **sequence);
         for item in ordered.into_iter().map(|(_, item)| item).chain(&mut self.proposed) {
-            (_, item.link) =
-                self.chains.add_request(&item.request.plan, item.request.get_charged_cost_us());
+            (_, item.link) = self.chains.add_request(&item.request.plan, item.cost_us);
         }
     }
 
@@ -106,7 +109,7 @@ impl Backlog {
         subtract_from_entry(&mut self.proposed_counts, item.request.digest, 1);
         match sequence {
             Some(sequence) => {
-                self.ordered_cost_us += item.request.get_charged_cost_us();
+                self.ordered_cost_us += item.cost_us;
                 self.ordered.insert(sequence, item);
             }
             None => self.subtract_item(item),
@@ -116,7 +119,7 @@ impl Backlog {
     /// Does nothing for a request that is already finished.
     pub fn finish_request(&mut self, sequence: Sequence) {
         if let Some(item) = self.ordered.remove(&sequence) {
-            self.ordered_cost_us -= item.request.get_charged_cost_us();
+            self.ordered_cost_us -= item.cost_us;
             self.subtract_item(item);
         }
     }
@@ -127,10 +130,10 @@ impl Backlog {
         covered.into_iter().for_each(|sequence| self.finish_request(sequence));
     }
 
-    fn subtract_item(&mut self, Item { request, time_ns, link }: Item) {
+    fn subtract_item(&mut self, Item { request, client, cost_us, time_ns, link }: Item) {
         self.time_ns -= time_ns;
-        self.cost_us -= request.get_charged_cost_us();
-        subtract_from_entry(&mut self.client_times_ns, request.request.body.id.client, time_ns);
+        self.cost_us -= cost_us;
+        subtract_from_entry(&mut self.client_times_ns, client, time_ns);
         if let Some(link) = link {
             self.chains.finish_write(&request.plan, link);
         }

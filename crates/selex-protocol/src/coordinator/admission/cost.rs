@@ -150,7 +150,10 @@ impl CostModel {
         let cost_us = declared_us as f64 * self.get_factor(request.request.body.id.client);
         // Every replica executes a write to a shared object.
         let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
-        let capacity = if is_shared_write { self.thread_count } else { self.capacity };
+        // The selector balances declared costs, so it may give all far costlier requests to the same replicas.
+        let is_unbalanced = self.get_factor(request.request.body.id.client) >= MIN_STATED_FACTOR;
+        let capacity =
+            if is_shared_write || is_unbalanced { self.thread_count } else { self.capacity };
         let execution_ns = (cost_us * 1e3 / capacity.max(1.0)) as u64;
         let ordering_ns = request.get_charged_bytes() as u64 * ORDERING_NS_PER_BYTE;
         execution_ns.max(ordering_ns)

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use selex_types::{ClientId, Digest, Sequence};
@@ -18,8 +18,8 @@ use crate::{HashMap, RandomHashMap};
 pub(super) struct Backlog {
     /// The requests of the unapplied blocks, in order.
     proposed: VecDeque<Item>,
-    /// How often each digest is among them.
-    proposed_counts: RandomHashMap<Digest, u64>,
+    /// How often each digest is among them, by a keyed hash, which keeps the table in the CPU cache.
+    proposed_counts: RandomHashMap<u64, u64>,
     ordered: HashMap<Sequence, Item>,
     time_ns: u64,
     cost_us: u64,
@@ -31,6 +31,7 @@ pub(super) struct Backlog {
 struct Item {
     request: Arc<PlannedRequest>,
     /// Copies, since `request` has left the CPU cache when it finishes.
+    digest_hash: u64,
     client: ClientId,
     cost_us: u64,
     time_ns: u64,
@@ -67,7 +68,11 @@ impl Backlog {
     }
 
     pub fn is_proposed(&self, digest: Digest) -> bool {
-        self.proposed_counts.contains_key(&digest)
+        self.proposed_counts.contains_key(&self.hash_digest(digest))
+    }
+
+    fn hash_digest(&self, digest: Digest) -> u64 {
+        self.proposed_counts.hasher().hash_one(digest)
     }
 
     /// Appends a request of the newest unapplied block, for which the cluster needs `time_ns`.
@@ -78,9 +83,10 @@ impl Backlog {
         self.time_ns += time_ns;
         self.cost_us += cost_us;
         *self.client_times_ns.entry(client).or_default() += time_ns;
-        *self.proposed_counts.entry(request.digest).or_default() += 1;
+        let digest_hash = self.hash_digest(request.digest);
+        *self.proposed_counts.entry(digest_hash).or_default() += 1;
         let (chain_us, link) = self.chains.add_request(&request.plan, cost_us);
-        self.proposed.push_back(Item { request, client, cost_us, time_ns, link });
+        self.proposed.push_back(Item { request, digest_hash, client, cost_us, time_ns, link });
         chain_us
     }
 
@@ -90,7 +96,7 @@ impl Backlog {
             return;
         }
         for item in self.proposed.split_off(self.proposed.len() - request_count) {
-            subtract_from_entry(&mut self.proposed_counts, item.request.digest, 1);
+            subtract_from_entry(&mut self.proposed_counts, item.digest_hash, 1);
             self.subtract_item(item);
         }
         // Those requests have displaced the earlier writes of their objects.
@@ -106,7 +112,7 @@ impl Backlog {
     /// until [`Self::finish_request`]. Without one it needs no execution.
     pub fn apply_oldest(&mut self, sequence: Option<Sequence>) {
         let item = self.proposed.pop_front().expect("a final block's requests are proposed");
-        subtract_from_entry(&mut self.proposed_counts, item.request.digest, 1);
+        subtract_from_entry(&mut self.proposed_counts, item.digest_hash, 1);
         match sequence {
             Some(sequence) => {
                 self.ordered_cost_us += item.cost_us;
@@ -130,7 +136,7 @@ impl Backlog {
         covered.into_iter().for_each(|sequence| self.finish_request(sequence));
     }
 
-    fn subtract_item(&mut self, Item { request, client, cost_us, time_ns, link }: Item) {
+    fn subtract_item(&mut self, Item { request, client, cost_us, time_ns, link, .. }: Item) {
         self.time_ns -= time_ns;
         self.cost_us -= cost_us;
         subtract_from_entry(&mut self.client_times_ns, client, time_ns);

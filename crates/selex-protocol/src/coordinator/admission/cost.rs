@@ -23,6 +23,8 @@ use crate::{PeerError, RandomHashMap};
 const ORDERING_NS_PER_BYTE: u64 = 8;
 /// The weight of the latest execution in a client's averages.
 const SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
+/// A lower factor counts as 1, so that the table which every request reads is usually empty.
+const MIN_APPLIED_FACTOR: f64 = 1.25;
 const MIN_STATED_FACTOR: f64 = 2.0;
 const MAX_STATED_CLIENT_COUNT: usize = 64;
 /// A factor is stated for this long after the execution that last updated it.
@@ -38,6 +40,8 @@ pub(super) struct CostModel {
     /// of each request.
     capacity: f64,
     clients: RandomHashMap<ClientId, MeanCosts>,
+    /// The factors of `clients` that are applied.
+    own_factors: RandomHashMap<ClientId, f64>,
     /// The clients whose own factors are large, each with the time of its latest execution.
     costly_clients: BTreeMap<ClientId, LocalTime>,
     next_statement_at: LocalTime,
@@ -127,6 +131,11 @@ impl CostModel {
         let means = self.clients.entry(client).or_default();
         means.declared_us += (f64::from(declared_us) - means.declared_us) * SAMPLE_WEIGHT;
         means.measured_us += (measured_us as f64 - means.measured_us) * SAMPLE_WEIGHT;
+        if means.get_factor() < MIN_APPLIED_FACTOR {
+            self.own_factors.remove(&client);
+        } else {
+            self.own_factors.insert(client, means.get_factor());
+        }
         if means.get_factor() < MIN_STATED_FACTOR {
             self.costly_clients.remove(&client);
         } else if self.costly_clients.insert(client, now).is_none()
@@ -138,7 +147,7 @@ impl CostModel {
 
     /// Returns by how much the declared costs of `client` are raised.
     pub fn get_factor(&self, client: ClientId) -> f64 {
-        let own_factor = self.clients.get(&client).map_or(1.0, MeanCosts::get_factor);
+        let own_factor = self.own_factors.get(&client).copied().unwrap_or(1.0);
         let confirmed_factor = self.confirmed_factors.get(&client).copied().unwrap_or(1).max(1);
         own_factor.max(confirmed_factor.into())
     }

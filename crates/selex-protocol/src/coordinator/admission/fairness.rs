@@ -44,6 +44,8 @@ pub(super) struct Demand {
     /// The time of one execution.
     pub cost_us: u64,
     pub byte_count: usize,
+    /// The client's pooled requests could fill a chain. Only then are its writes counted by object.
+    pub is_client_backlogged: bool,
     /// An object of the request that has more pooled writes than fit in the window.
     pub hot_object: Option<ObjectId>,
 }
@@ -63,7 +65,7 @@ impl Demand {
 pub(super) struct Tag {
     class: Class,
     virtual_start: u64,
-    pub arrival_number: u64,
+    arrival_number: u64,
 }
 
 impl Tag {
@@ -148,13 +150,19 @@ impl FairQueue {
         let class_speed = subtract_load(speed, earlier.iter().map(|class| class.offered_ns).sum());
         let flow = self.get_flows(demand)[demand.get_flow_index()];
         // While its flow drains, every other flow gets at most its share.
-        let flow_ns = flow.usage.time_ns as f64 * class_weight / f64::from(demand.weight);
+        let flow_ns =
+            flow.usage.time_ns.max(demand.time_ns) as f64 * class_weight / f64::from(demand.weight);
         // A flow that has had more than its share is passed by later arrivals too, until the virtual
         // time reaches its tag or the class has no backlog left.
         let lead_ns = flow.next_start.saturating_sub(class.virtual_time) as f64 * class_weight;
         let busy_ns = class_ns * class_speed / subtract_load(class_speed, class.offered_ns);
         let earlier_ns: u64 = earlier.iter().map(|class| class.usages[0].time_ns).sum();
         (earlier_ns as f64 + flow_ns.min(class_ns).max(lead_ns.min(busy_ns))) / class_speed / 1e9
+    }
+
+    /// Returns the time of executing the client's pooled requests one by one.
+    pub fn get_client_cost_us(&self, client: ClientId, class: Class) -> u64 {
+        self.flows.get(&(client, class)).map_or(0, |[main, hot]| main.cost_us + hot.cost_us)
     }
 
     /// Returns the most that the chains of hot objects execute while the client's flow for them drains.

@@ -3,7 +3,6 @@
 //! No operation takes longer with more pooled requests, apart from lookups in trees. Requests are
 //! ranked only for a proposal or in a backlog, so other replicas usually spend nothing on the order.
 
-use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -24,8 +23,8 @@ use crate::RandomHashMap;
 use crate::coordinator::ConnectionId;
 
 const MAX_SUBSCRIBER_COUNT: usize = 8;
-/// A request is ranked after this many later arrivals, even without a proposal.
-const MAX_UNRANKED_COUNT: usize = 4096;
+/// Further requests are ranked on arrival, and not by the next proposal.
+const MAX_UNRANKED_COUNT: usize = 8192;
 /// One call moves or expires at most this many requests.
 const MAX_STEP_COUNT: usize = 8192;
 
@@ -83,11 +82,12 @@ pub(super) struct Pool {
     /// Indexes of `requests`, by the hash of their digests.
     indexes: HashTable<u32>,
     hasher: RandomState,
-    /// The indexes and numbers of the latest arrivals, some of which were removed.
-    unranked: VecDeque<(usize, u64)>,
+    /// One bit per index of `requests`.
+    unranked_bits: Vec<u64>,
+    unranked_count: usize,
     lanes: Lanes,
     timers: Timers,
-    /// The cost of each object's pooled writes.
+    /// The cost of each object's pooled writes by backlogged clients.
     write_costs_us: RandomHashMap<ObjectId, u64>,
 }
 
@@ -162,7 +162,7 @@ impl Pool {
     ) -> &mut PooledRequest {
         let (digest, deadline) = (request.digest, request.get_deadline());
         let tag = self.queue.add_request(demand);
-        for object in request.plan.iter_writes() {
+        for object in request.plan.iter_writes().filter(|_| demand.is_client_backlogged) {
             *self.write_costs_us.entry(object).or_default() += demand.cost_us;
         }
         let index = self.requests.insert(PooledRequest {
@@ -178,8 +178,13 @@ impl Pool {
         let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
         self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
         self.schedule_urgency(index, now.block);
-        self.unranked.push_back((index, tag.arrival_number));
-        self.rank_arrivals(MAX_UNRANKED_COUNT);
+        if self.unranked_count < MAX_UNRANKED_COUNT {
+            self.unranked_bits.resize(self.unranked_bits.len().max(index / 64 + 1), 0);
+            self.unranked_bits[index / 64] |= 1 << (index % 64);
+            self.unranked_count += 1;
+        } else {
+            self.rank_request(index, demand.hot_object);
+        }
         &mut self.requests[index]
     }
 
@@ -215,7 +220,9 @@ impl Pool {
         self.withdraw_request(index as usize);
         let pooled = self.requests.remove(index as usize);
         self.queue.remove_request(pooled.demand, pooled.tag);
-        for object in pooled.request.plan.iter_writes() {
+        for object in
+            pooled.request.plan.iter_writes().filter(|_| pooled.demand.is_client_backlogged)
+        {
             subtract_from_entry(&mut self.write_costs_us, object, pooled.demand.cost_us);
         }
         Some(pooled)
@@ -223,7 +230,7 @@ impl Pool {
 
     /// Offers requests to `visit` in fair order.
     pub fn visit_requests(&mut self, mut visit: impl FnMut(&PooledRequest) -> Visit) {
-        self.rank_arrivals(0);
+        self.rank_arrivals();
         let (mut start, mut step_count) = (Bound::Unbounded, 0);
         while let Some(index) = self.lanes.find_head(start).filter(|_| step_count < MAX_STEP_COUNT)
         {
@@ -268,15 +275,15 @@ impl Pool {
         self.timers.insert(pooled.timer, index);
     }
 
-    /// Ranks all but the last `kept_count` arrivals.
-    fn rank_arrivals(&mut self, kept_count: usize) {
-        while self.unranked.len() > kept_count
-            && let Some((index, number)) = self.unranked.pop_front()
+    fn rank_arrivals(&mut self) {
+        self.unranked_count = 0;
+        for (word_index, mut bits) in
+            std::mem::take(&mut self.unranked_bits).into_iter().enumerate()
         {
-            if let Some(pooled) =
-                self.requests.get(index).filter(|pooled| pooled.tag.arrival_number == number)
-            {
-                self.rank_request(index, pooled.demand.hot_object);
+            while bits != 0 {
+                let index = 64 * word_index + bits.trailing_zeros() as usize;
+                self.rank_request(index, self.requests[index].demand.hot_object);
+                bits &= bits - 1;
             }
         }
     }
@@ -290,8 +297,13 @@ impl Pool {
 
     fn withdraw_request(&mut self, index: usize) {
         let pooled = &mut self.requests[index];
-        if let State::Ranked(lane) = std::mem::replace(&mut pooled.state, State::Withdrawn) {
-            self.lanes.remove(lane, pooled.tag);
+        match std::mem::replace(&mut pooled.state, State::Withdrawn) {
+            State::Unranked => {
+                self.unranked_bits[index / 64] &= !(1 << (index % 64));
+                self.unranked_count -= 1;
+            }
+            State::Ranked(lane) => self.lanes.remove(lane, pooled.tag),
+            State::Withdrawn => {}
         }
     }
 }
@@ -324,6 +336,7 @@ mod tests {
             time_ns: 3_000_000,
             cost_us: 1,
             byte_count: 1,
+            is_client_backlogged: true,
             hot_object: None,
         };
         pool.insert(Arc::new(planned), demand, Now { local: LocalTime(0), block: Timestamp(0) })
@@ -364,7 +377,7 @@ mod tests {
         for number in 0..REQUEST_COUNT {
             insert_request(&mut pool, number, number as u32 % 3, Class::Normal, number);
         }
-        assert_eq!(pool.unranked.len(), MAX_UNRANKED_COUNT);
+        assert_eq!(pool.unranked_count, MAX_UNRANKED_COUNT);
         let count_visits = |_| {
             let mut visit_count = 0;
             pool.visit_requests(|pooled| {

@@ -49,6 +49,7 @@ impl Admission {
         let time_ns = self.costs.estimate_time_ns(request);
         let client = body.id.client;
         let window_us = context.config.tuning.window.as_micros() as u64;
+        let is_client_backlogged = self.pool.queue.get_client_cost_us(client, class) > window_us;
         Demand {
             client,
             class,
@@ -56,7 +57,11 @@ impl Admission {
             time_ns,
             cost_us: (request.get_charged_cost_us() as f64 * self.costs.get_factor(client)) as u64,
             byte_count: request.get_pooled_bytes(),
-            hot_object: self.pool.find_hot_object(&request.plan, window_us),
+            is_client_backlogged,
+            hot_object: match is_client_backlogged {
+                true => self.pool.find_hot_object(&request.plan, window_us),
+                false => None,
+            },
         }
     }
 

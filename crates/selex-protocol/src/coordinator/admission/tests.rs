@@ -14,6 +14,7 @@ use crate::coordinator::state::ReplicatedState;
 use crate::coordinator::testing::{MILLISECOND, create_context, create_planned_request};
 use crate::coordinator::{ConnectionId, OrderingAction};
 
+const CLIENT_COUNT: u32 = 3000;
 const BUSY: ClientId = ClientId(0);
 const OTHER: ClientId = ClientId(1);
 
@@ -41,7 +42,9 @@ impl Fixture {
             weight: 1,
             object_quota: 0,
         };
-        let clients = [BUSY, OTHER].map(|client| (client, ClientRecord::new(profile.clone())));
+        let clients = (0..CLIENT_COUNT)
+            .map(ClientId)
+            .map(|client| (client, ClientRecord::new(profile.clone())));
         let control = ControlState::new(config.parameters.clone(), config.membership.clone());
         let genesis = Arc::new(Snapshot::create_genesis(control, Sequence(0), clients, []));
         let state = ReplicatedState::decode(genesis).unwrap();
@@ -121,6 +124,13 @@ fn assert_within(count: usize, expected: Range<usize>) {
 }
 
 #[test]
+fn many_clients_with_one_request_each_are_admitted_only_as_far_as_they_can_be_served() {
+    let mut fixture = Fixture::new();
+    let submit_write = |client| fixture.submit_writes(ClientId(client), [client.into()]);
+    assert_within((0..CLIENT_COUNT).map(submit_write).sum(), 450..510);
+}
+
+#[test]
 fn backlog_gets_only_its_own_client_and_lower_priorities_refused() {
     let mut fixture = Fixture::new();
     assert_eq!(fixture.submit_writes(BUSY, 0..245), 245);
@@ -147,7 +157,7 @@ fn proposals_follow_the_fair_order_and_stop_at_the_window() {
 #[test]
 fn full_chain_delays_and_refuses_only_the_requests_for_its_object() {
     let mut fixture = Fixture::new();
-    assert_within(fixture.submit_writes(BUSY, [7; 1000]), 20..32);
+    assert_within(fixture.submit_writes(BUSY, [7; 1000]), 24..36);
     assert_eq!(fixture.submit_writes(BUSY, [1, 2, 3]), 3);
     assert_eq!(fixture.propose_block(), [7, 7, 7, 7, 1, 2, 3]);
 }
@@ -192,6 +202,6 @@ fn measured_costs_raise_the_declared_ones() {
     fixture
         .admission
         .record_progress(&fixture.context, &Progress { execution_costs, ..Default::default() });
-    assert_within(fixture.submit_writes(BUSY, 0..1000), 45..55);
-    assert_eq!(fixture.propose_block().len(), 7);
+    assert_within(fixture.submit_writes(BUSY, 0..1000), 18..23);
+    assert_eq!(fixture.propose_block().len(), 3);
 }

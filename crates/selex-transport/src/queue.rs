@@ -17,7 +17,7 @@ use crate::frame::MAX_SEGMENT_BYTES;
 use crate::{SendError, TransportError};
 
 /// After a burst, short writes are limited to one per interval (journal/write-pacing.md).
-const WRITE_INTERVAL: Duration = Duration::from_millis(2);
+const WRITE_INTERVAL: Duration = Duration::from_millis(3);
 const WRITE_BURST: Duration = WRITE_INTERVAL.saturating_mul(16);
 /// This many bytes are written without delay.
 const FULL_WRITE_BYTES: usize = 64 << 10;
@@ -31,7 +31,7 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 pub enum Priority {
     /// Leaves when the sending task yields, in one write with all that was queued until then.
     Urgent,
-    /// The same, but it waits for up to 2 ms on a connection with over 500 writes per second.
+    /// The same, but it waits for up to 3 ms on a connection with over 333 writes per second.
     Immediate,
     /// Leaves with the next write, on [`FrameSender::flush`], or after about 10 ms. It
     /// keeps its order among urgent and immediate frames.
@@ -332,7 +332,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_short_writes_without_an_urgent_frame_are_paced() {
-        assert_eq!(count_writes(Priority::Immediate, 100).await, 516);
+        assert_eq!(count_writes(Priority::Immediate, 100).await, 350);
         assert_eq!(count_writes(Priority::Deferred, 100).await, 99);
         assert_eq!(count_writes(Priority::Urgent, 100).await, 10_000);
         assert_eq!(count_writes(Priority::Immediate, FULL_WRITE_BYTES).await, 10_000);

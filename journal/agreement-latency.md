@@ -32,6 +32,8 @@ One machine of 32 cores, ten replicas, variants in turn, three rounds. Pairs are
 - **The peer sockets are on agreement's thread,** and other threads decode the receipts. A vote needs two wake-ups fewer per hop, so direct writes and a reader per peer are unnecessary.
   Agreement gains 0.6 ms of p50 and 3 of p99, for equal CPU time. **The whole wait did not gain here:** it was 0.5 to 0.9 ms longer, with all of a replica's threads on three cores.
   The change moves 0.15 core to agreement's thread. I kept it because on the rig that thread has a core to itself and used 0.19 of it, while the connections' threads used 1.0.
+- **The lookahead is six views, not three.** On the rig, agreement took over 20 ms, which is four blocks of 5 ms. With a lookahead of 6 and terms of 64 views, one run of 5 s had a p50 of 42 ms and
+  agreement took 16, against 51 and 24. With 8 ms blocks it had 48 and 20, and with 8 ms blocks but neither change, 46 and 21. The lookahead's share of that gain is not measured. The library treats it as local policy.
 - **Log preallocation is no longer paced.** Its gain was never confirmed ([agreement-engine.md](agreement-engine.md)). I did not measure its removal alone.
 
 ## Rejected
@@ -46,6 +48,6 @@ near capacity, for 1% of the CPU time, and I did not measure it at lower loads o
 | Fewer signature checks | Curve arithmetic is 11% of `ordering_benchmark`'s CPU time. Votes are checked in one batch per quorum, and later votes and certificates are dropped unchecked |
 | Votes without certificates | They are an estimated 2 of a coordinator's 38 MB/s, add no frame, and repair lost votes |
 | Fewer copies of a block | I estimate a few µs per copy of 50 KB |
-| Longer terms | A new leader waits for a notarization. At 16 ms that adds an estimated 1 ms to the mean wait. The term length also bounds censorship, and fixes the leaders of views in stored logs |
+| Longer terms | A new leader waits for a notarization. At 16 ms that adds an estimated 1 ms to the mean wait, and the run above suggests more. The term length also bounds censorship, and fixes the leaders of views in stored logs |
 
 The profile is otherwise flat: the kernel has 38%, and no function outside it has 3%. **The cost per block is therefore unchanged.**

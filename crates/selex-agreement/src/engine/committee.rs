@@ -17,7 +17,7 @@ use crate::Error;
 pub const TERM_LENGTH: u64 = 16;
 /// How many views past the current one a term's leader may propose, and replicas may vote for. Blocks
 /// then follow each other at the block interval, however long a view takes.
-pub const VIEW_LOOKAHEAD: u64 = 3;
+pub const VIEW_LOOKAHEAD: u64 = 6;
 
 /// Returns the term of `view`. Views and terms are numbered from 1.
 pub fn get_term(view: u64) -> u64 {

@@ -54,3 +54,16 @@ suspicion.md resolves the first item.
 I suspected that 32 MB of concurrent checkpoint fetches delay the worker's tasks in the first seconds of a fault. With a window of 3 MB, two
 alternating pairs of 14 s runs with three replicas paused gave a `steady_p99_ms` of 46 and 36, against 43 and 44. That is no clear gain, and a
 small window would limit distant sites, so it was not kept.
+
+## With standbys, probes and earlier hedges
+
+Commit 92b726c, three faulty replicas at load 0.45. Pauses lasted 16 s, and the other faults 8 s, three to a run. Each figure is one fault.
+Every reply was checked. The runs had 4.05 to 4.19 executions per request.
+
+| Fault | `pause` | `kill` | `partition` | `slow` | `wrong_result` | `wrong_object` | `withhold` | `equivocate` |
+|---|---|---|---|---|---|---|---|---|
+| Steady p99, ms | 41, 36 | 42 | 41 | 40* | 50.5 | 48, 44 | 49, 79* | 65* |
+| Longest wait, ms | 83, 51 | 55 | 83 | 55* | 68 | 63, 61 | 63, 103* | 86* |
+
+In the run marked *, the virtual CPUs waited 32 s for the host, against 1 to 14 s in the others. It was not repeated, so that may not be the
+whole cause. The `queue` stage's p99 was 18 to 35 ms. In the simulator, `slow` takes about 4.27 executions per request, and `withhold` 4.3 to 4.5.

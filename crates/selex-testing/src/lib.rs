@@ -2,6 +2,8 @@
 
 mod property;
 mod service;
+mod task;
 
 pub use property::{Mutation, create_config, generate_mutation};
 pub use service::IncrementService;
+pub use task::create_increment_task;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_faults::Faults;
-use selex_testing::IncrementService;
+use selex_testing::{IncrementService, create_increment_task};
 use selex_transport::{Limits, Priority, Purpose, TransportError};
 use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
 use selex_types::*;
@@ -124,24 +124,7 @@ async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWo
 
 /// Returns the request `number`, which creates the object with that number.
 pub(super) fn create_task(number: u64) -> Task {
-    Task {
-        sequence: Sequence(number),
-        time: Timestamp(0),
-        caller: Caller { client: ClientId(0), roles: 0 },
-        logic_version: selex_types::LogicVersion::INITIAL,
-        running_time: selex_types::Timestamp(0),
-        revision: selex_types::Revision::CURRENT,
-        idempotency_key: None,
-        mode: Default::default(),
-        rejection: None,
-        payload: Bytes::new(),
-        plan: Plan {
-            accesses: vec![Access { object: ObjectId(number), mode: AccessMode::Create }],
-            cost_us: number as u32 % 3 * 200,
-            max_reply_bytes: 0,
-        },
-        inputs: vec![TaskInput::Absent],
-    }
+    create_increment_task(number, ObjectId(number), TaskInput::Absent, number as u32 % 3 * 200)
 }
 
 #[tokio::test]

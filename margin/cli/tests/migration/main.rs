@@ -39,3 +39,10 @@ fn read_old_reply(workspace: &Workspace, name: &str) -> Value {
     let path = workspace.get_path(format!("replies/{name}.json"));
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
+
+fn assert_audit_counts(workspace: &Workspace, verified_count: u64, executed_count: u64) {
+    let output =
+        workspace.run_command("audit --archive archive --backup backup --source-cluster cluster");
+    assert!(output.contains(&format!("Verified {verified_count} requests")), "{output}");
+    assert!(output.contains(&format!("Executed {executed_count} requests")), "{output}");
+}

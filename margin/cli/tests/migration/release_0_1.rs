@@ -10,7 +10,9 @@ use serde_json::Value;
 
 use crate::common::Workspace;
 use crate::common::gateway::Gateway;
-use crate::{lock_addresses, read_old_reply, unpack_fixture, unpack_without_cluster};
+use crate::{
+    assert_audit_counts, lock_addresses, read_old_reply, unpack_fixture, unpack_without_cluster,
+};
 
 const RELEASE: &str = "0.1";
 
@@ -94,10 +96,7 @@ fn key_that_the_old_gateway_stored_has_no_second_effect() {
 #[test]
 fn archive_is_audited_and_executed_again() {
     let workspace = unpack_fixture(RELEASE);
-    let output =
-        workspace.run_command("audit --archive archive --backup backup --source-cluster cluster");
-    assert!(output.contains("Verified 7 requests"), "{output}");
-    assert!(output.contains("Executed 5 requests"), "{output}");
+    assert_audit_counts(&workspace, 7, 5);
 }
 
 #[test]

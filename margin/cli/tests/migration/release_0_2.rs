@@ -5,7 +5,9 @@ use selex_types::ReplicaId;
 use serde_json::Value;
 
 use crate::common::Workspace;
-use crate::{lock_addresses, read_old_reply, unpack_fixture, unpack_without_cluster};
+use crate::{
+    assert_audit_counts, lock_addresses, read_old_reply, unpack_fixture, unpack_without_cluster,
+};
 
 const RELEASE: &str = "0.2";
 
@@ -117,10 +119,7 @@ fn stopped_cluster_continues_with_everything_that_it_accepted_and_exports_it() {
 #[test]
 fn archive_is_audited_and_executed_again() {
     let workspace = unpack_fixture(RELEASE);
-    let output =
-        workspace.run_command("audit --archive archive --backup backup --source-cluster cluster");
-    assert!(output.contains("Verified 90 requests"), "{output}");
-    assert!(output.contains("Executed 86 requests"), "{output}");
+    assert_audit_counts(&workspace, 90, 86);
     let history = workspace.run_command("history --archive archive");
     assert_eq!(
         history.lines().filter(|line| line.contains("\"operation\":")).count(),

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_testing::IncrementService;
+use selex_testing::{IncrementService, create_increment_task};
 use selex_types::limits::PAGE_BYTES;
 use selex_types::*;
 
@@ -61,21 +61,7 @@ fn create_directory(worker_count: u16) -> Directory {
 
 /// Returns the command to increment `object`.
 fn create_task(sequence: u64, object: ObjectId, input: TaskInput) -> WorkerCommand {
-    let accesses = vec![Access { object, mode: AccessMode::Create }];
-    WorkerCommand::Execute(Task {
-        sequence: Sequence(sequence),
-        time: selex_types::Timestamp(0),
-        caller: Caller { client: ClientId(0), roles: 0 },
-        logic_version: selex_types::LogicVersion::INITIAL,
-        running_time: selex_types::Timestamp(0),
-        revision: selex_types::Revision::CURRENT,
-        idempotency_key: None,
-        mode: Default::default(),
-        rejection: None,
-        payload: Bytes::new(),
-        plan: Plan { accesses, cost_us: 4000, max_reply_bytes: 0 },
-        inputs: vec![input],
-    })
+    WorkerCommand::Execute(create_increment_task(sequence, object, input, 4000))
 }
 
 #[derive(Debug)]

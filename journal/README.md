@@ -9,34 +9,47 @@ the code at the time of its decision, and a later entry may replace it. [The man
 |---|---|
 | [agreement-engine](agreement-engine.md) | Running Simplex as a synchronous state machine, without the library's runtime |
 | [agreement-leaders](agreement-leaders.md) | Replacing and skipping silent, slow and demoted leaders |
+| [agreement-latency](agreement-latency.md) | Checking a block on arrival, sockets on agreement's thread, and why votes are not batched |
 | [agreement-tests](agreement-tests.md) | Testing agreement on a simulated clock |
 | [block-pacing](block-pacing.md) | The block interval, pinning and memory as a replica's overhead |
 | [block-time](block-time.md) | Block time that survives wrong system clocks |
+| [running-time](running-time.md) | A clock for retention, and revisions of the rules |
 
 ## Requests
 
 | File | Subject |
 |---|---|
 | [admission](admission.md) | Admission under overload, and fairness between clients |
+| [admission-two-controllers](admission-two-controllers.md) | Admission with a window and a cost, hot objects, and refusals |
 | [deadlines](deadlines.md) | Signed deadlines, and sessions without the client's clock |
 | [client-retries](client-retries.md) | When the client polls and retries |
+| [client-overload](client-overload.md) | One poll rule, the retry budget, and why an overloaded client accepted nothing |
 | [idempotency-keys](idempotency-keys.md) | Where the evidence for idempotency keys and trade identifiers is stored |
+| [one-outcome-per-key](one-outcome-per-key.md) | One outcome per key for rejections, aborts, quoted keys and other notations |
 | [gateway-idempotency](gateway-idempotency.md) | The gateway's idempotency keys across restarts |
 | [client-overhead](client-overhead.md) | The latency that the gateway and blocking Python calls add |
+| [feed-positions](feed-positions.md) | Why a feed's position names its cluster, and how it advances without changes |
 
 ## Execution
 
 | File | Subject |
 |---|---|
 | [load-balancing](load-balancing.md) | Moving single requests, steered by the proposer |
+| [placement-rules](placement-rules.md) | Running a request where its bytes are stored |
+| [object-sizes](object-sizes.md) | How the selector learns an object's size |
 | [speculation](speculation.md) | Execution during agreement |
+| [receipts-and-confirmations](receipts-and-confirmations.md) | Abbreviated receipts, and one confirmation per block |
 | [hedging](hedging.md) | Hedging, and suspicion per worker |
+| [slowest-executor](slowest-executor.md) | Backup tasks for a silent worker, and earlier hedges |
 | [suspicion](suspicion.md) | Keeping lateness from causing more lateness |
+| [probing-demoted-replicas](probing-demoted-replicas.md) | Keeping a replica demoted while it lies |
 | [fault-latency](fault-latency.md) | Latency while replicas are faulty |
 | [worker](worker.md) | The worker's CPU budget and design |
+| [worker-cpu-time](worker-cpu-time.md) | The roofline of a load, a fetch and a hand-off, and where one machine's cores go |
 | [wide-reads](wide-reads.md) | The cost of moving object bytes between workers |
 | [page-faults](page-faults.md) | First touches of memory that stalled requests |
 | [poison-requests](poison-requests.md) | Requests that crash or hang the service |
+| [stalls-and-lost-outcomes](stalls-and-lost-outcomes.md) | Aborting a hang in two steps, and accepted requests whose input is lost |
 
 ## The coordinator and the network
 
@@ -48,19 +61,26 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [high-request-rates](high-request-rates.md) | Many short requests on few cores |
 | [replica-threads](replica-threads.md) | The threads of a coordinator's process |
 | [transport](transport.md) | Connections, framing and batching |
+| [write-pacing](write-pacing.md) | Pacing the writes of busy connections, and rare heartbeats on idle ones |
 | [connection-limits](connection-limits.md) | Floods of connections and of agreement messages |
 | [local-ports](local-ports.md) | Choosing the ports of local clusters |
 | [status](status.md) | What "serving" means |
+| [health-after-a-start](health-after-a-start.md) | Proving that a checkpoint is from after a replica's start |
 
 ## Stored data
 
 | File | Subject |
 |---|---|
 | [object-store](object-store.md) | A page log instead of fjall or redb |
+| [incremental-writeback](incremental-writeback.md) | Writing bulk data in small chunks, so that the agreement log's syncs do not wait |
 | [checkpoint-tables](checkpoint-tables.md) | Base and delta tables |
 | [two-level-checkpoints](two-level-checkpoints.md) | Certified and stable checkpoints, and budgets for copies |
+| [checkpoint-jobs](checkpoint-jobs.md) | Spreading a checkpoint's jobs, and storing changed pages without a load |
+| [outdated-copies](outdated-copies.md) | Standbys' outdated copies: verification, pruning and full disks |
 | [checkpoint-reader](checkpoint-reader.md) | Reading a checkpoint and the history from replicas that may lie |
+| [verified-loss](verified-loss.md) | Why a backup asks the cluster whether an object is lost |
 | [history-on-disk](history-on-disk.md) | Keeping the history on every replica's disk |
+| [history-completeness](history-completeness.md) | How a replica knows that it has the history and the certificates, and the refill rate |
 | [stored-data](stored-data.md) | Opening the data of release 0.1 |
 
 ## Services
@@ -69,6 +89,9 @@ the code at the time of its decision, and a later entry may replace it. [The man
 |---|---|
 | [margin-service](margin-service.md) | The layout of a portfolio, and the simulated cost |
 | [margin-rules](margin-rules.md) | Profit and loss, units and trade identifiers |
+| [balanced-book](balanced-book.md) | One rule for the book, what a lot records of its counterparty, and refused amendments |
+| [settlement](settlement.md) | Settling the book at one position in the order |
+| [largest-market](largest-market.md) | Why a shared object may have 24 MiB |
 | [csv-import-export](csv-import-export.md) | Streaming the import and the export |
 | [import-refusals](import-refusals.md) | What the import refuses |
 | [generic-tools](generic-tools.md) | Commands, gateway and benchmark for any service |
@@ -84,8 +107,10 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [baseline](baseline.md) | The baseline commit and its figures |
 | [fault-runs](fault-runs.md) | Soak, power loss and fault timings |
 | [scaling](scaling.md) | Runs on many machines |
+| [measuring-on-many-machines](measuring-on-many-machines.md) | Sleeping executions, one command per machine, and the load generator's own delay |
 | [release-0.1-one-machine](release-0.1-one-machine.md) | Release 0.1's final figures on one machine, with and without faults |
 | [release-0.1-full-size](release-0.1-full-size.md) | Release 0.1's final figures on 170 machines |
 | [independent-check](independent-check.md) | A check of the promises by a model that wrote none of the product |
 | [protocol-review](protocol-review.md) | What one faulty replica or client can do to the others |
 | [library-review](library-review.md) | The assumptions about libraries and the file system, checked against their source |
+| [constants-and-control-loops](constants-and-control-loops.md) | The counts of constants and control loops, and what was deleted |

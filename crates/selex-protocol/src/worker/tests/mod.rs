@@ -191,7 +191,12 @@ impl Harness {
                 self.durable_disk = self.disk.clone();
                 self.sync_count += 1;
             }
-            StoreOperation::Prune(_) => panic!("the simulator tests pruning"),
+            StoreOperation::Prune(sequence) => {
+                let covered = self.disk.keys().filter(|key| key.version <= sequence);
+                let newest_versions: BTreeMap<_, _> =
+                    covered.map(|key| (key.object, key.version)).collect();
+                self.disk.retain(|key, _| newest_versions.get(&key.object) <= Some(&key.version));
+            }
             StoreOperation::Release { bucket, sequence } => self.disk.retain(|stored, _| {
                 get_bucket(stored.object, 64) != bucket || stored.version > sequence
             }),

@@ -96,6 +96,23 @@ fn release_voids_only_earlier_jobs() {
     assert!(harness.durable_disk.contains_key(&key));
 }
 
+#[test]
+fn prune_follows_earlier_writes_and_becomes_durable() {
+    let mut harness = Harness::new();
+    let [superseded, written, later] = [1, 2, 3].map(|version| create_key(1, version));
+    harness.disk.extend([(superseded, create_object(1)), (later, create_object(3))]);
+    harness.submit_task(2, superseded, Some(create_location(1, &[])));
+    harness.assert_executions(&[(2, 2)]);
+    let job = create_job(0, PersistPriority::Maintainer, &[written]);
+    harness.send_commands([job, WorkerCommand::Prune(written.version)]);
+    assert_eq!(Vec::from_iter(harness.durable_disk.keys()), [&written, &later]);
+
+    // No job requests a sync this time.
+    harness.send_command(WorkerCommand::Prune(later.version));
+    harness.advance_ms(5000);
+    assert_eq!(Vec::from_iter(harness.durable_disk.keys()), [&later]);
+}
+
 /// Returns a worker that stores version 1 of an object, and its request for version 2.
 fn request_patch() -> (Harness, SentRequest) {
     let mut harness = Harness::new();

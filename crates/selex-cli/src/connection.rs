@@ -7,6 +7,7 @@ use selex_client::{Client, ClientOptions, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
 use selex_operations::RemoteCluster;
 use selex_types::Sequence;
+use tokio::time::{Instant, sleep_until};
 
 #[derive(clap::Args)]
 pub struct ClusterArgument {
@@ -67,21 +68,29 @@ pub struct AdministratorArguments {
 }
 
 impl AdministratorArguments {
-    /// Returns the highest sequence that f + 1 replicas report.
+    /// Returns the highest sequence that f + 1 replicas report. Retries until `timeout`.
     pub async fn get_latest_sequence(&self) -> anyhow::Result<Sequence> {
-        const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-        let directory = self.cluster.get_directory();
-        let connection = Connection::open(directory, STATUS_TIMEOUT)?;
-        let status = connection.client.get_cluster_status(STATUS_TIMEOUT).await;
-        let report_count = status.replicas.iter().filter(|report| report.status.is_some()).count();
+        let connection = Connection::open(self.cluster.get_directory(), self.get_timeout())?;
         // With fewer reports, faulty replicas could understate the sequence.
         let required_count = connection.cluster.membership.quorums().strong();
-        anyhow::ensure!(
-            report_count >= required_count,
-            "{report_count} replicas reported their latest request, and {required_count} are needed; \
-             start them"
-        );
-        Ok(status.applied_sequence.expect("2f + 1 reports establish a sequence"))
+        let deadline = Instant::now() + self.get_timeout();
+        let mut attempt_timeout = Duration::from_secs(1);
+        loop {
+            let attempt_deadline = Instant::now() + attempt_timeout;
+            let status = connection.client.get_cluster_status(attempt_timeout).await;
+            let report_count =
+                status.replicas.iter().filter(|report| report.status.is_some()).count();
+            if report_count >= required_count {
+                return Ok(status.applied_sequence.expect("2f + 1 reports establish a sequence"));
+            }
+            anyhow::ensure!(
+                attempt_deadline < deadline,
+                "{report_count} replicas reported their latest request, and {required_count} are \
+                 needed; start them"
+            );
+            sleep_until(attempt_deadline).await;
+            attempt_timeout = (2 * attempt_timeout).min(deadline - attempt_deadline);
+        }
     }
 
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {

@@ -1,6 +1,7 @@
 //! Backup, restore, archive and audit on running clusters.
 
 use std::fs;
+use std::time::Duration;
 
 use selex_replica::{Faults, allocate_ports, set_faults};
 use selex_types::{ObjectVersion, ReplicaId, Sequence};
@@ -105,6 +106,20 @@ fn backup_without_a_quorum_needs_an_explicit_sequence() {
     [0, 1].map(ReplicaId).into_iter().for_each(|replica| cluster.kill(replica).unwrap());
     workspace.assert_error("backup --output backup", "--min-sequence 0");
     assert!(!workspace.get_path("backup").exists());
+}
+
+#[test]
+fn backup_waits_for_paused_replicas_until_its_timeout() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let paused_replicas = [0, 1].map(ReplicaId);
+    paused_replicas.into_iter().for_each(|replica| cluster.pause(replica).unwrap());
+    workspace.assert_error("backup --output backup --timeout 2", "--min-sequence 0");
+    let mut backup =
+        ChildGuard(workspace.create_command("backup --output backup").spawn().unwrap());
+    std::thread::sleep(Duration::from_secs(4));
+    paused_replicas.into_iter().for_each(|replica| cluster.resume(replica).unwrap());
+    assert!(backup.0.wait().unwrap().success());
 }
 
 #[test]

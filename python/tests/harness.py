@@ -2,6 +2,7 @@
 
 import json
 import os
+import os
 import re
 import signal
 import subprocess
@@ -50,6 +51,8 @@ class Cluster:
         processes = [self.replicas[index] for index in indexes]
         for process in processes:
             process.send_signal(signal.SIGSTOP)
+            # The other threads run on until the one that receives the signal is scheduled.
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         try:
             yield
         finally:

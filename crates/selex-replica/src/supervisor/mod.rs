@@ -15,7 +15,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use selex_config::{ClusterDirectory, ProcessId};
 use selex_types::ReplicaId;
 
@@ -217,22 +217,38 @@ impl LocalCluster {
         }
     }
 
+    /// Sends SIGSTOP. A process runs on until the thread that receives the signal is scheduled.
     pub fn pause(&self, selection: impl ProcessSelection) -> anyhow::Result<()> {
-        self.send_signal(selection, Signal::STOP)
+        self.send_signal(&selection, Signal::STOP)
+    }
+
+    /// Waits until all threads of the selected processes have stopped after [`Self::pause`].
+    pub fn wait_until_paused(&self, selection: impl ProcessSelection) -> anyhow::Result<()> {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        for (process, pid) in self.iter_pids(&selection) {
+            rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), options))
+                .with_context(|| format!("cannot wait for {process} to stop"))?;
+        }
+        Ok(())
     }
 
     pub fn resume(&self, selection: impl ProcessSelection) -> anyhow::Result<()> {
-        self.send_signal(selection, Signal::CONT)
+        self.send_signal(&selection, Signal::CONT)
     }
 
-    fn send_signal(&self, selection: impl ProcessSelection, signal: Signal) -> anyhow::Result<()> {
-        for (&process, child) in &self.children {
-            if let Some(child) = child.as_ref().filter(|_| selection.contains(process)) {
-                kill_process(Pid::from_child(child), signal)
-                    .with_context(|| format!("cannot send {signal:?} to {process}"))?;
-            }
-        }
-        Ok(())
+    fn send_signal(&self, selection: &impl ProcessSelection, signal: Signal) -> anyhow::Result<()> {
+        self.iter_pids(selection).try_for_each(|(process, pid)| {
+            kill_process(pid, signal)
+                .with_context(|| format!("cannot send {signal:?} to {process}"))
+        })
+    }
+
+    fn iter_pids(
+        &self,
+        selection: &impl ProcessSelection,
+    ) -> impl Iterator<Item = (ProcessId, Pid)> {
+        let selected = self.children.iter().filter(|entry| selection.contains(*entry.0));
+        selected.filter_map(|(&process, child)| Some((process, Pid::from_child(child.as_ref()?))))
     }
 
     /// Sends SIGKILL, and waits until the processes have ended.

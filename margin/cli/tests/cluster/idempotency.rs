@@ -32,6 +32,7 @@ fn get_exit_status(workspace: &Workspace, arguments: &str) -> i32 {
 /// Runs `action` while two of four replicas are paused.
 fn run_without_quorum<T>(cluster: &LocalCluster, action: impl FnOnce() -> T) -> T {
     (0..2).for_each(|replica| cluster.pause(ReplicaId(replica)).unwrap());
+    (0..2).for_each(|replica| cluster.wait_until_paused(ReplicaId(replica)).unwrap());
     let result = action();
     (0..2).for_each(|replica| cluster.resume(ReplicaId(replica)).unwrap());
     result
@@ -238,6 +239,7 @@ fn price_update_that_timed_out_in_an_outage_never_overwrites_a_later_one() {
     };
     let first_version = post_price(10_000, &[]).1["price_version"].as_u64().unwrap();
     (0..2).for_each(|replica| cluster.pause(ReplicaId(replica)).unwrap());
+    (0..2).for_each(|replica| cluster.wait_until_paused(ReplicaId(replica)).unwrap());
     let (status, body) = post_price(11_111, &[("Request-Timeout", "1")]);
     assert!(matches!(status, 503 | 504), "{body}");
 

@@ -7,7 +7,7 @@ use selex_service::{
     Caller, ClientId, Context, Digest, LogicVersion, Object, ObjectId, Sequence, Timestamp,
     plan_request, run_request,
 };
-use selex_types::encode;
+use selex_types::{Revision, encode};
 
 /// Returns market data of format 1. The 16 shocks of class `c` are `get_shock(c, scenario)`.
 pub fn encode_market(get_shock: fn(i16, i16) -> i16, instruments: &[(i64, u8)]) -> Object {
@@ -86,10 +86,14 @@ fn plans_outcomes_and_objects_equal_those_of_the_release() {
         let inputs = plan.accesses.iter().map(|access| objects.get(&access.object).cloned());
         let inputs: Vec<Object> = inputs.map(Option::unwrap_or_default).collect();
         let context = Context::new(Sequence(nonce), Timestamp(0), caller);
-        let context = Context { logic_version: LogicVersion::UNVERSIONED, ..context };
+        let context =
+            Context { logic_version: LogicVersion::UNVERSIONED, revision: Revision::R0, ..context };
         let (outcome, outputs) = run_request(&service, &context, &payload, &plan, &inputs);
         objects.extend(plan.iter_writes().zip(outputs));
-        transcript.extend(encode(&(&plan.accesses, plan.cost_us, plan.max_reply_bytes, &outcome)));
+        transcript.extend(encode(&(&plan.accesses, plan.cost_us, plan.max_reply_bytes)));
+        // An outcome of the release had no size classes.
+        assert!(outcome.size_classes.0.is_empty());
+        transcript.extend(encode(&(&outcome.result, &outcome.write_digests)));
         errors.extend(outcome.result.err().map(|failure| failure.to_string()));
     }
     for expected in

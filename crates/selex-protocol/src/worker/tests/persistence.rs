@@ -96,23 +96,6 @@ fn release_voids_only_earlier_jobs() {
     assert!(harness.durable_disk.contains_key(&key));
 }
 
-#[test]
-fn prune_follows_earlier_writes_and_becomes_durable() {
-    let mut harness = Harness::new();
-    let [superseded, written, later] = [1, 2, 3].map(|version| create_key(1, version));
-    harness.disk.extend([(superseded, create_object(1)), (later, create_object(3))]);
-    harness.submit_task(2, superseded, Some(create_location(1, &[])));
-    harness.assert_executions(&[(2, 2)]);
-    let job = create_job(0, PersistPriority::Maintainer, &[written]);
-    harness.send_commands([job, WorkerCommand::Prune(written.version)]);
-    assert_eq!(Vec::from_iter(harness.durable_disk.keys()), [&written, &later]);
-
-    // No job requests a sync this time.
-    harness.send_command(WorkerCommand::Prune(later.version));
-    harness.advance_ms(5000);
-    assert_eq!(Vec::from_iter(harness.durable_disk.keys()), [&later]);
-}
-
 /// Returns a worker that stores version 1 of an object, and its request for version 2.
 fn request_patch() -> (Harness, SentRequest) {
     let mut harness = Harness::new();
@@ -169,6 +152,37 @@ fn release_follows_an_earlier_patch() {
         Input::Command(release),
     ]);
     assert!(harness.disk.is_empty() && harness.requests.is_empty());
+}
+
+#[test]
+fn prune_keeps_the_base_of_a_pending_patch_until_the_next_prune() {
+    let (mut harness, request) = request_patch();
+    let [oldest, base, later] = [0, 1, 3].map(|version| create_key(1, version));
+    harness.disk.extend([(oldest, create_object(0)), (later, create_object(3))]);
+    harness.send_command(WorkerCommand::Prune(request.key.version));
+    harness.respond(&request, Some(2));
+    assert_eq!(list_persisted_jobs(&harness), [0]);
+    assert!(harness.durable_disk.keys().eq(&[base, request.key, later]));
+    // No job requests a sync after this one.
+    harness.send_command(WorkerCommand::Prune(request.key.version));
+    harness.advance_ms(5000);
+    assert!(harness.durable_disk.keys().eq(&[request.key, later]));
+}
+
+#[test]
+fn prune_follows_earlier_writes() {
+    let mut harness = Harness::new();
+    harness.send_command(create_job(0, PersistPriority::Maintainer, &[create_key(1, 1)]));
+    let SentRequest { source, fetch_id, base, .. } = harness.take_only_request();
+    harness.disk.insert(create_key(1, 2), create_object(2));
+    let message =
+        FetchMessage::Response { fetch_id, delta: Some(create_object(1).compute_delta(&base)) };
+    harness.give_inputs(vec![
+        Input::Message { sender: Peer::Worker(source), message },
+        Input::Command(WorkerCommand::Prune(Sequence(2))),
+    ]);
+    assert_eq!(list_persisted_jobs(&harness), [0]);
+    assert!(harness.durable_disk.keys().eq(&[create_key(1, 2)]));
 }
 
 #[test]

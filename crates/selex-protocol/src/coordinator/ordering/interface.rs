@@ -47,7 +47,8 @@ pub enum OrderingAction {
 /// Whether to vote for a proposed block.
 #[derive(Debug)]
 pub enum BlockVerdict {
-    /// Valid if [`super::are_requests_signed`] holds for `unverified`, which were not in the pool.
+    /// Valid if [`crate::coordinator::are_requests_signed`] holds for `unverified`, which were not in
+    /// the pool.
     Valid { unverified: Vec<UnverifiedRequest> },
     /// Every correct replica finds the block invalid.
     Invalid(String),

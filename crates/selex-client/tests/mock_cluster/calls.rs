@@ -34,6 +34,7 @@ async fn repeated_and_changing_answers_of_one_replica_count_once() {
         _ => Response::Nothing,
     })
     .await;
+    cluster.wait_for_cluster_time().await;
     let error = cluster.call(SHORT_TIMEOUT).await.unwrap_err();
     assert!(matches!(error, CallError::OutcomeUnknown(Uncertainty::Timeout { .. })), "{error}");
 }
@@ -98,7 +99,7 @@ async fn overloaded_request_can_be_sent_again() {
         false => reply_with("right"),
     })
     .await;
-    cluster.client.get_cluster_status(SHORT_TIMEOUT).await;
+    cluster.wait_for_cluster_time().await;
     let request = cluster.identity.prepare_request("payload".into());
     let error = cluster.client.send_request(&request, SHORT_TIMEOUT).await.unwrap_err();
     assert_eq!(error, CallError::Overloaded { timeout: SHORT_TIMEOUT });
@@ -117,6 +118,7 @@ async fn refused_key_is_reported_only_once_its_attempt_has_expired() {
     assert!(request.get_attempt().unwrap().body.get_deadline() < Some(get_cluster_time()));
 
     let cluster = MockCluster::start(move |_, _| refuse()).await;
+    cluster.wait_for_cluster_time().await;
     assert!(!cluster.call(SHORT_TIMEOUT).await.unwrap_err().is_final());
 }
 

@@ -73,6 +73,15 @@ impl MockCluster {
         start_replica(index, self.behavior.clone()).await.0
     }
 
+    /// Waits until the client can sign a request. A short call could end unsent before that.
+    pub async fn wait_for_cluster_time(&self) {
+        let deadline = Instant::now() + LONG_TIMEOUT;
+        while self.client.get_cluster_time().is_none() {
+            assert!(Instant::now() < deadline, "no cluster time after {LONG_TIMEOUT:?}");
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
     pub async fn call(&self, timeout: Duration) -> Result<Accepted, CallError> {
         self.client.send_request(&self.identity.prepare_request("payload".into()), timeout).await
     }

@@ -86,8 +86,9 @@ fn run_load(has_late_certificates: bool) -> (u64, Duration) {
 
 #[test]
 fn late_certificate_does_not_make_correct_replicas_discard_their_outcomes() {
-    let (_, baseline_p99) = run_load(false);
+    let baseline = std::thread::spawn(|| run_load(false));
     let (state_sync_count, p99) = run_load(true);
+    let (_, baseline_p99) = baseline.join().unwrap();
     assert!(p99 < 4 * baseline_p99, "p99 is {p99:?} after {state_sync_count} state syncs");
     assert_eq!(state_sync_count, 0);
 }

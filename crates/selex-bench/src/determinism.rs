@@ -42,8 +42,9 @@ pub fn check_determinism(
     let repeat_all = || executions.iter().rev().try_for_each(|e| e.repeat_on(&*second, generator));
     let result = std::thread::scope(|scope| scope.spawn(repeat_all).join());
     result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-    let results = Vec::from_iter(executions.iter().map(|e| (&e.plan, &e.outcome)));
-    Ok(Digest::of_value("selex determinism", &results))
+    // Users pin this digest, so it must not change when `Outcome` gains a field.
+    let results = executions.iter().map(|e| (&e.plan, &e.outcome.result, &e.outcome.write_digests));
+    Ok(Digest::of_value("selex determinism", &Vec::from_iter(results)))
 }
 
 fn execute_traffic(

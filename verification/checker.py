@@ -38,6 +38,8 @@ class Call:
     attempt_count: int = 0
     outcomes: list[Json] = field(default_factory=list)
     idempotency_key: str | None = None
+    # Release 0.2 stores a key and its operation in their first notation, which a repeat must keep.
+    is_notation_fixed: bool = False
     # The outcome of another operation with the same key.
     reuse_outcome: Json | None = None
     # Why the caller gave up, such as `expired` or `outcome_unknown`. Such a call is a

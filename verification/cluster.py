@@ -1,6 +1,7 @@
 """Runs replicas and a gateway on loopback with the commands of docs/operations.md."""
 
 import asyncio
+import itertools
 import json
 import os
 import re
@@ -51,6 +52,11 @@ def create_clock_environment(offset_s: int) -> dict[str, str]:
     return os.environ | settings | {"LD_PRELOAD": str(library)}
 
 
+def get_process_name(replica: int, worker: int) -> str:
+    """`worker` is 0 for the coordinator."""
+    return f"replica-{replica}-worker-{worker}" if worker else f"replica-{replica}"
+
+
 class Cluster:
     def __init__(
         self,
@@ -58,9 +64,12 @@ class Cluster:
         work_directory: Path,
         directory: Path | None = None,
         replica_count: int = len(REPLICAS),
+        worker_count: int = 0,
     ) -> None:
         """`directory` is that of an existing cluster. By default, it is in `work_directory`."""
         self.replicas = range(replica_count)
+        # The separate workers of each replica.
+        self.workers = range(1, worker_count + 1)
         self.fault_limit = (replica_count - 1) // 3
         # The most that any replica's system clock has been ahead of this machine's.
         self.max_clock_offset_s = 0
@@ -95,26 +104,49 @@ class Cluster:
             raise ChildProcessError(f"{command} failed: {result.stderr}{result.stdout}")
         return result.stdout
 
+    async def create_cluster(self, command: str, *arguments: object) -> None:
+        """`command` is `init` or `restore`."""
+        shape = ["--replicas", len(self.replicas), "--workers", len(self.workers)]
+        await self.run_command(command, *shape, *arguments)
+        self._nest_worker_disks(self.replicas)
+
+    def _nest_worker_disks(self, replicas: Iterable[int]) -> None:
+        """Moves each worker's data into its replica's, so a wipe or a rollback covers both."""
+        for replica, worker in itertools.product(replicas, self.workers):
+            directory = self.replica_directories[replica] / get_process_name(replica, worker)
+            disk = self.get_data_directory(replica).absolute() / f"worker-{worker}"
+            if (directory / "data").exists():
+                (directory / "data").rename(disk)
+            settings = directory / "worker.toml"
+            settings.write_text(settings.read_text().replace('"data"', f'"{disk}"'))
+
+    def list_process_names(self, replicas: Iterable[int]) -> list[str]:
+        return [get_process_name(it, worker) for it in replicas for worker in [0, *self.workers]]
+
+    def get_settings_path(self, replica: int, worker: int) -> Path:
+        directory = self.replica_directories[replica] / get_process_name(replica, worker)
+        return directory / ("worker.toml" if worker else "replica.toml")
+
     def start_replicas(self, replicas: Iterable[int], clock_offset_s: int = 0) -> None:
         self.max_clock_offset_s = max(self.max_clock_offset_s, clock_offset_s)
         environment = create_clock_environment(clock_offset_s) if clock_offset_s else None
-        for replica in replicas:
-            arguments = ["--cluster", self.replica_directories[replica], "--replica", replica]
-            arguments += ["--execution-thread-count", 2]
-            self.start_process(
-                f"replica-{replica}",
-                "replica",
-                *arguments,
-                "--enable-fault-injection",
-                environment=environment,
-            )
+        for replica, worker in itertools.product(replicas, [0, *self.workers]):
+            self.start_replica_process(replica, worker, environment)
+
+    def start_replica_process(
+        self, replica: int, worker: int, environment: dict[str, str] | None = None
+    ) -> None:
+        arguments: list[object] = ["worker", "--worker", worker] if worker else ["replica"]
+        arguments += ["--cluster", self.replica_directories[replica], "--replica", replica]
+        arguments += ["--core-count", 2, "--enable-fault-injection"]
+        self.start_process(get_process_name(replica, worker), *arguments, environment=environment)
 
     def kill_replicas(self, replicas: Iterable[int]) -> None:
-        self.kill_processes([f"replica-{replica}" for replica in replicas])
+        self.kill_processes(self.list_process_names(replicas))
 
     def signal_replicas(self, replicas: Iterable[int], number: signal.Signals) -> None:
-        for replica in replicas:
-            self.processes[f"replica-{replica}"].send_signal(number)
+        for name in self.list_process_names(replicas):
+            self.processes[name].send_signal(number)
 
     def restart_gateway(self) -> None:
         self.kill_processes({"gateway"} & self.processes.keys())
@@ -145,8 +177,8 @@ class Cluster:
         self.start_replicas(disks)
 
     async def set_faults(self, replicas: Iterable[int], faults: Json) -> None:
-        for replica in replicas:
-            settings = self.get_data_directory(replica).with_name("replica.toml").read_text()
+        for replica, worker in itertools.product(replicas, [0, *self.workers]):
+            settings = self.get_settings_path(replica, worker).read_text()
             port = int(tomllib.loads(settings)["metrics_address"].rpartition(":")[2])
             status, body = await send_http_request(port, "PUT /faults", faults)
             assert status < 300, f"replica {replica} refused the faults {faults}: {body!r}"
@@ -179,10 +211,12 @@ class Cluster:
         output_directory = self.work_directory / f"new-{len(self.administrative_calls)}"
         # Scenarios also replace while correct replicas restart, which the command would refuse.
         arguments = ["--replica", replica, "--output", output_directory, "--force"]
-        await self.administer_cluster("replace", *arguments)
-        if old_process := self.processes.pop(f"replica-{replica}", None):
-            self.processes[f"retired-{old_process.pid}"] = old_process
+        await self.administer_cluster("replace", *arguments, "--workers", len(self.workers))
+        for name in self.list_process_names([replica]):
+            if old_process := self.processes.pop(name, None):
+                self.processes[f"retired-{old_process.pid}"] = old_process
         self.replica_directories[replica] = output_directory
+        self._nest_worker_disks([replica])
         self.start_replicas([replica])
 
     async def wait_until_repaired(self, poll_interval_s: float = 0.5) -> None:

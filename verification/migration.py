@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from cluster import FAULT_LIMIT, REPLICAS, Cluster, send_http_request
 from risk import Json
-from run import add_common_arguments
+from run import add_local_arguments
 from scenarios import LIES
 
 # The sample state gives this portfolio to the gateway's firm.
@@ -78,7 +78,7 @@ def find_violations(
 async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> list[str]:
     generator = random.Random(options.seed)
     victims = generator.sample(REPLICAS, FAULT_LIMIT)
-    await cluster.run_command("init")
+    await cluster.create_cluster("init")
     cluster.start_replicas(REPLICAS)
     cluster.restart_gateway()
     collateral = await read_collateral(cluster)
@@ -116,10 +116,10 @@ async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> l
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--old-program", required=True, help="the selex binary of release 0.1")
-    add_common_arguments(parser)
+    add_local_arguments(parser)
     options = parser.parse_args()
     options.output.mkdir(parents=True)
-    cluster = Cluster(options.old_program, options.output)
+    cluster = Cluster(options.old_program, options.output, worker_count=options.workers)
     try:
         violations = asyncio.run(migrate_under_load(cluster, options))
     finally:

@@ -14,14 +14,16 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from cluster import Cluster
-from run import SCENARIO_TIMEOUT_S, Options, add_common_arguments, check_history, run_scenario
+from run import SCENARIO_TIMEOUT_S, Options, add_local_arguments, check_history, run_scenario
+from scenarios import LIES
 
 STATUS_POLL_INTERVAL_S = 0.01
 # Requests change the state for this long between the first copies of the disks and the first fault.
 MIN_ROLLBACK_AGE_S = 4
+LIE_DURATION_RANGE_S = (1, 4)
 # Three times the retention of idempotency keys, trade identifiers and the history.
 CLOCK_OFFSET_S = 72 * 3600
-DISK_FAULTS = ("rollback", "wipe", "replace", "rollback_in_outage", "wipe_in_outage")
+DISK_FAULTS = ("rollback", "wipe", "replace", "absence", "rollback_in_outage", "wipe_in_outage")
 # The offsets that the replicas' clocks get in turn, at a start of all replicas.
 CLOCK_FAULTS = {
     "clocks_ahead": [CLOCK_OFFSET_S],
@@ -54,7 +56,12 @@ class FaultSchedule:
             else:
                 others = [replica for replica in cluster.replicas if replica not in victims]
                 victims = self.generator.sample(others, cluster.fault_limit)
-                await self._inject_disk_fault(fault, victims)
+                liars = victims[: self.options.liars]
+                await cluster.set_faults(liars, dict.fromkeys(LIES, True))
+                await self._inject_disk_fault(fault, victims[len(liars) :], liars)
+                if liars:
+                    await asyncio.sleep(self.generator.uniform(*LIE_DURATION_RANGE_S))
+                    await cluster.set_faults(liars, {})
                 await self._wait_until_healthy(f"{fault} {victims}")
 
     async def _wait_until_healthy(self, step: str) -> None:
@@ -64,7 +71,7 @@ class FaultSchedule:
             await self.cluster.wait_until_repaired(STATUS_POLL_INTERVAL_S)
         print(f"healthy after {time.monotonic() - started_at:.1f} s")
 
-    async def _inject_disk_fault(self, fault: str, victims: list[int]) -> None:
+    async def _inject_disk_fault(self, fault: str, victims: list[int], liars: list[int]) -> None:
         """The disk that a victim loses becomes the old disk of its next rollback."""
         cluster = self.cluster
         if fault == "replace":
@@ -73,7 +80,13 @@ class FaultSchedule:
                 shutil.rmtree(self._get_old_disk(replica))
                 self._get_old_disk(replica).mkdir()
             return
-        stopped = cluster.replicas if fault.endswith("_in_outage") else victims
+        if fault == "absence":
+            cluster.kill_replicas(victims)
+            await asyncio.sleep(self.options.absence_s)
+            cluster.start_replicas(victims)
+            return
+        others = [replica for replica in cluster.replicas if replica not in liars]
+        stopped = others if fault.endswith("_in_outage") else victims
         cluster.kill_replicas(stopped)
         for replica in victims:
             disk, old_disk = cluster.get_data_directory(replica), self._get_old_disk(replica)
@@ -97,13 +110,12 @@ class FaultSchedule:
     def _set_repair_rate(self, replica: int) -> None:
         """Takes effect at the replica's next start."""
         if rate := self.options.repair_bytes_per_second:
-            path = self.cluster.get_data_directory(replica).with_name("replica.toml")
-            settings = re.sub(r"(?m)^repair_bytes_per_second.*\n", "", path.read_text())
-            section = "[embedded_worker]\n"
-            assert section in settings, f"{path} has no embedded worker"
-            path.write_text(
-                settings.replace(section, f"{section}repair_bytes_per_second = {rate}\n")
-            )
+            for worker in self.cluster.workers or [0]:
+                path = self.cluster.get_settings_path(replica, worker)
+                pattern = r"(?<=repair_bytes_per_second = )\d+"
+                settings, count = re.subn(pattern, str(rate), path.read_text())
+                assert count == 1, f"{path} has no repair_bytes_per_second"
+                path.write_text(settings)
 
 
 def main(arguments: list[str] | None = None) -> None:
@@ -114,9 +126,18 @@ def main(arguments: list[str] | None = None) -> None:
     parser.add_argument(
         "--repair-bytes-per-second", type=int, help="a low rate lengthens each refill"
     )
-    add_common_arguments(parser)
+    parser.add_argument(
+        "--liars", type=int, default=0, help="how many of the f victims lie and keep their disks"
+    )
+    parser.add_argument("--absence-s", type=float, default=8, help="the duration of `absence`")
+    add_local_arguments(parser)
     options = parser.parse_args(arguments)
-    cluster = Cluster(options.program, options.output, replica_count=options.replicas)
+    cluster = Cluster(
+        options.program,
+        options.output,
+        replica_count=options.replicas,
+        worker_count=options.workers,
+    )
     schedule = FaultSchedule(cluster, options)
     recording = run_scenario(
         cluster, lambda _, victims: schedule.inject_faults(victims), options, timeout_s=None

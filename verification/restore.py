@@ -7,7 +7,7 @@ import sys
 import time
 
 from cluster import REPLICAS, Cluster
-from run import History, add_common_arguments, check_history, record_history, run_scenario
+from run import History, add_local_arguments, check_history, record_history, run_scenario
 from scenarios import LIES
 
 
@@ -18,9 +18,9 @@ def parse_sequence(output: str) -> int:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_common_arguments(parser)
+    add_local_arguments(parser)
     options = parser.parse_args()
-    source = Cluster(options.program, options.output)
+    source = Cluster(options.program, options.output, worker_count=options.workers)
     backup = options.output / "backup"
     backup_started_at, backup_sequence = 0.0, 0
 
@@ -57,13 +57,13 @@ def main() -> None:
     print(f"restoring the backup at request {backup_sequence}, and the archive to {last_sequence}")
 
     async def restore_backup(cluster: Cluster) -> History:
-        await cluster.run_command("restore", *sources, "--until-sequence", last_sequence)
+        await cluster.create_cluster("restore", *sources, "--until-sequence", last_sequence)
         cluster.start_replicas(REPLICAS)
         changes = [change for change in history.changes if change["sequence"] <= last_sequence]
         prefix = History(calls, history.records[:last_sequence], changes)
         return await record_history(cluster, options, lambda: asyncio.sleep(3), prefix)
 
-    restored = Cluster(options.program, options.output / "restored")
+    restored = Cluster(options.program, options.output / "restored", worker_count=options.workers)
     check_history(restored, options.seed, restore_backup(restored))
 
 

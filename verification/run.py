@@ -66,9 +66,7 @@ async def run_scenario(
 ) -> History:
     seed = options.seed
     write_import(seed, cluster.work_directory / "import")
-    await cluster.run_command(
-        "init", "--replicas", len(cluster.replicas), "--import", cluster.work_directory / "import"
-    )
+    await cluster.create_cluster("init", "--import", cluster.work_directory / "import")
     cluster.start_replicas(cluster.replicas)
 
     async def inject_faults() -> None:
@@ -197,12 +195,18 @@ def add_common_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rate", type=float, default=200, help="requests per second")
 
 
+def add_local_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the arguments of a script that creates its cluster."""
+    add_common_arguments(parser)
+    parser.add_argument("--workers", type=int, default=0, help="separate workers per replica")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
-    add_common_arguments(parser)
+    add_local_arguments(parser)
     arguments = parser.parse_args()
-    cluster = Cluster(arguments.program, arguments.output)
+    cluster = Cluster(arguments.program, arguments.output, worker_count=arguments.workers)
     recording = run_scenario(cluster, SCENARIOS[arguments.scenario], arguments)
     check_history(cluster, arguments.seed, recording)
 

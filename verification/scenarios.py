@@ -1,10 +1,11 @@
 """Fault schedules. Only the three `victims` lie or lose data, until they are repaired."""
 
+import multiprocessing
 import random
 import re
 import shutil
 import time
-from asyncio import gather, open_connection, sleep
+from asyncio import gather, open_connection, run, sleep
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -13,12 +14,16 @@ from signal import SIGCONT, SIGSTOP
 import selex
 
 from book import HOUSE, OWNER, get_portfolio_name
-from cluster import FAULT_LIMIT, REPLICAS, Cluster
+from cluster import FAULT_LIMIT, REPLICAS, Cluster, get_process_name
 from risk import Json
 
 LIES = ("wrong_result", "wrong_object", "withhold", "equivocate")
 RANDOM_FAULT_DURATION_S = 20
 FAULTY_CLIENT_DURATION_S = 10
+# The last one exceeds `worker_timeout_ms`. During the others, siblings run backups.
+WORKER_STALL_DURATIONS_S = (0.02, 0.06, 0.06, 0.2, 0.2, 0.5)
+OVERLOAD_GROUP_SIZE = 16
+OVERLOAD_CALL_COUNT = 3000
 
 Scenario = Callable[[Cluster, list[int]], Awaitable[None]]
 
@@ -90,7 +95,10 @@ async def damage_disks(cluster: Cluster, victims: list[int]) -> None:
     generator = random.Random(str(victims))
     stores = generator.sample(["agreement", "checkpoints", "history", "objects"], len(victims))
     for replica, store in zip(victims, stores, strict=True):
-        damage_files(cluster.get_data_directory(replica) / store, generator)
+        directories = sorted(cluster.get_data_directory(replica).rglob(store))
+        assert directories, f"replica {replica} has no directory {store}"
+        for directory in directories:
+            damage_files(directory, generator)
     await sleep(2)
     cluster.kill_replicas(victims)
     cluster.start_replicas(victims)
@@ -221,6 +229,57 @@ async def inject_random_faults(cluster: Cluster, victims: list[int]) -> None:
     await gather(interrupt_correct_replicas(), corrupt_victims())
 
 
+async def interrupt_workers(cluster: Cluster, victims: list[int]) -> None:
+    """Among three liars, single workers of all other replicas stall or restart."""
+    assert len(cluster.workers) > 1, "this scenario needs --workers 2 or more"
+    generator, ends_at = random.Random(str(victims)), time.monotonic() + RANDOM_FAULT_DURATION_S
+
+    async def interrupt_replica(replica: int) -> None:
+        while time.monotonic() < ends_at:
+            await sleep(generator.uniform(0, 1))
+            name = get_process_name(replica, worker := generator.choice(cluster.workers))
+            cluster.processes[name].send_signal(SIGSTOP)
+            await sleep(generator.choice(WORKER_STALL_DURATIONS_S))
+            if generator.random() < 0.1:
+                cluster.kill_processes([name])
+                cluster.start_replica_process(replica, worker)
+            else:
+                cluster.processes[name].send_signal(SIGCONT)
+
+    others = [replica for replica in REPLICAS if replica not in victims]
+    await gather(*map(interrupt_replica, others), lie_in_each_way(cluster, victims))
+
+
+def send_read_flood(directory: Path, key_path: Path) -> None:
+    """Keeps `OVERLOAD_CALL_COUNT` reads of the hot portfolios outstanding, forever."""
+    names = [get_portfolio_name(index) for index in range(OVERLOAD_GROUP_SIZE)]
+    operation = {"operation": "get_group_margin", "portfolios": names}
+
+    async def send_reads(client: selex.AsyncClient) -> None:
+        while True:
+            with suppress(selex.ExpiredError, selex.OverloadedError, selex.OutcomeUnknownError):
+                await client.call(operation, 3)
+
+    async def run_callers() -> None:
+        async with selex.AsyncClient(directory, key_path) as client:
+            await gather(*(send_reads(client) for _ in range(OVERLOAD_CALL_COUNT)))
+
+    run(run_callers())
+
+
+async def kill_all_in_overload(cluster: Cluster, victims: list[int]) -> None:
+    """The flood has its own process, so that it does not delay the recorder's thread."""
+    arguments = (cluster.directory, cluster.get_key_path("clearing-house-2"))
+    flood = multiprocessing.get_context("spawn").Process(target=send_read_flood, args=arguments)
+    flood.start()
+    try:
+        await sleep(6)
+        await kill_all_replicas(cluster, victims)
+        assert flood.is_alive(), f"the flood's process exited with {flood.exitcode}"
+    finally:
+        flood.kill()
+
+
 SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
@@ -236,5 +295,7 @@ SCENARIOS: dict[str, Scenario] = {
         kill_all_and_lose_disks,
         run_faulty_clients,
         inject_random_faults,
+        interrupt_workers,
+        kill_all_in_overload,
     )
 }

@@ -109,6 +109,8 @@ class Traffic:
 
     def _prepare_repeat(self, call: Call, route: str) -> Attempt:
         """May put the key in quotes, and append a zero to a decimal."""
+        if call.is_notation_fixed:
+            return self._prepare_attempt(call)
         key = self.generator.choice([call.idempotency_key, f'"{call.idempotency_key}"'])
         decimals = {
             name: call.operation[name] + self.generator.choice(["", "0"])

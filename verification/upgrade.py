@@ -1,0 +1,120 @@
+"""Upgrades a cluster of release 0.2 under load, and checks the record across the upgrade.
+
+The replicas stop at different checkpoints, so each executes other requests of that release again.
+"""
+
+import argparse
+import asyncio
+import random
+
+from book import FIRM, OWNER, write_import
+from checker import Call
+from cluster import FAULT_LIMIT, REPLICAS, Cluster
+from operations import OperationGenerator
+from risk import Json
+from run import (
+    SCENARIO_TIMEOUT_S,
+    History,
+    Options,
+    add_local_arguments,
+    check_history,
+    record_history,
+)
+from scenarios import LIES
+from traffic import Traffic
+
+# Without reservations and corrections, these have the same rules in both releases.
+COMMON_OPERATIONS = (
+    "get_margin",
+    "get_group_margin",
+    "check_order",
+    "book_trade",
+    "adjust_collateral",
+    "transfer_position",
+)
+
+
+class CommonOperationGenerator(OperationGenerator):
+    def generate_operation(self) -> tuple[str, Json]:
+        while True:
+            client, operation = super().generate_operation()
+            is_common = operation["operation"] in COMMON_OPERATIONS
+            if client == FIRM and is_common and not operation.keys() & {"order_id", "confirm"}:
+                return client, operation
+
+    def generate_trade(self) -> Json:
+        """Leaves out the contract that trades around 0, whose price band has changed."""
+        while True:
+            if (trade := super().generate_trade())["instrument"] != "CLK7":
+                return trade
+
+
+class GatewayTraffic(Traffic):
+    """Only the gateway's interface is the same for both releases."""
+
+    def __init__(self, cluster: Cluster, seed: str, rate_per_s: float) -> None:
+        super().__init__(cluster, seed, rate_per_s)
+        self.operations = CommonOperationGenerator(self.generator)
+
+    def _choose_route(self, client: str, operation: Json) -> str:
+        return "http"
+
+    def _create_call(self, client: str, operation: Json, route: str | None = None) -> Call:
+        call = super()._create_call(client, operation, route)
+        call.is_notation_fixed = True
+        return call
+
+
+async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
+    generator, import_directory = random.Random(options.seed), options.output / "import"
+    write_import(options.seed, import_directory)
+    clients = import_directory / "clients.csv"
+    clients.write_text(clients.read_text().replace(",trade_source", ""))
+    await cluster.create_cluster("init", "--import", import_directory)
+    cluster.start_replicas(REPLICAS)
+    cluster.restart_gateway()
+    cluster.start_archiver()
+    await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
+    traffic = GatewayTraffic(cluster, f"{options.seed} old", options.rate)
+    sender = asyncio.create_task(traffic.send_forever())
+    await asyncio.sleep(generator.uniform(2, 4))
+
+    # The first f replicas lag by seconds, and the last f lie until they stop.
+    replicas = generator.sample(REPLICAS, len(REPLICAS))
+    correct, liars = replicas[:-FAULT_LIMIT], replicas[-FAULT_LIMIT:]
+    await cluster.set_faults(liars, dict.fromkeys(LIES[: generator.randint(0, len(LIES))], True))
+    for index, replica in enumerate(replicas):
+        cluster.kill_replicas([replica])
+        await asyncio.sleep(generator.uniform(0, 3 if index < FAULT_LIMIT else 0.03))
+    cluster.kill_processes(list(cluster.processes))
+    print("accepted by release 0.2:", sum(bool(call.sequence) for call in traffic.calls))
+
+    cluster.program = options.program
+    await cluster.run_command("migrate")
+    cluster.start_replicas(correct)
+    await cluster.administer_cluster("client", "update", OWNER, "--roles", "firm,trade_source")
+    cluster.restart_gateway()
+    await asyncio.sleep(generator.uniform(0, 3))
+    cluster.kill_replicas(correct)
+    cluster.start_replicas(REPLICAS)
+
+    async def wipe_replicas() -> None:
+        cluster.restart_with_disks(dict.fromkeys(generator.sample(REPLICAS, FAULT_LIMIT)))
+        async with asyncio.timeout(SCENARIO_TIMEOUT_S):
+            await asyncio.gather(cluster.wait_until_repaired(), *traffic.tasks)
+
+    sender.cancel()
+    return await record_history(cluster, options, wipe_replicas, History(traffic.calls))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--old-program", required=True, help="the selex binary of release 0.2")
+    add_local_arguments(parser)
+    options = parser.parse_args()
+    cluster = Cluster(options.old_program, options.output, worker_count=options.workers)
+    check_history(cluster, options.seed, upgrade_under_load(cluster, options))
+
+
+if __name__ == "__main__":
+    main()

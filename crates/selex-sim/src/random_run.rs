@@ -93,7 +93,7 @@ pub fn run_seed_with_agreement(seed: u64, agreement: AgreementKind) -> RunSummar
 }
 
 fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
-    Options {
+    let mut options = Options {
         seed,
         execution: match random.random_range(0..10) {
             0 => ExecutionMode::Full,
@@ -129,5 +129,7 @@ fn draw_options(seed: u64, random: &mut SmallRng) -> Options {
             is_page_cache_warm: random.random(),
         },
         ..Options::new(1 + (seed % 3) as usize)
-    }
+    };
+    options.tuning.min_busy_hedge_delay = options.tuning.min_hedge_delay / 2;
+    options
 }

@@ -86,7 +86,7 @@ fn more_than_f_replicas_without_workers_do_not_displace_each_other() {
 }
 
 /// Sends wrong receipts, and correct checkpoint votes.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct WrongReceipts;
 
 impl Behavior for WrongReceipts {
@@ -102,20 +102,30 @@ impl Behavior for WrongReceipts {
     }
 }
 
-fn assert_demoted_while_lying(behavior: impl Behavior + 'static) {
-    let mut cluster = start_cluster(1);
-    let liar = ReplicaId(2);
-    cluster.add_behavior(liar, behavior);
-    // A demoted replica would still execute writes of shared objects, so there are none.
+/// A demoted replica still executes writes of shared objects. Without them, only probes reach it.
+fn run_unshared_writes(cluster: &mut Cluster) {
     for index in 0..2000 {
         let objects = [index % 19, 20 + index % 17].map(ObjectId);
         cluster.submit_operation(CLIENT, Operation::new(AccessMode::Write, objects));
         cluster.run_for(30 * MILLISECOND);
     }
-    assert_eq!(cluster.get_status(ReplicaId(0)).counters.demotion_count, 1);
-    assert_eq!(cluster.get_demoted(), ReplicaSet::single(liar));
-    cluster.make_correct(liar);
-    assert!(cluster.wait_until_demoted(ReplicaSet::EMPTY) < 12 * SECOND);
+}
+
+fn run_mixed_workload(cluster: &mut Cluster) {
+    cluster.run_workload(60 * SECOND, 100);
+}
+
+fn assert_demoted_while_lying(behavior: impl Behavior + Copy + 'static) {
+    for run_workload in [run_mixed_workload, run_unshared_writes] {
+        let mut cluster = start_cluster(1);
+        let liar = ReplicaId(2);
+        cluster.add_behavior(liar, behavior);
+        run_workload(&mut cluster);
+        assert_eq!(cluster.get_status(ReplicaId(0)).counters.demotion_count, 1);
+        assert_eq!(cluster.get_demoted(), ReplicaSet::single(liar));
+        cluster.make_correct(liar);
+        assert!(cluster.wait_until_demoted(ReplicaSet::EMPTY) < 12 * SECOND);
+    }
 }
 
 #[test]

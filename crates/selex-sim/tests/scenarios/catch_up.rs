@@ -147,6 +147,20 @@ fn replica_that_adopted_delta_tables_merges_them_as_the_others_do() {
 }
 
 #[test]
+fn sync_that_outlasts_several_checkpoints_is_not_repeated_forever() {
+    let mut cluster = start_cluster(1);
+    cluster.set_conditions(Conditions { chunk_delay: 3 * SECOND, ..Conditions::default() });
+    wipe_laggard_after_workload(&mut cluster);
+    cluster.run_workload(30 * SECOND, 50);
+    let before = cluster.get_status(LAGGARD).counters;
+    cluster.run_workload(15 * SECOND, 50);
+    let after = cluster.get_status(LAGGARD).counters;
+    assert!(before.state_sync_count > 0);
+    assert_eq!(after.state_sync_count, before.state_sync_count);
+    assert!(after.stable_checkpoint_count > before.stable_checkpoint_count + 5);
+}
+
+#[test]
 fn rolled_back_replica_catches_up() {
     let mut cluster = start_cluster(1);
     cluster.back_up(LAGGARD);

@@ -8,6 +8,7 @@ use selex_types::{
 
 use super::RequestTracker;
 use super::log::{Execution, Purpose};
+use super::tally::Tally;
 use crate::PeerError;
 use crate::coordinator::prefetching::handle_in_groups;
 use crate::coordinator::{Action, Context, Event, Observation, Outbox};
@@ -127,6 +128,20 @@ impl RequestTracker {
         if !is_certified && has_mismatch && !stored.timing.is_late {
             self.escalate_request(context, outbox, sequence, 0);
         }
+        self.log.close_if_complete(sequence);
+    }
+
+    /// Certifies a request with its `tally` from before a state sync.
+    pub(super) fn restore_certified_tally(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+        tally: Tally,
+    ) {
+        self.log[sequence].tally = tally;
+        self.handle_trusted_outcome(context, outbox, sequence);
+        self.handle_certification(context, outbox, sequence);
         self.log.close_if_complete(sequence);
     }
 

@@ -207,6 +207,13 @@ impl RequestLog {
         self.chunks.iter().flatten().skip(self.discarded_count)
     }
 
+    /// Takes the certified tallies out of a log that is about to be dropped.
+    pub(super) fn take_certified_tallies(&mut self) -> impl Iterator<Item = (Sequence, Tally)> {
+        let certified =
+            self.chunks.iter_mut().flatten().filter(|stored| stored.tally.is_certified());
+        certified.map(|stored| (stored.sequence, std::mem::take(&mut stored.tally)))
+    }
+
     pub fn iter_open(&self) -> impl Iterator<Item = &StoredRequest> {
         self.open.iter().map(|sequence| &self[sequence])
     }

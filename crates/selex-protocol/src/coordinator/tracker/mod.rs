@@ -43,6 +43,8 @@ const SCANNED_REQUESTS_PER_TICK: usize = 1024;
 pub(super) struct RequestTracker {
     log: RequestLog,
     early_receipts: EarlyReceipts,
+    /// The certified tallies of the requests that are applied again after a state sync, in order.
+    retained_tallies: VecDeque<(Sequence, tally::Tally)>,
     fingerprints: Fingerprints,
     loads: loads::WorkerLoads,
     mean_loads: balancing::MeanLoads,
@@ -70,6 +72,7 @@ impl RequestTracker {
         Self {
             log: RequestLog::new(context.state.position.sequence, replica_count),
             early_receipts: EarlyReceipts::new(replica_count),
+            retained_tallies: VecDeque::new(),
             loads: loads::WorkerLoads::default(),
             mean_loads: balancing::MeanLoads::new(context),
             owners: vec![OwnerTable::new(context.config.parameters.bucket_count); replica_count],
@@ -148,12 +151,16 @@ impl RequestTracker {
         }
     }
 
-    /// Drops all requests, and continues after the checkpoint at `stable_sequence`.
+    /// Drops all requests, and continues after the checkpoint at `stable_sequence`. It retains the
+    /// later outcomes: the peers may have discarded them meanwhile, which would need another sync.
     pub fn reset(&mut self, context: &Context, outbox: &mut Outbox, stable_sequence: Sequence) {
         self.discard_speculations(context, outbox, |_| true);
         self.cancel_through(context, outbox, Sequence(u64::MAX));
-        // The later requests are applied again, without the results that they may have had.
         self.first_new_sequence = None;
+        let mut retained: VecDeque<_> = self.log.take_certified_tallies().collect();
+        retained.append(&mut self.retained_tallies);
+        retained.retain(|&(sequence, _)| sequence > stable_sequence);
+        self.retained_tallies = retained;
         let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
         outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));
     }

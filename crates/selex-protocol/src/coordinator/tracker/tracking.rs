@@ -44,6 +44,8 @@ impl RequestTracker {
         outbox.counters.cross_object_request_count += u64::from(assignment.is_cross_object);
         outbox.counters.shared_write_count += u64::from(assignment.is_shared_write);
         let executors = assignment.executors;
+        let retained = self.retained_tallies.pop_front_if(|(retained, _)| *retained == sequence);
+        let is_late = is_late || retained.is_some();
         // Only f + 1 executors leave no receipt to spare, so only then is each one expected.
         let is_each_expected = !is_late && executors.len() == context.quorums.weak();
         let expected = if is_each_expected { executors } else { ReplicaSet::EMPTY };
@@ -81,6 +83,8 @@ impl RequestTracker {
         }
         if executors.is_empty() {
             self.handle_trusted_outcome(context, outbox, sequence);
+        } else if let Some((_, tally)) = retained {
+            self.restore_certified_tally(context, outbox, sequence, tally);
         } else if !is_late {
             self.begin_request(context, outbox, sequence);
         }

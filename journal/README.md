@@ -58,6 +58,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [coordinator-design](coordinator-design.md) | Decisions on paper, before anything ran |
 | [coordinator-components](coordinator-components.md) | Splitting the coordinator into components with private state |
 | [coordinator-throughput](coordinator-throughput.md) | The coordinator's time per request |
+| [two-halves](two-halves.md) | Ordering and tracking on separate threads, and the experiments on the rig |
 | [high-request-rates](high-request-rates.md) | Many short requests on few cores |
 | [replica-threads](replica-threads.md) | The threads of a coordinator's process |
 | [transport](transport.md) | Connections, framing and batching |
@@ -110,6 +111,8 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [measuring-on-many-machines](measuring-on-many-machines.md) | Sleeping executions, one command per machine, and the load generator's own delay |
 | [release-0.1-one-machine](release-0.1-one-machine.md) | Release 0.1's final figures on one machine, with and without faults |
 | [release-0.1-full-size](release-0.1-full-size.md) | Release 0.1's final figures on 170 machines |
+| [release-0.2-separate-machines](release-0.2-separate-machines.md) | Release 0.2's figures on the slice, the rig and the full size |
+| [full-size-with-faults](full-size-with-faults.md) | 40,000 requests/s with three faulty replicas, a state sync that repeated, and what limits the latency |
 | [independent-check](independent-check.md) | A check of the promises by a model that wrote none of the product |
 | [protocol-review](protocol-review.md) | What one faulty replica or client can do to the others |
 | [library-review](library-review.md) | The assumptions about libraries and the file system, checked against their source |

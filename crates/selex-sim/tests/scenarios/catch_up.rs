@@ -29,6 +29,24 @@ impl Behavior for WrongChunks {
     }
 }
 
+/// Models a request rate at which queries for old receipts are slower than a state sync.
+#[derive(Debug)]
+struct NoReceiptQueries;
+
+impl Behavior for NoReceiptQueries {
+    fn rewrite_peer_message(
+        &self,
+        _: &mut Sender,
+        _: ReplicaId,
+        message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        match message {
+            PeerMessage::ReceiptQuery(_) => None,
+            message => send_at_once(message),
+        }
+    }
+}
+
 /// Runs the workload until [`LAGGARD`] is ready and current, and returns how long that took.
 fn measure_rejoin_time(cluster: &mut Cluster) -> Duration {
     let start = cluster.now();
@@ -147,11 +165,17 @@ fn replica_that_adopted_delta_tables_merges_them_as_the_others_do() {
 }
 
 #[test]
-fn sync_that_outlasts_several_checkpoints_is_not_repeated_forever() {
+fn slow_sync_retains_the_outcomes_that_were_certified_meanwhile() {
     let mut cluster = start_cluster(1);
+    cluster.add_behavior(LAGGARD, NoReceiptQueries);
     cluster.set_conditions(Conditions { chunk_delay: 3 * SECOND, ..Conditions::default() });
-    wipe_laggard_after_workload(&mut cluster);
-    cluster.run_workload(30 * SECOND, 50);
+    for worker in cluster.get_workers(LAGGARD) {
+        cluster.destroy_worker(LAGGARD, worker);
+    }
+    cluster.partition_network(ReplicaSet::single(LAGGARD));
+    cluster.run_workload(5 * SECOND, 50);
+    cluster.restore_links();
+    cluster.run_workload(20 * SECOND, 50);
     let before = cluster.get_status(LAGGARD).counters;
     cluster.run_workload(15 * SECOND, 50);
     let after = cluster.get_status(LAGGARD).counters;

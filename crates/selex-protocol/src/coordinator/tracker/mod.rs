@@ -152,7 +152,7 @@ impl RequestTracker {
     }
 
     /// Drops all requests, and continues after the checkpoint at `stable_sequence`. It retains the
-    /// later outcomes: the peers may have discarded them meanwhile, which would need another sync.
+    /// later outcomes: under load, querying them all again would take longer than the next sync.
     pub fn reset(&mut self, context: &Context, outbox: &mut Outbox, stable_sequence: Sequence) {
         self.discard_speculations(context, outbox, |_| true);
         self.cancel_through(context, outbox, Sequence(u64::MAX));

@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use std::io::{self, IsTerminal, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
+use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use selex_types::{LocalTime, RateLimiter};
@@ -51,7 +52,11 @@ enum Entry {
     Flush(SyncSender<()>),
 }
 
-struct Queue(SyncSender<Entry>);
+struct Queue {
+    sender: SyncSender<Entry>,
+    /// If set, the lines of all other threads are discarded.
+    exclusive_thread: RwLock<Option<ThreadId>>,
+}
 
 /// The log of this process. Dropping it writes the queued lines.
 pub struct Log {
@@ -63,7 +68,7 @@ impl Log {
     /// Installs the global subscriber, and routes panic messages through it.
     pub fn start(arguments: &LogArguments) -> Self {
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
-        let (queue, format) = (Arc::new(Queue(sender)), arguments.log_format);
+        let (queue, format) = (Arc::new(Queue::new(sender)), arguments.log_format);
         let output = fmt::layer().with_writer(queue.clone());
         let output = match format {
             Format::Text => output.with_ansi(io::stderr().is_terminal()).boxed(),
@@ -83,8 +88,10 @@ impl Log {
         Self { queue, format }
     }
 
-    /// Reports why the command failed.
+    /// Reports why the command failed, in the last line of the log. Other threads may still run.
     pub fn report_failure(&self, error: &anyhow::Error) {
+        *self.queue.exclusive_thread.write().expect("no writer panics") =
+            Some(std::thread::current().id());
         match self.format {
             Format::Text => self.queue.push_line(format!("error: {error:#}\n").into_bytes()),
             Format::Json => tracing::error!("{error:#}"),
@@ -95,14 +102,22 @@ impl Log {
 impl Drop for Log {
     fn drop(&mut self) {
         let (sender, written) = mpsc::sync_channel(0);
-        drop(self.queue.0.try_send(Entry::Flush(sender)));
+        drop(self.queue.sender.try_send(Entry::Flush(sender)));
         let _ = written.recv_timeout(FLUSH_TIMEOUT);
     }
 }
 
 impl Queue {
+    fn new(sender: SyncSender<Entry>) -> Self {
+        Self { sender, exclusive_thread: RwLock::new(None) }
+    }
+
     fn push_line(&self, line: Vec<u8>) {
-        if self.0.try_send(Entry::Line(line)).is_err() {
+        let exclusive_thread = self.exclusive_thread.read().expect("no writer panics");
+        if exclusive_thread.is_some_and(|thread| thread != std::thread::current().id()) {
+            return;
+        }
+        if self.sender.try_send(Entry::Line(line)).is_err() {
             DROPPED_LINE_COUNT.fetch_add(1, Relaxed);
         }
     }
@@ -164,9 +179,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn no_line_of_another_thread_follows_the_failure() {
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
+        let queue = Arc::new(Queue::new(sender));
+        let log = Log { queue: queue.clone(), format: Format::Text };
+        log.report_failure(&anyhow::anyhow!("cause"));
+        std::thread::spawn(move || queue.push_line("later".into())).join().unwrap();
+        let entries: Vec<_> = receiver.try_iter().collect();
+        assert!(matches!(&entries[..], [Entry::Line(line)] if line == b"error: cause\n"));
+    }
+
+    #[test]
     fn repeated_statement_is_limited_without_affecting_others() {
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
-        let output = fmt::layer().with_writer(Arc::new(Queue(sender)));
+        let output = fmt::layer().with_writer(Arc::new(Queue::new(sender)));
         let subscriber = tracing_subscriber::registry().with(output).with(RateLimit::default());
         tracing::subscriber::with_default(subscriber, || {
             (0..1000).for_each(|_| tracing::warn!("repeated"));

@@ -101,7 +101,9 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     async def wipe_replicas() -> None:
         cluster.restart_with_disks(dict.fromkeys(generator.sample(REPLICAS, FAULT_LIMIT)))
         async with asyncio.timeout(SCENARIO_TIMEOUT_S):
-            await asyncio.gather(cluster.wait_until_repaired(), *traffic.tasks)
+            await cluster.wait_until_repaired()
+            print("healthy after the wipes")
+            await asyncio.gather(*traffic.tasks)
 
     sender.cancel()
     return await record_history(cluster, options, wipe_replicas, History(traffic.calls))

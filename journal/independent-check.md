@@ -3,6 +3,53 @@
 Models that had written none of the product checked it as users, with the harness in `verification/` and `selex bench`. The newest
 results are first. From [Release 0.1](#release-01) on, this file is about that release.
 
+## After the speed work that followed release 0.2
+
+No run found a wrong answer or lost data. [One run timed out](#findings-after-the-speed-work). All used release builds on 18 cores of a
+shared machine, at load averages of 35 to 220, so they show no latency.
+
+| Promise | Check |
+|---|---|
+| An accepted result is never contradicted or lost | Repeats get the first outcome, and all portfolios are read back after the faults |
+| Results match one serial execution, and reads follow accepted writes | The recorder's model and `selex bench`'s checker, with the real-time order |
+| A request or an idempotency key takes effect at most once | Each write in the archive belongs to one call |
+| No request is ordered after its deadline, and an expiry is final | Abandoned calls, against the archive |
+| After a report of health, any f replicas may lose their disks | `recovery.py` |
+| The archive has no gap, and a change feed has each change once | Both are compared with the model after the faults |
+| An earlier release's data opens whole, and a backup restores | `migration.py`, `upgrade.py` and `restore.py` |
+| A repeated request is answered | No call is open at the end |
+
+The recorder gained separate workers, stalls of single workers, overload, liars and absences during recoveries, and `upgrade.py`. Its writes mostly cost
+too little for speculation, so `selex bench` covered that, with requests of 0.4 to 1.5 ms.
+
+| Commit | Recorder's runs | Their requests, without `migration.py` | `selex bench`: runs; checked replies; speculations; backups on siblings | Failed runs |
+|---|---|---|---|---|
+| `9ff72a9` | 49, seeds 41 to 48 | 467,408 in those that passed | 4; 503,207; 484,799; 12,791 | 1 timeout |
+| `54bea19` | 29, seeds 51 to 55 | 233,925 | 3; 122,791; 224,450; 5,749 | 0 |
+| `29e9340`, which builds the same binary | 9, seed 61 | 74,527 | 1; 36,787; 79,144; 3,738 | 0 |
+
+The first two rows have every fault scenario of `run.py`, both upgrades, a restore, moving rollbacks, wipes and replacements, and wrong clocks. They mix four, seven and ten
+replicas, up to three separate workers, and one or several coordinator threads, but not in every combination. Absences, and clusters with no or one standby, ran only on `9ff72a9`.
+The benchmarks had random faults, or repeated kills of all with a phase of three liars. Two on `9ff72a9` were overloaded throughout. One of them had 152,000
+requests waiting, and answered the slowest after 404 s.
+
+### Findings after the speed work
+
+**An upgrade from release 0.2 timed out at 500 requests/s and a load average of about 200** (seed 46). After the wipes, health and the last repeats must arrive within 40 s,
+and the log did not show which was late. All 26,180 calls passed the checks. The median wait through the gateway reached 39 s, against 5 s through Python, and
+the cluster ordered 12,854 repeats of keys. So this is probably the [overload from retries](#findings-after-release-02) again. The run was repeated once, with the same
+seed and limits and less other load, and passed. That does not prove the cause. The script now prints when health returns.
+
+**A flooding client delays others more than the simulation suggests.** With four replicas, embedded workers, sleeping executions and 3,000 outstanding wide reads, the
+others' median rose from 6 ms to between 80 and 160 ms, in two runs. The simulation's test allows twice the p99. A heavy client's window includes three ordering delays,
+which were 18 ms each, and a block interval of up to 40 ms, which would explain the figure. No promise covers this. It was neither changed nor compared with release 0.2.
+
+**The first two runs of `upgrade.py` failed from its own assumptions.** Release 0.2 applies no price band to trades, and a call from before the upgrade must be repeated in its
+original notation. The script now avoids both.
+
+Not checked: separate machines, power losses, large states, and requests that crash or hang the service. Kills do not drop unsynced writes, so these runs do not show
+that the chunked writes are synced.
+
 ## After release 0.2
 
 One violation was found and fixed: an upgrade from release 0.1 could execute a keyed request twice. All runs were on one shared

@@ -59,6 +59,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [coordinator-components](coordinator-components.md) | Splitting the coordinator into components with private state |
 | [coordinator-throughput](coordinator-throughput.md) | The coordinator's time per request |
 | [two-halves](two-halves.md) | Ordering and tracking on separate threads, and the experiments on the rig |
+| [embedded-thread-layout](embedded-thread-layout.md) | An inconclusive comparison of thread layouts for short requests on one machine |
 | [high-request-rates](high-request-rates.md) | Many short requests on few cores |
 | [replica-threads](replica-threads.md) | The threads of a coordinator's process |
 | [transport](transport.md) | Connections, framing and batching |

@@ -59,5 +59,9 @@ The steps were not each left out in turn. Only the rows above were compared.
 
 ## What limits it now
 
-At 80,000/s the ordering thread is 90 to 97% busy, so any stall becomes a queue. Its largest item in overload was the search in a client's session, at 13%.
-No single item remains whose removal would give the margin that a p99 of 150 ms needs. The next step is to partition admission by client over several threads.
+At 80,000/s the ordering thread is 71 to 97% busy, depending on the machine, so any stall becomes a queue. A queue then raises the cost of each request:
+8 to 40% of them poll, and sessions retain more replies. At 120,000/s the thread is always busy, a fifth of it in the binary search of sessions, and the accepted rate
+falls to about two thirds of the saturated one. The load generators' client threads were 70 to 99% busy then, which may add to the loss.
+
+No redesign for overload was tried. The candidates are to refuse requests on the connection threads, to index a session's replies by their number, and to partition
+admission by client over several threads.

@@ -70,9 +70,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// The seed is that of the environment variable `SELEX_SIM_SEED`, or else 1.
     pub fn new(max_faults: usize) -> Self {
+        let parse_seed = |text: String| text.parse().expect("SELEX_SIM_SEED must be an integer");
         Self {
-            seed: 1,
+            seed: std::env::var("SELEX_SIM_SEED").map_or(1, parse_seed),
             max_faults,
             execution: ExecutionMode::Selective,
             object_count: 40,

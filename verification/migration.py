@@ -77,12 +77,12 @@ def find_violations(
 
 async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> list[str]:
     generator = random.Random(options.seed)
-    victims = generator.sample(REPLICAS, FAULT_LIMIT)
+    targets = generator.sample(REPLICAS, FAULT_LIMIT)
     await cluster.create_cluster("init")
     cluster.start_replicas(REPLICAS)
     cluster.restart_gateway()
     collateral = await read_collateral(cluster)
-    await cluster.set_faults(victims, dict.fromkeys(LIES, True))
+    await cluster.set_faults(targets, dict.fromkeys(LIES, True))
     withdrawals: list[Withdrawal] = []
 
     async def send_old_request(withdrawal: Withdrawal) -> None:
@@ -98,14 +98,14 @@ async def migrate_under_load(cluster: Cluster, options: argparse.Namespace) -> l
 
     cluster.program = options.program
     await cluster.run_command("migrate")
-    cluster.start_replicas(replica for replica in REPLICAS if replica not in victims)
+    cluster.start_replicas(replica for replica in REPLICAS if replica not in targets)
     cluster.restart_gateway()
     withdrawals += [Withdrawal(f"new-{index}", generator.randint(1, 9)) for index in range(100)]
     async with asyncio.timeout(ANSWER_TIMEOUT_S):
         replies = await asyncio.gather(
             *(repeat_call(cluster, *it.format_request()) for it in withdrawals)
         )
-        cluster.kill_replicas(replica for replica in REPLICAS if replica not in victims)
+        cluster.kill_replicas(replica for replica in REPLICAS if replica not in targets)
         cluster.start_replicas(REPLICAS)
         final_collateral = await read_collateral(cluster)
         await cluster.wait_until_repaired()

@@ -38,7 +38,7 @@ class FaultSchedule:
         self.cluster, self.options = cluster, options
         self.generator = random.Random(options.seed)
 
-    async def inject_faults(self, victims: list[int]) -> None:
+    async def inject_faults(self, targets: list[int]) -> None:
         cluster = self.cluster
         cluster.kill_processes(["archive"])
         for replica in cluster.replicas:
@@ -54,15 +54,15 @@ class FaultSchedule:
                 self._restart_with_clocks(CLOCK_FAULTS[fault])
                 await self._wait_until_healthy(fault)
             else:
-                others = [replica for replica in cluster.replicas if replica not in victims]
-                victims = self.generator.sample(others, cluster.fault_limit)
-                liars = victims[: self.options.liars]
+                others = [replica for replica in cluster.replicas if replica not in targets]
+                targets = self.generator.sample(others, cluster.fault_limit)
+                liars = targets[: self.options.liars]
                 await cluster.set_faults(liars, dict.fromkeys(LIES, True))
-                await self._inject_disk_fault(fault, victims[len(liars) :], liars)
+                await self._inject_disk_fault(fault, targets[len(liars) :], liars)
                 if liars:
                     await asyncio.sleep(self.generator.uniform(*LIE_DURATION_RANGE_S))
                     await cluster.set_faults(liars, {})
-                await self._wait_until_healthy(f"{fault} {victims}")
+                await self._wait_until_healthy(f"{fault} {targets}")
 
     async def _wait_until_healthy(self, step: str) -> None:
         print(step, end=": ", flush=True)
@@ -71,24 +71,24 @@ class FaultSchedule:
             await self.cluster.wait_until_repaired(STATUS_POLL_INTERVAL_S)
         print(f"healthy after {time.monotonic() - started_at:.1f} s")
 
-    async def _inject_disk_fault(self, fault: str, victims: list[int], liars: list[int]) -> None:
-        """The disk that a victim loses becomes the old disk of its next rollback."""
+    async def _inject_disk_fault(self, fault: str, targets: list[int], liars: list[int]) -> None:
+        """The disk that a target loses becomes the old disk of its next rollback."""
         cluster = self.cluster
         if fault == "replace":
-            for replica in victims:
+            for replica in targets:
                 await cluster.replace_replica(replica)
                 shutil.rmtree(self._get_old_disk(replica))
                 self._get_old_disk(replica).mkdir()
             return
         if fault == "absence":
-            cluster.kill_replicas(victims)
+            cluster.kill_replicas(targets)
             await asyncio.sleep(self.options.absence_s)
-            cluster.start_replicas(victims)
+            cluster.start_replicas(targets)
             return
         others = [replica for replica in cluster.replicas if replica not in liars]
-        stopped = others if fault.endswith("_in_outage") else victims
+        stopped = others if fault.endswith("_in_outage") else targets
         cluster.kill_replicas(stopped)
-        for replica in victims:
+        for replica in targets:
             disk, old_disk = cluster.get_data_directory(replica), self._get_old_disk(replica)
             lost_disk = disk.rename(disk.with_name("lost"))
             if fault.startswith("rollback"):
@@ -127,7 +127,7 @@ def main(arguments: list[str] | None = None) -> None:
         "--repair-bytes-per-second", type=int, help="a low rate lengthens each refill"
     )
     parser.add_argument(
-        "--liars", type=int, default=0, help="how many of the f victims lie and keep their disks"
+        "--liars", type=int, default=0, help="how many of the f targets lie and keep their disks"
     )
     parser.add_argument("--absence-s", type=float, default=8, help="the duration of `absence`")
     add_local_arguments(parser)
@@ -140,7 +140,7 @@ def main(arguments: list[str] | None = None) -> None:
     )
     schedule = FaultSchedule(cluster, options)
     recording = run_scenario(
-        cluster, lambda _, victims: schedule.inject_faults(victims), options, timeout_s=None
+        cluster, lambda _, targets: schedule.inject_faults(targets), options, timeout_s=None
     )
     check_history(cluster, options.seed, recording)
 

@@ -24,11 +24,11 @@ def main() -> None:
     backup = options.output / "backup"
     backup_started_at, backup_sequence = 0.0, 0
 
-    async def back_up_during_faults(cluster: Cluster, victims: list[int]) -> None:
+    async def back_up_during_faults(cluster: Cluster, targets: list[int]) -> None:
         nonlocal backup_started_at, backup_sequence
         await asyncio.sleep(3)
-        cluster.restart_with_disks({victims[0]: None})
-        await cluster.set_faults(victims[1:], dict.fromkeys(LIES, True))
+        cluster.restart_with_disks({targets[0]: None})
+        await cluster.set_faults(targets[1:], dict.fromkeys(LIES, True))
         await asyncio.sleep(3)
         backup_started_at = time.monotonic()
         backup_sequence = parse_sequence(await cluster.run_command("backup", "--output", backup))

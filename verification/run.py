@@ -72,11 +72,11 @@ async def run_scenario(
     async def inject_faults() -> None:
         await asyncio.sleep(2)
         await cluster.administer_cluster("logic", "set", 2)
-        victims = random.Random(seed).sample(cluster.replicas, cluster.fault_limit)
-        print(f"seed {seed}: victims {victims}, faults from {time.strftime('%T')}")
+        targets = random.Random(seed).sample(cluster.replicas, cluster.fault_limit)
+        print(f"seed {seed}: targets {targets}, faults from {time.strftime('%T')}")
         monitor = asyncio.create_task(report_disk_stalls(cluster.work_directory / "sync-probe"))
         try:
-            await asyncio.wait_for(scenario(cluster, victims), timeout_s)
+            await asyncio.wait_for(scenario(cluster, targets), timeout_s)
         finally:
             monitor.cancel()
 

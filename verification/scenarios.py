@@ -1,4 +1,4 @@
-"""Fault schedules. Only the three `victims` lie or lose data, until they are repaired."""
+"""Fault schedules. Only the three `targets` lie or lose data, until they are repaired."""
 
 import multiprocessing
 import random
@@ -28,54 +28,54 @@ OVERLOAD_CALL_COUNT = 3000
 Scenario = Callable[[Cluster, list[int]], Awaitable[None]]
 
 
-async def inject_no_fault(cluster: Cluster, victims: list[int]) -> None:
+async def inject_no_fault(cluster: Cluster, targets: list[int]) -> None:
     await sleep(4)
 
 
-async def stop_ordering(cluster: Cluster, victims: list[int]) -> None:
+async def stop_ordering(cluster: Cluster, targets: list[int]) -> None:
     """Requests outlive their timeouts in paused replicas, which then resume."""
-    others = [replica for replica in REPLICAS if replica not in victims]
-    for replicas in ([*victims, others[0]], others, list(REPLICAS)):
+    others = [replica for replica in REPLICAS if replica not in targets]
+    for replicas in ([*targets, others[0]], others, list(REPLICAS)):
         cluster.signal_replicas(replicas, SIGSTOP)
         await sleep(4)
         cluster.signal_replicas(replicas, SIGCONT)
         await sleep(3)
 
 
-async def crash_and_pause(cluster: Cluster, victims: list[int]) -> None:
-    cluster.kill_replicas(victims)
+async def crash_and_pause(cluster: Cluster, targets: list[int]) -> None:
+    cluster.kill_replicas(targets)
     await sleep(4)
     cluster.restart_gateway()
-    cluster.start_replicas(victims)
+    cluster.start_replicas(targets)
     await sleep(4)
-    others = [replica for replica in REPLICAS if replica not in victims][:FAULT_LIMIT]
+    others = [replica for replica in REPLICAS if replica not in targets][:FAULT_LIMIT]
     cluster.signal_replicas(others, SIGSTOP)
     await sleep(5)
     cluster.signal_replicas(others, SIGCONT)
     await sleep(3)
-    await cluster.set_faults(victims, {"unreachable": sorted(set(REPLICAS) - set(victims))})
+    await cluster.set_faults(targets, {"unreachable": sorted(set(REPLICAS) - set(targets))})
     await sleep(4)
-    await cluster.set_faults(victims, {})
+    await cluster.set_faults(targets, {})
 
 
-async def lie_in_each_way(cluster: Cluster, victims: list[int]) -> None:
+async def lie_in_each_way(cluster: Cluster, targets: list[int]) -> None:
     for kinds in [("withhold",), ("equivocate",), ("wrong_object",), ("wrong_result",), LIES]:
-        await cluster.set_faults(victims, dict.fromkeys(kinds, True))
+        await cluster.set_faults(targets, dict.fromkeys(kinds, True))
         await sleep(4)
 
 
-async def lose_disks(cluster: Cluster, victims: list[int]) -> None:
-    cluster.signal_replicas(victims, SIGSTOP)
-    copies = {replica: cluster.work_directory / f"disk-{replica}" for replica in victims}
+async def lose_disks(cluster: Cluster, targets: list[int]) -> None:
+    cluster.signal_replicas(targets, SIGSTOP)
+    copies = {replica: cluster.work_directory / f"disk-{replica}" for replica in targets}
     for replica, copy in copies.items():
         shutil.copytree(cluster.get_data_directory(replica), copy)
-    cluster.signal_replicas(victims, SIGCONT)
+    cluster.signal_replicas(targets, SIGCONT)
     await sleep(4)
     cluster.restart_with_disks(dict(copies))
     await sleep(4)
-    cluster.restart_with_disks(dict.fromkeys(victims))
+    cluster.restart_with_disks(dict.fromkeys(targets))
     await cluster.wait_until_repaired()
-    others = [replica for replica in REPLICAS if replica not in victims][:FAULT_LIMIT]
+    others = [replica for replica in REPLICAS if replica not in targets][:FAULT_LIMIT]
     cluster.restart_with_disks(dict.fromkeys(others))
     await sleep(3)
 
@@ -90,44 +90,44 @@ def damage_files(directory: Path, generator: random.Random) -> None:
                 file.write(bytes([content[offset] ^ 0xFF]))
 
 
-async def damage_disks(cluster: Cluster, victims: list[int]) -> None:
+async def damage_disks(cluster: Cluster, targets: list[int]) -> None:
     """After the repair, three other replicas are wiped, so the repaired copies are needed."""
-    generator = random.Random(str(victims))
-    stores = generator.sample(["agreement", "checkpoints", "history", "objects"], len(victims))
-    for replica, store in zip(victims, stores, strict=True):
+    generator = random.Random(str(targets))
+    stores = generator.sample(["agreement", "checkpoints", "history", "objects"], len(targets))
+    for replica, store in zip(targets, stores, strict=True):
         directories = sorted(cluster.get_data_directory(replica).rglob(store))
         assert directories, f"replica {replica} has no directory {store}"
         for directory in directories:
             damage_files(directory, generator)
     await sleep(2)
-    cluster.kill_replicas(victims)
-    cluster.start_replicas(victims)
+    cluster.kill_replicas(targets)
+    cluster.start_replicas(targets)
     await sleep(6)
-    print("damaged:", dict(zip(victims, stores, strict=True)))
-    exited = [it for it in victims if f"replica-{it}" in cluster.list_exited_processes()]
+    print("damaged:", dict(zip(targets, stores, strict=True)))
+    exited = [it for it in targets if f"replica-{it}" in cluster.list_exited_processes()]
     print("refused to start on a damaged disk, and wiped:", exited)
     cluster.restart_with_disks(dict.fromkeys(exited))
     await cluster.wait_until_repaired()
     await cluster.run_command("scrub")
-    others = [replica for replica in REPLICAS if replica not in victims][:FAULT_LIMIT]
+    others = [replica for replica in REPLICAS if replica not in targets][:FAULT_LIMIT]
     cluster.restart_with_disks(dict.fromkeys(others))
     await sleep(3)
 
 
-async def replace_running_replicas(cluster: Cluster, victims: list[int]) -> None:
-    for replica in victims:
+async def replace_running_replicas(cluster: Cluster, targets: list[int]) -> None:
+    for replica in targets:
         await cluster.replace_replica(replica)
         await sleep(3)
 
 
-async def replace_faulty_replicas(cluster: Cluster, victims: list[int]) -> None:
-    cluster.kill_replicas(victims[:2])
-    await cluster.set_faults(victims[2:], dict.fromkeys(LIES, True))
+async def replace_faulty_replicas(cluster: Cluster, targets: list[int]) -> None:
+    cluster.kill_replicas(targets[:2])
+    await cluster.set_faults(targets[2:], dict.fromkeys(LIES, True))
     await sleep(3)
-    await replace_running_replicas(cluster, victims)
+    await replace_running_replicas(cluster, targets)
 
 
-async def kill_all_replicas(cluster: Cluster, victims: list[int]) -> None:
+async def kill_all_replicas(cluster: Cluster, targets: list[int]) -> None:
     """The second kill interrupts the recovery, and the third has liars among the survivors."""
     for uptime_s in (1.3, 5):
         cluster.kill_replicas(REPLICAS)
@@ -135,20 +135,20 @@ async def kill_all_replicas(cluster: Cluster, victims: list[int]) -> None:
         cluster.restart_gateway()
         cluster.start_replicas(REPLICAS)
         await sleep(uptime_s)
-    await cluster.set_faults(victims, dict.fromkeys(LIES, True))
+    await cluster.set_faults(targets, dict.fromkeys(LIES, True))
     await sleep(2)
-    others = [replica for replica in REPLICAS if replica not in victims]
+    others = [replica for replica in REPLICAS if replica not in targets]
     cluster.kill_replicas(others)
     cluster.start_replicas(others)
     await sleep(6)
 
 
-async def kill_all_and_lose_disks(cluster: Cluster, victims: list[int]) -> None:
-    await cluster.replace_replica(victims[0])
+async def kill_all_and_lose_disks(cluster: Cluster, targets: list[int]) -> None:
+    await cluster.replace_replica(targets[0])
     cluster.signal_replicas(REPLICAS, SIGSTOP)
-    others = [replica for replica in REPLICAS if replica not in victims]
+    others = [replica for replica in REPLICAS if replica not in targets]
     cluster.kill_replicas(others)
-    cluster.restart_with_disks(dict.fromkeys(victims))
+    cluster.restart_with_disks(dict.fromkeys(targets))
     await sleep(2)
     cluster.start_replicas(others)
     await sleep(6)
@@ -157,10 +157,10 @@ async def kill_all_and_lose_disks(cluster: Cluster, victims: list[int]) -> None:
     await sleep(6)
 
 
-async def run_faulty_clients(cluster: Cluster, victims: list[int]) -> None:
+async def run_faulty_clients(cluster: Cluster, targets: list[int]) -> None:
     """Among three liars, clients send garbage, stall, flood reads and use an unregistered key."""
-    await cluster.set_faults(victims, dict.fromkeys(LIES, True))
-    generator, ends_at = random.Random(str(victims)), time.monotonic() + FAULTY_CLIENT_DURATION_S
+    await cluster.set_faults(targets, dict.fromkeys(LIES, True))
+    generator, ends_at = random.Random(str(targets)), time.monotonic() + FAULTY_CLIENT_DURATION_S
     forged_key = cluster.work_directory / "forged.key"
     await cluster.run_program("keygen", forged_key, "--client", OWNER)
     configuration = (cluster.directory / "cluster.toml").read_text()
@@ -192,10 +192,10 @@ async def run_faulty_clients(cluster: Cluster, victims: list[int]) -> None:
     )
 
 
-async def inject_random_faults(cluster: Cluster, victims: list[int]) -> None:
-    """Any number of correct replicas crash or pause, while the victims do anything."""
-    generator, ends_at = random.Random(str(victims)), time.monotonic() + RANDOM_FAULT_DURATION_S
-    others = [replica for replica in REPLICAS if replica not in victims]
+async def inject_random_faults(cluster: Cluster, targets: list[int]) -> None:
+    """Any number of correct replicas crash or pause, while the targets do anything."""
+    generator, ends_at = random.Random(str(targets)), time.monotonic() + RANDOM_FAULT_DURATION_S
+    others = [replica for replica in REPLICAS if replica not in targets]
 
     async def interrupt_correct_replicas() -> None:
         while time.monotonic() < ends_at:
@@ -210,9 +210,9 @@ async def inject_random_faults(cluster: Cluster, victims: list[int]) -> None:
                 cluster.signal_replicas(replicas, SIGCONT)
             await sleep(generator.uniform(0, 3))
 
-    async def corrupt_victims() -> None:
+    async def corrupt_targets() -> None:
         while time.monotonic() < ends_at:
-            replica = generator.choice(victims)
+            replica = generator.choice(targets)
             match generator.choice(["lie", "lie", "lie", "wipe", "replace", "gateway"]):
                 case "lie":
                     await cluster.set_faults(
@@ -226,13 +226,13 @@ async def inject_random_faults(cluster: Cluster, victims: list[int]) -> None:
                     cluster.restart_gateway()
             await sleep(generator.uniform(0.7, 1.5))
 
-    await gather(interrupt_correct_replicas(), corrupt_victims())
+    await gather(interrupt_correct_replicas(), corrupt_targets())
 
 
-async def interrupt_workers(cluster: Cluster, victims: list[int]) -> None:
+async def interrupt_workers(cluster: Cluster, targets: list[int]) -> None:
     """Among three liars, single workers of all other replicas stall or restart."""
     assert len(cluster.workers) > 1, "this scenario needs --workers 2 or more"
-    generator, ends_at = random.Random(str(victims)), time.monotonic() + RANDOM_FAULT_DURATION_S
+    generator, ends_at = random.Random(str(targets)), time.monotonic() + RANDOM_FAULT_DURATION_S
 
     async def interrupt_replica(replica: int) -> None:
         while time.monotonic() < ends_at:
@@ -246,8 +246,8 @@ async def interrupt_workers(cluster: Cluster, victims: list[int]) -> None:
             else:
                 cluster.processes[name].send_signal(SIGCONT)
 
-    others = [replica for replica in REPLICAS if replica not in victims]
-    await gather(*map(interrupt_replica, others), lie_in_each_way(cluster, victims))
+    others = [replica for replica in REPLICAS if replica not in targets]
+    await gather(*map(interrupt_replica, others), lie_in_each_way(cluster, targets))
 
 
 def send_read_flood(directory: Path, key_path: Path) -> None:
@@ -267,14 +267,14 @@ def send_read_flood(directory: Path, key_path: Path) -> None:
     run(run_callers())
 
 
-async def kill_all_in_overload(cluster: Cluster, victims: list[int]) -> None:
+async def kill_all_in_overload(cluster: Cluster, targets: list[int]) -> None:
     """The flood has its own process, so that it does not delay the recorder's thread."""
     arguments = (cluster.directory, cluster.get_key_path("clearing-house-2"))
     flood = multiprocessing.get_context("spawn").Process(target=send_read_flood, args=arguments)
     flood.start()
     try:
         await sleep(6)
-        await kill_all_replicas(cluster, victims)
+        await kill_all_replicas(cluster, targets)
         assert flood.is_alive(), f"the flood's process exited with {flood.exitcode}"
     finally:
         flood.kill()

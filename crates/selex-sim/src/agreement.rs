@@ -144,7 +144,7 @@ impl Cluster {
             return false;
         }
         let ancestors = self.get_ancestors(voter).to_vec();
-        let verdict = self.judge_block(voter, block, &ancestors);
+        let verdict = self.check_block(voter, block, &ancestors);
         verdict.unwrap_or_else(|reason| {
             assert!(
                 self.nodes[proposer].is_byzantine,
@@ -155,7 +155,7 @@ impl Cluster {
     }
 
     /// Returns whether a correct voter votes for `block` or abstains, or why the block is invalid.
-    pub(crate) fn judge_block(
+    pub(crate) fn check_block(
         &mut self,
         voter: NodeId,
         block: &Block,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use selex_protocol::coordinator::{Asker, ConnectionId, OrderingInput};
+use selex_protocol::coordinator::{ConnectionId, OrderingInput, Requester};
 use selex_types::{
     Block, Membership, ObjectId, ObjectVersion, Placement, PublicKey, Query, QueryResponse,
     ReplicaId, ReplicaSet, ReplicaStatus, Snapshot, Timestamp, WorkerAddress,
@@ -161,11 +161,11 @@ impl Cluster {
         key: Option<PublicKey>,
         query: Query,
     ) -> QueryResponse {
-        let asker = Asker { connection: ConnectionId(u64::MAX), query_id: 0, key };
+        let requester = Requester { connection: ConnectionId(u64::MAX), query_id: 0, key };
         self.query_response = None;
         self.handle_ordering_input(
             self.members[replica.index()],
-            OrderingInput::Query(asker, query),
+            OrderingInput::Query(requester, query),
         );
         self.run_until(Duration::from_secs(5), |cluster| {
             cluster

@@ -232,8 +232,8 @@ impl Cluster {
     /// Returns a replica that can become faulty without exceeding f.
     fn draw_replica_within_budget(&mut self) -> ReplicaId {
         let faulty = self.get_faulty();
-        let has_room = faulty.len() < self.options.max_faults;
-        self.draw_replica(if has_room { self.get_replicas() } else { faulty })
+        let has_capacity = faulty.len() < self.options.max_faults;
+        self.draw_replica(if has_capacity { self.get_replicas() } else { faulty })
     }
 
     fn draw_replica(&mut self, replicas: ReplicaSet) -> ReplicaId {

@@ -192,7 +192,7 @@ impl Cluster {
             }
             Action::Verify { block, ancestors } => {
                 let verdict = match self.nodes[node].behaviors.is_empty() {
-                    true => self.judge_block(node, &block, &ancestors),
+                    true => self.check_block(node, &block, &ancestors),
                     false => Ok(true),
                 };
                 self.get_simplex(node).node.handle_verdict(match verdict {

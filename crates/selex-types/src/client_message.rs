@@ -80,7 +80,7 @@ pub enum Refusal {
     UnsupportedLogicVersion,
 }
 
-/// A question to one replica. Nothing is ordered, so the asker verifies or compares responses.
+/// A question to one replica. Nothing is ordered, so the requester verifies or compares responses.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
     Status,
@@ -137,7 +137,7 @@ pub enum QueryResponse {
         oldest_retained: Sequence,
         chunks: Vec<HistoryChunk>,
     },
-    /// An earlier checkpoint if the asker is far behind, else the latest, if that is late enough.
+    /// An earlier checkpoint if the requester is far behind, else the latest, if that is late enough.
     HistoryCheckpoint(Option<Box<CheckpointHeader>>),
     ArchiveAcknowledged,
     /// It ends at the latest certified request at most, also if that precedes the requested one.

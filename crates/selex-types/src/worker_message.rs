@@ -297,7 +297,7 @@ pub enum WorkerEvent {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FetchMessage {
-    /// `base` has the page digests of the asker's older version, if any.
+    /// `base` has the page digests of the requester's older version, if any.
     Request { fetch_id: u64, key: ObjectVersion, base: Vec<Digest> },
     /// `delta` is `None` if the sender does not have the version, or is too busy.
     Response { fetch_id: u64, delta: Option<ObjectDelta> },

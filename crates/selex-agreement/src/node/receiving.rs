@@ -14,7 +14,7 @@ use crate::wire::{self, Channel, Header, Message, Position};
 /// correct replica that lost its disk can conflict with itself, and a quorum may need it.
 const BAN_DURATION: Duration = Duration::from_secs(1);
 /// Covers many blocks of an idle cluster.
-const VOTER_MEMORY: Duration = Duration::from_secs(2);
+const VOTER_TTL: Duration = Duration::from_secs(2);
 /// Frames from one peer, and responses to it, are each limited to 100 MB/s.
 const COST_PER_BYTE: Duration = Duration::from_nanos(10);
 /// Allows 5,000 frames per second. A correct replica sends three per view.
@@ -147,7 +147,7 @@ impl Node {
             input.statement
             && (input.epoch, input.channel) == (engine.get_position().epoch, Channel::Vote)
         {
-            self.peer_limits[input.sender.index()].counts_as_voter_until = self.now + VOTER_MEMORY;
+            self.peer_limits[input.sender.index()].counts_as_voter_until = self.now + VOTER_TTL;
             self.pacemaker.record_notarize_vote(input.sender, view, digest, self.now);
         }
         engine.queue_input(input)

@@ -13,7 +13,7 @@ use selex_types::{
 use super::admission::Subscribers;
 use super::history::ChangeQuery;
 use super::state::{Cut, OrderedRequest, Prediction};
-use super::{AgreementCommand, Asker, ConnectionId, PlannedRequest};
+use super::{AgreementCommand, ConnectionId, PlannedRequest, Requester};
 use crate::PeerError;
 
 /// A batch of events from the ordering half, for [`super::Input::Ordering`].
@@ -38,7 +38,7 @@ pub(crate) enum OrderingEvent {
     /// Answers [`TrackingEvent::Installed`]. The events above describe the replaced state until then.
     Installed,
     /// A query that its sender may ask.
-    Query(Asker, Query),
+    Query(Requester, Query),
     ChangeQuery(ChangeQuery),
     Voting(bool),
     Status(Box<OrderingStatus>),

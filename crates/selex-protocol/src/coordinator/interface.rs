@@ -48,7 +48,7 @@ pub struct ConnectionId(pub u64);
 
 /// Who sent a query, and where its response goes.
 #[derive(Clone, Copy, Debug)]
-pub struct Asker {
+pub struct Requester {
     pub connection: ConnectionId,
     pub query_id: u64,
     /// The key with which the connection authenticated.

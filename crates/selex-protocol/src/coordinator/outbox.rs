@@ -10,7 +10,7 @@ use selex_types::{
 };
 
 use super::exchange::{Progress, TrackingEvent, TrackingEvents};
-use super::{Action, AgreementCommand, Asker, ConnectionId, Observation};
+use super::{Action, AgreementCommand, ConnectionId, Observation, Requester};
 use crate::{HashMap, PeerError};
 
 const MAX_RECEIPT_BATCH_BYTES: usize = 1 << 20;
@@ -96,9 +96,9 @@ impl Outbox {
         self.push(Action::SendToClient { connection, message });
     }
 
-    pub fn respond_to_query(&mut self, asker: Asker, response: QueryResponse) {
-        let message = ServerMessage::QueryResponse { query_id: asker.query_id, response };
-        self.send_to_client(asker.connection, message);
+    pub fn respond_to_query(&mut self, requester: Requester, response: QueryResponse) {
+        let message = ServerMessage::QueryResponse { query_id: requester.query_id, response };
+        self.send_to_client(requester.connection, message);
     }
 
     pub fn send_to_worker(&mut self, worker: WorkerId, command: WorkerCommand) {

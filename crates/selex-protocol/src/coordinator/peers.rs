@@ -41,7 +41,7 @@ impl Peers {
         Self { quorums, peers, quorum_height: Height(0), median_thread_count: 1 }
     }
 
-    pub fn forget_peer(&mut self, peer: ReplicaId) {
+    pub fn remove_peer(&mut self, peer: ReplicaId) {
         self.peers[peer.index()] = Peer::default();
     }
 

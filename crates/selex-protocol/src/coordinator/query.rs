@@ -3,11 +3,15 @@
 use selex_types::{Query, QueryResponse, RecoveryStatus, ReplicaStatus};
 
 use super::monitor::list_unrecovered_replicas;
-use super::{Asker, TrackingHalf};
+use super::{Requester, TrackingHalf};
 
 impl TrackingHalf {
     /// Answers an authorized query. `None` means that a component sends the response later.
-    pub(super) fn answer_query(&mut self, asker: Asker, query: Query) -> Option<QueryResponse> {
+    pub(super) fn answer_query(
+        &mut self,
+        requester: Requester,
+        query: Query,
+    ) -> Option<QueryResponse> {
         Some(match query {
             Query::Status => QueryResponse::Status(Box::new(self.get_status())),
             Query::Membership => QueryResponse::Membership(self.context.config.membership.clone()),
@@ -34,10 +38,10 @@ impl TrackingHalf {
             },
             Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
             Query::History { first } => {
-                self.history.serve_records(&mut self.outbox, asker, first)?
+                self.history.serve_records(&mut self.outbox, requester, first)?
             }
             Query::HistoryCheckpoint { after } => {
-                self.history.serve_checkpoint(&mut self.outbox, asker, after)?
+                self.history.serve_checkpoint(&mut self.outbox, requester, after)?
             }
             Query::AcknowledgeArchive(sequence) => {
                 self.history.acknowledge_archive(sequence);

@@ -37,7 +37,7 @@ pub enum Progress {
         is_repair: bool,
     },
     Unavailable(ObjectVersion),
-    /// The backoff has ended. Call [`Acquirer::retry_acquisition`] or [`Acquirer::cancel_acquisition`].
+    /// The backoff has ended. Call [`ObjectFetcher::retry_acquisition`] or [`ObjectFetcher::cancel_acquisition`].
     RetryDue(ObjectVersion),
 }
 
@@ -105,7 +105,7 @@ struct SentRequest {
     is_repair: bool,
 }
 
-pub struct Acquirer {
+pub struct ObjectFetcher {
     sources: Sources,
     acquisitions: HashMap<ObjectVersion, Acquisition>,
     deadlines: BTreeSet<(LocalTime, ObjectVersion)>,
@@ -117,7 +117,7 @@ pub struct Acquirer {
     progress: VecDeque<Progress>,
 }
 
-impl Acquirer {
+impl ObjectFetcher {
     pub fn new(own_address: WorkerAddress) -> Self {
         Self {
             sources: Sources::new(own_address),
@@ -241,7 +241,7 @@ impl Acquirer {
             acquisition.base.get_or_insert(object);
         }
         if acquisition.stage == Stage::Loading(id) {
-            self.ask_next_source(context, key, &mut acquisition);
+            self.request_from_next_source(context, key, &mut acquisition);
         }
         self.insert_acquisition(key, acquisition);
     }
@@ -278,7 +278,7 @@ impl Acquirer {
             context.outbox.report_event(WorkerEvent::WrongBytes(source.replica));
         }
         if acquisition.stage == (Stage::Asking { fetch_id, source }) {
-            self.ask_next_source(context, key, &mut acquisition);
+            self.request_from_next_source(context, key, &mut acquisition);
         }
         self.insert_acquisition(key, acquisition);
     }
@@ -329,14 +329,14 @@ impl Acquirer {
             Stage::Asking { source, .. } => {
                 self.sources.get_ranking(acquisition.is_repair).record_failure(source, context.now);
                 acquisition.timeout.record_failure();
-                self.ask_next_source(context, key, acquisition);
+                self.request_from_next_source(context, key, acquisition);
             }
             Stage::Broadcasting => self.fail_round(context.now, key, acquisition),
             Stage::Loading(_) | Stage::Backoff => self.progress.push_back(Progress::RetryDue(key)),
         }
     }
 
-    fn ask_next_source(
+    fn request_from_next_source(
         &mut self,
         context: &mut Context,
         key: ObjectVersion,

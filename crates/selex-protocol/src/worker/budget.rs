@@ -21,7 +21,7 @@ impl Budget {
         Self { target_delay, base_latency: Duration::MAX, window_bytes: 0 }
     }
 
-    pub fn has_room(&self, in_flight_bytes: usize) -> bool {
+    pub fn has_capacity(&self, in_flight_bytes: usize) -> bool {
         in_flight_bytes < self.window_bytes
     }
 
@@ -78,6 +78,6 @@ mod tests {
     fn unused_window_does_not_grow() {
         let mut budget = Budget::new(TARGET_DELAY);
         (0..1000).for_each(|_| budget.record_completion(OBJECT_BYTES, OBJECT_BYTES, TARGET_DELAY));
-        assert!(budget.has_room(OBJECT_BYTES) && !budget.has_room(3 * OBJECT_BYTES));
+        assert!(budget.has_capacity(OBJECT_BYTES) && !budget.has_capacity(3 * OBJECT_BYTES));
     }
 }

@@ -38,7 +38,7 @@ use selex_types::{
     WorkerCounters, WorkerEvent,
 };
 
-use acquisition::{Acquirer, Progress};
+use acquisition::{ObjectFetcher, Progress};
 pub use interface::*;
 use memory::Memory;
 use outbox::Outbox;
@@ -60,7 +60,7 @@ pub struct Worker {
     server: Server,
     /// The fetches for [`WorkerCommand::Probe`].
     probes: PatchFetcher,
-    acquirer: Acquirer,
+    fetcher: ObjectFetcher,
     context: Context,
 }
 
@@ -83,7 +83,7 @@ impl Worker {
             persister: Persister::new(config.repair_bytes_per_second),
             server: Server::default(),
             probes: PatchFetcher::default(),
-            acquirer: Acquirer::new(config.address),
+            fetcher: ObjectFetcher::new(config.address),
             context: Context {
                 now: LocalTime(0),
                 memory,
@@ -99,7 +99,7 @@ impl Worker {
         match input {
             Input::Command(command) => self.handle_command(command),
             Input::Message { sender, message } => self.handle_message(sender, message),
-            Input::Unreachable(source) => self.acquirer.handle_unreachable(context, source),
+            Input::Unreachable(source) => self.fetcher.handle_unreachable(context, source),
             Input::Executed { output, cpu_us } => self.handle_execution(output, cpu_us),
             Input::Loaded { id, result } => self.handle_load(id, result),
             Input::Stored(result) => self.persister.handle_store_result(context, result),
@@ -111,12 +111,12 @@ impl Worker {
     /// Handles the timeouts up to `now`, starts the work that can start, and appends all actions.
     pub fn poll_actions(&mut self, now: LocalTime, actions: &mut Vec<Action>) {
         self.context.now = now;
-        self.acquirer.handle_timeouts(&mut self.context);
+        self.fetcher.handle_timeouts(&mut self.context);
         loop {
             self.handle_progress();
-            self.scheduler.start_work(&mut self.context, &mut self.acquirer);
-            self.persister.start_work(&mut self.context, &mut self.acquirer);
-            if !self.acquirer.has_progress() {
+            self.scheduler.start_work(&mut self.context, &mut self.fetcher);
+            self.persister.start_work(&mut self.context, &mut self.fetcher);
+            if !self.fetcher.has_progress() {
                 break;
             }
         }
@@ -129,7 +129,7 @@ impl Worker {
 
     /// Returns when to call [`Worker::poll_actions`] if no input arrives first.
     pub fn get_deadline(&self) -> Option<LocalTime> {
-        self.acquirer
+        self.fetcher
             .get_deadline()
             .into_iter()
             .chain(self.persister.get_deadline())
@@ -147,7 +147,7 @@ impl Worker {
         match command {
             WorkerCommand::Directory(directory) => {
                 self.persister.set_bucket_count(directory.parameters.bucket_count);
-                self.acquirer.set_directory(*directory);
+                self.fetcher.set_directory(*directory);
             }
             WorkerCommand::Execute(task) => self.handle_final_task(task),
             WorkerCommand::Speculate { id, task } => {
@@ -169,8 +169,8 @@ impl Worker {
             WorkerCommand::Cancel(sequence) => self.scheduler.cancel_task(sequence),
             WorkerCommand::Ping => context.outbox.report_event(WorkerEvent::Pong),
             WorkerCommand::Probe { source, entry } => {
-                while self.probes.pop_expired(context.now, &mut self.acquirer).is_some() {}
-                self.probes.send_request(context, &mut self.acquirer, source, entry, Vec::new());
+                while self.probes.pop_expired(context.now, &mut self.fetcher).is_some() {}
+                self.probes.send_request(context, &mut self.fetcher, source, entry, Vec::new());
             }
             WorkerCommand::Persist(job) => self.persister.add_job(context.now, job),
             WorkerCommand::Stabilize { sequence, changes } => {
@@ -209,15 +209,15 @@ impl Worker {
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source))
                 if self.persister.has_request(source, fetch_id) =>
             {
-                self.persister.handle_response(context, &mut self.acquirer, fetch_id, delta);
+                self.persister.handle_response(context, &mut self.fetcher, fetch_id, delta);
             }
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source))
                 if self.probes.has_request(source, fetch_id) =>
             {
-                self.probes.verify_response(context, &mut self.acquirer, fetch_id, delta);
+                self.probes.verify_response(context, &mut self.fetcher, fetch_id, delta);
             }
             (FetchMessage::Response { fetch_id, delta }, Peer::Worker(source)) => {
-                self.acquirer.handle_response(context, source, fetch_id, delta);
+                self.fetcher.handle_response(context, source, fetch_id, delta);
             }
             (FetchMessage::Response { .. }, Peer::Connection(_)) => {}
         }
@@ -261,7 +261,7 @@ impl Worker {
     /// Makes the outputs of a final task versions.
     fn publish_outputs(&mut self, outputs: Outputs) {
         for (key, object) in outputs {
-            self.acquirer.accept_output(key, &object);
+            self.fetcher.accept_output(key, &object);
             self.supply_version(key, &object, 0);
             self.context.memory.insert_output(key, object);
         }
@@ -282,11 +282,11 @@ impl Worker {
             }
         };
         self.server.handle_load(context, id, found.as_ref());
-        self.acquirer.handle_load(context, id, key, found);
+        self.fetcher.handle_load(context, id, key, found);
     }
 
     fn handle_progress(&mut self) {
-        while let Some(progress) = self.acquirer.pop_progress() {
+        while let Some(progress) = self.fetcher.pop_progress() {
             match progress {
                 Progress::Verified { key, object, byte_count, is_fetched, is_repair } => {
                     if is_fetched {
@@ -301,16 +301,16 @@ impl Worker {
                 Progress::Unavailable(key) if self.is_needed(key) => {
                     self.context.outbox.report_event(WorkerEvent::Unavailable(key));
                 }
-                Progress::Unavailable(key) => self.acquirer.cancel_acquisition(key),
+                Progress::Unavailable(key) => self.fetcher.cancel_acquisition(key),
                 Progress::RetryDue(key) => {
                     // A postponed entry starts again with a first round, which does not broadcast.
-                    if !self.acquirer.has_skipped_broadcast(key) {
+                    if !self.fetcher.has_skipped_broadcast(key) {
                         self.persister.postpone_entries(key);
                     }
                     if self.is_needed(key) {
-                        self.acquirer.retry_acquisition(&mut self.context, key);
+                        self.fetcher.retry_acquisition(&mut self.context, key);
                     } else {
-                        self.acquirer.cancel_acquisition(key);
+                        self.fetcher.cancel_acquisition(key);
                     }
                 }
             }

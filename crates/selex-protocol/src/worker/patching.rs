@@ -10,7 +10,7 @@ use selex_types::{
     WorkerAddress, WorkerEvent,
 };
 
-use super::acquisition::Acquirer;
+use super::acquisition::ObjectFetcher;
 use super::{Context, Peer};
 
 struct PatchRequest {
@@ -32,26 +32,26 @@ impl PatchFetcher {
     pub fn request_patch(
         &mut self,
         context: &mut Context,
-        acquirer: &mut Acquirer,
+        fetcher: &mut ObjectFetcher,
         entry: ObjectEntry,
         producers: &[WorkerAddress],
         base: Vec<Digest>,
     ) -> bool {
-        let source = acquirer.sources_mut().find_source(context.now, entry.key(), producers, &[]);
-        source.map(|source| self.send_request(context, acquirer, source, entry, base)).is_some()
+        let source = fetcher.sources_mut().find_source(context.now, entry.key(), producers, &[]);
+        source.map(|source| self.send_request(context, fetcher, source, entry, base)).is_some()
     }
 
     pub fn send_request(
         &mut self,
         context: &mut Context,
-        acquirer: &mut Acquirer,
+        fetcher: &mut ObjectFetcher,
         source: WorkerAddress,
         entry: ObjectEntry,
         base: Vec<Digest>,
     ) {
         let (key, now) = (entry.key(), context.now);
-        let deadline = now + acquirer.sources_mut().get_ranking(true).get_timeout();
-        let fetch_id = acquirer.allocate_fetch_id(now);
+        let deadline = now + fetcher.sources_mut().get_ranking(true).get_timeout();
+        let fetch_id = fetcher.allocate_fetch_id(now);
         let request = FetchMessage::Request { fetch_id, key, base: base.clone() };
         context.outbox.send(Peer::Worker(source), request);
         self.requests
@@ -66,14 +66,14 @@ impl PatchFetcher {
     pub fn verify_response(
         &mut self,
         context: &mut Context,
-        acquirer: &mut Acquirer,
+        fetcher: &mut ObjectFetcher,
         fetch_id: u64,
         delta: Option<ObjectDelta>,
     ) -> (ObjectVersion, Option<ObjectPatch>) {
         let PatchRequest { entry, base, source, sent_at, .. } =
             self.requests.remove(&fetch_id).expect("the request is pending");
         let Some(delta) = delta else { return (entry.key(), None) };
-        let ranking = acquirer.sources_mut().get_ranking(true);
+        let ranking = fetcher.sources_mut().get_ranking(true);
         let patch = ObjectPatch::verify(&base, delta, entry.digest);
         if let Some(patch) = &patch {
             ranking.record_response(source, context.now.duration_since(sent_at));
@@ -94,11 +94,11 @@ impl PatchFetcher {
     pub fn pop_expired(
         &mut self,
         now: LocalTime,
-        acquirer: &mut Acquirer,
+        fetcher: &mut ObjectFetcher,
     ) -> Option<ObjectVersion> {
         let request =
             self.requests.first_entry().filter(|oldest| oldest.get().deadline <= now)?.remove();
-        acquirer.sources_mut().get_ranking(true).record_failure(request.source, now);
+        fetcher.sources_mut().get_ranking(true).record_failure(request.source, now);
         Some(request.entry.key())
     }
 }

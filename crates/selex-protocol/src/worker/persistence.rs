@@ -17,7 +17,7 @@ use selex_types::{
     PersistJob, PersistJobId, PersistPriority, Sequence, WorkerAddress, WorkerEvent,
 };
 
-use super::acquisition::Acquirer;
+use super::acquisition::ObjectFetcher;
 use super::budget::Budget;
 use super::patching::PatchFetcher;
 use super::store_queue::StoreQueue;
@@ -242,11 +242,11 @@ impl Persister {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        acquirer: &mut Acquirer,
+        fetcher: &mut ObjectFetcher,
         fetch_id: u64,
         delta: Option<ObjectDelta>,
     ) {
-        let (key, patch) = self.patch_fetcher.verify_response(context, acquirer, fetch_id, delta);
+        let (key, patch) = self.patch_fetcher.verify_response(context, fetcher, fetch_id, delta);
         self.handle_patch(key, patch);
     }
 
@@ -338,16 +338,16 @@ impl Persister {
         self.lanes[entry.priority as usize].missing.push_back(entry);
     }
 
-    pub fn start_work(&mut self, context: &mut Context, acquirer: &mut Acquirer) {
-        self.mean_bytes = acquirer.get_mean_bytes().max(MIN_ENTRY_BYTES);
-        while let Some(key) = self.patch_fetcher.pop_expired(context.now, acquirer) {
+    pub fn start_work(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
+        self.mean_bytes = fetcher.get_mean_bytes().max(MIN_ENTRY_BYTES);
+        while let Some(key) = self.patch_fetcher.pop_expired(context.now, fetcher) {
             self.handle_patch(key, None);
         }
         self.submit_patches(context);
         for priority in PersistPriority::ALL {
             while let Some(entry) = self.pop_startable_entry(context.now, priority) {
                 if let Some(entry) = self.finish_without_fetch(context, entry) {
-                    self.start_acquisition(context, acquirer, entry);
+                    self.start_acquisition(context, fetcher, entry);
                 }
             }
             // Later checkpoints must not take the budget from the fetches that an earlier one awaits.
@@ -389,18 +389,18 @@ impl Persister {
     fn start_acquisition(
         &mut self,
         context: &mut Context,
-        acquirer: &mut Acquirer,
+        fetcher: &mut ObjectFetcher,
         mut entry: Entry,
     ) {
         let (key, priority) = (entry.row.key(), entry.priority);
         // A base in memory needs no load either, and an acquisition keeps it current.
         let base = entry.patch_base.take().filter(|_| context.memory.find_base(key).is_none());
         let request_patch = |base| {
-            self.patch_fetcher.request_patch(context, acquirer, entry.row, &entry.producers, base)
+            self.patch_fetcher.request_patch(context, fetcher, entry.row, &entry.producers, base)
         };
         if !base.is_some_and(request_patch) {
             let is_background = priority != PersistPriority::Maintainer;
-            acquirer.acquire_version(
+            fetcher.acquire_version(
                 context,
                 key,
                 entry.row.digest,
@@ -437,18 +437,19 @@ impl Persister {
             let patch_bytes = self.unwritten_patch_count * self.mean_bytes;
             return unwritten_bytes + patch_bytes < MAINTAINER_WINDOW_BYTES;
         }
-        unwritten_bytes == 0 || (!self.is_preempted(priority) && self.store.has_background_room())
+        unwritten_bytes == 0
+            || (!self.is_preempted(priority) && self.store.has_background_capacity())
     }
 
     fn can_fetch(&self, priority: PersistPriority) -> bool {
         let count = self.lanes[priority as usize].acquiring_count;
-        let has_room = if priority == PersistPriority::Maintainer {
+        let has_capacity = if priority == PersistPriority::Maintainer {
             count * self.mean_bytes < MAINTAINER_WINDOW_BYTES
         } else {
             !self.is_preempted(priority)
-                && self.fetch_budget.has_room(self.get_background_fetch_bytes())
+                && self.fetch_budget.has_capacity(self.get_background_fetch_bytes())
         };
-        count < MIN_ACQUISITION_COUNT || (has_room && count < MAX_ACQUISITION_COUNT)
+        count < MIN_ACQUISITION_COUNT || (has_capacity && count < MAX_ACQUISITION_COUNT)
     }
 
     /// Returns whether entries of a higher priority are waiting to start.

@@ -12,7 +12,7 @@ use selex_types::{
     TaskInput, TaskMode,
 };
 
-use super::acquisition::Acquirer;
+use super::acquisition::ObjectFetcher;
 use super::{Action, Context, Execution};
 use crate::HashMap;
 
@@ -240,17 +240,17 @@ impl Scheduler {
         self.iter_waiting_tasks(key).next().is_some()
     }
 
-    pub fn start_work(&mut self, context: &mut Context, acquirer: &mut Acquirer) {
+    pub fn start_work(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher) {
         for (key, sequence) in std::mem::take(&mut self.inputs_to_request) {
             if self.missing_inputs.contains(&(key, sequence)) && self.tasks[&sequence].is_admitted()
             {
-                self.request_input(context, acquirer, sequence, key);
+                self.request_input(context, fetcher, sequence, key);
             }
         }
         // Starting an execution frees bytes, which may admit more tasks.
         loop {
             while let Some(rank) = self.pop_admissible_task() {
-                self.admit_task(context, acquirer, rank);
+                self.admit_task(context, fetcher, rank);
             }
             if !self.can_start_execution() {
                 return;
@@ -288,11 +288,11 @@ impl Scheduler {
         self.backlog.insert(rank);
     }
 
-    fn admit_task(&mut self, context: &mut Context, acquirer: &mut Acquirer, rank: Rank) {
+    fn admit_task(&mut self, context: &mut Context, fetcher: &mut ObjectFetcher, rank: Rank) {
         let pending = self.tasks.get_mut(&rank.sequence).expect("a backlog task is pending");
         let create_input = |input: &TaskInput| (*input == TaskInput::Absent).then(Object::default);
         pending.inputs = pending.task.inputs.iter().map(create_input).collect();
-        pending.reserved_bytes_per_input = acquirer.get_mean_bytes().max(MIN_RESERVED_BYTES);
+        pending.reserved_bytes_per_input = fetcher.get_mean_bytes().max(MIN_RESERVED_BYTES);
         self.prefetch_bytes += pending.count_prefetch_bytes();
         self.admitted.insert(rank);
         let keys: Vec<ObjectVersion> = iter_input_keys(&pending.task).collect();
@@ -300,7 +300,7 @@ impl Scheduler {
             self.ready.insert(rank);
         }
         for key in keys {
-            self.request_input(context, acquirer, rank.sequence, key);
+            self.request_input(context, fetcher, rank.sequence, key);
         }
     }
 
@@ -308,7 +308,7 @@ impl Scheduler {
     fn request_input(
         &mut self,
         context: &mut Context,
-        acquirer: &mut Acquirer,
+        fetcher: &mut ObjectFetcher,
         sequence: Sequence,
         key: ObjectVersion,
     ) {
@@ -324,7 +324,7 @@ impl Scheduler {
         } else if let Some(location) = location
             && !self.is_pending(key.version)
         {
-            acquirer.acquire_version(context, key, location.digest, &location.producers, false);
+            fetcher.acquire_version(context, key, location.digest, &location.producers, false);
         }
     }
 

@@ -69,7 +69,7 @@ impl Sources {
         // A substitute's copy of most objects is outdated, so it is asked with the other replicas.
         let maintainers =
             placement.get_maintainers(bucket, ReplicaSet::EMPTY).difference(directory.demoted);
-        // All askers of one version choose the same source, which then reads it once.
+        // All requesters of one version choose the same source, which then reads it once.
         let spread = key.object.0.wrapping_add(key.version.0);
         let is_usable = |source: &WorkerAddress| {
             *source != own && !asked.contains(source) && is_announced(directory, *source)

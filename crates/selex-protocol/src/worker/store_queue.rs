@@ -72,8 +72,8 @@ impl<T> StoreQueue<T> {
     }
 
     /// Returns whether the disk's budget allows another background write.
-    pub fn has_background_room(&self) -> bool {
-        self.budget.has_room(sum_background_bytes(self.unwritten_bytes))
+    pub fn has_background_capacity(&self) -> bool {
+        self.budget.has_capacity(sum_background_bytes(self.unwritten_bytes))
     }
 
     pub fn get_deadline(&self) -> Option<LocalTime> {

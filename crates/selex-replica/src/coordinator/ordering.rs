@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 
 use futures::StreamExt;
 use selex_protocol::coordinator::{
-    Asker, OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL,
+    OrderingAction, OrderingHalf, OrderingInput, Requester, TICK_INTERVAL,
 };
 use selex_types::Now;
 use tokio::time::Interval;
@@ -205,7 +205,7 @@ impl OrderingDriver {
         }
         self.query_permits.extend((!batch.queries.is_empty()).then_some(permit));
         for (query_id, query) in batch.queries {
-            self.handle_input(OrderingInput::Query(Asker { connection, query_id, key }, query));
+            self.handle_input(OrderingInput::Query(Requester { connection, query_id, key }, query));
         }
     }
 

@@ -75,11 +75,11 @@ impl Cluster {
         if !self.has_simplex() {
             self.catch_up_on_blocks(node);
         }
-        self.give_input(node, Input::Tick);
+        self.handle_input(node, Input::Tick);
         self.handle_ordering_input(node, OrderingInput::Tick);
     }
 
-    pub(crate) fn give_input(&mut self, node: NodeId, input: Input) {
+    pub(crate) fn handle_input(&mut self, node: NodeId, input: Input) {
         if !matches!(input, Input::Tick | Input::Peer { message: PeerMessage::Heartbeat(_), .. }) {
             tracing::trace!(?input);
         }
@@ -227,6 +227,6 @@ impl Cluster {
         assert!(height >= disks.get_stable_height(), "node {node} saved older checkpoint {height}");
         disks.checkpoint = Some(checkpoint);
         self.get_process(node).is_saving = false;
-        self.give_input(node, Input::CheckpointSaved(height));
+        self.handle_input(node, Input::CheckpointSaved(height));
     }
 }

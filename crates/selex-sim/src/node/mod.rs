@@ -248,12 +248,12 @@ impl Cluster {
         match event {
             NodeEvent::ExpireWatchdog => self.expire_watchdog(self.nodes[node].replica),
             NodeEvent::Tick => self.handle_tick(node),
-            NodeEvent::Input(input) => self.give_input(node, input),
+            NodeEvent::Input(input) => self.handle_input(node, input),
             NodeEvent::OrderingInput(input) => self.handle_ordering_input(node, input),
             NodeEvent::Submitted(submitted) => self.handle_submitted(node, submitted),
             NodeEvent::DeliverBlocks => self.deliver_blocks(node),
             NodeEvent::Simplex(event) => self.handle_simplex_event(node, event),
-            NodeEvent::FinishJob(job) => self.give_input(node, Input::JobFinished(job.run())),
+            NodeEvent::FinishJob(job) => self.handle_input(node, Input::JobFinished(job.run())),
             NodeEvent::WriteHistory(write) => self.finish_history_write(node, write),
             NodeEvent::FinishSave(checkpoint) => self.finish_save(node, checkpoint),
             NodeEvent::Worker { worker, process, step } => {

@@ -184,7 +184,7 @@ impl Cluster {
             WorkerStep::Join => {
                 let input = coordinator::Input::WorkerJoined(store.info.clone());
                 self.get_worker(node, worker).has_joined = true;
-                self.give_input(node, input);
+                self.handle_input(node, input);
                 return None;
             }
             WorkerStep::Input(input) => {

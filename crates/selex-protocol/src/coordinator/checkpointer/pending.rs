@@ -95,7 +95,7 @@ impl PendingCheckpoint {
         age > self.alignment.saturating_mul(RETENTION_FACTOR).max(MIN_RETENTION)
     }
 
-    pub(super) fn forget_voter(&mut self, voter: ReplicaId) {
+    pub(super) fn remove_voter(&mut self, voter: ReplicaId) {
         self.votes[voter.index()] = None;
     }
 

@@ -18,7 +18,7 @@ use selex_types::{
 use super::index::{HistoryIndex, MAX_BATCH_CHUNK_COUNT, take_batch};
 use super::reading::{HistoryRead, Reader};
 use crate::HashMap;
-use crate::coordinator::{Action, Asker, Outbox};
+use crate::coordinator::{Action, Outbox, Requester};
 
 /// Chunks up to this old are cached.
 const RECENT_AGE: Duration = Duration::from_secs(4);
@@ -34,7 +34,7 @@ const MAX_WAITING_QUERY_COUNT_PER_CLIENT: u32 = 4;
 /// A client's query for its changes after a request.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ChangeQuery {
-    pub asker: Asker,
+    pub requester: Requester,
     pub client: ClientId,
     pub roles: u32,
     pub after: Sequence,
@@ -117,7 +117,7 @@ impl ChangeFeed {
     ) {
         let caller = Caller { client: query.client, roles: query.roles };
         if call_service(|| self.service.authorize_watch(caller)).is_err() {
-            return outbox.respond_to_query(query.asker, QueryResponse::Unauthorized);
+            return outbox.respond_to_query(query.requester, QueryResponse::Unauthorized);
         }
         let create_limits =
             || ClientLimits { rate_limiter: RateLimiter::new(BURST), waiting_query_count: 0 };
@@ -127,7 +127,7 @@ impl ChangeFeed {
         if !is_admitted || query.after >= certified.sequence {
             let batch =
                 ChangeBatch { changes: Vec::new(), through: query.after.min(certified.sequence) };
-            return outbox.respond_to_query(query.asker, QueryResponse::Changes(batch));
+            return outbox.respond_to_query(query.requester, QueryResponse::Changes(batch));
         }
         limits.waiting_query_count += 1;
         match index.iter_chunks_from(query.after.next()).next().map(|chunk| chunk.range) {
@@ -226,7 +226,7 @@ impl ChangeFeed {
         limits.waiting_query_count -= 1;
         let byte_count: usize = batch.changes.iter().map(get_change_bytes).sum();
         limits.rate_limiter.charge_cost(now, RESPONSE_BYTE_COST * byte_count as u32);
-        outbox.respond_to_query(query.asker, QueryResponse::Changes(batch));
+        outbox.respond_to_query(query.requester, QueryResponse::Changes(batch));
     }
 }
 
@@ -276,9 +276,9 @@ mod tests {
             changes: vec![(client, Change { sequence: Sequence(number), time, json: "1".into() })],
             byte_count: 0,
         });
-        let asker = Asker { connection: ConnectionId(0), query_id: 0, key: None };
+        let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };
         let query =
-            ChangeQuery { asker, client, roles: 0, after: Sequence(0), applied: Sequence(1) };
+            ChangeQuery { requester, client, roles: 0, after: Sequence(0), applied: Sequence(1) };
         let batch = collect_batch(query, chunks.iter());
         assert_eq!((batch.changes.len(), batch.through), (1, Sequence(1)));
     }

@@ -11,14 +11,14 @@ use selex_types::{
 
 use super::certificates::FetchedCheckpoint;
 use super::feed::{ChangeQuery, ChunkChanges};
-use crate::coordinator::Asker;
+use crate::coordinator::Requester;
 
 /// Who needs the items, and in which form.
 pub(super) enum Reader {
     /// An administrator who asked for records.
-    Records { asker: Asker, first: Sequence },
+    Records { requester: Requester, first: Sequence },
     /// An archiver who asked for its next checkpoint.
-    Checkpoint(Asker),
+    Checkpoint(Requester),
     /// A peer that asked for the records through `last`, or else for a checkpoint.
     Backfill { peer: ReplicaId, last: Option<Sequence> },
     /// This replica, to verify a peer's checkpoint with `trusted` or else with a stored membership.
@@ -31,7 +31,7 @@ pub(super) enum Reader {
 
 #[derive(Debug)]
 pub(super) enum Response {
-    Client(Asker, QueryResponse),
+    Client(Requester, QueryResponse),
     Peer(ReplicaId, Vec<PeerMessage>),
     Verified { fetched: FetchedCheckpoint, is_trusted: bool },
     Receipts(ReplicaId, Vec<Receipt>),
@@ -82,11 +82,12 @@ impl HistoryRead {
             }
         }
         let response = match self.reader {
-            Reader::Records { asker, first } => {
-                Response::Client(asker, QueryResponse::History { oldest_retained: first, chunks })
-            }
-            Reader::Checkpoint(asker) => {
-                Response::Client(asker, QueryResponse::HistoryCheckpoint(checkpoint))
+            Reader::Records { requester, first } => Response::Client(
+                requester,
+                QueryResponse::History { oldest_retained: first, chunks },
+            ),
+            Reader::Checkpoint(requester) => {
+                Response::Client(requester, QueryResponse::HistoryCheckpoint(checkpoint))
             }
             Reader::Backfill { peer, last } => {
                 let records = last.map(|last| PeerMessage::HistoryResponse { last, chunks });

@@ -13,7 +13,7 @@ use super::index::{take_batch, take_bytes};
 use super::reading::{HistoryRead, HistoryReadOutput, Reader, Response};
 use super::{ChangeQuery, History};
 use crate::PeerError;
-use crate::coordinator::{Action, Asker, Outbox};
+use crate::coordinator::{Action, Outbox, Requester};
 
 /// Administrators' reads that may run at once. A further one gets an empty response.
 const MAX_CLIENT_READ_COUNT: usize = 8;
@@ -53,11 +53,11 @@ impl History {
     pub fn serve_records(
         &mut self,
         outbox: &mut Outbox,
-        asker: Asker,
+        requester: Requester,
         first: Sequence,
     ) -> Option<QueryResponse> {
         let entries = take_batch(self.index.iter_chunks_from(first));
-        if self.start_client_read(outbox, entries, Reader::Records { asker, first }) {
+        if self.start_client_read(outbox, entries, Reader::Records { requester, first }) {
             return None;
         }
         let oldest_retained = self.find_next_available(first);
@@ -69,11 +69,11 @@ impl History {
     pub fn serve_checkpoint(
         &mut self,
         outbox: &mut Outbox,
-        asker: Asker,
+        requester: Requester,
         after: Sequence,
     ) -> Option<QueryResponse> {
         let entries = self.index.find_checkpoint_after(after).into_iter().collect();
-        if self.start_client_read(outbox, entries, Reader::Checkpoint(asker)) {
+        if self.start_client_read(outbox, entries, Reader::Checkpoint(requester)) {
             return None;
         }
         let latest = self.certified.as_ref().filter(|header| header.sequence() > after);
@@ -87,7 +87,7 @@ impl History {
             Some(header) if self.find_next_available(first) == first => {
                 self.feed.handle_query(outbox, &self.index, (query, header.manifest.position), now);
             }
-            _ => outbox.respond_to_query(query.asker, QueryResponse::ChangesDiscarded),
+            _ => outbox.respond_to_query(query.requester, QueryResponse::ChangesDiscarded),
         }
     }
 
@@ -154,9 +154,9 @@ impl History {
             outbox.counters.damaged_history_count += 1;
         }
         match output.response {
-            Response::Client(asker, response) => {
+            Response::Client(requester, response) => {
                 self.read_limits.client_read_count -= 1;
-                outbox.respond_to_query(asker, response);
+                outbox.respond_to_query(requester, response);
             }
             Response::Changes(query, chunks) => {
                 self.feed.handle_read(outbox, &self.index, (query, chunks), now)

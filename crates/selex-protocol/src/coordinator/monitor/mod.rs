@@ -21,7 +21,7 @@ const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A mean wait in the pool beyond this is overload, even if nothing is refused.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
-const OVERLOAD_MEMORY: Duration = Duration::from_secs(5);
+const OVERLOAD_TTL: Duration = Duration::from_secs(5);
 
 pub(super) struct ProgressMonitor {
     /// For each peer, until when its last ready heartbeat counts.
@@ -90,7 +90,7 @@ impl ProgressMonitor {
         let is_waiting_long = pool_waits.compute_mean_since(&self.pool_waits) > Some(OVERLOAD_WAIT);
         let is_refusing = is_saturated && counters.refused_request_count > self.refused_count;
         if context.is_ready() && (is_waiting_long || is_refusing) {
-            self.overloaded_until = context.now + OVERLOAD_MEMORY;
+            self.overloaded_until = context.now + OVERLOAD_TTL;
         }
         self.certified_count = counters.certified_request_count;
         self.refused_count = counters.refused_request_count;
@@ -163,7 +163,7 @@ mod tests {
             assert!(!is_overloaded_after(SAMPLE_INTERVAL, &outbox));
             add_cause(&mut outbox);
             assert!(is_overloaded_after(SAMPLE_INTERVAL, &outbox));
-            assert!(!is_overloaded_after(OVERLOAD_MEMORY, &outbox));
+            assert!(!is_overloaded_after(OVERLOAD_TTL, &outbox));
         }
     }
 }

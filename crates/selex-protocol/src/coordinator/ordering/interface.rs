@@ -3,7 +3,7 @@
 use selex_types::{Block, Digest, Query, RequestId, ServerMessage, Timestamp};
 
 use crate::coordinator::{
-    AgreementCommand, Asker, ConnectionId, OrderingEvents, TrackingEvents, UnverifiedRequest,
+    AgreementCommand, ConnectionId, OrderingEvents, Requester, TrackingEvents, UnverifiedRequest,
     VerifiedRequest,
 };
 
@@ -21,7 +21,7 @@ pub enum OrderingInput {
     /// A connection asks for [`ServerMessage::Time`].
     GetTime(ConnectionId),
     /// Its response is an action of either half.
-    Query(Asker, Query),
+    Query(Requester, Query),
     /// A final block. Blocks come in order, after the stable checkpoint that the coordinator
     /// started from or after the latest [`AgreementCommand::SkipTo`]; others are ignored.
     Block(Block),

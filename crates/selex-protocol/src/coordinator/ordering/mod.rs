@@ -86,7 +86,7 @@ impl OrderingHalf {
                 outbox.send_to_client(connection, ServerMessage::Time(time));
             }
             OrderingInput::GetTime(_) => {}
-            OrderingInput::Query(asker, query) => self.authorize_query(asker, query),
+            OrderingInput::Query(requester, query) => self.authorize_query(requester, query),
             OrderingInput::Block(block) => self.handle_block(block),
             OrderingInput::Voting(is_voting) => {
                 context.is_voting = is_voting;

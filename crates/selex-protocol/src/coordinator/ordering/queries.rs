@@ -3,31 +3,37 @@
 use selex_types::{Query, QueryResponse, ServerMessage};
 
 use super::OrderingHalf;
-use crate::coordinator::Asker;
+use crate::coordinator::Requester;
 use crate::coordinator::exchange::OrderingEvent;
 use crate::coordinator::history::ChangeQuery;
 
 impl OrderingHalf {
-    pub(super) fn authorize_query(&mut self, asker: Asker, query: Query) {
+    pub(super) fn authorize_query(&mut self, requester: Requester, query: Query) {
         let state = &self.context.state;
         let event = match query {
-            Query::Status | Query::Membership => Some(OrderingEvent::Query(asker, query)),
+            Query::Status | Query::Membership => Some(OrderingEvent::Query(requester, query)),
             Query::Changes { client, after } => (state.registry.get(client))
-                .filter(|record| !record.is_revoked && Some(record.profile.key) == asker.key)
+                .filter(|record| !record.is_revoked && Some(record.profile.key) == requester.key)
                 .map(|record| {
                     let (roles, applied) = (record.profile.roles, state.position.sequence);
-                    OrderingEvent::ChangeQuery(ChangeQuery { asker, client, roles, after, applied })
+                    OrderingEvent::ChangeQuery(ChangeQuery {
+                        requester,
+                        client,
+                        roles,
+                        after,
+                        applied,
+                    })
                 }),
-            _ => (asker.key)
+            _ => (requester.key)
                 .is_some_and(|key| state.registry.get_administrator_keys().contains(&key))
-                .then_some(OrderingEvent::Query(asker, query)),
+                .then_some(OrderingEvent::Query(requester, query)),
         };
         match event {
             Some(event) => self.outbox.send_to_tracking(event),
             None => {
-                let (query_id, response) = (asker.query_id, QueryResponse::Unauthorized);
+                let (query_id, response) = (requester.query_id, QueryResponse::Unauthorized);
                 let message = ServerMessage::QueryResponse { query_id, response };
-                self.outbox.send_to_client(asker.connection, message);
+                self.outbox.send_to_client(requester.connection, message);
             }
         }
     }

@@ -70,9 +70,9 @@ impl Retention {
 
     /// Keeps the versions of the checkpoint at `height` on disk, if they are still there.
     pub fn lease_objects(&mut self, height: Height, now: LocalTime) -> bool {
-        let has_room = self.object_leases.len() < MAX_OBJECT_LEASE_COUNT
+        let has_capacity = self.object_leases.len() < MAX_OBJECT_LEASE_COUNT
             || self.object_leases.contains_key(&height);
-        let is_granted = has_room && height >= self.pruned.height;
+        let is_granted = has_capacity && height >= self.pruned.height;
         if is_granted {
             self.object_leases.insert(height, now + OBJECT_LEASE);
         }
@@ -99,18 +99,18 @@ impl Retention {
     fn expire_leases(&mut self, now: LocalTime) {
         self.snapshot_leases.retain(|lease| lease.expires_at > now);
         let entry_count: usize = self.unpruned.iter().map(|(_, entry_count)| entry_count).sum();
-        let is_affordable = entry_count < MAX_UNPRUNED_ENTRY_COUNT;
-        self.object_leases.retain(|_, expires_at| is_affordable && *expires_at > now);
+        let is_within_limit = entry_count < MAX_UNPRUNED_ENTRY_COUNT;
+        self.object_leases.retain(|_, expires_at| is_within_limit && *expires_at > now);
     }
 }
 
 impl Replicator {
-    /// Answers a peer, or an administrator if `asker` is `None`.
+    /// Answers a peer, or an administrator if `requester` is `None`.
     pub fn serve_sync(
         &mut self,
         context: &Context,
         stable: &StableCheckpoint,
-        asker: Option<ReplicaId>,
+        requester: Option<ReplicaId>,
         request: SyncRequest,
     ) -> SyncResponse {
         let SyncRequest::Chunk(id @ ChunkId { height, partition, offset }) = request else {
@@ -130,7 +130,7 @@ impl Replicator {
             let partition = snapshot.partitions().get(partition as usize)?;
             let rest = partition.get(usize::try_from(offset).ok()?..)?;
             let chunk = partition.slice_ref(&rest[..rest.len().min(SYNC_CHUNK_BYTES)]);
-            self.retention.lease_snapshot(asker, snapshot, context.now);
+            self.retention.lease_snapshot(requester, snapshot, context.now);
             Some(chunk)
         });
         SyncResponse::Chunk { id, bytes }

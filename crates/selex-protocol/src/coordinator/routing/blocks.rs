@@ -30,9 +30,9 @@ impl TrackingHalf {
             OrderingEvent::Applied(block) => self.track_block(*block),
             OrderingEvent::Subscribed(subscription) => tracker.add_subscriber(outbox, subscription),
             OrderingEvent::Installed => self.unconfirmed_install_count -= 1,
-            OrderingEvent::Query(asker, query) => {
-                if let Some(response) = self.answer_query(asker, query) {
-                    self.outbox.respond_to_query(asker, response);
+            OrderingEvent::Query(requester, query) => {
+                if let Some(response) = self.answer_query(requester, query) {
+                    self.outbox.respond_to_query(requester, response);
                 }
             }
             OrderingEvent::ChangeQuery(query) => {
@@ -128,9 +128,9 @@ impl TrackingHalf {
     pub(super) fn adopt_membership(&mut self, membership: Membership) {
         for peer in self.context.get_peer_ids().iter() {
             if membership.get_member(peer) != self.context.config.membership.get_member(peer) {
-                self.context.peers.forget_peer(peer);
-                self.tracker.forget_peer(peer);
-                self.checkpointer.forget_voter(peer);
+                self.context.peers.remove_peer(peer);
+                self.tracker.remove_peer(peer);
+                self.checkpointer.remove_voter(peer);
             }
         }
         let config = &mut self.context.config;

@@ -88,7 +88,7 @@ impl TrackingHalf {
                 if let Some(target) =
                     state_sync.verify_checkpoint(context, sender, certificate, *manifest)?
                     && let Some(target) =
-                        checkpointer.absorb_certificate(context, tracker.get_log(), target)
+                        checkpointer.merge_certificate(context, tracker.get_log(), target)
                 {
                     state_sync.set_candidate(target);
                 }

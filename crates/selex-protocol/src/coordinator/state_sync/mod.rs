@@ -20,8 +20,8 @@ use crate::PeerError;
 pub(super) use transfer::Target;
 use transfer::Transfer;
 
-const ASK_INTERVAL: Duration = Duration::from_millis(400);
-const ASK_INTERVAL_WITHOUT_STATE: Duration = Duration::from_millis(100);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
+const REQUEST_INTERVAL_WITHOUT_STATE: Duration = Duration::from_millis(100);
 /// A transfer gives way to a newer checkpoint when f + 1 peers lack its own, or after this long
 /// without progress. A shorter time would restart the transfer forever on a slow link.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -72,7 +72,8 @@ impl StateSync {
         let ahead: ReplicaSet = (context.get_peer_ids().iter())
             .filter(|&peer| context.peers.get_heartbeat(peer).stable_height > stable_height)
             .collect();
-        let interval = if context.has_state { ASK_INTERVAL } else { ASK_INTERVAL_WITHOUT_STATE };
+        let interval =
+            if context.has_state { REQUEST_INTERVAL } else { REQUEST_INTERVAL_WITHOUT_STATE };
         if ahead.is_empty() {
             self.waiting_since = None;
         } else if context.now >= *self.waiting_since.get_or_insert(context.now) + interval {

@@ -42,7 +42,7 @@ struct Source {
 }
 
 impl Source {
-    fn has_room(&self, infos: &[PartitionInfo], now: LocalTime) -> bool {
+    fn has_capacity(&self, infos: &[PartitionInfo], now: LocalTime) -> bool {
         let byte_counts = self.requested_at.keys().map(|&index| infos[index].byte_count);
         self.retry_at <= now
             && self.requested_at.len() < MAX_DOWNLOADS_PER_PEER
@@ -114,7 +114,7 @@ impl Transfer {
             if self.partitions[index].is_none() {
                 // Peers that have timed out come last, so that silent ones cannot take turns.
                 let usable =
-                    self.sources.iter_mut().filter(|(_, source)| source.has_room(infos, now));
+                    self.sources.iter_mut().filter(|(_, source)| source.has_capacity(infos, now));
                 let best = usable.min_by_key(|(_, source)| {
                     (source.timeout.get_delay(), source.requested_at.len())
                 });

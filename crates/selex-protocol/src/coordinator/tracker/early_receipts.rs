@@ -22,7 +22,7 @@ impl EarlyReceipts {
         Self(vec![Buffer::default(); replica_count])
     }
 
-    pub fn forget_peer(&mut self, peer: ReplicaId) {
+    pub fn remove_peer(&mut self, peer: ReplicaId) {
         self.0[peer.index()] = Buffer::default();
     }
 

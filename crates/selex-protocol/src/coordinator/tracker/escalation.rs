@@ -176,13 +176,13 @@ impl RequestTracker {
     fn begin_query(&mut self, context: &Context, sequence: Sequence, timeouts: u32) -> bool {
         let stored = &mut self.log[sequence];
         let missing = stored.assignment.executors.difference(stored.tally.get_senders());
-        let is_stuck = stored.timing.is_late
+        let is_overdue = stored.timing.is_late
             || timeouts > 0
             || context.now > stored.timing.ordered_at + MAX_QUERY_DELAY
             || missing.difference(context.suspicion.suspected).is_empty();
         let timing = &mut stored.timing;
         let interval = context.suspicion.receipt_timeout / 4 * (1 + timeouts.min(LAST_ROUND));
-        if !is_stuck || context.now < timing.last_queried_at + interval.min(MAX_QUERY_DELAY) {
+        if !is_overdue || context.now < timing.last_queried_at + interval.min(MAX_QUERY_DELAY) {
             return false;
         }
         timing.first_queried_at.get_or_insert(context.now);

@@ -136,8 +136,8 @@ impl RequestTracker {
     }
 
     /// Drops the buffered receipts of a replica that was replaced.
-    pub fn forget_peer(&mut self, peer: ReplicaId) {
-        self.early_receipts.forget_peer(peer);
+    pub fn remove_peer(&mut self, peer: ReplicaId) {
+        self.early_receipts.remove_peer(peer);
     }
 
     /// Removes the requests through `last`, which a stable checkpoint covers.

@@ -115,7 +115,7 @@ impl Harness {
     }
 
     fn send_commands(&mut self, commands: impl IntoIterator<Item = WorkerCommand>) {
-        self.give_inputs(commands.into_iter().map(Input::Command).collect());
+        self.handle_inputs(commands.into_iter().map(Input::Command).collect());
     }
 
     fn submit_task(&mut self, sequence: u64, input: ObjectVersion, location: Option<Location>) {
@@ -128,7 +128,7 @@ impl Harness {
         self.send_command(WorkerCommand::Stabilize { sequence, changes });
     }
 
-    fn give_inputs(&mut self, mut inputs: Vec<Input>) {
+    fn handle_inputs(&mut self, mut inputs: Vec<Input>) {
         loop {
             inputs.into_iter().for_each(|input| self.worker.handle(self.now, input));
             let mut actions = Vec::new();
@@ -214,7 +214,7 @@ impl Harness {
         while let Some(deadline) = self.worker.get_deadline().filter(|deadline| *deadline <= end) {
             assert!(deadline > self.now, "the worker left deadline {deadline} unhandled");
             self.now = deadline;
-            self.give_inputs(Vec::new());
+            self.handle_inputs(Vec::new());
         }
         self.now = end;
     }
@@ -225,7 +225,7 @@ impl Harness {
         while let Some(execution) = self.executions.pop_front() {
             let output = execution.run(&IncrementService { object_bytes: 3 * PAGE_BYTES });
             results.push((output.sequence.0, output.outcome.write_digests[0]));
-            self.give_inputs(vec![Input::Executed { output, cpu_us: 0 }]);
+            self.handle_inputs(vec![Input::Executed { output, cpu_us: 0 }]);
         }
         results
     }
@@ -246,7 +246,7 @@ impl Harness {
     fn respond(&mut self, request: &SentRequest, value: Option<u8>) {
         let delta = value.map(|value| create_object(value).compute_delta(&request.base));
         let message = FetchMessage::Response { fetch_id: request.fetch_id, delta };
-        self.give_inputs(vec![Input::Message { sender: Peer::Worker(request.source), message }]);
+        self.handle_inputs(vec![Input::Message { sender: Peer::Worker(request.source), message }]);
     }
 
     /// Responds to all requests, also those that the responses cause, and returns them.

@@ -147,7 +147,7 @@ fn release_follows_an_earlier_patch() {
         FetchMessage::Response { fetch_id, delta: Some(create_object(2).compute_delta(&base)) };
     let release =
         WorkerCommand::Release { bucket: get_bucket(key.object, 64), sequence: key.version };
-    harness.give_inputs(vec![
+    harness.handle_inputs(vec![
         Input::Message { sender: Peer::Worker(source), message },
         Input::Command(release),
     ]);
@@ -177,7 +177,7 @@ fn prune_follows_earlier_writes() {
     harness.disk.insert(create_key(1, 2), create_object(2));
     let message =
         FetchMessage::Response { fetch_id, delta: Some(create_object(1).compute_delta(&base)) };
-    harness.give_inputs(vec![
+    harness.handle_inputs(vec![
         Input::Message { sender: Peer::Worker(source), message },
         Input::Command(WorkerCommand::Prune(Sequence(2))),
     ]);

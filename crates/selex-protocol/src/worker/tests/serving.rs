@@ -13,7 +13,7 @@ fn exact_versions_are_served_from_memory_and_disk() {
     harness.disk.insert(create_key(2, 2), create_object(2));
     let base = create_object(0).get_page_digests();
     let keys = [create_key(1, 1), create_key(2, 2), create_key(2, 3)];
-    harness.give_inputs(keys.map(|key| create_request(0, key, base.clone())).into());
+    harness.handle_inputs(keys.map(|key| create_request(0, key, base.clone())).into());
     let expected = [Some(1), Some(2), None].map(|value| value.map(create_object));
     assert_eq!(harness.responses, expected.map(|object| Some(object?.compute_delta(&base))));
 }
@@ -25,7 +25,7 @@ fn one_peer_cannot_occupy_the_disk() {
     harness.disk.insert(key, create_object(1));
     for expected_count in [65, 130] {
         let connections = std::iter::repeat_n(0, 500).chain([1]);
-        harness.give_inputs(connections.map(|id| create_request(id, key, Vec::new())).collect());
+        harness.handle_inputs(connections.map(|id| create_request(id, key, Vec::new())).collect());
         assert_eq!(harness.responses.iter().flatten().count(), expected_count);
     }
     assert_eq!(harness.responses.len(), 1002);
@@ -39,8 +39,9 @@ fn peers_and_a_task_that_need_one_version_share_one_read() {
     let input =
         TaskInput::Version { version: key.version, location: Some(create_location(1, &[])) };
     let requests = (0..3).map(|connection| create_request(connection, key, Vec::new()));
-    harness
-        .give_inputs(requests.chain([Input::Command(create_task(2, key.object, input))]).collect());
+    harness.handle_inputs(
+        requests.chain([Input::Command(create_task(2, key.object, input))]).collect(),
+    );
     harness.assert_executions(&[(2, 2)]);
     assert_eq!(harness.responses.iter().flatten().count(), 3);
     assert_eq!(harness.worker.get_counters().disk_read_count, 1);

@@ -26,7 +26,7 @@ fn take_reports(harness: &mut Harness) -> Vec<(u64, Option<u64>)> {
 fn is_served(harness: &mut Harness, version: u64) -> bool {
     let message =
         FetchMessage::Request { fetch_id: 0, key: create_key(OBJECT.0, version), base: Vec::new() };
-    harness.give_inputs(vec![Input::Message { sender: Peer::Connection(0), message }]);
+    harness.handle_inputs(vec![Input::Message { sender: Peer::Connection(0), message }]);
     harness.responses.pop().unwrap().is_some()
 }
 

@@ -5,14 +5,14 @@ use super::fixture::{Behavior, Fixture, SECOND};
 use crate::Tuning;
 use crate::coordinator::history::count_bytes;
 use crate::coordinator::history::inventories::ABSENCE_TIMEOUT;
-use crate::coordinator::{Asker, ConnectionId};
+use crate::coordinator::{ConnectionId, Requester};
 
 const FAULTY_BEHAVIORS: [Behavior; 3] =
     [Behavior::Silent, Behavior::Withholding, Behavior::Corrupting];
 
 fn query_oldest_retained(fixture: &mut Fixture) -> Sequence {
-    let asker = Asker { connection: ConnectionId(0), query_id: 0, key: None };
-    match fixture.history.serve_records(&mut fixture.outbox, asker, Sequence(1)) {
+    let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };
+    match fixture.history.serve_records(&mut fixture.outbox, requester, Sequence(1)) {
         Some(QueryResponse::History { oldest_retained, .. }) => oldest_retained,
         response => panic!("unexpected response {response:?}"),
     }

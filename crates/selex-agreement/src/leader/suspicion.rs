@@ -98,10 +98,11 @@ impl Suspicion {
         let peer = &mut self.peers[sender.index()];
         if header.position > peer.header.position {
             let entry = self.view_history.iter().rfind(|entry| entry.0 <= header.position);
-            let lag = match entry {
-                Some(&(position, entered_at)) if position == header.position => now - entered_at,
-                Some(_) => Duration::ZERO,
-                None => Duration::MAX,
+            // For a view before the history, the oldest entry gives a lower bound. Every sample is a
+            // measured time: one that followed `lag_limit` would raise that limit exponentially.
+            let lag = match entry.or(self.view_history.front()) {
+                Some(&(position, entered_at)) if position >= header.position => now - entered_at,
+                _ => Duration::ZERO,
             };
             update_average(&mut peer.lag, lag.min(self.lag_limit * MAX_SAMPLE_FACTOR));
         }
@@ -236,5 +237,43 @@ impl Suspicion {
 
     fn iterate_peers(&self) -> impl Iterator<Item = (ReplicaId, &Peer)> {
         self.quorums.all().iter().zip(&self.peers).filter(|&(replica, _)| replica != self.replica)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VIEW_DURATION: Duration = Duration::from_millis(5);
+
+    /// Runs 1,000 views, in which the headers of `delayed_peers` are older than the view history.
+    fn receive_headers(delayed_peers: ReplicaSet) -> Suspicion {
+        let (quorums, mut now) = (Quorums { replica_count: 10 }, Instant::now());
+        let slow_threshold = crate::Timeouts::default().slow_leader;
+        let mut suspicion = Suspicion::new(ReplicaId(0), quorums, slow_threshold, now);
+        for view in 1000..2000 {
+            now += VIEW_DURATION;
+            suspicion.enter_view(Position { epoch: 0, view }, Duration::from_secs(1), now);
+            for peer in quorums.all().without(ReplicaId(0)).iter() {
+                let delay = if delayed_peers.contains(peer) { 2 * VIEW_HISTORY_LENGTH } else { 0 };
+                let position = Position { epoch: 0, view: view - delay as u64 };
+                suspicion.record_header(peer, Header { position, ..Header::default() }, now);
+            }
+        }
+        suspicion
+    }
+
+    /// After a pause, a replica can follow one peer while it reads the others' backlogs.
+    #[test]
+    fn old_headers_from_most_peers_leave_the_lag_limit_bounded() {
+        let suspicion = receive_headers((2..10).map(ReplicaId).collect());
+        assert!(suspicion.lag_limit < Duration::from_secs(1), "{:?}", suspicion.lag_limit);
+        assert_eq!(suspicion.get_suspects(), ReplicaSet::EMPTY);
+    }
+
+    #[test]
+    fn peers_that_lag_by_more_than_the_view_history_are_suspected() {
+        let delayed_peers = (7..10).map(ReplicaId).collect();
+        assert_eq!(receive_headers(delayed_peers).get_suspects(), delayed_peers);
     }
 }

@@ -4,13 +4,13 @@
 //! when the [`LocalCluster`] is dropped, and by the kernel if its process dies.
 
 mod control;
+mod log_tail;
 mod spawner;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -25,7 +25,6 @@ use spawner::Spawner;
 use crate::worker::FATAL_SIGNALS;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
-const LOG_TAIL_BYTES: u64 = 1024;
 
 #[derive(Clone, Debug, Default)]
 pub struct LocalClusterOptions {
@@ -164,16 +163,22 @@ impl LocalCluster {
         running.map(|(&process, _)| process).collect()
     }
 
-    /// Fails, with the end of its log, for one process that ended without being killed. That
-    /// process then counts as killed.
+    /// Fails, with its error and the end of its log, for one process that ended without being
+    /// killed. That process then counts as killed.
     pub fn check_processes(&mut self) -> anyhow::Result<()> {
         for process in self.list_running_processes() {
             let child = self.children.get_mut(&process).and_then(Option::as_mut);
             if let Some(exit_status) = child.map(Child::try_wait).transpose()?.flatten() {
                 self.children.insert(process, None);
                 let path = self.get_log_path(process);
-                let tail = read_log_tail(&path).unwrap_or_default();
-                bail!("{process} ended ({exit_status}); {} ends with:\n{tail}", path.display());
+                let tail = log_tail::read_log_tail(&path).unwrap_or_default();
+                let cause = tail.last().and_then(|line| line.strip_prefix("error: "));
+                bail!(
+                    "{process} ended ({exit_status}){}\n{} ends with:\n{}",
+                    cause.map(|cause| format!(": {cause}")).unwrap_or_default(),
+                    path.display(),
+                    tail.join("\n"),
+                );
             }
         }
         Ok(())
@@ -305,15 +310,4 @@ fn is_replaced(directory: &ClusterDirectory, replica: ReplicaId) -> anyhow::Resu
     let cluster = directory.load_cluster_for_replica(replica)?;
     let key = directory.load_process_key(ProcessId::coordinator(replica))?.public_key();
     Ok(cluster.membership.epoch > 0 && cluster.get_member(replica)?.key != key)
-}
-
-/// Returns the last whole lines of a log.
-fn read_log_tail(path: &Path) -> std::io::Result<String> {
-    let mut file = File::open(path)?;
-    let offset = file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES);
-    file.seek(SeekFrom::Start(offset))?;
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    let text = String::from_utf8_lossy(&bytes);
-    Ok(text.lines().skip(usize::from(offset > 0)).collect::<Vec<_>>().join("\n"))
 }

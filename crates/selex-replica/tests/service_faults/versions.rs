@@ -39,7 +39,8 @@ pub fn build_without_the_version_in_force_refuses_to_run() {
     for count in 1..=2 {
         let message = cluster.wait_for_exit();
         assert!(message.starts_with("replica-0 "), "{message}");
-        assert!(message.contains("logic version 2 is in force"), "{message}");
+        let first_line = message.lines().next().unwrap();
+        assert!(first_line.contains("logic version 2 is in force"), "{message}");
         assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 100 * count);
         cluster.install_build(ReplicaId(0), "");
     }

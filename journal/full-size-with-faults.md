@@ -33,7 +33,7 @@ With three faulty replicas, one sampled worker used 5.3 of its 8 cores, of which
 ## Short requests on one machine
 
 [`many_objects` was much slower than with release 0.2](one-machine-figures.md) at `7c1fb0e`, and a paused replica once exited with status 1. Its error message was not kept.
-The exit did not recur in five runs of that seed and pause on another machine, four of them with the fix above. Its cause is unknown.
+The exit did not recur in five runs of that seed and pause on another machine, four of them with the fix above. [Its cause](exit-after-a-pause.md) was found later.
 
 While that machine was otherwise idle, three runs of `54bea19` had 31/55 to 42/81 before the pause, and release 0.2 had 35/69 to 51/88. While it was busy, the load was not carried, and
 substitutes raised the executions per request to 4.8. Such a feedback may be the regression. It was not profiled.

@@ -3,6 +3,22 @@
 Models that had written none of the product checked it as users, with the harness in `verification/` and `selex bench`. The newest
 results are first. From [Release 0.1](#release-01) on, this file is about that release.
 
+## Power losses after the speed work
+
+No run found a wrong answer or lost data, and no process exited. Ten machines with four cores ran two clusters of `86f7516` side by side. One served the recorder at 150 requests/s.
+The other served `selex bench` at 700 requests/s, with 2,500 portfolios of 150 KB. Eight replicas had two separate workers, and nine coordinators had a thread for each half.
+
+| Schedule of 145 s | Recorder | `selex bench`, all checked | Violations |
+|---|---|---|---|
+| 7 power losses of all. Two while three replicas were down, the second followed by wipes of three others; one during their refill; one with three liars, who then stayed down; one with disks at 15 MiB/s | 28,148 | 103,936 | 0 |
+| 8 power losses of all. One after three replicas were partitioned for 20 s, followed by wipes of three others; two during their refill; three while three wiped replicas were down for 70 s, one of them with disks at 8 MiB/s | 27,749 | 104,128 | 0 |
+
+After three absences and three other wipes, 7% of the buckets should have recent changes only on standbys. The longest waits in `selex bench` were 12 s.
+As a control, a run with `fsync` and `fdatasync` disabled lost its stores' format files in the first power loss, and no replica started again. So unsynced writes were dropped.
+
+Not checked: torn writes, lost directory entries, overload, and a power loss during or just after `selex load`. These disks may keep data whose writeback has finished without a sync, so a missing sync after
+an incremental writeback could go unseen.
+
 ## After the speed work that followed release 0.2
 
 No run found a wrong answer or lost data. [One run timed out](#findings-after-the-speed-work). All used release builds on 18 cores of a

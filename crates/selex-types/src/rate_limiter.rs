@@ -1,6 +1,6 @@
 //! The rate limiter of all components.
 
-use std::ops::Add;
+use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use crate::LocalTime;
@@ -15,7 +15,7 @@ pub struct RateLimiter<T = LocalTime> {
     paid_until: Option<T>,
 }
 
-impl<T: Copy + Ord + Add<Duration, Output = T>> RateLimiter<T> {
+impl<T: Copy + Ord + Add<Duration, Output = T> + Sub<Duration, Output = T>> RateLimiter<T> {
     /// Creates a limiter that admits work while at most `burst` of cost is outstanding.
     pub const fn new(burst: Duration) -> Self {
         Self { burst, paid_until: None }
@@ -34,6 +34,11 @@ impl<T: Copy + Ord + Add<Duration, Output = T>> RateLimiter<T> {
     /// Returns whether [`Self::try_charge`] would succeed.
     pub fn has_capacity(&self, now: T) -> bool {
         self.paid_until.is_none_or(|paid_until| paid_until <= now + self.burst)
+    }
+
+    /// Returns the first time from `now` on at which [`Self::try_charge`] succeeds.
+    pub fn get_ready_time(&self, now: T) -> T {
+        self.paid_until.map_or(now, |time| time.max(now + self.burst) - self.burst)
     }
 
     /// Charges `cost` regardless of the limit, for work whose size is known only afterwards.
@@ -55,5 +60,7 @@ mod tests {
             (0..100).filter(|_| limiter.try_charge(now, cost)).count()
         };
         assert_eq!([0, 0, 3, 1000].map(&mut count_admitted), [10, 0, 3, 10]);
+        let ready_at = limiter.get_ready_time(LocalTime(0));
+        assert!(limiter.has_capacity(ready_at) && !limiter.has_capacity(ready_at - cost / 1000));
     }
 }

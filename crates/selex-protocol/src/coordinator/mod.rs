@@ -203,7 +203,6 @@ impl TrackingHalf {
     }
 
     fn handle_tick(&mut self) {
-        self.context.peers.refill_budgets();
         self.context.suspicion = self.detector.compute_suspicion(&self.context);
         self.assign_buckets_if_due();
         self.update_monitors();

@@ -1,30 +1,43 @@
 //! What each peer has announced, and its budget of work.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use selex_types::limits::{MAX_TEXT_BYTES, MAX_WORKER_COUNT};
 use selex_types::{
-    ClusterId, Heartbeat, Height, Membership, Quorums, ReplicaId, WorkerInfo, get_encoded_length,
+    ClusterId, Heartbeat, Height, LocalTime, Membership, Quorums, RateLimiter, ReplicaId,
+    WorkerInfo, get_encoded_length,
 };
 
 use crate::PeerError;
 
-/// A peer's queries and signatures are charged in bytes of response, against this much per tick.
-const BUDGET_BYTES_PER_TICK: usize = 1 << 20;
-const MAX_BUDGET_BYTES: usize = 8 << 20;
+/// A peer may cause 100 MB of responses per second. Its queries and signatures count as bytes too.
+pub(super) const PEER_BYTE_COST: Duration = Duration::from_nanos(10);
+pub(super) const PEER_BURST: Duration = Duration::from_millis(100);
 pub(super) const SIGNATURE_COST_BYTES: usize = 128 << 10;
 /// After a change of a peer's workers, each bucket's owner is computed again, with one hash per
-/// worker. So a change costs this many ticks per worker. A later announcement repeats a refused one.
-const CHANGE_TICKS_PER_WORKER: usize = 2;
-const MAX_CHANGE_DEBT_TICKS: usize = 200;
+/// worker. So a change costs this much per worker. A later announcement repeats a refused one.
+const CHANGE_COST_PER_WORKER: Duration = Duration::from_millis(20);
+const CHANGE_BURST: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 struct Peer {
     heartbeat: Heartbeat,
     membership: Option<Membership>,
     workers: Vec<WorkerInfo>,
-    spent_bytes: usize,
-    change_debt_ticks: usize,
+    work_limiter: RateLimiter,
+    change_limiter: RateLimiter,
+}
+
+impl Default for Peer {
+    fn default() -> Self {
+        Self {
+            heartbeat: Heartbeat::default(),
+            membership: None,
+            workers: Vec::new(),
+            work_limiter: RateLimiter::new(PEER_BURST),
+            change_limiter: RateLimiter::new(CHANGE_BURST),
+        }
+    }
 }
 
 /// One entry per replica. This replica's own entry has its workers and nothing else.
@@ -68,18 +81,19 @@ impl Peers {
         cluster: ClusterId,
         peer: ReplicaId,
         workers: Vec<WorkerInfo>,
+        now: LocalTime,
     ) -> Result<(), PeerError> {
         PeerError::check_limit("the count of workers", workers.len(), MAX_WORKER_COUNT)?;
         let known = &self.peers[peer.index()].workers;
         if *known == workers {
             return Ok(());
         }
-        if self.peers[peer.index()].change_debt_ticks >= MAX_CHANGE_DEBT_TICKS {
+        if !self.peers[peer.index()].change_limiter.has_capacity(now) {
             return Err(PeerError::OverBudget);
         }
         // Every change costs a signature's worth, because it also causes a new directory.
         let new_workers: Vec<_> = workers.iter().filter(|info| !known.contains(info)).collect();
-        self.charge_budget(peer, (new_workers.len() * 2 + 1) * SIGNATURE_COST_BYTES)?;
+        self.charge_budget(peer, (new_workers.len() * 2 + 1) * SIGNATURE_COST_BYTES, now)?;
         let mut ids = BTreeSet::new();
         for info in &workers {
             PeerError::check_limit("the length of an address", info.address.len(), MAX_TEXT_BYTES)?;
@@ -90,7 +104,8 @@ impl Peers {
         if let Some(info) = new_workers.iter().find(|info| !info.is_worker_of(cluster, peer)) {
             return Err(PeerError::ForeignWorker(info.id));
         }
-        self.peers[peer.index()].change_debt_ticks += workers.len() * CHANGE_TICKS_PER_WORKER;
+        let cost = CHANGE_COST_PER_WORKER * workers.len() as u32;
+        self.peers[peer.index()].change_limiter.charge_cost(now, cost);
         self.set_workers(peer, workers);
         Ok(())
     }
@@ -131,20 +146,15 @@ impl Peers {
     }
 
     /// Charges the peer's budget for work worth `byte_count`, unless the budget is used up.
-    pub fn charge_budget(&mut self, peer: ReplicaId, byte_count: usize) -> Result<(), PeerError> {
-        let spent_bytes = &mut self.peers[peer.index()].spent_bytes;
-        if *spent_bytes >= MAX_BUDGET_BYTES {
-            return Err(PeerError::OverBudget);
-        }
-        *spent_bytes += byte_count;
-        Ok(())
-    }
-
-    pub fn refill_budgets(&mut self) {
-        for peer in &mut self.peers {
-            peer.spent_bytes = peer.spent_bytes.saturating_sub(BUDGET_BYTES_PER_TICK);
-            peer.change_debt_ticks = peer.change_debt_ticks.saturating_sub(1);
-        }
+    pub fn charge_budget(
+        &mut self,
+        peer: ReplicaId,
+        byte_count: usize,
+        now: LocalTime,
+    ) -> Result<(), PeerError> {
+        let cost = PEER_BYTE_COST * byte_count.try_into().unwrap_or(u32::MAX);
+        let is_admitted = self.peers[peer.index()].work_limiter.try_charge(now, cost);
+        is_admitted.then_some(()).ok_or(PeerError::OverBudget)
     }
 }
 
@@ -167,12 +177,12 @@ mod tests {
         let mut workers: Vec<_> =
             (0..MAX_WORKER_COUNT as u16).map(|id| create_worker(3, id)).collect();
         let mut change_count = 0;
-        for _ in 0..2000 {
-            if peers.verify_and_set_workers(CLUSTER, ReplicaId(3), workers.clone()).is_ok() {
+        for tick in 0..2000 {
+            let now = LocalTime(0) + crate::coordinator::TICK_INTERVAL * tick;
+            if peers.verify_and_set_workers(CLUSTER, ReplicaId(3), workers.clone(), now).is_ok() {
                 change_count += 1;
                 workers.rotate_left(1);
             }
-            peers.refill_budgets();
         }
         assert!((2..=5).contains(&change_count), "{change_count} changes in 2000 ticks");
     }
@@ -180,7 +190,8 @@ mod tests {
     #[test]
     fn peer_can_announce_only_workers_that_signed_for_it() {
         let (mut peers, own) = (Peers::new(Quorums { replica_count: 4 }), create_worker(3, 1));
-        let mut announce = |workers| peers.verify_and_set_workers(CLUSTER, ReplicaId(3), workers);
+        let mut announce =
+            |workers| peers.verify_and_set_workers(CLUSTER, ReplicaId(3), workers, LocalTime(0));
         assert_eq!(announce(vec![own.clone()]), Ok(()));
         let mut identity = [0; 64];
         identity[0] = 1;

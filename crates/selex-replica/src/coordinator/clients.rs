@@ -46,7 +46,6 @@ const INVALID_REQUEST_COST_NS: u64 = 5_000_000;
 const BURST_COST: Duration = Duration::from_millis(100);
 /// The longest pause that the replies to one batch cause.
 const MAX_REPLY_COST: Duration = Duration::from_secs(1);
-const PAUSE_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct ClientConnection {
     pub id: ConnectionId,
@@ -162,7 +161,7 @@ impl Reader {
                 Duration::from_nanos(self.client.reply_cost_ns.swap(0, Ordering::Relaxed));
             let cost = compute_batch_cost(&batch, byte_count) + reply_cost.min(MAX_REPLY_COST);
             while !limiter.try_charge(Instant::now(), cost) {
-                tokio::time::sleep(PAUSE_INTERVAL).await;
+                tokio::time::sleep_until(limiter.get_ready_time(Instant::now()).into()).await;
             }
             let permits = [
                 self.budgets[0].clone().acquire_many_owned(byte_count).await?,

@@ -32,7 +32,6 @@ const MAX_UNANSWERED_REQUEST_COUNT: usize = 256;
 const REQUEST_COST: Duration = Duration::from_micros(20);
 const BYTE_COST: Duration = Duration::from_nanos(1);
 const BURST: Duration = Duration::from_millis(50);
-const RATE_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_UNSENT_BYTES: usize = 2 * MAX_FETCH_RESPONSE_BYTES;
 /// A connection is not read while its queue is half full. The last MiB is for refusals.
 const CONNECTION_LIMITS: Limits = Limits::new(MAX_REQUEST_BYTES, MAX_UNSENT_BYTES + (1 << 20));
@@ -76,7 +75,9 @@ impl Quota {
         let permits = [acquire(connection).await, acquire(&self.unanswered).await];
         let cost = REQUEST_COST + BYTE_COST * byte_count as u32;
         while !self.lock_rate().try_charge(LocalTime::now(), cost) {
-            tokio::time::sleep(RATE_RETRY_DELAY).await;
+            let now = LocalTime::now();
+            let delay = self.lock_rate().get_ready_time(now).duration_since(now);
+            tokio::time::sleep(delay).await;
         }
         permits
     }

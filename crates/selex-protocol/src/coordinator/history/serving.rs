@@ -13,16 +13,15 @@ use super::index::{take_batch, take_bytes};
 use super::reading::{HistoryRead, HistoryReadOutput, Reader, Response};
 use super::{ChangeQuery, History};
 use crate::PeerError;
+use crate::coordinator::peers::{PEER_BURST, PEER_BYTE_COST};
 use crate::coordinator::{Action, Outbox, Requester};
 
 /// Administrators' reads that may run at once. A further one gets an empty response.
 const MAX_CLIENT_READ_COUNT: usize = 8;
 /// One peer's reads that may run at once: for records, for a checkpoint and for receipts.
 const MAX_PEER_READ_COUNT: usize = 3;
-/// A peer may cause 50 reads and 100 MB per second.
+/// A peer may cause 50 reads per second.
 const MIN_PEER_READ_COST: Duration = Duration::from_millis(20);
-const PEER_BYTE_COST: Duration = Duration::from_nanos(10);
-const PEER_BURST: Duration = Duration::from_millis(100);
 
 /// Returns how much of a peer's rate limit a read of `byte_count` bytes takes.
 pub(super) fn compute_read_cost(byte_count: usize) -> Duration {

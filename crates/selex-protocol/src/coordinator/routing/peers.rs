@@ -12,11 +12,10 @@ use crate::coordinator::exchange::TrackingEvent;
 use crate::coordinator::peers::SIGNATURE_COST_BYTES;
 use crate::coordinator::{Observation, TrackingHalf};
 
-/// What each kind of work costs a peer's budget, beyond the size of the response.
-const RECEIPT_QUERY_COST_BYTES: usize = 128;
-const STATEMENT_COST_BYTES: usize = 128;
+/// What work costs a peer's budget, beyond the size of the response: one entry of a query or a
+/// statement, and one lookup in a worker or a checkpoint.
+const ENTRY_COST_BYTES: usize = 128;
 const LOOKUP_COST_BYTES: usize = 1024;
-const SYNC_REQUEST_COST_BYTES: usize = 1024;
 
 impl TrackingHalf {
     pub(crate) fn handle_peer_message(&mut self, sender: ReplicaId, message: PeerMessage) {
@@ -40,12 +39,20 @@ impl TrackingHalf {
             }
             PeerMessage::ReceiptQuery(sequences) => self.handle_receipt_query(sender, sequences)?,
             PeerMessage::NoResult(statements) => {
-                context.peers.charge_budget(sender, statements.len() * STATEMENT_COST_BYTES)?;
+                context.peers.charge_budget(
+                    sender,
+                    statements.len() * ENTRY_COST_BYTES,
+                    context.now,
+                )?;
                 tracker.handle_statements(sender, statements)?
             }
             PeerMessage::MissingQuery(versions) => {
                 let lookup_count = versions.len() * context.workers.len().max(1);
-                context.peers.charge_budget(sender, lookup_count * LOOKUP_COST_BYTES)?;
+                context.peers.charge_budget(
+                    sender,
+                    lookup_count * LOOKUP_COST_BYTES,
+                    context.now,
+                )?;
                 self.loss_detector.handle_query(
                     context,
                     outbox,
@@ -55,7 +62,11 @@ impl TrackingHalf {
                 )?
             }
             PeerMessage::Missing { stable_height, applied_sequence, versions } => {
-                context.peers.charge_budget(sender, versions.len() * STATEMENT_COST_BYTES)?;
+                context.peers.charge_budget(
+                    sender,
+                    versions.len() * ENTRY_COST_BYTES,
+                    context.now,
+                )?;
                 self.loss_detector.handle_missing(
                     sender,
                     stable_height,
@@ -66,7 +77,12 @@ impl TrackingHalf {
             PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote)?,
             PeerMessage::Report(report) => self.handle_report(sender, report)?,
             PeerMessage::Announcement { membership, workers } => {
-                context.peers.verify_and_set_workers(context.config.cluster, sender, workers)?;
+                context.peers.verify_and_set_workers(
+                    context.config.cluster,
+                    sender,
+                    workers,
+                    context.now,
+                )?;
                 if membership.epoch > context.config.membership.epoch
                     && context.peers.record_membership(sender, &membership)
                 {
@@ -87,7 +103,11 @@ impl TrackingHalf {
             }
             PeerMessage::HistoryCheckpoint(header) => {
                 let signature_count = context.quorums.replica_count;
-                context.peers.charge_budget(sender, signature_count * SIGNATURE_COST_BYTES)?;
+                context.peers.charge_budget(
+                    sender,
+                    signature_count * SIGNATURE_COST_BYTES,
+                    context.now,
+                )?;
                 self.history.handle_checkpoint(outbox, sender, header);
             }
             PeerMessage::CostFactors(factors) => {
@@ -122,9 +142,8 @@ impl TrackingHalf {
         let result = sequences.into_iter().try_for_each(|sequence| {
             let stored = self.tracker.get_log().get(sequence);
             let receipt = stored.and_then(|stored| stored.create_receipt());
-            let byte_count =
-                RECEIPT_QUERY_COST_BYTES + receipt.as_ref().map_or(0, get_encoded_length);
-            self.context.peers.charge_budget(sender, byte_count)?;
+            let byte_count = ENTRY_COST_BYTES + receipt.as_ref().map_or(0, get_encoded_length);
+            self.context.peers.charge_budget(sender, byte_count, self.context.now)?;
             receipts.extend(receipt);
             checkpointed.extend(stored.is_none().then_some(sequence));
             Ok(())
@@ -170,11 +189,11 @@ impl TrackingHalf {
     ) -> Result<(), PeerError> {
         let Self { context, outbox, checkpointer, replicator, .. } = self;
         if context.has_state {
-            context.peers.charge_budget(sender, SYNC_REQUEST_COST_BYTES)?;
+            context.peers.charge_budget(sender, LOOKUP_COST_BYTES, context.now)?;
             let response =
                 replicator.serve_sync(context, checkpointer.get_stable(), Some(sender), request);
             // The response is built, so it is sent even if the budget has just run out.
-            _ = context.peers.charge_budget(sender, get_encoded_length(&response));
+            _ = context.peers.charge_budget(sender, get_encoded_length(&response), context.now);
             outbox.send_to_peer(sender, PeerMessage::SyncResponse(response));
         }
         Ok(())
@@ -190,7 +209,7 @@ impl TrackingHalf {
         if named != sender {
             return Err(PeerError::WrongAuthor { named });
         }
-        self.context.peers.charge_budget(sender, SIGNATURE_COST_BYTES)?;
+        self.context.peers.charge_budget(sender, SIGNATURE_COST_BYTES, self.context.now)?;
         let config = &self.context.config;
         let key = config.membership.members[sender.index()].key;
         message.is_signed_by(config.cluster, key).then_some(()).ok_or(PeerError::InvalidSignature)

@@ -32,6 +32,11 @@ impl Backoff {
         std::mem::replace(&mut self.delay, doubled)
     }
 
+    /// Halves the delay, down to the first one.
+    pub fn halve_delay(&mut self) {
+        self.delay = (self.delay / 2).max(self.first);
+    }
+
     /// Returns to the first delay.
     pub fn reset(&mut self) {
         self.delay = self.first;
@@ -46,6 +51,8 @@ mod tests {
     fn delay_doubles_up_to_its_maximum_until_it_is_reset() {
         let mut backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(7));
         assert_eq!([(); 4].map(|()| backoff.record_failure().as_secs()), [2, 4, 7, 7]);
+        backoff.halve_delay();
+        assert_eq!(backoff.get_delay().as_millis(), 3500);
         backoff.reset();
         assert_eq!(backoff.get_delay().as_secs(), 2);
     }

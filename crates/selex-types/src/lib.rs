@@ -3,6 +3,7 @@
 
 mod activity;
 mod attempt;
+mod average;
 mod backoff;
 mod batch_verification;
 mod block;
@@ -48,6 +49,7 @@ mod worker_message;
 
 pub use activity::*;
 pub use attempt::*;
+pub use average::*;
 pub use backoff::*;
 pub use batch_verification::*;
 pub use block::*;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{Backoff, LocalTime};
+use crate::{Backoff, LocalTime, update_average};
 
 /// How long a peer is ranked last after consecutive failures.
 const PENALTY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(10));
@@ -66,10 +66,12 @@ impl<K: Copy + Ord> PeerRanking<K> {
             record.penalty.reset();
         }
         let sample = latency.min(self.timeout * MAX_SAMPLE_FACTOR);
-        record.estimate =
-            Some(record.estimate.map_or((sample, sample / 2), |(mean, deviation)| {
-                ((mean * 7 + sample) / 8, (deviation * 3 + mean.abs_diff(sample)) / 4)
-            }));
+        if let Some((mean, deviation)) = &mut record.estimate {
+            update_average(deviation, mean.abs_diff(sample), 4);
+            update_average(mean, sample, 8);
+        } else {
+            record.estimate = Some((sample, sample / 2));
+        }
         let estimates = self.records.values().filter_map(|record| record.estimate);
         let mut timeouts: Vec<_> =
             estimates.map(|(mean, deviation)| mean + 4 * deviation).collect();

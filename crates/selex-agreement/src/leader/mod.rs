@@ -3,9 +3,9 @@
 //! All of this is local policy on unsigned claims: it decides only when this replica votes to
 //! nullify a view, which is always safe.
 
-mod backoff;
 mod pacemaker;
 mod suspicion;
+mod view_timeout;
 
 pub use self::pacemaker::Pacemaker;
 pub use self::suspicion::Suspicion;

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use selex_types::{Digest, Quorums, ReplicaId};
 
 use super::Suspicion;
-use super::backoff::Backoff;
+use super::view_timeout::ViewTimeout;
 use crate::Timeouts;
 use crate::engine::{TERM_LENGTH, get_leader, get_next_term_start, get_term};
 use crate::wire::{Header, Position};
@@ -34,7 +34,7 @@ pub struct Pacemaker {
     replica: ReplicaId,
     quorums: Quorums,
     timeouts: Timeouts,
-    backoff: Backoff,
+    view_timeout: ViewTimeout,
     block_interval: Duration,
     view: View,
     /// For each later view that has a proposal, its [`View::proposal_due_at`].
@@ -83,7 +83,7 @@ impl Pacemaker {
             replica,
             quorums,
             timeouts,
-            backoff: Backoff::new(&timeouts, now),
+            view_timeout: ViewTimeout::new(&timeouts, now),
             block_interval: INITIAL_BLOCK_INTERVAL,
             view: View::new(Position::default(), now),
             early_proposals: BTreeMap::new(),
@@ -106,7 +106,7 @@ impl Pacemaker {
     pub fn update_views(&mut self, position: Position, finalized: Position, now: Instant) {
         if finalized > self.finalized {
             (self.finalized, self.unfinalized_since) = (finalized, None);
-            self.backoff.record_finalization(now);
+            self.view_timeout.record_finalization(now);
         }
         if position != self.view.position {
             self.enter_view(position, now);
@@ -126,7 +126,8 @@ impl Pacemaker {
         {
             let leader = get_leader(previous.position.view, self.quorums.replica_count);
             self.suspicion.record_view_duration(leader, now - due_at, now);
-            self.backoff.set_typical_view_duration(self.suspicion.compute_typical_view_duration());
+            self.view_timeout
+                .set_typical_view_duration(self.suspicion.compute_typical_view_duration());
         }
         let is_same_epoch = previous.position.epoch == position.epoch;
         self.early_proposals.retain(|&view, _| is_same_epoch && view >= position.view);
@@ -270,7 +271,7 @@ impl Pacemaker {
             && self.count_failed_terms() == 0;
         applies.then(|| {
             let since = self.suspicion.get_heard_at(leader).max(entered_at).max(busy_since);
-            since + self.timeouts.silent_leader + self.backoff.get_typical_view_duration()
+            since + self.timeouts.silent_leader + self.view_timeout.get_typical_view_duration()
         })
     }
 
@@ -334,7 +335,7 @@ impl Pacemaker {
         {
             self.failed_term = term;
             self.timeout_count += 1;
-            self.backoff.record_timeout(now);
+            self.view_timeout.record_timeout(now);
             self.suspicion.penalize_replica(self.get_leader(), now);
         }
     }
@@ -357,11 +358,11 @@ impl Pacemaker {
     /// Returns the time between repetitions of a message that may have been lost. It has no
     /// backoff: losses cause timeouts, and longer timeouts must not delay the repair of losses.
     pub fn get_retry_interval(&self) -> Duration {
-        self.backoff.get_base_timeout() / 2
+        self.view_timeout.get_base_timeout() / 2
     }
 
     pub fn get_timeout(&self) -> Duration {
-        self.backoff.get_timeout()
+        self.view_timeout.get_timeout()
     }
 
     pub fn get_timeout_count(&self) -> u64 {

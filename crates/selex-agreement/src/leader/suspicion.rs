@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use selex_types::{Quorums, ReplicaId, ReplicaSet};
+use selex_types::{Quorums, ReplicaId, ReplicaSet, update_average};
 
 use crate::engine::get_term;
 use crate::wire::{Header, Position};
@@ -58,11 +58,6 @@ impl Penalty {
     }
 }
 
-/// Moves an exponentially weighted average an eighth of the way to `sample`.
-fn update_average(average: &mut Duration, sample: Duration) {
-    *average = (*average * 7 + sample) / 8;
-}
-
 impl Suspicion {
     pub fn new(
         replica: ReplicaId,
@@ -104,7 +99,7 @@ impl Suspicion {
                 Some(&(position, entered_at)) if position >= header.position => now - entered_at,
                 _ => Duration::ZERO,
             };
-            update_average(&mut peer.lag, lag.min(self.lag_limit * MAX_SAMPLE_FACTOR));
+            update_average(&mut peer.lag, lag.min(self.lag_limit * MAX_SAMPLE_FACTOR), 8);
         }
         (peer.header, peer.heard_at, peer.is_silent) = (header, now, false);
     }
@@ -130,7 +125,7 @@ impl Suspicion {
     pub fn record_view_duration(&mut self, leader: ReplicaId, duration: Duration, now: Instant) {
         let limit = self.compute_limit(|peer| peer.view_duration);
         let average = &mut self.peers[leader.index()].view_duration;
-        update_average(average, duration.min(limit * MAX_SAMPLE_FACTOR));
+        update_average(average, duration.min(limit * MAX_SAMPLE_FACTOR), 8);
         if *average > limit {
             self.penalize_replica(leader, now);
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use selex_types::{
     Backoff, Digest, Directory, FetchMessage, LocalTime, Object, ObjectDelta, ObjectVersion,
-    Sequence, WorkerAddress, WorkerEvent,
+    Sequence, WorkerAddress, WorkerEvent, update_average,
 };
 
 use super::sources::Sources;
@@ -396,7 +396,7 @@ impl ObjectFetcher {
 
     fn finish_acquisition(&mut self, verified: Progress) {
         if let Progress::Verified { object, .. } = &verified {
-            self.mean_bytes = (self.mean_bytes * 15 + object.len()) / 16;
+            update_average(&mut self.mean_bytes, object.len(), 16);
         }
         self.progress.push_back(verified);
     }

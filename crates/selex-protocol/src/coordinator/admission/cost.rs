@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use selex_types::{
     ClientId, ExecutionMode, LocalTime, ObjectId, PeerMessage, ReplicaId, compute_cost_us,
+    update_average,
 };
 
 use super::PlannedRequest;
@@ -21,8 +22,8 @@ use crate::{PeerError, RandomHashMap};
 
 /// The coordinators' time for each of a request's charged bytes, which have a fixed part too.
 const ORDERING_NS_PER_BYTE: u64 = 8;
-/// The weight of the latest execution in a client's averages.
-const SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
+/// The length of a client's moving averages, in executions.
+const AVERAGE_LENGTH: f64 = 16.0;
 /// A lower factor counts as 1, so that the table which every request reads is usually empty.
 const MIN_APPLIED_FACTOR: f64 = 1.25;
 const MIN_STATED_FACTOR: f64 = 2.0;
@@ -129,8 +130,8 @@ impl CostModel {
         now: LocalTime,
     ) {
         let means = self.clients.entry(client).or_default();
-        means.declared_us += (f64::from(declared_us) - means.declared_us) * SAMPLE_WEIGHT;
-        means.measured_us += (measured_us as f64 - means.measured_us) * SAMPLE_WEIGHT;
+        update_average(&mut means.declared_us, declared_us.into(), AVERAGE_LENGTH);
+        update_average(&mut means.measured_us, measured_us as f64, AVERAGE_LENGTH);
         if means.get_factor() < MIN_APPLIED_FACTOR {
             self.own_factors.remove(&client);
         } else {

@@ -10,6 +10,8 @@
 
 use std::time::Duration;
 
+use selex_types::update_average;
+
 const MAX_ORDERING_DELAY: Duration = Duration::from_millis(200);
 /// A request passes through about this many ordering delays between its proposal and the arrival of
 /// its receipts.
@@ -52,7 +54,7 @@ impl Default for Window {
 
 impl Window {
     pub fn record_ordering_delay(&mut self, delay: Duration) {
-        self.ordering_delay = (self.ordering_delay * 15 + delay.min(MAX_ORDERING_DELAY)) / 16;
+        update_average(&mut self.ordering_delay, delay.min(MAX_ORDERING_DELAY), 16);
     }
 
     /// Returns the unscaled window that leaves the executors `queue` of work.

@@ -17,16 +17,13 @@ use super::inventories::{AbsenceDetector, PeerInventories};
 use super::serving::compute_read_cost;
 use super::sources::SourceSelector;
 use crate::PeerError;
+use crate::coordinator::TICK_INTERVAL;
 use crate::coordinator::job::Output;
 use crate::coordinator::{Action, Job, Outbox};
 
-/// The limits of one response.
-pub(super) const MAX_RESPONSE_BYTES: usize = 4 * SYNC_CHUNK_BYTES;
+/// The limits of one response. A smaller one would cost the peer's rate limit just as much.
+pub(super) const MAX_RESPONSE_BYTES: usize = 2 * SYNC_CHUNK_BYTES;
 pub(super) const MAX_RESPONSE_CHUNK_COUNT: usize = 512;
-/// After a slower response, the next request is for one chunk's size, so that it does not time out.
-const FAST_RESPONSE_TIME: Duration = Duration::from_millis(500);
-/// Covers the time between two ticks.
-const BURST: Duration = Duration::from_millis(20);
 
 /// Chunks from a peer, after the check of their running hash.
 #[derive(Debug)]
@@ -42,7 +39,7 @@ pub(super) struct Backfill {
     sources: SourceSelector,
     bytes_per_second: u64,
     rate_limiter: RateLimiter,
-    response_bytes: usize,
+
     is_verifying: bool,
     /// What remains of the gap once the fetched chunks are written.
     remaining_gap: Option<Gap>,
@@ -57,8 +54,8 @@ impl Backfill {
             quorums,
             sources: SourceSelector::new(peers),
             bytes_per_second,
-            rate_limiter: RateLimiter::new(BURST),
-            response_bytes: SYNC_CHUNK_BYTES,
+            rate_limiter: RateLimiter::new(TICK_INTERVAL),
+
             is_verifying: false,
             remaining_gap: None,
             absence: AbsenceDetector::default(),
@@ -93,7 +90,7 @@ impl Backfill {
         if self.rate_limiter.has_capacity(now)
             && let Some(peer) = self.sources.select_source(holders, now)
         {
-            let max_bytes = (self.response_bytes as u64).min(self.bytes_per_second) as u32;
+            let max_bytes = (MAX_RESPONSE_BYTES as u64).min(self.bytes_per_second) as u32;
             outbox.send_to_peer(peer, PeerMessage::HistoryRequest { last, max_bytes });
         }
     }
@@ -138,8 +135,7 @@ impl Backfill {
             self.sources.record_success(sender, compute_read_cost(byte_count) * 5 / 4, now);
         let cost = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
         self.rate_limiter.charge_cost(now - elapsed, cost);
-        self.response_bytes =
-            if elapsed <= FAST_RESPONSE_TIME { MAX_RESPONSE_BYTES } else { SYNC_CHUNK_BYTES };
+
         self.remaining_gap =
             chunks.last().map(|oldest| Gap { first: first_missing, end: oldest.range.base });
         chunks

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use selex_types::{HistoryInventory, LocalTime, Quorums, ReplicaId, ReplicaSet, Sequence};
 
+use super::sources::RESPONSE_TIMEOUT;
+
 pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_millis(250);
-/// A peer that was refilling and then fell silent must not count as lacking records forever.
-const INVENTORY_TTL: Duration = Duration::from_secs(3);
 /// Once 2f peers lack an item, the others have this long to deliver it.
 pub(super) const ABSENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -28,8 +28,9 @@ impl PeerInventories {
         self.has_reached_quorum |= self.inventories.len() + 1 >= self.quorums.strong();
     }
 
+    /// A peer that was refilling and then fell silent must not count as lacking records forever.
     pub fn remove_expired(&mut self, now: LocalTime) {
-        self.inventories.retain(|_, (received_at, _)| now <= *received_at + INVENTORY_TTL);
+        self.inventories.retain(|_, (received_at, _)| now <= *received_at + RESPONSE_TIMEOUT);
     }
 
     /// Returns whether there have been inventories of 2f peers since this replica started.

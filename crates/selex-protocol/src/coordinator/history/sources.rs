@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use selex_types::{LocalTime, ReplicaId, ReplicaSet};
 
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The least time between a request that failed and the next one to the same peer.
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+use super::inventories::INVENTORY_INTERVAL;
+
+/// After this long without a response or an inventory, a peer counts as silent.
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]
 struct Source {
@@ -41,8 +42,9 @@ impl SourceSelector {
         }
         let peer = candidates.iter().min_by_key(|&peer| get_source(peer).turn_at);
         let peer = peer.filter(|&peer| get_source(peer).ready_at <= now)?;
-        // The request counts as failed until `record_success`.
-        let (ready_at, turn_at) = (now + RETRY_DELAY, now + RESPONSE_TIMEOUT * self.peer_count);
+        // The request counts as failed until `record_success`. A retry waits for a new inventory.
+        let (ready_at, turn_at) =
+            (now + INVENTORY_INTERVAL, now + RESPONSE_TIMEOUT * self.peer_count);
         self.sources.insert(peer, Source { requested_at: now, ready_at, turn_at });
         self.requested.insert(peer);
         self.awaited = Some(peer);

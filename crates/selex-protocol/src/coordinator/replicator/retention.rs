@@ -12,12 +12,12 @@ use selex_types::{
 
 use super::Replicator;
 use crate::coordinator::job::Changes;
+use crate::coordinator::state_sync::SNAPSHOT_LEASE;
 use crate::coordinator::{AgreementCommand, Context, Outbox};
 
 /// The blocks after a stable checkpoint are kept until the present one is this much newer, so that a
 /// peer that has just synced it can go on from there.
 const BLOCK_RETENTION: Duration = Duration::from_secs(8);
-const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
 const OBJECT_LEASE: Duration = Duration::from_secs(60);
 /// Snapshot leases for all administrators together. A peer has one.
 const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;

@@ -21,10 +21,10 @@ pub(super) use transfer::Target;
 use transfer::Transfer;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
-const REQUEST_INTERVAL_WITHOUT_STATE: Duration = Duration::from_millis(100);
-/// A transfer gives way to a newer checkpoint when f + 1 peers lack its own, or after this long
-/// without progress. A shorter time would restart the transfer forever on a slow link.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A peer keeps a checkpoint for this long after a request for it. So a transfer gives way to a newer
+/// checkpoint after this long without progress, or when f + 1 peers lack its own.
+pub(super) const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct StateSync {
@@ -72,11 +72,10 @@ impl StateSync {
         let ahead: ReplicaSet = (context.get_peer_ids().iter())
             .filter(|&peer| context.peers.get_heartbeat(peer).stable_height > stable_height)
             .collect();
-        let interval =
-            if context.has_state { REQUEST_INTERVAL } else { REQUEST_INTERVAL_WITHOUT_STATE };
+
         if ahead.is_empty() {
             self.waiting_since = None;
-        } else if context.now >= *self.waiting_since.get_or_insert(context.now) + interval {
+        } else if context.now >= *self.waiting_since.get_or_insert(context.now) + REQUEST_INTERVAL {
             self.waiting_since = Some(context.now);
             self.asked = self.asked.union(ahead);
             let message = PeerMessage::SyncRequest(SyncRequest::Checkpoint);
@@ -106,7 +105,7 @@ impl StateSync {
     pub fn advance_transfer(&mut self, context: &Context, outbox: &mut Outbox, local: &Snapshot) {
         let is_replaceable = self.transfer.as_ref().is_none_or(|transfer| {
             transfer.lacking.len() >= context.quorums.weak()
-                || context.now > transfer.progressed_at + STALL_TIMEOUT
+                || context.now > transfer.progressed_at + SNAPSHOT_LEASE
         });
         // A completed transfer is installed first: the replica can probably go on from there.
         let is_installing = self.transferred_height > context.state.base.position().height;

@@ -14,10 +14,9 @@ use crate::coordinator::Outbox;
 
 const MAX_DOWNLOADS_PER_PEER: usize = 32;
 const MAX_BYTES_IN_FLIGHT_PER_PEER: u64 = 2 << 20;
-/// A peer's timeout doubles each time that it expires, for slow networks.
+/// A peer's timeout doubles each time that it expires, for slow networks. A peer without the checkpoint
+/// gets no request for the first delay, and one that sent wrong bytes for the longest.
 const TIMEOUT: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
-const RETRY_DELAY: Duration = Duration::from_millis(100);
-const WRONG_BYTES_DELAY: Duration = Duration::from_secs(10);
 
 /// A manifest that matches a verified certificate.
 pub(crate) struct Target {
@@ -160,12 +159,12 @@ impl Transfer {
                     self.finish_partition(index, partition);
                     return Ok(());
                 }
-                (Err(WrongChunk), WRONG_BYTES_DELAY)
+                (Err(WrongChunk), TIMEOUT.get_maximum())
             }
-            Some(_) => (Err(WrongChunk), WRONG_BYTES_DELAY),
+            Some(_) => (Err(WrongChunk), TIMEOUT.get_maximum()),
             None => {
                 self.lacking.insert(sender);
-                (Ok(()), RETRY_DELAY)
+                (Ok(()), TIMEOUT.get_delay())
             }
         };
         source.retry_at = now + delay;

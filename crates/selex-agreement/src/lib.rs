@@ -38,6 +38,8 @@ pub use driver::Agreement;
 pub use error::Error;
 pub use handle::{Handle, Status};
 pub use interface::{Application, Network, Verdict};
+pub use mailbox::PEER_QUEUE_BYTES;
+pub use node::BAN_DURATION;
 
 /// The state machine under [`Agreement`], for a simulation that supplies its own time, network and
 /// disk.

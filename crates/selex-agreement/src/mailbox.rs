@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use crate::handle::Command;
 
 /// Bytes of unprocessed frames per peer. Beyond it, the oldest are dropped.
-const PEER_QUEUE_BYTES: usize = 16 << 20;
+pub const PEER_QUEUE_BYTES: usize = 16 << 20;
 /// Bytes of one peer's frames that are processed in one step, so that no peer starves the others.
 const PEER_STEP_BYTES: usize = 256 << 10;
 /// What a frame counts beyond its length, so that small ones are bounded too.

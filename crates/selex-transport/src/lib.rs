@@ -32,7 +32,7 @@ pub use connection::{Connection, Limits};
 pub use endpoint::{Endpoint, Purpose};
 pub use error::{SendError, TransportError};
 pub use link::{Link, LinkEvent};
-pub use listener::Listener;
+pub use listener::{Listener, accept_socket};
 pub use mesh::{Mesh, MeshReceiver};
 pub use queue::{FrameSender, Priority};
 pub use receiver::FrameReceiver;

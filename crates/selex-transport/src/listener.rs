@@ -80,13 +80,9 @@ impl Listener {
                     Err(_) => tracing::debug!("inbound handshake was displaced by a newer one"),
                 },
                 // An aborted handshake holds its socket until it is joined.
-                result = self.socket.accept(), if self.handshakes.len() <= self.max_handshake_count => match result {
-                    Ok((socket, _)) => self.start_handshake(socket),
-                    Err(error) => {
-                        tracing::warn!(%error, address = %self.local_address, "accept failed");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                },
+                socket = accept_socket(&self.socket), if self.handshakes.len() <= self.max_handshake_count => {
+                    self.start_handshake(socket)
+                }
             }
         }
     }
@@ -126,6 +122,19 @@ impl HandshakeContext {
             Err(reason) => {
                 send_refusal(&mut stream, &reason).await?;
                 Err(TransportError::Refused(reason))
+            }
+        }
+    }
+}
+
+/// Returns the next socket of `listener`, and retries after errors. Cancel-safe.
+pub async fn accept_socket(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => {
+                tracing::warn!(%error, address = ?listener.local_addr().ok(), "accept failed");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
     }

@@ -6,6 +6,7 @@
 //! by an earlier use of the file, client payloads included, can pass as a batch. A segment ends at
 //! the first batch that does not check.
 
+use blake3::OUT_LEN as CHECKSUM_BYTES;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_types::{Digest, PublicKey};
@@ -17,7 +18,6 @@ use crate::wire::Origin;
 /// Writes start and end at multiples of this, so that none shares a disk sector with another.
 pub const ALIGNMENT: usize = 4096;
 const LOG_VERSION: u16 = 1;
-const CHECKSUM_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {

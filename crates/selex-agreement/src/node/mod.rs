@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 use selex_types::{Block, Height, ReplicaSet, Timestamp, WallTime};
 
 use self::proposing::Proposal;
+pub use self::receiving::BAN_DURATION;
 use self::receiving::{PeerError, PeerLimits};
 use self::voting::{EarlyCheck, Verification};
 use crate::block_clock::{BlockClock, BlockClockReading};

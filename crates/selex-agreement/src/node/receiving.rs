@@ -12,7 +12,7 @@ use crate::wire::{self, Channel, Header, Message, Position};
 
 /// How long a peer is ignored after an invalid or conflicting message. It is short, because a
 /// correct replica that lost its disk can conflict with itself, and a quorum may need it.
-const BAN_DURATION: Duration = Duration::from_secs(1);
+pub const BAN_DURATION: Duration = Duration::from_secs(1);
 /// Covers many blocks of an idle cluster.
 const VOTER_TTL: Duration = Duration::from_secs(2);
 /// Frames from one peer, and responses to it, are each limited to 100 MB/s.

@@ -18,6 +18,7 @@ use selex_types::{
     ReplicaSet, Sequence, WorkerCommand, WorkerId,
 };
 
+use super::monitor::MAX_LISTED_COUNT;
 use super::tracker::StoredRequest;
 use super::{Context, Outbox, RequestLog};
 use crate::PeerError;
@@ -27,7 +28,6 @@ const SEARCH_DELAY: Duration = Duration::from_secs(2);
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// The versions that one replica may search for at a time.
 const MAX_SEARCH_COUNT: usize = 256;
-const MAX_LISTED_OBJECT_COUNT: usize = 16;
 
 /// This replica's search for a version on all replicas.
 struct Search {
@@ -63,7 +63,7 @@ impl LostVersions {
 
     /// Returns the first few lost objects.
     pub fn list_objects(&self) -> Vec<ObjectId> {
-        self.0.keys().copied().take(MAX_LISTED_OBJECT_COUNT).collect()
+        self.0.keys().copied().take(MAX_LISTED_COUNT).collect()
     }
 
     /// Returns the input of `stored` that was lost first, and the last request that a replica may

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-const MAX_WINDOW_BYTES: usize = 32 << 20;
+/// A maintainer's acquisitions, and its unwritten bytes, always have this window.
+pub const MAX_WINDOW_BYTES: usize = 32 << 20;
 
 pub struct Budget {
     target_delay: Duration,

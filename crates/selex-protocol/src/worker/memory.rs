@@ -20,8 +20,6 @@ const PAGE_OVERHEAD_BYTES: usize = 128;
 
 /// Outputs may take as much memory as the cache, or this much if that is more.
 const MIN_OUTPUT_LIMIT_BYTES: u64 = 1 << 30;
-/// The coordinator is told the outputs' share of their limit in steps of this size.
-const OUTPUT_PERCENT_STEP: u64 = 5;
 
 type VersionCache = Cache<ObjectId, (Sequence, Object), MemoryWeighter, FixedState>;
 
@@ -122,8 +120,7 @@ impl Memory {
 
     /// Returns the outputs' share of their limit, if it has changed since the last call.
     pub fn take_output_percent(&mut self) -> Option<u16> {
-        let percent = 100 * self.output_bytes / self.output_limit_bytes / OUTPUT_PERCENT_STEP
-            * OUTPUT_PERCENT_STEP;
+        let percent = 100 * self.output_bytes / self.output_limit_bytes;
         (std::mem::replace(&mut self.reported_percent, percent) != percent)
             .then(|| percent.try_into().unwrap_or(u16::MAX))
     }

@@ -18,7 +18,7 @@ use selex_types::{
 };
 
 use super::acquisition::ObjectFetcher;
-use super::budget::Budget;
+use super::budget::{Budget, MAX_WINDOW_BYTES};
 use super::patching::PatchFetcher;
 use super::store_queue::StoreQueue;
 use super::superseded::{JobNumber, SupersededVersions};
@@ -26,8 +26,6 @@ use super::{Context, Presence, StoreOperation, StoreResult, VersionWrite};
 use crate::HashMap;
 
 const MAX_CHECK_ENTRY_COUNT: usize = 4096;
-/// Bounds the acquisitions of the maintainer's lane, and also its unwritten bytes.
-const MAINTAINER_WINDOW_BYTES: usize = 32 << 20;
 /// The floor and the limit of each lane's concurrent acquisitions.
 const MIN_ACQUISITION_COUNT: usize = 2;
 const MAX_ACQUISITION_COUNT: usize = 512;
@@ -435,7 +433,7 @@ impl Persister {
         let unwritten_bytes = self.store.get_unwritten_bytes(priority);
         if priority == PersistPriority::Maintainer {
             let patch_bytes = self.unwritten_patch_count * self.mean_bytes;
-            return unwritten_bytes + patch_bytes < MAINTAINER_WINDOW_BYTES;
+            return unwritten_bytes + patch_bytes < MAX_WINDOW_BYTES;
         }
         unwritten_bytes == 0
             || (!self.is_preempted(priority) && self.store.has_background_capacity())
@@ -444,7 +442,7 @@ impl Persister {
     fn can_fetch(&self, priority: PersistPriority) -> bool {
         let count = self.lanes[priority as usize].acquiring_count;
         let has_capacity = if priority == PersistPriority::Maintainer {
-            count * self.mean_bytes < MAINTAINER_WINDOW_BYTES
+            count * self.mean_bytes < MAX_WINDOW_BYTES
         } else {
             !self.is_preempted(priority)
                 && self.fetch_budget.has_capacity(self.get_background_fetch_bytes())

@@ -1,14 +1,14 @@
 //! Decodes one peer's coordinator messages, within limits on their rate and on queued bytes.
+//! The size of the queue, and the ban after a malformed message, are those of its agreement messages.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use selex_agreement::{BAN_DURATION, PEER_QUEUE_BYTES};
 use selex_protocol::PeerError;
 use selex_types::{LocalTime, PeerMessage, RateLimiter, decode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A peer's messages are dropped while this many bytes of them wait for the driver.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// What a queued message counts for besides its encoding.
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
 /// A peer may send 50,000 frames, 500 MB or 500,000 receipts per second, or a mix of these.
@@ -22,8 +22,6 @@ const _: () = assert!(
         < Duration::from_secs(1).as_nanos()
 );
 const BURST: Duration = Duration::from_millis(500);
-/// How long a peer is ignored after a malformed message, which can cost far more than its size.
-const BAN_DURATION: Duration = Duration::from_secs(1);
 /// How long it is ignored after it has reached a limit, as a correct peer can.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(10);
 
@@ -36,7 +34,7 @@ pub(super) struct QueueLimit {
 impl QueueLimit {
     pub fn new() -> Self {
         Self {
-            queued_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            queued_bytes: Arc::new(Semaphore::new(PEER_QUEUE_BYTES)),
             ignored_until: LocalTime(0),
         }
     }
@@ -101,7 +99,7 @@ mod tests {
     #[test]
     fn full_queue_refuses_frames_until_a_permit_is_released() {
         let (mut limit, now) = (QueueLimit::new(), LocalTime(1));
-        let permit = limit.acquire_permit(now, MAX_QUEUED_BYTES - MESSAGE_OVERHEAD_BYTES);
+        let permit = limit.acquire_permit(now, PEER_QUEUE_BYTES - MESSAGE_OVERHEAD_BYTES);
         assert!(matches!(limit.acquire_permit(now, 0), Some(Err(PeerError::OverBudget))));
         drop(permit);
         assert!(limit.acquire_permit(now, 0).is_none());

@@ -33,9 +33,8 @@ pub(crate) use report::Report;
 
 const MAX_CONNECTION_COUNT: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// A process's readiness and metrics at one moment.
@@ -96,10 +95,7 @@ impl MonitoringServer {
             32,
         )));
         while let Ok(permit) = permits.clone().acquire_owned().await {
-            let Ok((socket, _)) = self.0.accept().await else {
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            };
+            let socket = selex_transport::accept_socket(&self.0).await;
             let handler = handler.clone();
             tokio::spawn(async move {
                 let service = service_fn(|request| handler.respond(request).never_error());

@@ -1,15 +1,11 @@
 //! Calls the HTTP endpoints of a process, on this machine or another.
 
-use std::time::Duration;
-
 use anyhow::{Context, ensure};
 use selex_config::ClusterDirectory;
 use selex_faults::Faults;
 use selex_types::ReplicaId;
 use ureq::http::Response;
 use ureq::{Agent, Body};
-
-const HTTP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Fails with the reasons unless `/readyz` succeeds at `metrics_address`.
 pub fn check_readiness(metrics_address: &str) -> anyhow::Result<()> {
@@ -42,7 +38,8 @@ pub fn set_faults(
 }
 
 fn create_agent() -> Agent {
-    let config = Agent::config_builder().timeout_global(Some(HTTP_TIMEOUT));
+    let config =
+        Agent::config_builder().timeout_global(Some(crate::monitoring::CONNECTION_TIMEOUT));
     config.proxy(None).http_status_as_error(false).build().into()
 }
 

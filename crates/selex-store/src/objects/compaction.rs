@@ -9,10 +9,8 @@ use selex_types::{DiskSpace, ObjectId};
 use super::index::Index;
 use super::segments::{SEGMENT_BYTES, SegmentId};
 
-/// Bounds the burst after a large deletion.
+/// Bounds the burst after a large deletion. Less garbage than one step is always tolerated.
 pub(super) const MAX_STEP_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
-/// Garbage that is tolerated regardless of the live size.
-const MIN_GARBAGE_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
 
 #[derive(Default)]
 pub(super) struct Compaction {
@@ -57,7 +55,7 @@ fn select_segment(index: &Index, active_segment: SegmentId, space: DiskSpace) ->
     let garbage =
         sealed.clone().map(|(_, usage)| usage.file_bytes.saturating_sub(usage.live_bytes));
     if garbage.sum::<u64>()
-        <= MIN_GARBAGE_BYTES.max(index.sum_usage().live_bytes / get_garbage_divisor(space))
+        <= MAX_STEP_BYTES.max(index.sum_usage().live_bytes / get_garbage_divisor(space))
     {
         return None;
     }

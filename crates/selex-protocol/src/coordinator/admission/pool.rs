@@ -23,9 +23,7 @@ use crate::RandomHashMap;
 use crate::coordinator::ConnectionId;
 
 const MAX_SUBSCRIBER_COUNT: usize = 8;
-/// Further requests are ranked on arrival, and not by the next proposal.
-const MAX_UNRANKED_COUNT: usize = 8192;
-/// One call moves or expires at most this many requests.
+/// One call ranks, moves or expires at most this many requests. Further ones are ranked on arrival.
 const MAX_STEP_COUNT: usize = 8192;
 
 /// The connections that wait for one request's reply, each with whether it has polled.
@@ -178,7 +176,7 @@ impl Pool {
         let hash_index = |&index: &u32| self.hasher.hash_one(self.requests[index as usize].digest);
         self.indexes.insert_unique(self.hasher.hash_one(digest), index as u32, hash_index);
         self.schedule_urgency(index, now.block);
-        if self.unranked_count < MAX_UNRANKED_COUNT {
+        if self.unranked_count < MAX_STEP_COUNT {
             self.unranked_bits.resize(self.unranked_bits.len().max(index / 64 + 1), 0);
             self.unranked_bits[index / 64] |= 1 << (index % 64);
             self.unranked_count += 1;
@@ -377,7 +375,7 @@ mod tests {
         for number in 0..REQUEST_COUNT {
             insert_request(&mut pool, number, number as u32 % 3, Class::Normal, number);
         }
-        assert_eq!(pool.unranked_count, MAX_UNRANKED_COUNT);
+        assert_eq!(pool.unranked_count, MAX_STEP_COUNT);
         let count_visits = |_| {
             let mut visit_count = 0;
             pool.visit_requests(|pooled| {

@@ -8,7 +8,8 @@ use selex_types::{Backoff, LocalTime};
 const OPEN_PERIOD: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// A breaker closes this long after its open period even without a success. One that opens again
 /// within this time stays open for twice as long.
-const TRIAL_PERIOD: Duration = Duration::from_secs(2);
+/// A worker without requests also stops counting as late after it.
+pub(super) const TRIAL_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum BreakerState {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use selex_types::{LocalTime, Sequence, WorkerId};
 
+use super::breaker::TRIAL_PERIOD;
 use super::breaker::{Breaker, BreakerState};
 use crate::HashMap;
 
@@ -24,8 +25,6 @@ const OVERDUE_WEIGHT: f32 = 1.0 / 32.0;
 const MAX_OVERDUE_SHARE: f32 = 1.0 / 8.0;
 /// A breaker also opens when every receipt has been late for this long, though none was overdue.
 const MAX_LATE_PERIOD: Duration = Duration::from_millis(500);
-/// A worker that gets no requests stops counting as late after this long.
-const LATENESS_TTL: Duration = Duration::from_secs(2);
 
 /// What can be expected of a worker, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,7 +100,7 @@ impl Lateness {
         }
         self.lag_estimate = self.lag_estimate.clamp(limits[0], limits[1]);
         self.workers.retain(|&worker, record| {
-            record.late_period.take_if(|period| now > period.extended_at + LATENESS_TTL);
+            record.late_period.take_if(|period| now > period.extended_at + TRIAL_PERIOD);
             is_announced(worker)
         });
     }

@@ -17,11 +17,14 @@ pub use traffic::TrafficReport;
 use super::{Context, Outbox, RequestLog};
 
 /// Longer than a change of leader or the replacement of a silent executor.
-const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
+pub(super) const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A mean wait in the pool beyond this is overload, even if nothing is refused.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
-const OVERLOAD_TTL: Duration = Duration::from_secs(5);
+/// The status reports the overload and the rates of this much recent time.
+const STATUS_PERIOD: Duration = Duration::from_secs(5);
+/// The status lists at most this many lost objects, and as many interrupted requests.
+pub(super) const MAX_LISTED_COUNT: usize = 16;
 
 pub(super) struct ProgressMonitor {
     /// For each peer, until when its last ready heartbeat counts.
@@ -90,7 +93,7 @@ impl ProgressMonitor {
         let is_waiting_long = pool_waits.compute_mean_since(&self.pool_waits) > Some(OVERLOAD_WAIT);
         let is_refusing = is_saturated && counters.refused_request_count > self.refused_count;
         if context.is_ready() && (is_waiting_long || is_refusing) {
-            self.overloaded_until = context.now + OVERLOAD_TTL;
+            self.overloaded_until = context.now + STATUS_PERIOD;
         }
         self.certified_count = counters.certified_request_count;
         self.refused_count = counters.refused_request_count;
@@ -163,7 +166,7 @@ mod tests {
             assert!(!is_overloaded_after(SAMPLE_INTERVAL, &outbox));
             add_cause(&mut outbox);
             assert!(is_overloaded_after(SAMPLE_INTERVAL, &outbox));
-            assert!(!is_overloaded_after(OVERLOAD_TTL, &outbox));
+            assert!(!is_overloaded_after(STATUS_PERIOD, &outbox));
         }
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use selex_service::{Service, call_service};
 use selex_types::{ClientId, Command, LocalTime, ResultSlot, Timestamp};
 
+use super::STATUS_PERIOD;
 use crate::RandomHashMap;
 use crate::coordinator::{Context, PlannedRequest};
 
-const RATE_PERIOD: Duration = Duration::from_secs(5);
 /// Bounds the labels of a metric.
 const LISTED_CLIENT_COUNT: usize = 20;
 /// A replica that skips to a checkpoint never learns the results of the requests that it skipped.
@@ -75,7 +75,7 @@ impl TrafficMonitor {
             result.0.get().is_none()
         });
         let elapsed = context.now.duration_since(self.period_start);
-        if elapsed >= RATE_PERIOD {
+        if elapsed >= STATUS_PERIOD {
             self.period_start = context.now;
             let mut counts: Vec<_> = self.request_counts.drain().collect();
             counts.sort_unstable_by_key(|&(client, count)| (std::cmp::Reverse(count), client));

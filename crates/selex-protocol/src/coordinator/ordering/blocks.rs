@@ -1,7 +1,6 @@
 //! Proposed and final blocks, and the checkpoints that replace them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::{Block, ClientTable, Membership, Now, ReplicaSet, Snapshot, Timestamp};
@@ -9,12 +8,12 @@ use selex_types::{Block, ClientTable, Membership, Now, ReplicaSet, Snapshot, Tim
 use super::{BlockVerdict, OrderingAction, OrderingHalf, Speculator};
 use crate::coordinator::admission::{PlannedBlock, Subscribers};
 use crate::coordinator::exchange::{AppliedBlock, OrderingEvent};
+use crate::coordinator::monitor::OUTAGE_THRESHOLD;
 use crate::coordinator::prefetching::GROUP_LENGTH;
 use crate::coordinator::state::{OrderedRequest, ReplicatedState};
 use crate::coordinator::{AgreementCommand, DecodedBlock, PlannedRequest};
 
-/// A block is late if it arrives this long after its time, or this far behind f + 1 peers.
-const MAX_BLOCK_AGE: Duration = Duration::from_secs(2);
+/// A block is late if it is this far behind f + 1 peers, or older than [`OUTAGE_THRESHOLD`].
 const MAX_HEIGHT_LAG: u64 = 32;
 
 impl OrderingHalf {
@@ -59,7 +58,7 @@ impl OrderingHalf {
             return;
         }
         let delay = context.block_clock.duration_since(block.time);
-        let is_late = delay > MAX_BLOCK_AGE
+        let is_late = delay > OUTAGE_THRESHOLD
             || block.height.0 + MAX_HEIGHT_LAG < context.conditions.quorum_height.0;
         self.apply_block(block, is_late);
         if !is_late {

@@ -16,13 +16,12 @@ use selex_types::{AttemptRecord, Failure, LocalTime, Sequence, TaskMode, WorkerC
 
 use super::RequestTracker;
 use super::log::Execution;
+use super::statements::REPEAT_INTERVAL;
+use crate::coordinator::monitor::MAX_LISTED_COUNT;
 use crate::coordinator::{Context, Outbox};
 
 /// Lets the peers restart and state their own hangs before a retry occupies a thread again.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// How often a command is repeated to a worker, which may have restarted.
-const COMMAND_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_LISTED_REQUEST_COUNT: usize = 16;
 
 pub(super) enum Interruption {
     Retrying {
@@ -39,7 +38,7 @@ pub(super) enum Interruption {
 impl RequestTracker {
     /// Returns the oldest requests that have ended a process of this replica and have no outcome.
     pub fn list_interrupted_requests(&self) -> Vec<Sequence> {
-        self.iter_interrupted_requests().take(MAX_LISTED_REQUEST_COUNT).collect()
+        self.iter_interrupted_requests().take(MAX_LISTED_COUNT).collect()
     }
 
     /// Handles a worker's refusal of a task because of `record`.
@@ -126,7 +125,7 @@ impl RequestTracker {
         if context.now < self.next_interruption_check_at {
             return;
         }
-        self.next_interruption_check_at = context.now + COMMAND_INTERVAL;
+        self.next_interruption_check_at = context.now + REPEAT_INTERVAL;
         self.interruptions.retain(|&sequence, _| self.log.get(sequence).is_some());
         for sequence in self.iter_interrupted_requests().collect::<Vec<_>>() {
             self.begin_abandonment(context, outbox, sequence);

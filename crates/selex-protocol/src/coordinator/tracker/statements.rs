@@ -11,8 +11,8 @@ use super::{RequestLog, RequestTracker};
 use crate::PeerError;
 use crate::coordinator::{Context, Outbox};
 
-/// Peers that are restarting or behind miss earlier announcements.
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+/// Statements to peers and commands to workers are repeated, since those that restart miss them.
+pub(super) const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_STATEMENTS_PER_MESSAGE: usize = 4096;
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl Statements {
         if context.now < self.next_announcement_at {
             return;
         }
-        self.next_announcement_at = context.now + ANNOUNCEMENT_INTERVAL;
+        self.next_announcement_at = context.now + REPEAT_INTERVAL;
         let first = context.state.base.position().sequence.next();
         self.by_request = self.by_request.split_off(&first);
         // A receipt replaces the statement, but peers still need the statements behind an abort.

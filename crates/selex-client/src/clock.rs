@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use selex_types::{Quorums, ReplicaId, Timestamp};
 
-const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a client requests the cluster's time, and its membership.
+pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval of requests while the time is unknown or doubtful.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// The monotonic clock is assumed to gain at most one part in this many.

@@ -1,7 +1,7 @@
 //! The task that owns a client's connections, and feeds the tracker and the queries.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::stream::{AbortHandle, BoxStream, SelectAll};
@@ -12,6 +12,7 @@ use selex_types::limits::MAX_PEER_MESSAGE_BYTES;
 use selex_types::{Member, Membership, Query, ReplicaId, ServerMessage, decode};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::clock::REFRESH_INTERVAL;
 use crate::clock::TimeSample;
 use crate::queries::{Queries, Responder};
 use crate::tracker::Tracker;
@@ -24,7 +25,6 @@ const BATCH_SIZE: usize = 64;
 /// The most events between two flushes, per replica. It exceeds the responses to a batch of commands
 /// and of timeouts, so an overloaded client completes its calls before it starts further ones.
 const EVENT_BATCH_SIZE: usize = 4 * BATCH_SIZE;
-const IDLE_SLEEP: Duration = Duration::from_secs(3600);
 
 /// Each command belongs to a waiting caller, which bounds the channel.
 pub(crate) enum Command {
@@ -91,7 +91,7 @@ impl Driver {
     /// Runs until the last client handle is dropped.
     pub async fn handle_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let mut batch = Vec::new();
-        let mut timer = std::pin::pin!(tokio::time::sleep(IDLE_SLEEP));
+        let mut timer = std::pin::pin!(tokio::time::sleep(REFRESH_INTERVAL));
         loop {
             tokio::select! {
                 count = commands.recv_many(&mut batch, BATCH_SIZE) => {
@@ -106,7 +106,7 @@ impl Driver {
                 Some((replica, event)) = self.events.next() => {
                     self.handle_event(replica, event, Instant::now());
                 }
-                () = &mut timer => timer.as_mut().reset((Instant::now() + IDLE_SLEEP).into()),
+                () = &mut timer => timer.as_mut().reset((Instant::now() + REFRESH_INTERVAL).into()),
             }
             self.handle_ready_events();
             self.tracker.handle_timeouts(Instant::now());

@@ -15,12 +15,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Client, ClientOptions, Identity, QueryError};
 
-/// Replicas certify new requests about once a second.
+/// Replicas certify new requests about once a second. A round without progress waits as long for
+/// the replicas beyond the first 2f + 1.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica may queue a query for older changes behind those of other clients.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a round without progress waits for the replicas beyond the first 2f + 1.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Why no changes were confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -177,7 +176,7 @@ impl ChangeFeed {
                 return Err(WatchError::UnknownSequence(sequence));
             }
             if behind_count + other_count == quorums.strong() {
-                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
+                deadline = deadline.min(Instant::now() + POLL_INTERVAL);
             }
         }
         Ok(())
@@ -225,7 +224,7 @@ impl ChangeFeed {
                 if is_idle || confirm_batch(&batches, after, quorums.weak()).is_some() {
                     break;
                 }
-                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
+                deadline = deadline.min(Instant::now() + POLL_INTERVAL);
             }
         }
         Ok(batches)

@@ -1,14 +1,12 @@
 //! One outstanding request: who waits for it, and what each replica has said.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
 use crate::identity::Attempt;
+use crate::tracker::MIN_RETRY_DELAY;
 use crate::{Accepted, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter};
-
-/// How often replicas are asked whether the last attempt has expired, once it should have.
-const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(40);
 
 pub(crate) struct Pending<S> {
     pub request: PreparedRequest,
@@ -108,7 +106,7 @@ impl<S: ResultSender> Pending<S> {
 
     /// Returns when to ask whether the last attempt has expired.
     pub fn get_expiry_poll_time(&self, quorums: Quorums) -> Instant {
-        let repeat_at = self.expiry_polled_at.map(|polled_at| polled_at + EXPIRY_POLL_INTERVAL);
+        let repeat_at = self.expiry_polled_at.map(|polled_at| polled_at + MIN_RETRY_DELAY);
         repeat_at.into_iter().chain(self.get_order_by(quorums)).fold(self.expires_at, Instant::max)
     }
 

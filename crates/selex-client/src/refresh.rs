@@ -10,9 +10,9 @@ use selex_types::{Membership, Query, QueryResponse};
 use tokio::sync::mpsc;
 
 use crate::client::send_query;
+use crate::clock::REFRESH_INTERVAL;
 use crate::driver::{Command, Shared};
 
-const REFRESH_PERIOD: Duration = Duration::from_secs(5);
 /// The shortest time between two checks while a connection keeps failing.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ pub(crate) async fn follow_membership(
         }
         drop(commands);
         tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
-        let _ = tokio::time::timeout(REFRESH_PERIOD, shared.connection_failed.notified()).await;
+        let _ = tokio::time::timeout(REFRESH_INTERVAL, shared.connection_failed.notified()).await;
     }
 }
 

@@ -32,7 +32,8 @@ use crate::clock::{ClusterClock, TimeSample};
 use crate::pending::Pending;
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
+/// The least time until a submission, or a poll for an expiry, is repeated.
+pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_SILENCE_DELAY: Duration = Duration::from_millis(250);
 /// Bounds the time from a request's first answer to its poll for the missing ones.

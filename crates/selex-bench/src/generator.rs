@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selex_checker::Model;
-use selex_types::{ClientId, ClientProfile, ObjectId, PublicKey};
+use selex_types::{ClientId, ClientTemplate, ObjectId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -68,42 +68,6 @@ impl StateParameters {
     /// Converts the parameters to a type that has a field for each key, and one for `seed`.
     pub fn parse<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
         Ok(serde_path_to_error::deserialize(serde_json::to_value(self)?)?)
-    }
-}
-
-/// A client's registration, except its key.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ClientTemplate {
-    pub id: ClientId,
-    /// Also names its key file.
-    pub name: String,
-    /// The service's role bits.
-    pub roles: u32,
-    pub is_administrator: bool,
-    /// Its share under overload.
-    pub weight: u16,
-    /// How many objects it may create.
-    pub object_quota: u64,
-}
-
-impl ClientTemplate {
-    /// Returns a client with a weight of 1 and a quota of 10,000 objects.
-    pub fn new(id: ClientId, name: impl Into<String>, roles: u32) -> Self {
-        let name = name.into();
-        Self { id, name, roles, is_administrator: false, weight: 1, object_quota: 10_000 }
-    }
-
-    /// Returns client 0, whose key the administrative commands use by default.
-    pub fn administrator() -> Self {
-        Self {
-            is_administrator: true,
-            ..Self::new(ClientId(0), selex_config::ADMINISTRATOR_NAME, 0)
-        }
-    }
-
-    pub fn into_profile(self, key: PublicKey) -> ClientProfile {
-        let Self { id: _, name, roles, is_administrator, weight, object_quota } = self;
-        ClientProfile { name, key, roles, is_administrator, weight, object_quota }
     }
 }
 

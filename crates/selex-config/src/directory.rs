@@ -12,9 +12,6 @@ use crate::{
     load_secret_key, save_secret_key,
 };
 
-/// The name of the client that `init` registers as the first administrator.
-pub const ADMINISTRATOR_NAME: &str = "administrator";
-
 /// One operating-system process of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProcessId {

@@ -27,4 +27,5 @@ pub use directory::*;
 pub use file::{ConfigError, FORMAT_VERSION, read_toml};
 pub use genesis::*;
 pub use key::*;
+pub use selex_types::ADMINISTRATOR_NAME;
 pub use settings::*;

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, PublicKey, RequestNumber, RequestResult, Sequence, SessionId, SortedMap, Timestamp,
+    ClientId, Digest, PublicKey, RequestNumber, RequestResult, Sequence, SessionId, SortedMap,
+    Timestamp,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -23,6 +24,42 @@ pub struct ClientProfile {
     pub weight: u16,
     /// How many objects the client may create.
     pub object_quota: u64,
+}
+
+/// The name of [`ClientTemplate::administrator`].
+pub const ADMINISTRATOR_NAME: &str = "administrator";
+
+/// A client's registration, except its key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClientTemplate {
+    pub id: ClientId,
+    /// Also names its key file.
+    pub name: String,
+    /// The service's role bits.
+    pub roles: u32,
+    pub is_administrator: bool,
+    /// Its share under overload.
+    pub weight: u16,
+    /// How many objects it may create.
+    pub object_quota: u64,
+}
+
+impl ClientTemplate {
+    /// Returns a client with a weight of 1 and a quota of 10,000 objects.
+    pub fn new(id: ClientId, name: impl Into<String>, roles: u32) -> Self {
+        let name = name.into();
+        Self { id, name, roles, is_administrator: false, weight: 1, object_quota: 10_000 }
+    }
+
+    /// Returns client 0, whose key the administrative commands use by default.
+    pub fn administrator() -> Self {
+        Self { is_administrator: true, ..Self::new(ClientId(0), ADMINISTRATOR_NAME, 0) }
+    }
+
+    pub fn into_profile(self, key: PublicKey) -> ClientProfile {
+        let Self { id: _, name, roles, is_administrator, weight, object_quota } = self;
+        ClientProfile { name, key, roles, is_administrator, weight, object_quota }
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -9,8 +9,8 @@ use selex_cli::{
 };
 use selex_margin::limits::{MAX_GROUP_SIZE, MAX_LISTED_LOT_COUNT};
 use selex_margin::{
-    MARKET_OBJECT, Operation, Reply, ReplyBody, Settings, StandardClient, StateGenerator,
-    TrafficKind, create_service, get_clearing_house_client, is_portfolio_object,
+    MARKET_OBJECT, Operation, Reply, ReplyBody, Settings, StateGenerator, TrafficKind,
+    create_service, get_clearing_house_client, is_portfolio_object,
 };
 use selex_service::Service;
 use selex_types::limits::PAGE_BYTES;
@@ -90,11 +90,7 @@ impl Model for MarginModel {
 
 impl Generator for MarginModel {
     fn list_clients(&self) -> Vec<ClientTemplate> {
-        let convert =
-            |StandardClient { id, name, roles, is_administrator, weight, object_quota }| {
-                ClientTemplate { id, name, roles, is_administrator, weight, object_quota }
-            };
-        self.0.description().list_clients().into_iter().map(convert).collect()
+        self.0.description().list_clients()
     }
 
     fn get_object_count(&self) -> u64 {

@@ -1,6 +1,6 @@
 //! The service's roles, and the clients that a new cluster registers.
 
-use selex_types::{Caller, ClientId, ClientProfile, PublicKey};
+use selex_types::{ClientId, ClientTemplate};
 
 /// May open portfolios for itself and access those that it owns.
 pub const ROLE_FIRM: u32 = 1;
@@ -46,50 +46,30 @@ pub fn get_firm_client(index: u32) -> ClientId {
     ClientId(FIRST_FIRM_CLIENT.0.saturating_add(index))
 }
 
-/// A client's registration, except its key.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StandardClient {
-    pub id: ClientId,
-    /// `administrator`, `prices`, `clearing-house-INDEX` or `firm-CLIENT_ID`.
-    pub name: String,
-    pub roles: u32,
-    pub is_administrator: bool,
-    pub weight: u16,
-    pub object_quota: u64,
+/// Returns the default registration of a firm, which is named `firm-ID`.
+pub fn create_firm_template(id: ClientId) -> ClientTemplate {
+    ClientTemplate {
+        weight: 1,
+        ..create_template(id, format!("firm-{id}"), ROLE_FIRM, FIRM_PORTFOLIO_QUOTA)
+    }
 }
 
-impl StandardClient {
-    pub fn for_firm(id: ClientId) -> Self {
-        let name = format!("firm-{id}");
-        Self { weight: 1, ..Self::new(id, name, ROLE_FIRM, FIRM_PORTFOLIO_QUOTA) }
-    }
-
-    fn new(id: ClientId, name: String, roles: u32, object_quota: u64) -> Self {
-        let is_administrator = id == ADMINISTRATOR_CLIENT;
-        Self { id, name, roles, is_administrator, weight: HIGH_WEIGHT, object_quota }
-    }
-
-    pub fn to_caller(&self) -> Caller {
-        Caller { client: self.id, roles: self.roles }
-    }
-
-    pub fn into_profile(self, key: PublicKey) -> ClientProfile {
-        let Self { id: _, name, roles, is_administrator, weight, object_quota } = self;
-        ClientProfile { name, key, roles, is_administrator, weight, object_quota }
-    }
+fn create_template(id: ClientId, name: String, roles: u32, object_quota: u64) -> ClientTemplate {
+    let is_administrator = id == ADMINISTRATOR_CLIENT;
+    ClientTemplate { id, name, roles, is_administrator, weight: HIGH_WEIGHT, object_quota }
 }
 
 /// Returns the administrator, the price publisher, the clearing-house identities and `firm_count`
 /// firms, in the order of their identifiers.
-pub fn list_standard_clients(firm_count: u32) -> Vec<StandardClient> {
+pub fn list_standard_clients(firm_count: u32) -> Vec<ClientTemplate> {
     let mut clients = vec![
-        StandardClient::new(ADMINISTRATOR_CLIENT, "administrator".into(), 0, 0),
-        StandardClient::new(PRICE_PUBLISHER_CLIENT, "prices".into(), ROLE_PRICES, 0),
+        create_template(ADMINISTRATOR_CLIENT, "administrator".into(), 0, 0),
+        create_template(PRICE_PUBLISHER_CLIENT, "prices".into(), ROLE_PRICES, 0),
     ];
     clients.extend((0..CLEARING_HOUSE_COUNT).map(|index| {
         let (id, name) = (get_clearing_house_client(index), format!("clearing-house-{index}"));
-        StandardClient::new(id, name, ROLE_CLEARING_HOUSE, CLEARING_HOUSE_PORTFOLIO_QUOTA)
+        create_template(id, name, ROLE_CLEARING_HOUSE, CLEARING_HOUSE_PORTFOLIO_QUOTA)
     }));
-    clients.extend((0..firm_count).map(get_firm_client).map(StandardClient::for_firm));
+    clients.extend((0..firm_count).map(get_firm_client).map(create_firm_template));
     clients
 }

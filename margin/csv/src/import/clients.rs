@@ -3,9 +3,9 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use selex_margin::{FIRST_FIRM_CLIENT, ROLES, StandardClient, list_standard_clients};
+use selex_margin::{FIRST_FIRM_CLIENT, ROLES, create_firm_template, list_standard_clients};
 use selex_types::limits::{MAX_CLIENT_COUNT, MAX_CLIENT_WEIGHT, MAX_TEXT_BYTES};
-use selex_types::{ClientId, ClientRecord, PublicKey};
+use selex_types::{ClientId, ClientRecord, ClientTemplate, PublicKey};
 
 use super::source::Source;
 use crate::schema::CLIENTS;
@@ -16,7 +16,7 @@ const MAX_IMPORTED_CLIENT_COUNT: usize = MAX_CLIENT_COUNT - FIRST_FIRM_CLIENT.0 
 /// A client's record, except its sessions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ImportedClient {
-    pub registration: StandardClient,
+    pub registration: ClientTemplate,
     pub created_object_count: u64,
     pub is_revoked: bool,
     /// Present if the client has created its own key.
@@ -24,7 +24,7 @@ pub struct ImportedClient {
 }
 
 impl ImportedClient {
-    fn new(registration: StandardClient) -> Self {
+    fn new(registration: ClientTemplate) -> Self {
         Self { registration, created_object_count: 0, is_revoked: false, public_key: None }
     }
 
@@ -113,7 +113,7 @@ impl Registry {
                          firms or number them from ";
             return cell.reject_with(cause, FIRST_FIRM_CLIENT);
         }
-        self.add_client(cell, Some(id), ImportedClient::new(StandardClient::for_firm(id)))
+        self.add_client(cell, Some(id), ImportedClient::new(create_firm_template(id)))
     }
 
     /// A misspelled owner must not become a new firm where the files can show the mistake.
@@ -128,8 +128,7 @@ impl Registry {
             return cell.reject("an earlier row has it in another letter case");
         }
         check_new_name(cell, name)?;
-        let firm =
-            StandardClient { name: name.into(), ..StandardClient::for_firm(FIRST_FIRM_CLIENT) };
+        let firm = ClientTemplate { name: name.into(), ..create_firm_template(FIRST_FIRM_CLIENT) };
         self.add_client(cell, None, ImportedClient::new(firm))
     }
 
@@ -185,8 +184,8 @@ fn parse_client(cells: [Cell; 9]) -> Option<(Option<ClientId>, ImportedClient)> 
     let standard = id
         .filter(|&id| id < FIRST_FIRM_CLIENT)
         .and_then(|id| list_standard_clients(0).into_iter().find(|client| client.id == id));
-    let default = standard.unwrap_or(StandardClient::for_firm(id.unwrap_or(FIRST_FIRM_CLIENT)));
-    let registration = StandardClient {
+    let default = standard.unwrap_or(create_firm_template(id.unwrap_or(FIRST_FIRM_CLIENT)));
+    let registration = ClientTemplate {
         id: default.id,
         name: text.into(),
         roles: roles?.unwrap_or(default.roles),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use selex_service::{ClientId, Object, ObjectId, Timestamp};
-use selex_types::limits::MAX_CLIENT_COUNT;
+use selex_types::{ClientTemplate, limits::MAX_CLIENT_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::random::{Random, Stream};
@@ -12,8 +12,7 @@ use crate::limits::{MAX_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
 use crate::portfolio::{RECORD_BYTES, encode_settled_portfolio};
 use crate::{
     Decimal, FIRST_FIRM_CLIENT, Instrument, Lot, MARKET_OBJECT, MarginError, MarketData,
-    MarketView, Name, ROLE_TRADE_SOURCE, RiskClass, StandardClient, get_firm_client,
-    list_standard_clients,
+    MarketView, Name, ROLE_TRADE_SOURCE, RiskClass, get_firm_client, list_standard_clients,
 };
 
 const MAX_PORTFOLIO_BYTES: u64 = 4 << 20;
@@ -52,7 +51,7 @@ impl StateDescription {
     }
 
     /// Returns the standard clients. The firms are trade sources, since they send `book_trade`.
-    pub fn list_clients(&self) -> Vec<StandardClient> {
+    pub fn list_clients(&self) -> Vec<ClientTemplate> {
         let mut clients = list_standard_clients(self.firm_count);
         let firms = clients.iter_mut().filter(|client| client.id >= FIRST_FIRM_CLIENT);
         firms.for_each(|firm| firm.roles |= ROLE_TRADE_SOURCE);

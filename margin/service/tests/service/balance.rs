@@ -47,7 +47,7 @@ fn firm_books_no_trade_without_the_trade_source_role() {
     let payload = serde_json::from_value::<Operation>(trade).unwrap().encode();
     assert!(fixture.service.authorize(PLAIN_FIRM, &payload).is_err());
     assert_eq!(fixture.service.authorize(FIRM, &payload), Ok(()));
-    assert_eq!(StandardClient::for_firm(FIRM.client).to_caller(), PLAIN_FIRM);
+    assert_eq!(create_firm_template(FIRM.client).roles, PLAIN_FIRM.roles);
     // So the firm has not used up the identifier.
     assert_eq!(clear_trade(&mut fixture, 1, 3), "applied");
 }

@@ -64,7 +64,8 @@ fn most_generated_writes_succeed_and_some_fail() {
         ];
         for (index, kind) in kinds.into_iter().enumerate() {
             let (id, operation) = generator.generate_operation(kind, round * 4 + index as u64);
-            let caller = clients.iter().find(|client| client.id == id).unwrap().to_caller();
+            let roles = clients.iter().find(|client| client.id == id).unwrap().roles;
+            let caller = selex_service::Caller { client: id, roles };
             let body = fixture.execute_payload(caller, &operation.encode()).unwrap().body;
             if let Some(count) = applied_counts.get_mut(index) {
                 *count += u32::from(body.get_status() == Some(Status::Applied));

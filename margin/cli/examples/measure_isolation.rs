@@ -64,6 +64,7 @@ fn list_cases() -> Vec<Case> {
         create_case("alone", &group, 0),
         create_case("group reads", &group, 100),
         create_case("group reads", &group, 2000),
+        Case { key_name: "clearing-house-2", ..create_case("high weight", &group, 2000) },
         Case { priority: RequestPriority::Low, ..create_case("low priority", &group, 2000) },
         create_case("listings", &listing, 30),
         create_case("listings", &listing, 100),

@@ -48,10 +48,9 @@ impl Backlog {
         self.client_times_ns.get(&client).copied().unwrap_or(0)
     }
 
-    /// Returns whether there are several clients, one of which has at most `time_ns`.
-    pub fn has_client_within(&self, time_ns: u64) -> bool {
-        let mut times_ns = self.client_times_ns.values();
-        times_ns.len() > 1 && times_ns.any(|&client_time_ns| client_time_ns <= time_ns)
+    /// Returns whether there are requests, and each of their clients has over `time_ns`.
+    pub fn are_all_clients_above(&self, time_ns: u64) -> bool {
+        self.time_ns > 0 && self.client_times_ns.values().all(|&sum_ns| sum_ns > time_ns)
     }
 
     /// Returns the declared cost of all requests.

@@ -52,7 +52,8 @@ pub(super) struct Admission {
     costs: cost::CostModel,
     window: window::Window,
     pacing: pacing::Pacing,
-    light_client_seen_at: Option<LocalTime>,
+    /// Until then, heavy clients have their shorter window.
+    heavy_clients_limited_until: LocalTime,
     /// The blocks whose requests are the proposed ones of `backlog`.
     unapplied_blocks: VecDeque<Arc<PlannedBlock>>,
     backlog: backlog::Backlog,
@@ -68,7 +69,7 @@ impl Admission {
             costs: Default::default(),
             window: Default::default(),
             pacing: Default::default(),
-            light_client_seen_at: None,
+            heavy_clients_limited_until: LocalTime(0),
             unapplied_blocks: VecDeque::new(),
             backlog: Default::default(),
         }

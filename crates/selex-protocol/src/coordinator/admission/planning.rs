@@ -10,6 +10,7 @@ use selex_types::{
     Timestamp,
 };
 
+use super::cost::estimate_input_sizes;
 use super::proposing::get_max_report_count;
 use super::{Admission, PlannedRequest};
 use crate::coordinator::ordering::Context;
@@ -75,6 +76,7 @@ impl Admission {
         self.set_unapplied_block(context, 0, block).map_err(|cause| {
             format!("this build of the service cannot plan final block {}: {cause}", block.height)
         })?;
+        self.review_heavy_clients(context);
         Ok(self.unapplied_blocks.pop_front().expect("the block was just set"))
     }
 
@@ -154,6 +156,10 @@ impl Admission {
                 requests.push(planned);
             }
         }
+        let unpooled = requests.iter_mut().enumerate().filter_map(|(index, request)| {
+            unpooled_indexes.binary_search(&index).is_ok().then_some(request)
+        });
+        estimate_input_sizes(context, unpooled);
         let planned = PlannedBlock {
             time: block.time,
             payload: block.payload.clone(),

@@ -2,8 +2,9 @@
 //!
 //! It takes pooled requests in fair order until the window is full. Fair order alone would not
 //! protect a light client, because its request would still queue behind a full window at the
-//! executors. So two kinds of request stop at shorter windows: those of a heavy client while light
-//! clients are active, and those with a low priority.
+//! executors. So two kinds of request stop at shorter windows: those of a heavy client, and those with
+//! a low priority. Heavy clients get the normal window only once they have been alone for a while. Their
+//! costs are then measured and their inputs cached, so that window takes about as long as estimated.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,10 +21,11 @@ use super::{Admission, PlannedRequest};
 use crate::coordinator::ordering::Context;
 use crate::coordinator::state::demotion::is_report_effective;
 
-/// A client is heavy while it has more than the window divided by this, per unit of its weight.
+/// A client is heavy while it has more than the window divided by this, per unit of its weight, or
+/// more than the window for low priorities, which suffices to use the spare capacity.
 const HEAVY_CLIENT_DIVISOR: u64 = 16;
-/// Light clients count as active for this long after a proposal has found one.
-const LIGHT_CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Heavy clients get the normal window once only they have had requests in it for this long.
+const HEAVY_CLIENT_DELAY: Duration = Duration::from_secs(2);
 /// A blocked request that has waited this long keeps later requests off its objects.
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
 /// A longer block would stall every coordinator, and its executors, for tens of milliseconds.
@@ -117,9 +119,9 @@ impl Admission {
         let limit = create_limit(tuning.window, scale);
         let [heavy_limit, low_limit] = [tuning.heavy_client_window, tuning.low_priority_window]
             .map(|queue| create_limit(queue, scale));
+
         let light_time_ns = limit.time_ns / HEAVY_CLIENT_DIVISOR;
-        let has_light_clients =
-            self.light_client_seen_at.is_some_and(|time| context.now < time + LIGHT_CLIENT_TIMEOUT);
+        let are_heavy_clients_limited = context.now < self.heavy_clients_limited_until;
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
         let (mut byte_count, mut ineffective_bytes) = (REPORT_BYTES_RESERVE, 0);
         self.pool.visit_requests(|pooled| {
@@ -139,8 +141,9 @@ impl Admission {
                 return Visit::Stop;
             }
             let client_time_ns = backlog.get_client_time_ns(demand.client);
-            let is_heavy =
-                has_light_clients && client_time_ns > light_time_ns * u64::from(demand.weight);
+            let is_heavy = are_heavy_clients_limited
+                && client_time_ns
+                    > (light_time_ns * u64::from(demand.weight)).min(low_limit.time_ns);
             let chain_limit_us = match demand.class {
                 Class::Normal if is_heavy && backlog.get_time_ns() >= heavy_limit.time_ns => {
                     return Visit::SkipLane;
@@ -175,10 +178,15 @@ impl Admission {
             requests.push(request.clone());
             Visit::Withdraw
         });
-        if backlog.has_client_within(light_time_ns) {
-            self.light_client_seen_at = Some(context.now);
-        }
         requests
+    }
+
+    /// Every replica calls this for each final block, so that a new leader keeps the limit.
+    pub(super) fn review_heavy_clients(&mut self, context: &Context) {
+        let limit = Limit::new(self.get_nominal_window(context), self.window.get_scale());
+        if !self.backlog.are_all_clients_above(limit.time_ns / HEAVY_CLIENT_DIVISOR) {
+            self.heavy_clients_limited_until = context.now + HEAVY_CLIENT_DELAY;
+        }
     }
 
     /// Returns the cost of the uncertified work at which a proposer stops, at the latest.

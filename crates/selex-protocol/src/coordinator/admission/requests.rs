@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use selex_types::{
-    Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, SizeClass, Timestamp,
+    Answer, ClientRecord, Digest, Refusal, RequestId, Revision, ServerMessage, Timestamp,
 };
 
+use super::cost::estimate_input_sizes;
 use super::pool::PooledRequest;
 use super::recent_reads::RecentReads;
 use super::{Admission, PlannedRequest, UnverifiedRequest, VerifiedRequest};
@@ -70,13 +71,7 @@ impl Admission {
         outbox: &mut Outbox,
         mut submissions: Vec<(ConnectionId, VerifiedRequest)>,
     ) {
-        let classes =
-            context.state.list_size_classes(submissions.iter().map(|(_, request)| &request.0));
-        let mut sizes = classes.iter().map(|&class| SizeClass(class).get_byte_count());
-        for (_, VerifiedRequest(request)) in &mut submissions {
-            let object_count = request.plan.iter_ordinary_objects().count();
-            Arc::make_mut(request).estimated_input_bytes = sizes.by_ref().take(object_count).sum();
-        }
+        estimate_input_sizes(context, submissions.iter_mut().map(|(_, request)| &mut request.0));
         handle_in_groups(
             self,
             submissions,

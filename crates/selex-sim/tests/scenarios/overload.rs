@@ -234,14 +234,29 @@ fn refusals_of_unsigned_requests_do_not_make_the_status_overloaded() {
 #[test]
 fn flooding_client_with_a_high_weight_uses_the_spare_capacity_with_a_short_queue() {
     let mut cluster = start_loaded_cluster();
-    let load = Load { client: Some(CLIENT), ..create_load(0.1) };
+    let load = Load { client: Some(CLIENT), ..create_load(0.02) };
     let flood = Load { client: Some(ClientId(79)), ..create_load(1.5) };
     let send_flood =
         |cluster: &mut Cluster| (0..3).map(|_| cluster.submit_load_request(&flood)).collect();
     let handles = offer_load(&mut cluster, &load, 4 * SECOND, send_flood);
     cluster.run_for(2 * SECOND);
     let [light, heavy] = handles.map(|handles| compute_figures(&cluster, &handles, 4 * SECOND));
-    eprintln!("X {light:?} {heavy:?}");
-    assert!(light.p99 < 70 * MILLISECOND && light.failure_p99.is_none(), "{light:?}");
+    assert!(light.p99 < 50 * MILLISECOND && light.failure_p99.is_none(), "{light:?}");
     assert!(light.accepted_share + heavy.accepted_share > 0.9, "{light:?}, {heavy:?}");
+}
+
+#[test]
+fn mild_overload_by_equal_clients_starves_none_of_them() {
+    let mut cluster = start_loaded_cluster();
+    let load = Load { timeout: Duration::MAX, ..create_load(1.1) };
+    offer_load(&mut cluster, &load, 6 * SECOND, |_| vec![]);
+    offer_load(
+        &mut cluster,
+        &Load { requests_per_second: ROOFLINE / 2, ..load },
+        3 * SECOND,
+        |_| vec![],
+    );
+    cluster.wait_for_all_answers();
+    let max_latency = cluster.get_submissions().iter().filter_map(Submission::get_latency).max();
+    assert!(max_latency < Some(3 * SECOND), "{max_latency:?}");
 }

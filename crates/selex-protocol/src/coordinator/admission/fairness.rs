@@ -6,9 +6,7 @@
 //! A client's requests for hot objects form a second flow, so that its other requests do not wait
 //! behind them. Each counts against the client's share when it leaves the pool.
 
-use std::time::Duration;
-
-use selex_types::{ClientId, Now, ObjectId, prefetch};
+use selex_types::{ClientId, ObjectId, prefetch};
 
 use crate::RandomHashMap;
 
@@ -20,9 +18,7 @@ const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
 const CLIENT_BURST_NS: u64 = 8_000_000;
 const CLASS_BURST_NS: u64 = 200_000_000;
 /// A request is expected to wait for at most this many times the backlog that it finds.
-const MAX_PASSING_FACTOR: f64 = 16.0;
-/// The time constant of the average of the offered load.
-const LOAD_AVERAGING_TIME: Duration = Duration::from_millis(200);
+const MAX_PASSING_FACTOR: f64 = 2.0;
 
 /// Each class is served before the next one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -96,8 +92,6 @@ struct ClassState {
     /// Of the clients' main flows, and of those for hot objects.
     usages: [Usage; 2],
     virtual_time: u64,
-    /// A decaying sum of the cluster's time for the arriving requests, admitted or not.
-    offered_ns: f64,
 }
 
 #[derive(Default)]
@@ -106,28 +100,11 @@ pub(super) struct FairQueue {
     flows: RandomHashMap<(ClientId, Class), [Flow; 2]>,
     classes: [ClassState; 3],
     arrival_count: u64,
-    clock: Option<Now>,
-    /// A decaying sum of this replica's pauses, after which the requests sent meanwhile arrive at once.
-    recent_pause: Duration,
 }
 
 impl FairQueue {
     pub fn prefetch_flows(&self, client: ClientId) {
         self.flows.get(&(client, Class::Normal)).inspect(|&flows| prefetch(flows));
-    }
-
-    pub fn record_offer(&mut self, demand: Demand) {
-        self.classes[demand.class as usize].offered_ns += demand.time_ns as f64;
-    }
-
-    /// Ages the offered loads. `now.local` excludes this replica's pauses.
-    pub fn advance_clock(&mut self, now: Now) {
-        let previous = self.clock.replace(now).unwrap_or(now);
-        let elapsed = now.local.duration_since(previous.local);
-        let factor = (-elapsed.div_duration_f64(LOAD_AVERAGING_TIME)).exp();
-        self.classes.iter_mut().for_each(|class| class.offered_ns *= factor);
-        self.recent_pause = self.recent_pause.mul_f64(factor)
-            + now.block.duration_since(previous.block).saturating_sub(elapsed);
     }
 
     /// Returns the cluster's time for the normal requests that wait for no hot object.
@@ -143,11 +120,7 @@ impl FairQueue {
         let usages = &class.usages[..=demand.get_flow_index()];
         let class_ns = usages.iter().map(|usage| usage.time_ns).sum::<u64>() as f64;
         let class_weight = usages.iter().map(|usage| usage.weight).sum::<u64>() as f64;
-        let averaging_ns = (LOAD_AVERAGING_TIME + self.recent_pause).as_nanos() as f64;
-        let subtract_load = |speed: f64, offered_ns: f64| {
-            (speed - offered_ns / averaging_ns).max(speed / MAX_PASSING_FACTOR)
-        };
-        let class_speed = subtract_load(speed, earlier.iter().map(|class| class.offered_ns).sum());
+
         let flow = self.get_flows(demand)[demand.get_flow_index()];
         // While its flow drains, every other flow gets at most its share.
         let flow_ns =
@@ -155,9 +128,9 @@ impl FairQueue {
         // A flow that has had more than its share is passed by later arrivals too, until the virtual
         // time reaches its tag or the class has no backlog left.
         let lead_ns = flow.next_start.saturating_sub(class.virtual_time) as f64 * class_weight;
-        let busy_ns = class_ns * class_speed / subtract_load(class_speed, class.offered_ns);
+        let busy_ns = MAX_PASSING_FACTOR * class_ns;
         let earlier_ns: u64 = earlier.iter().map(|class| class.usages[0].time_ns).sum();
-        (earlier_ns as f64 + flow_ns.min(class_ns).max(lead_ns.min(busy_ns))) / class_speed / 1e9
+        (earlier_ns as f64 + flow_ns.min(class_ns).max(lead_ns.min(busy_ns))) / speed / 1e9
     }
 
     /// Returns the time of executing the client's pooled requests one by one.

@@ -26,7 +26,6 @@ impl Admission {
         connection: ConnectionId,
         requests: Vec<UnverifiedRequest>,
     ) -> Vec<UnverifiedRequest> {
-        self.pool.queue.advance_clock(context.get_now());
         let mut new_requests = Vec::with_capacity(requests.len());
         handle_in_groups(
             self,

@@ -82,7 +82,6 @@ impl Admission {
         request: &PlannedRequest,
     ) -> bool {
         let demand = self.compute_demand(context, record, request);
-        self.pool.queue.record_offer(demand);
         let remaining = request
             .get_deadline()
             .duration_since(context.block_clock + self.window.get_ordering_delay());

@@ -38,7 +38,8 @@ pub struct Tuning {
     pub hedge_burst: Duration,
     /// A worker with more pending work per thread does not hedge, since it would not be faster.
     pub max_hedge_queue: Duration,
-    /// The work that each thread may have pending as a substitute after timeouts.
+    /// The work that each thread may have pending as a substitute after timeouts. A worker whose
+    /// tasks wait longer for a core substitutes for late executors only within `hedge_percent`.
     pub max_substitute_queue: Duration,
     /// Cheaper requests are not executed before their block is final, since that would save little
     /// and doubles the messages to the worker. `Duration::MAX` turns speculation off.

@@ -44,6 +44,7 @@ pub struct Cluster {
     /// The disks and links that differ from [`Options::hardware`].
     pub(crate) disk_speeds: BTreeMap<WorkerAddress, DiskSpeed>,
     pub(crate) link_speeds: BTreeMap<ReplicaId, u64>,
+    pub(crate) execution_slowdowns: BTreeMap<ReplicaId, u32>,
     pub(crate) usage: Usage,
     /// The node of each slot. `nodes` also has twins and former members.
     pub(crate) members: Vec<NodeId>,
@@ -73,6 +74,7 @@ impl Cluster {
             conditions: Conditions::default(),
             disk_speeds: BTreeMap::new(),
             link_speeds: BTreeMap::new(),
+            execution_slowdowns: BTreeMap::new(),
             usage: Usage::default(),
             members: (0..options.replica_count()).collect(),
             nodes: Vec::new(),

@@ -62,6 +62,12 @@ impl Cluster {
         self.link_speeds.insert(replica, bytes_per_second);
     }
 
+    /// Multiplies the duration of a correct replica's executions by `factor`, but not their CPU time,
+    /// as other programs on its cores do.
+    pub fn set_execution_slowdown(&mut self, replica: ReplicaId, factor: u32) {
+        self.execution_slowdowns.insert(replica, factor);
+    }
+
     /// Later messages do not wait for those that were queued at the lower speed.
     pub fn restore_link_speeds(&mut self) {
         let replicas = std::mem::take(&mut self.link_speeds);

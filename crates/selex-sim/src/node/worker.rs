@@ -169,7 +169,9 @@ impl Cluster {
         let now = self.now();
         while let Some(execution) = self.get_machine(node, worker).start_execution() {
             let behaviors = self.nodes[node].behaviors.iter();
-            let factor: u32 = behaviors.map(|behavior| behavior.get_slowdown()).product();
+            let contention = self.execution_slowdowns.get(&self.nodes[node].replica).copied();
+            let factor: u32 =
+                behaviors.map(|behavior| behavior.get_slowdown()).chain(contention).product();
             let duration = factor * Duration::from_micros(get_cpu_us(execution.task()).into());
             let end = self.get_machine(node, worker).enqueue_execution(now, duration);
             let step = WorkerStep::FinishExecution(execution);

@@ -2,7 +2,7 @@
 
 use selex_faults::Faults;
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, Traffic, Withhold, send_at_once};
-use selex_sim::{Operation, OutdatedCopyFault};
+use selex_sim::{Load, Operation, OutdatedCopyFault};
 use selex_types::{AccessMode, PeerMessage, Receipt, ReceiptContent};
 
 use crate::*;
@@ -170,6 +170,43 @@ fn hedges_stay_within_their_budget_and_substitutes_do_not() {
         replicas.map(|replica| cluster.get_status(replica).counters.hedged_request_count);
     assert_eq!(hedge_counts.max(), Some(1));
     assert!(count_escalations(&cluster) > 0);
+}
+
+#[test]
+fn substitutes_do_not_amplify_an_overload_from_uneven_contention() {
+    let mut cluster = Cluster::start(Options {
+        thread_count: 1,
+        mean_object_bytes: Some(1000),
+        ..Options::create_one_machine()
+    });
+    let load = Load { cost_us: 500..=1500, ..Load::new(1600) };
+    cluster.run_load(&load, SECOND);
+    let initial_count = count_escalations(&cluster);
+    let mut accepted_count = 0;
+    for period in 0..4 {
+        for replica in cluster.get_replicas().iter() {
+            let is_slowest = (replica.index() + 3 * period) % 10 < 3;
+            cluster.set_execution_slowdown(replica, if is_slowest { 16 } else { 8 });
+        }
+        accepted_count += cluster.run_load(&load, SECOND).latencies.len() as u64;
+    }
+    let substitute_count = count_escalations(&cluster) - initial_count;
+    assert!(
+        substitute_count < accepted_count,
+        "{substitute_count} substitutes for {accepted_count} requests"
+    );
+}
+
+#[test]
+fn overloaded_replicas_still_substitute_for_one_that_withholds() {
+    let mut cluster = Cluster::start(Options { thread_count: 1, ..Options::create_one_machine() });
+    let load = Load::new(700);
+    cluster.run_load(&load, SECOND);
+    cluster.add_behavior(ReplicaId(3), Faults { withhold: true, ..Faults::default() });
+    let report = cluster.run_load(&load, 3 * SECOND);
+    // Nine replicas can execute 562 requests per second.
+    assert!(report.accepted_per_second > 420.0, "{report}");
+    assert!(report.max_checkpoint_age < 3 * SECOND, "{report}");
 }
 
 #[test]

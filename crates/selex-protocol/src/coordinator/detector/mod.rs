@@ -61,6 +61,8 @@ pub(crate) struct Suspicion {
     pub suspected: ReplicaSet,
     /// The suspected replicas that should get no requests.
     pub avoided: ReplicaSet,
+    /// The suspected replicas that are silent, demoted or proven wrong, and not only late.
+    pub faulty: ReplicaSet,
     /// The other replicas' workers that are not timely.
     pub slow_workers: Vec<(WorkerAddress, WorkerHealth)>,
     /// The lag that few receipts of a typical replica exceed.
@@ -172,8 +174,11 @@ impl FailureDetector {
         }
         suspects.sort_unstable();
         let suspects = suspects.iter().rev().take(context.quorums.max_faults());
-        let suspected: ReplicaSet = suspects.clone().map(|&(_, replica)| replica).collect();
-        let avoided = suspects.filter(|(evidence, _)| *evidence > Evidence::Recovering);
+        let select_suspects = |min_evidence| -> ReplicaSet {
+            let selected = suspects.clone().filter(|(evidence, _)| *evidence >= min_evidence);
+            selected.map(|&(_, replica)| replica).collect()
+        };
+        let suspected = select_suspects(Evidence::Recovering);
         slow_workers.retain(|(address, _)| !suspected.contains(address.replica));
 
         // At most f of the 3f peers are faulty, so the median lies between correct ones.
@@ -185,7 +190,8 @@ impl FailureDetector {
         let hedge_delay = median_lag.max(self.update_min_hedge_delay(context));
         Suspicion {
             suspected,
-            avoided: avoided.map(|&(_, replica)| replica).collect(),
+            avoided: select_suspects(Evidence::Failing),
+            faulty: select_suspects(Evidence::Demotion),
             slow_workers,
             hedge_delay,
             receipt_timeout: context

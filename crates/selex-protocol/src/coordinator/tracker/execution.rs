@@ -159,6 +159,8 @@ impl RequestTracker {
             declared_us: stored.charge.cost_us,
             measured_us: selex_types::compute_cost_us(usage.cpu_us.into(), usage.acquired_bytes),
         });
+        let queue_wait = Duration::from_micros(usage.queue_wait_us.into());
+        self.loads.record_queue_wait(context, worker, queue_wait);
         self.mean_loads.record_execution(stored.get_charged_cost_us(), usage);
         record_stages(outbox, context.now.duration_since(stored.timing.dispatched_at), usage);
         if let Execution::Running(silent, _) = stored.execution

@@ -1,9 +1,9 @@
-//! Chooses the worker for a task, and limits hedges.
+//! Chooses the worker for a task, and limits redundant executions.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{WorkerId, WorkerInfo};
+use selex_types::{LocalTime, WorkerId, WorkerInfo};
 
 use crate::coordinator::Context;
 use crate::coordinator::state::Anchor;
@@ -12,8 +12,13 @@ use crate::coordinator::state::Anchor;
 pub(super) struct WorkerLoads {
     /// The cost of each worker's unfinished tasks.
     pending_costs_us: BTreeMap<WorkerId, u64>,
-    /// The cost of the hedges that assigned work has not yet paid for.
-    used_hedge_tokens_us: u64,
+    /// When each worker's queue of ready tasks will be empty, by the waits of its finished ones. Unlike
+    /// `pending_costs_us`, it includes contention for the cores, and excludes tasks that lack an input.
+    queue_end_times: BTreeMap<WorkerId, LocalTime>,
+    /// The cost of the hedges that assigned work has paid for, less that of the started ones.
+    hedge_tokens_us: i64,
+    /// The cost of the substitutes that started despite a backlog, and are not yet paid for.
+    substitute_debt_us: u64,
 }
 
 impl WorkerLoads {
@@ -41,24 +46,66 @@ impl WorkerLoads {
         cost_us: u64,
     ) -> Option<WorkerId> {
         let worker = self.choose_worker(context, anchor)?;
-        let has_capacity =
-            self.has_queue_within(context, worker, context.config.tuning.max_hedge_queue);
+        let max_queue = context.config.tuning.max_hedge_queue;
+        let has_capacity = self.has_queue_within(context, worker, max_queue)
+            && self.get_measured_queue(context, worker) <= max_queue;
         (has_capacity && self.take_hedge_tokens(context, cost_us)).then_some(worker)
+    }
+
+    /// Returns the worker for a substitute of `cost_us` whose executor may still deliver. A worker
+    /// with a backlog takes it only within a budget.
+    pub fn admit_substitute(
+        &mut self,
+        context: &Context,
+        anchor: Anchor,
+        cost_us: u64,
+    ) -> Option<WorkerId> {
+        let worker = self.choose_worker(context, anchor)?;
+        let has_capacity =
+            self.get_measured_queue(context, worker) <= context.config.tuning.max_substitute_queue;
+        if !has_capacity {
+            let max_debt_us = context.config.tuning.max_hedge_queue.as_micros() as u64
+                * context.workers.count_threads();
+            if self.substitute_debt_us >= max_debt_us {
+                return None;
+            }
+            self.substitute_debt_us += cost_us;
+        }
+        Some(worker)
+    }
+
+    /// Records that a task which has just finished on `worker` waited `queue_wait` for a core.
+    pub fn record_queue_wait(&mut self, context: &Context, worker: WorkerId, queue_wait: Duration) {
+        // The limit keeps a pause of the process from counting as a backlog for as long again.
+        let queue = queue_wait.min(2 * context.config.tuning.max_substitute_queue);
+        let end_time = self.queue_end_times.entry(worker).or_default();
+        *end_time = (context.now + queue).max(*end_time);
+    }
+
+    fn get_measured_queue(&self, context: &Context, worker: WorkerId) -> Duration {
+        let end_time = self.queue_end_times.get(&worker);
+        end_time.map_or(Duration::ZERO, |end_time| end_time.duration_since(context.now))
     }
 
     /// Charges `cost_us` to the budget for hedges, unless that is exhausted.
     pub fn take_hedge_tokens(&mut self, context: &Context, cost_us: u64) -> bool {
         let tuning = &context.config.tuning;
-        let burst_us = tuning.hedge_burst.as_micros() as u64 * context.workers.count_threads();
-        let has_tokens = tuning.hedge_percent > 0 && self.used_hedge_tokens_us < burst_us;
-        self.used_hedge_tokens_us += if has_tokens { cost_us } else { 0 };
+        let burst_us =
+            tuning.hedge_burst.as_micros() as i64 * context.workers.count_threads() as i64;
+        // Only one worker's share of the burst is available before assigned work has paid for it.
+        let initial_us = burst_us / context.workers.len().max(1) as i64;
+        self.hedge_tokens_us = self.hedge_tokens_us.min(burst_us - initial_us);
+        let has_tokens = tuning.hedge_percent > 0 && self.hedge_tokens_us + initial_us > 0;
+        self.hedge_tokens_us -= if has_tokens { cost_us as i64 } else { 0 };
         has_tokens
     }
 
-    /// Adds a share of an assigned request's `cost_us` to the budget for hedges.
-    pub fn refill_hedge_tokens(&mut self, context: &Context, cost_us: u64) {
+    /// Adds a share of an assigned request's `cost_us` to the budgets for hedges and substitutes.
+    /// A worker draws on the first without a backlog, and on the second with one.
+    pub fn refill_budgets(&mut self, context: &Context, cost_us: u64) {
         let earned_us = cost_us * context.config.tuning.hedge_percent / 100;
-        self.used_hedge_tokens_us = self.used_hedge_tokens_us.saturating_sub(earned_us);
+        self.hedge_tokens_us = self.hedge_tokens_us.saturating_add_unsigned(earned_us);
+        self.substitute_debt_us = self.substitute_debt_us.saturating_sub(earned_us);
     }
 
     /// Returns whether `worker` has at most `max_queue` of pending work per thread.
@@ -116,10 +163,35 @@ mod tests {
             std::iter::from_fn(|| loads.admit_hedge(&context, Anchor::default(), 4000)).count()
         };
         assert_eq!(count_hedges(&mut loads), 40, "80 ms for each of two threads");
-        (0..100).for_each(|_| loads.refill_hedge_tokens(&context, 4000));
+        (0..100).for_each(|_| loads.refill_budgets(&context, 4000));
         loads.add_load(WorkerId(0), 30_000);
         assert_eq!(count_hedges(&mut loads), 0);
         loads.remove_load(WorkerId(0), 30_000);
         assert_eq!(count_hedges(&mut loads), 4);
+    }
+
+    #[test]
+    fn burst_of_further_workers_requires_assigned_work() {
+        let (context, mut loads) = (create_context(5), WorkerLoads::default());
+        for (assigned_cost_us, expected_count) in [(0, 40), (1_000_000_000, 200)] {
+            loads.refill_budgets(&context, assigned_cost_us);
+            let hedges =
+                std::iter::from_fn(|| loads.admit_hedge(&context, Anchor::default(), 4000));
+            assert_eq!(hedges.count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn backlog_limits_substitutes_to_the_budget_until_it_expires() {
+        let (mut context, mut loads) = (create_context(1), WorkerLoads::default());
+        let count_substitutes = |loads: &mut WorkerLoads, context: &Context| {
+            let admit = || loads.admit_substitute(context, Anchor::default(), 4000);
+            std::iter::from_fn(admit).take(1000).count()
+        };
+        loads.record_queue_wait(&context, WorkerId(0), Duration::from_secs(60));
+        assert_eq!(loads.admit_hedge(&context, Anchor::default(), 4000), None);
+        assert_eq!(count_substitutes(&mut loads, &context), 5, "10 ms for each of two threads");
+        context.now = context.now + context.config.tuning.max_substitute_queue;
+        assert_eq!(count_substitutes(&mut loads, &context), 1000);
     }
 }

@@ -3,6 +3,9 @@
 //! Every replica decides alone, by the ranking of the request's bucket. A substitute replaces an
 //! executor that is suspected, contradicted or overdue, and the request may depend on it. A hedge
 //! replaces one that is only late. It saves time and nothing else, so it needs spare capacity.
+//!
+//! An executor that is only overdue may still deliver, so its substitute may be redundant. An
+//! overloaded replica adds no more of those than of hedges (journal/redundant-work-under-overload.md).
 
 use std::time::Duration;
 
@@ -44,7 +47,15 @@ impl RequestTracker {
         let suspected = self.find_slow_replicas(context, stored, all, WorkerHealth::Recovering);
         if timeout_count >= LAST_ROUND || is_replacement(context, stored, suspected, timeout_count)
         {
-            return self.start_execution(context, outbox, sequence, Purpose::Substitute, None);
+            let worker = if is_replacement(context, stored, context.suspicion.faulty, 0) {
+                self.loads.choose_worker(context, anchor)
+            } else {
+                self.loads.admit_substitute(context, anchor, stored.get_charged_cost_us())
+            };
+            if worker.is_some() {
+                self.start_execution(context, outbox, sequence, Purpose::Substitute, worker);
+            }
+            return;
         }
         let stalled = self.find_slow_replicas(context, stored, all, WorkerHealth::Stalled);
         if !stored.timing.is_late

@@ -101,7 +101,7 @@ impl RequestTracker {
         }
         let is_confirmed = self.confirm_speculation(context, outbox, sequence);
         if executors.contains(context.config.replica) {
-            self.loads.refill_hedge_tokens(context, self.log[sequence].get_charged_cost_us());
+            self.loads.refill_budgets(context, self.log[sequence].get_charged_cost_us());
             if !is_confirmed {
                 self.start_execution(context, outbox, sequence, Purpose::Assigned, None);
             }

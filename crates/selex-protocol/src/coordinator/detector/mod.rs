@@ -63,11 +63,20 @@ pub(crate) struct Suspicion {
     pub avoided: ReplicaSet,
     /// The suspected replicas that are silent, demoted or proven wrong, and not only late.
     pub faulty: ReplicaSet,
-    /// The other replicas' workers that are not timely.
+    /// The other replicas' workers that are not timely, sorted by address.
     pub slow_workers: Vec<(WorkerAddress, WorkerHealth)>,
+    /// The replicas of `slow_workers`.
+    pub slow_worker_replicas: ReplicaSet,
     /// The lag that few receipts of a typical replica exceed.
     pub hedge_delay: Duration,
     pub receipt_timeout: Duration,
+}
+
+impl Suspicion {
+    pub fn get_worker_health(&self, worker: WorkerAddress) -> WorkerHealth {
+        let index = self.slow_workers.binary_search_by_key(&worker, |&(address, _)| address);
+        index.map_or(WorkerHealth::Timely, |index| self.slow_workers[index].1)
+    }
 }
 
 /// Reasons to suspect a replica, weakest first. Only f are suspected, so while f are demoted,
@@ -180,6 +189,7 @@ impl FailureDetector {
         };
         let suspected = select_suspects(Evidence::Recovering);
         slow_workers.retain(|(address, _)| !suspected.contains(address.replica));
+        slow_workers.sort_unstable();
 
         // At most f of the 3f peers are faulty, so the median lies between correct ones.
         let peers = context.get_peer_ids().difference(demoted).iter();
@@ -192,6 +202,7 @@ impl FailureDetector {
             suspected,
             avoided: select_suspects(Evidence::Failing),
             faulty: select_suspects(Evidence::Demotion),
+            slow_worker_replicas: slow_workers.iter().map(|(address, _)| address.replica).collect(),
             slow_workers,
             hedge_delay,
             receipt_timeout: context

@@ -157,8 +157,7 @@ impl RequestTracker {
         let lag = stored.timing.get_lag(context.now).unwrap_or_default();
         // Lateness counts against a bucket's owner, so a sibling's receipt must clear it. Without
         // lateness, the lookup is not worth its cache miss.
-        let has_slow_workers =
-            context.suspicion.slow_workers.iter().any(|(slow, _)| slow.replica == replica);
+        let has_slow_workers = context.suspicion.slow_worker_replicas.contains(replica);
         let worker = if has_slow_workers || context.suspicion.suspected.contains(replica) {
             self.owners[replica.index()].get_owner(stored.assignment.get_anchor(replica).bucket)
         } else {

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use selex_types::{ReplicaSet, Sequence};
+use selex_types::{ReplicaId, ReplicaSet, Sequence, WorkerAddress};
 
 use super::log::{Execution, Purpose};
 use super::{RequestTracker, StoredRequest};
@@ -75,15 +75,15 @@ impl RequestTracker {
         replicas: ReplicaSet,
         health: WorkerHealth,
     ) -> ReplicaSet {
-        let workers = context.suspicion.slow_workers.iter().filter(|&&(address, actual)| {
-            let get_bucket = || stored.assignment.get_anchor(address.replica).bucket;
-            actual >= health
-                && replicas.contains(address.replica)
-                && self.owners[address.replica.index()].get_owner(get_bucket())
-                    == Some(address.worker)
-        });
+        let is_slow = |&replica: &ReplicaId| {
+            let bucket = stored.assignment.get_anchor(replica).bucket;
+            self.owners[replica.index()].get_owner(bucket).is_some_and(|worker| {
+                context.suspicion.get_worker_health(WorkerAddress { replica, worker }) >= health
+            })
+        };
+        let candidates = context.suspicion.slow_worker_replicas.intersection(replicas);
         let suspected = context.suspicion.suspected.intersection(replicas);
-        suspected.union(workers.map(|(address, _)| address.replica).collect())
+        suspected.union(candidates.iter().filter(is_slow).collect())
     }
 }
 

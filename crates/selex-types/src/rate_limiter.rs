@@ -41,6 +41,11 @@ impl<T: Copy + Ord + Add<Duration, Output = T> + Sub<Duration, Output = T>> Rate
         self.paid_until.map_or(now, |time| time.max(now + self.burst) - self.burst)
     }
 
+    /// Takes back `cost` of what is outstanding at `now`.
+    pub fn refund_cost(&mut self, now: T, cost: Duration) {
+        self.paid_until = self.paid_until.map(|time| time.max(now + cost) - cost);
+    }
+
     /// Charges `cost` regardless of the limit, for work whose size is known only afterwards.
     pub fn charge_cost(&mut self, now: T, cost: Duration) {
         self.paid_until = Some(self.paid_until.map_or(now, |time| time.max(now)) + cost);

@@ -20,8 +20,9 @@ use crate::{CallError, CallResult, PreparedRequest, QueryError, ResultSender, St
 
 /// The queue holds a resubmission of about 100,000 small requests. Polls recover what it drops.
 const LIMITS: Limits = Limits::new(MAX_PEER_MESSAGE_BYTES, 32 << 20);
-/// The most commands between two flushes.
-const BATCH_SIZE: usize = 64;
+/// The most commands, and the most timeouts, between two flushes. Otherwise a large backlog would leave
+/// no time for the replies.
+pub(crate) const BATCH_SIZE: usize = 64;
 /// The most events between two flushes, per replica. It exceeds the responses to a batch of commands
 /// and of timeouts, so an overloaded client completes its calls before it starts further ones.
 const EVENT_BATCH_SIZE: usize = 4 * BATCH_SIZE;

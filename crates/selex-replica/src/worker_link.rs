@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use borsh::BorshSerialize;
+pub(crate) use selex_protocol::coordinator::HEARTBEAT_INTERVAL;
 use selex_transport::{FrameSender, Limits, Priority, SendError};
 use selex_types::encode;
 use tokio::time::{Interval, MissedTickBehavior};
 
 pub(crate) const LIMITS: Limits = Limits::new(128 << 20, 256 << 20);
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_BATCH_LENGTH: usize = 256;
 
 pub(crate) fn send_batch<T: BorshSerialize>(

@@ -88,14 +88,14 @@ fn missing_answer_is_polled_after_the_delay_and_a_mismatch_at_once() {
 #[test]
 fn expired_timers_of_a_backlog_are_handled_in_bounded_batches() {
     let mut fixture = Fixture::new();
-    for _ in 0..3 * timeouts::MAX_TIMEOUT_BATCH_LENGTH {
+    for _ in 0..3 * crate::driver::BATCH_SIZE {
         fixture.submit_request();
     }
     let now = fixture.now + 4 * SECOND;
     for _ in 0..3 {
         fixture.tracker.outbox.clear();
         fixture.tracker.handle_timeouts(now);
-        assert_eq!(fixture.tracker.outbox.len(), timeouts::MAX_TIMEOUT_BATCH_LENGTH);
+        assert_eq!(fixture.tracker.outbox.len(), crate::driver::BATCH_SIZE);
     }
     assert!(fixture.tracker.get_next_timeout() > now);
 }

@@ -5,14 +5,11 @@ use std::time::{Duration, Instant};
 use selex_types::{ClientMessage, ReplicaSet, encode};
 
 use super::{MIN_SILENCE_DELAY, Repeat, Tracker, add_jitter};
+use crate::driver::BATCH_SIZE;
 use crate::pending::Pending;
 use crate::{CallError, ResultSender, Uncertainty, Waiter};
 
 const MAX_SILENCE_DELAY: Duration = Duration::from_secs(1);
-
-/// Visiting every request of a large backlog takes longer than the requests' timers. Without this
-/// limit, the driver would have no time left for the replies.
-pub(super) const MAX_TIMEOUT_BATCH_LENGTH: usize = 64;
 
 impl<S: ResultSender> Tracker<S> {
     /// Handles the oldest of the expired timers. Call it again while the next timeout has passed.
@@ -22,7 +19,7 @@ impl<S: ResultSender> Tracker<S> {
             self.unsigned.retain(|_, (_, waiter)| !waiter.sender.is_closed());
         }
         self.end_unsigned_calls(now);
-        for _ in 0..MAX_TIMEOUT_BATCH_LENGTH {
+        for _ in 0..BATCH_SIZE {
             let Some(&(_, digest)) = self.timers.first().filter(|(time, _)| *time <= now) else {
                 break;
             };
@@ -33,7 +30,7 @@ impl<S: ResultSender> Tracker<S> {
                 }
             });
         }
-        for _ in 0..MAX_TIMEOUT_BATCH_LENGTH {
+        for _ in 0..BATCH_SIZE {
             let has_token = self.retry_budget.get_next_token_time() <= now;
             let Some((digest, repeat)) = self.repeats.pop_front_if(|_| has_token) else { break };
             self.modify_request(digest, |this, pending| this.send_repeat(pending, repeat, now));

@@ -8,7 +8,8 @@ use selex_types::{
 
 use super::{Context, Outbox};
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a coordinator sends a heartbeat to its peers, and a worker to its coordinator.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]

@@ -57,6 +57,7 @@ pub use admission::{
     are_requests_signed, verify_requests,
 };
 use announcer::Announcer;
+pub use announcer::HEARTBEAT_INTERVAL;
 use checkpointer::Checkpointer;
 use clock::TimerClock;
 use context::{Context, TrackedState};

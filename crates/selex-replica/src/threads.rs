@@ -10,6 +10,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 pub(crate) const TRACKING: &str = "tracking";
 pub(crate) const ORDERING: &str = "ordering";
 pub(crate) const AGREEMENT: &str = "agreement";
+pub(crate) const VERIFIER_PREFIX: &str = "verify-";
 /// The name of the threads for blocking work.
 pub(crate) const JOB: &str = "job";
 /// The four above have a core each.
@@ -28,10 +29,6 @@ pub(crate) fn name_connection_thread(index: usize) -> String {
     format!("connection-{index}")
 }
 
-pub(crate) fn name_verifier_thread(index: usize) -> String {
-    format!("verify-{index}")
-}
-
 /// Makes [`pin_thread`] effective if the process may run on exactly `thread_count` cores, and those
 /// give each kind of thread at least one.
 pub(crate) fn assign_cores(thread_count: u16) -> std::io::Result<()> {
@@ -48,7 +45,7 @@ fn list_thread_names(thread_count: u16) -> Vec<String> {
     let (connection_count, verifier_count) = divide_threads(thread_count);
     ([TRACKING, ORDERING, AGREEMENT].into_iter().map(String::from))
         .chain((0..connection_count).map(name_connection_thread))
-        .chain((0..verifier_count).map(name_verifier_thread))
+        .chain((0..verifier_count).map(|index| format!("{VERIFIER_PREFIX}{index}")))
         .chain([JOB.into()])
         .collect()
 }

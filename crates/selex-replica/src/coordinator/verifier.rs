@@ -6,16 +6,17 @@
 //! The pool of threads is apart from the runtime, so that
 //! agreement and the links never queue behind signature checks.
 
+use std::collections::VecDeque;
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::StreamExt;
+use futures::executor::ThreadPool;
 use futures::stream::FuturesOrdered;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use selex_protocol::coordinator::{
     InvalidRequest, UnverifiedRequest, VerifiedRequest, are_requests_signed, verify_requests,
 };
-use selex_types::ClusterId;
+use selex_types::{ClusterId, Request};
 use tokio::sync::oneshot;
 
 use super::clients::ClientPermit;
@@ -42,18 +43,25 @@ pub(super) struct Verifier {
     permits: Vec<Arc<ClientPermit>>,
     /// The batches that the driver has not yet taken.
     pub pending: FuturesOrdered<oneshot::Receiver<VerifiedBatch>>,
+    /// One for each of the latest batches, newest first.
+    recent_results: VecDeque<SignedRequests>,
 }
+
+/// The correctly signed requests of a batch, once its check has finished.
+type SignedRequests = Arc<OnceLock<Vec<Request>>>;
 
 pub(super) type VerifiedBatch = Vec<(Arc<ClientPermit>, Result<VerifiedRequest, InvalidRequest>)>;
 
 impl Verifier {
     pub fn new(cluster: ClusterId, protocol_thread_count: u16) -> anyhow::Result<Self> {
-        let pool = ThreadPoolBuilder::new()
-            .thread_name(threads::name_verifier_thread)
-            .start_handler(|_| threads::pin_thread())
-            .num_threads(threads::divide_threads(protocol_thread_count).1)
-            .build()?;
-        let checker = SignatureChecker { cluster, pool: Arc::new(pool) };
+        let (_, thread_count) = threads::divide_threads(protocol_thread_count);
+        // Idle threads of `rayon` yield before they sleep, and then queue behind execution threads.
+        let pool = ThreadPool::builder()
+            .name_prefix(threads::VERIFIER_PREFIX)
+            .after_start(|_| threads::pin_thread())
+            .pool_size(thread_count)
+            .create()?;
+        let checker = SignatureChecker { cluster, pool, thread_count, earlier_results: Vec::new() };
         let (requests, permits, pending) = Default::default();
         Ok(Self {
             checker,
@@ -62,11 +70,15 @@ impl Verifier {
             requests,
             permits,
             pending,
+            recent_results: VecDeque::new(),
         })
     }
 
+    /// Returns the checker for a block whose requests have just been looked up in the pool.
     pub fn get_checker(&self) -> SignatureChecker {
-        self.checker.clone()
+        let earlier_results =
+            self.recent_results.iter().take(self.pending.len()).cloned().collect();
+        SignatureChecker { earlier_results, ..self.checker.clone() }
     }
 
     /// Returns whether requests wait for [`Self::verify_before_block`].
@@ -76,8 +88,7 @@ impl Verifier {
 
     /// Returns whether the driver should leave further requests in their queue.
     pub fn is_saturated(&self) -> bool {
-        self.pending.len()
-            >= MAX_PENDING_BATCHES_PER_THREAD * self.checker.pool.current_num_threads()
+        self.pending.len() >= MAX_PENDING_BATCHES_PER_THREAD * self.checker.thread_count
     }
 
     pub fn add_request(&mut self, request: UnverifiedRequest, permit: Arc<ClientPermit>) {
@@ -113,9 +124,17 @@ impl Verifier {
     }
 
     fn start_batch(&mut self) {
-        if let Some(check) = self.take_batch() {
-            self.pending.push_back(self.checker.spawn_check(check));
-        }
+        let Some(check) = self.take_batch() else { return };
+        let signed_requests = SignedRequests::default();
+        self.recent_results.truncate(self.pending.len());
+        self.recent_results.push_front(signed_requests.clone());
+        self.pending.push_back(self.checker.spawn_check(move || {
+            let batch = check();
+            let verified = batch.iter().filter_map(|(_, result)| result.as_ref().ok());
+            signed_requests
+                .get_or_init(|| verified.map(VerifiedRequest::request).cloned().collect());
+            batch
+        }));
     }
 
     /// Returns the check of the waiting requests, if there are any.
@@ -132,22 +151,31 @@ impl Verifier {
 #[derive(Clone)]
 pub(super) struct SignatureChecker {
     cluster: ClusterId,
-    pool: Arc<ThreadPool>,
+    pool: ThreadPool,
+    thread_count: usize,
+    /// Those of the batches that are ahead of the block in the threads' queue.
+    earlier_results: Vec<SignedRequests>,
 }
 
 impl SignatureChecker {
-    /// Checks the requests of a proposed block that this replica had not received.
+    /// Checks the requests of a proposed block that were not in this replica's pool.
     pub async fn are_requests_signed(self, requests: Vec<UnverifiedRequest>) -> bool {
         let cluster = self.cluster;
         if requests.len() <= MAX_INLINE_BATCH_LENGTH {
             return are_requests_signed(cluster, &requests);
         }
-        let check_batch = |batch: Vec<UnverifiedRequest>| {
-            self.spawn_check(move || are_requests_signed(cluster, &batch))
+        // Threads that lag would otherwise check most requests twice, and so lag further.
+        let check_batch = |mut batch: Vec<UnverifiedRequest>| {
+            let earlier_results = self.earlier_results.clone();
+            self.spawn_check(move || {
+                batch.retain(|unverified| !is_verified(&earlier_results, unverified.request()));
+                are_requests_signed(cluster, &batch)
+            })
         };
-        let batches = futures::stream::iter(requests).chunks(MIN_PARALLEL_BATCH_LENGTH);
-        let results =
-            batches.map(check_batch).buffer_unordered(2 * self.pool.current_num_threads());
+        let length = requests.len().div_ceil(self.thread_count);
+        let batches = futures::stream::iter(requests)
+            .chunks(length.clamp(MIN_PARALLEL_BATCH_LENGTH, BATCH_LENGTH));
+        let results = batches.map(check_batch).buffer_unordered(2 * self.thread_count);
         results.all(|result| std::future::ready(result.unwrap_or(false))).await
     }
 
@@ -156,7 +184,54 @@ impl SignatureChecker {
         check: impl FnOnce() -> T + Send + 'static,
     ) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
-        self.pool.spawn(move || drop(sender.send(check())));
+        self.pool.spawn_ok(async move { drop(sender.send(check())) });
         receiver
+    }
+}
+
+fn is_verified(results: &[SignedRequests], request: &Request) -> bool {
+    let mut verified = results.iter().filter_map(|requests| requests.get()).flatten();
+    verified
+        .any(|verified| verified.signature == request.signature && verified.body == request.body)
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_testing::IncrementService;
+    use selex_types::{
+        ClientId, Command, RequestBody, RequestId, RequestNumber, SecretKey, SessionId,
+    };
+
+    use super::*;
+
+    fn create_request(cluster: ClusterId, number: u64) -> Request {
+        let (key, number) = (SecretKey::from_seed([1; 32]), RequestNumber(number));
+        let id = RequestId { client: ClientId(0), session: SessionId(1), number };
+        let (terms, command) = (None, Command::Acknowledge);
+        key.sign(
+            cluster,
+            RequestBody { id, key: key.public_key(), acknowledged: number, terms, command },
+        )
+    }
+
+    #[tokio::test]
+    async fn block_check_skips_only_requests_that_equal_a_verified_one() {
+        let cluster = ClusterId([1; 16]);
+        // A check of `recorded` would fail, which shows whether it is skipped.
+        let (valid, recorded) = (create_request(cluster, 0), create_request(ClusterId([2; 16]), 1));
+        let mut checker = Verifier::new(cluster, 1).unwrap().get_checker();
+        checker.earlier_results.push(Arc::new(vec![valid.clone(), recorded.clone()].into()));
+        for (request, expected) in [
+            (recorded.clone(), true),
+            (create_request(cluster, 2), true),
+            (Request { signature: valid.signature, ..recorded }, false),
+        ] {
+            let requests =
+                std::iter::repeat_n(valid.clone(), MAX_INLINE_BATCH_LENGTH).chain([request]);
+            let service = IncrementService { object_bytes: 1 };
+            let requests =
+                requests.map(|request| UnverifiedRequest::new(&service, request).unwrap());
+            assert_eq!(checker.clone().are_requests_signed(requests.collect()).await, expected);
+        }
     }
 }

@@ -148,6 +148,12 @@ impl UnverifiedRequest {
 #[derive(Clone, Debug)]
 pub struct VerifiedRequest(pub(crate) Arc<PlannedRequest>);
 
+impl VerifiedRequest {
+    pub fn request(&self) -> &Request {
+        &self.0.request
+    }
+}
+
 /// A request that no correct replica ever orders.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("request {digest:?} is invalid: {reason}")]

@@ -7,11 +7,12 @@
 use borsh::BorshDeserialize;
 use selex_service::limits::PAGE_BYTES;
 use selex_service::{Object, ObjectView, Timestamp};
+use selex_types::prefetch;
 
 use super::compact::{CompactWord, compute_migrated_floor};
 use super::layout::{
     CLASS_BYTES, CLASS_NAMES_OFFSET, CLASSES_OFFSET, COMPACT_FORMAT_VERSION, ClassRecord,
-    DETAILS_BYTES, FORMAT_VERSION, MARK_BYTES, QUOTE_BYTES, QUOTES_OFFSET, SLOT_BYTES,
+    DETAILS_BYTES, FORMAT_VERSION, MARK_BYTES, QUOTE_BYTES, QUOTES_OFFSET, SLOT_BYTES, WORD_BYTES,
 };
 use super::{Details, Header, Quote, StoredMarket};
 use crate::error::check_version;
@@ -23,7 +24,6 @@ const FORMAT: &str = "market-data object";
 const SHOCKS_BYTES: usize = 2 * SCENARIO_COUNT;
 const FORMAT_1_SHOCKS_OFFSET: usize = 16;
 const FORMAT_1_PRICES_OFFSET: usize = FORMAT_1_SHOCKS_OFFSET + RISK_CLASS_COUNT * SHOCKS_BYTES;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// The market data in its object. Creating one costs a pointer per page.
 pub struct MarketView<'a> {
@@ -216,19 +216,17 @@ impl<'a> MarketView<'a> {
         i64::from_le_bytes(self.read_aligned(offset))
     }
 
-    /// Prepares for `lookup_count` quotes. If they would reach most of the quotes' cache lines, it
-    /// reads those in order, which is several times faster than missing them one by one.
-    pub(crate) fn prefetch_quotes(&self, lookup_count: usize) {
-        let byte_count = match self.header.is_compact() {
-            true => self.header.get_details_offset(),
-            false => self.header.get_marks_offset(),
+    /// Starts loading the quotes at `indexes`, so that their cache misses overlap. Any index is allowed.
+    #[inline]
+    pub(crate) fn prefetch_quotes(&self, indexes: impl Iterator<Item = u32>) {
+        let (start, stride) = match self.header.is_compact() {
+            _ if self.has_format_1() => (FORMAT_1_PRICES_OFFSET, MARK_BYTES),
+            true => (self.header.get_word_offset(0), WORD_BYTES),
+            false => (QUOTES_OFFSET, QUOTE_BYTES),
         };
-        if lookup_count >= byte_count / CACHE_LINE_BYTES / 2 {
-            for page in self.pages.iter().take(byte_count.div_ceil(PAGE_BYTES)) {
-                let bytes = page.iter().step_by(CACHE_LINE_BYTES);
-                std::hint::black_box(bytes.fold(0, |sum, byte| sum ^ byte));
-            }
-        }
+        let get_byte =
+            |offset: usize| self.pages.get(offset / PAGE_BYTES)?.get(offset % PAGE_BYTES);
+        indexes.filter_map(|index| get_byte(start + index as usize * stride)).for_each(prefetch);
     }
 
     /// In format 1 each class is an offset group of its own, since nothing says otherwise.

@@ -2,6 +2,7 @@
 
 use selex_service::limits::PAGE_BYTES;
 use selex_service::{ObjectId, ObjectView, Timestamp};
+use selex_types::prefetch;
 
 use super::netting::{create_netted_lots, net_records};
 use super::record::{
@@ -84,9 +85,13 @@ impl<'a> PortfolioView<'a> {
     }
 
     pub fn compute_exposure(&self, market: &MarketView) -> Exposure {
-        market.prefetch_quotes(self.record_count);
         let mut exposure = Exposure::default();
-        for records in self.iter_pages(self.summary.closed_record_count as usize) {
+        let mut pages = self.iter_pages(self.summary.closed_record_count as usize).peekable();
+        while let Some(records) = pages.next() {
+            market.prefetch_quotes(records.iter().map(|record| record::get_position(record).0));
+            // Two records share a cache line.
+            let next_records = pages.peek().copied().unwrap_or_default().iter().step_by(2);
+            next_records.for_each(|record| prefetch(&record[0]));
             let lots = records.iter().filter(|record| record::is_lot(record));
             let positions = lots.map(record::get_position);
             exposure.add_positions(positions.map(|(index, size)| (market.get_quote(index), size)));

@@ -32,10 +32,9 @@ pub(crate) fn name_connection_thread(index: usize) -> String {
 /// Makes [`pin_thread`] effective if the process may run on exactly `thread_count` cores, and those
 /// give each kind of thread at least one.
 pub(crate) fn assign_cores(thread_count: u16) -> std::io::Result<()> {
-    let allowed = sched_getaffinity(None)?;
+    let cores = list_allowed_cores()?;
     let names = list_thread_names(thread_count);
-    if names.len() == usize::from(thread_count) && allowed.count() == u32::from(thread_count) {
-        let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+    if names.len() == usize::from(thread_count) && cores.len() == names.len() {
         CORES.get_or_init(|| names.into_iter().zip(cores).collect());
     }
     Ok(())
@@ -58,14 +57,23 @@ pub(crate) fn pin_thread() {
 /// Does the same for a thread with `name`. A name without a core of its own gets that of [`JOB`].
 pub(crate) fn pin_thread_as(name: &str) {
     let Some(cores) = CORES.get() else { return };
-    let mut set = CpuSet::new();
-    cores
-        .iter()
-        .find(|(known, _)| known == name || known == JOB)
-        .inspect(|(_, core)| set.set(*core));
-    if let Err(error) = sched_setaffinity(None, &set) {
-        tracing::warn!(%error, name, "cannot pin a thread");
+    if let Some(&(_, core)) = cores.iter().find(|(known, _)| known == name || known == JOB) {
+        pin_thread_to_core(core);
     }
+}
+
+pub(crate) fn pin_thread_to_core(core: usize) {
+    let mut set = CpuSet::new();
+    set.set(core);
+    if let Err(error) = sched_setaffinity(None, &set) {
+        tracing::warn!(%error, core, "cannot pin a thread");
+    }
+}
+
+/// Lists the cores on which the calling thread may run.
+pub(crate) fn list_allowed_cores() -> std::io::Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
 #[cfg(test)]

@@ -24,8 +24,9 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::crash_log::CrashLog;
-use super::priority::lower_thread_priority;
+use super::priority::{list_execution_cores, lower_thread_priority};
 use super::watchdog::{ExecutionGuard, Watchdog};
+use crate::threads::pin_thread_to_core;
 
 /// A thread announces its results late by at most this much estimated work, so that short
 /// executions share a wake-up.
@@ -59,6 +60,8 @@ impl Shared {
 pub struct Executor {
     shared: Arc<Shared>,
     threads: Vec<(Thread, rtrb::Consumer<(ExecutionOutput, u32)>)>,
+    /// The core of each thread. Empty if they are not pinned.
+    cores: Vec<usize>,
     watchdogs: Vec<Watchdog>,
     event: AsyncFd<Arc<OwnedFd>>,
     pub sleeping_execution_count: u64,
@@ -83,6 +86,7 @@ impl Executor {
         let mut executor = Self {
             shared,
             threads: Vec::new(),
+            cores: list_execution_cores(thread_count)?,
             watchdogs: Vec::new(),
             event,
             sleeping_execution_count: 0,
@@ -92,7 +96,11 @@ impl Executor {
             let (shared, service) = (executor.shared.clone(), service.clone());
             let guard = Arc::new(ExecutionGuard::new(crash_log.get_file()));
             let thread = ExecutionThread { index, shared, service, guard: guard.clone(), outputs };
+            let core = executor.cores.get(index).copied();
             let thread = spawn_thread(format!("execute-{index}"), use_low_priority, move || {
+                if let Some(core) = core {
+                    pin_thread_to_core(core);
+                }
                 thread.run();
             })?;
             executor.threads.push((thread.thread().clone(), consumer));
@@ -108,8 +116,15 @@ impl Executor {
         let job = Box::new(Job { execution, attempt, is_slow, sleeps });
         let replaced = self.shared.lock_jobs().insert(rank, job);
         assert!(replaced.is_none(), "two executions have {rank:?}");
-        if let Some(index) = self.shared.is_parked.iter().position(|flag| flag.swap(false, SeqCst))
-        {
+        self.unpark_thread();
+    }
+
+    /// Wakes one parked thread. The one that is pinned to the caller's core is the last choice.
+    fn unpark_thread(&self) {
+        let (own_core, is_parked) = (rustix::thread::sched_getcpu(), &self.shared.is_parked);
+        let first = self.cores.partition_point(|&core| core <= own_core);
+        let mut indexes = (first..is_parked.len()).chain(0..first);
+        if let Some(index) = indexes.find(|&index| is_parked[index].swap(false, SeqCst)) {
             self.threads[index].0.unpark();
         }
     }

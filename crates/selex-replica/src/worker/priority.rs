@@ -1,10 +1,12 @@
-//! The scheduling priority of execution threads.
+//! The scheduling priority and the cores of execution threads.
 //!
 //! Protocol threads must preempt them, and other programs must not starve them, as they would under
 //! `SCHED_IDLE`. See `journal/replica-threads.md`.
 
 use std::io;
 use std::time::Duration;
+
+use crate::threads::list_allowed_cores;
 
 /// Gives a thread a third of the weight of one at the process's own priority.
 const NICE_INCREMENT: i32 = 5;
@@ -31,22 +33,44 @@ pub fn lower_thread_priority() -> io::Result<()> {
     if code == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
+/// Returns a core for each of `thread_count` threads if the process is restricted to that many of the
+/// machine's cores, and so presumably has them to itself. Otherwise it returns none.
+///
+/// The kernel wakes unpinned threads on one core while others are idle (journal/one-machine-profile.md).
+#[allow(unsafe_code)]
+pub fn list_execution_cores(thread_count: usize) -> io::Result<Vec<usize>> {
+    let cores = list_allowed_cores()?;
+    // SAFETY: the call has no preconditions.
+    let online_count = unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) };
+    let is_exclusive = cores.len() == thread_count && (thread_count as libc::c_long) < online_count;
+    Ok(if is_exclusive { cores } else { Vec::new() })
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+    use rustix::thread::sched_getcpu;
     use rustix::time::{ClockId, clock_gettime};
 
     use super::*;
+    use crate::threads::pin_thread_to_core;
+
+    #[test]
+    fn threads_are_pinned_only_if_each_has_one_of_the_restricted_cores() {
+        let (allowed_count, core) = (list_allowed_cores().unwrap().len(), sched_getcpu());
+        pin_thread_to_core(core);
+        assert!(list_execution_cores(2).unwrap().is_empty());
+        if allowed_count > 1 {
+            assert_eq!(list_execution_cores(1).unwrap(), [core]);
+        }
+    }
 
     /// Compares CPU times on one core, so the load of other processes does not matter.
     #[test]
     fn execution_thread_gets_a_share_of_a_busy_core() {
         let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-        let mut cores = CpuSet::new();
-        cores.set(sched_getcpu());
-        sched_setaffinity(None, &cores).unwrap();
+        pin_thread_to_core(sched_getcpu());
         let (busy_time, is_stopped) = (Duration::from_millis(300), AtomicBool::new(false));
         let execution_time = std::thread::scope(|scope| {
             let execution = scope.spawn(|| {

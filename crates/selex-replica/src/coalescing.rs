@@ -8,7 +8,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use selex_protocol::coordinator::LOADED_BLOCK_INTERVAL;
+use selex_protocol::coordinator::{LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL};
 
 const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(1000);
 const PERIOD: Duration = Duration::from_millis(100);
@@ -25,8 +25,10 @@ thread_local! {
 
 /// Sets the calling thread's interval from the present interval between blocks.
 pub(crate) fn follow_block_interval(block_interval: Duration) {
-    let is_loaded = block_interval >= LOADED_BLOCK_INTERVAL;
-    LOAD_INTERVAL.set(if is_loaded { block_interval / WAKES_PER_BLOCK } else { Duration::ZERO });
+    // It changes in steps. A proportional delay would lengthen the backlog, and so the block interval.
+    let mut steps = [MAX_BLOCK_INTERVAL, LOADED_BLOCK_INTERVAL].into_iter();
+    let step = steps.find(|&step| block_interval >= step).unwrap_or_default();
+    LOAD_INTERVAL.set(step / WAKES_PER_BLOCK);
 }
 
 /// Counts a request toward the rate of the calling thread.

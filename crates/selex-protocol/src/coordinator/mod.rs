@@ -53,8 +53,8 @@ use selex_types::{Height, Now, StableCheckpoint, StoredHistory};
 
 use admission::PlannedRequest;
 pub use admission::{
-    DecodedBlock, InvalidRequest, LOADED_BLOCK_INTERVAL, UnverifiedRequest, VerifiedRequest,
-    are_requests_signed, verify_requests,
+    DecodedBlock, InvalidRequest, LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL, UnverifiedRequest,
+    VerifiedRequest, are_requests_signed, verify_requests,
 };
 use announcer::Announcer;
 pub use announcer::HEARTBEAT_INTERVAL;

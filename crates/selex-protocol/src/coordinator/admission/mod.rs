@@ -37,7 +37,7 @@ use super::exchange::{ExecutionCost, Progress};
 use super::ordering::{Context, Outbox};
 use super::state::{OrderedRequest, session};
 use crate::PeerError;
-pub use pacing::LOADED_BLOCK_INTERVAL;
+pub use pacing::{LOADED_BLOCK_INTERVAL, MAX_BLOCK_INTERVAL};
 pub use planning::DecodedBlock;
 pub(super) use planning::PlannedBlock;
 pub(super) use pool::Subscribers;

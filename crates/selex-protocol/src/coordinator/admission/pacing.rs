@@ -1,4 +1,4 @@
-//! Measures the load period by period, and adapts the block interval and the window to it.
+//! Adapts the block interval and the window to the load.
 
 use std::time::Duration;
 
@@ -16,15 +16,18 @@ const BLOCK_INTERVALS: [(u64, Duration); 3] =
     [(0, BLOCK_INTERVAL), (40, Duration::from_millis(8)), (58, LOADED_BLOCK_INTERVAL)];
 /// The least interval between blocks while the executors are near their capacity.
 pub const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(11);
-/// A longer interval costs no latency while the executors' queues outlast it, so it grows to the
-/// uncertified work just after a block, less this much.
-const QUEUE_RESERVE: Duration = Duration::from_millis(32);
-const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
+/// A longer interval costs no latency while the executors' queues outlast it. So the next block follows
+/// when only this much uncertified work remains, which covers the transit of tasks and receipts.
+const QUEUE_RESERVE: Duration = Duration::from_millis(24);
+/// The interval between blocks while embedded workers are saturated.
+pub const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
 const PACING_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Pacing {
     pub block_interval: Duration,
+    /// The lower limit of `block_interval`, which follows the utilization.
+    pub min_block_interval: Duration,
     /// See [`Sample::is_saturated`].
     pub is_saturated: bool,
     pub last_ordered_at: LocalTime,
@@ -39,8 +42,6 @@ pub(super) struct Period {
     pub request_count: u64,
     pub cost_us: u64,
     pub time_ns: u64,
-    /// The least uncertified work.
-    min_backlog_us: u64,
     /// The least time for the pooled normal requests.
     min_pooled_ns: u64,
     /// The counters at `start`.
@@ -52,7 +53,6 @@ impl Admission {
     /// Ends the period if it is due.
     pub(super) fn update_pacing(&mut self, context: &Context, outbox: &mut Outbox) {
         let period = &mut self.pacing.period;
-        period.min_backlog_us = period.min_backlog_us.min(self.backlog.get_ordered_cost_us());
         // A stall says nothing about the capacity.
         let is_stalled = context.now > self.pacing.last_ordered_at + PACING_PERIOD;
         let pooled_ns = if is_stalled { 0 } else { self.pool.queue.get_normal_time_ns() };
@@ -63,7 +63,6 @@ impl Admission {
         }
         let next = Period {
             start: context.now,
-            min_backlog_us: u64::MAX,
             min_pooled_ns: u64::MAX,
             certified_count: context.conditions.certified_count,
             certification_wait_us: context.conditions.certification_wait_us,
@@ -88,27 +87,27 @@ impl Admission {
             };
             self.window.record_sample(sample, self.get_nominal_window(context));
         }
-        let block_interval = match context.config.tuning.shares_cores_with_worker {
-            true => self.choose_block_interval(&period, elapsed),
-            false => BLOCK_INTERVAL,
-        };
-        if std::mem::replace(&mut self.pacing.block_interval, block_interval) != block_interval {
-            outbox.send_to_agreement(AgreementCommand::SetBlockInterval(block_interval));
-        }
-    }
-
-    fn choose_block_interval(&self, period: &Period, elapsed: Duration) -> Duration {
         let capacity_us = self.costs.compute_capacity_us(elapsed).max(1);
         let utilization_percent = 100 * period.cost_us / capacity_us;
         let step = BLOCK_INTERVALS.iter().rfind(|(percent, _)| utilization_percent >= *percent);
-        let (_, min_interval) = *step.expect("the first step is for no utilization");
-        if self.pool.len() == 0 {
-            return min_interval;
+        self.pacing.min_block_interval = match step {
+            Some(&(_, interval)) if context.config.tuning.shares_cores_with_worker => interval,
+            _ => BLOCK_INTERVAL,
+        };
+        if period.request_count == 0 {
+            self.update_block_interval(context, outbox);
         }
-        // The queues are shortest just before a block, by one interval of work.
-        let min_queue_time = elapsed.mul_f64(period.min_backlog_us as f64 / capacity_us as f64);
-        (min_queue_time + self.pacing.block_interval)
-            .saturating_sub(QUEUE_RESERVE)
-            .clamp(min_interval, MAX_BLOCK_INTERVAL)
+    }
+
+    /// Sets the time from the latest proposal, which the backlog must include, to the next one.
+    pub fn update_block_interval(&mut self, context: &Context, outbox: &mut Outbox) {
+        let queue_time = match context.config.tuning.shares_cores_with_worker {
+            true => Duration::from_nanos(self.backlog.get_time_ns()).saturating_sub(QUEUE_RESERVE),
+            false => Duration::ZERO,
+        };
+        let interval = queue_time.clamp(self.pacing.min_block_interval, MAX_BLOCK_INTERVAL);
+        if std::mem::replace(&mut self.pacing.block_interval, interval) != interval {
+            outbox.send_to_agreement(AgreementCommand::SetBlockInterval(interval));
+        }
     }
 }

@@ -113,13 +113,12 @@ impl Admission {
         }
         let (tuning, scale) =
             (&context.config.tuning, self.window.get_scale() * get_open_share(context));
-        let create_limit = |queue, scale| {
-            Limit::new(self.window.get_nominal_length(queue, self.pacing.block_interval), scale)
-        };
-        let limit = create_limit(tuning.window, scale);
+        let create_limit =
+            |queue, interval| Limit::new(self.window.get_nominal_length(queue, interval), scale);
+        let limit = create_limit(tuning.window, self.pacing.block_interval);
+        // The block interval follows the backlog, so these windows must not follow that interval.
         let [heavy_limit, low_limit] = [tuning.heavy_client_window, tuning.low_priority_window]
-            .map(|queue| create_limit(queue, scale));
-
+            .map(|queue| create_limit(queue, self.pacing.min_block_interval));
         let light_time_ns = limit.time_ns / HEAVY_CLIENT_DIVISOR;
         let are_heavy_clients_limited = context.now < self.heavy_clients_limited_until;
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());

@@ -205,3 +205,18 @@ fn measured_costs_raise_the_declared_ones() {
     assert_within(fixture.submit_writes(BUSY, 0..1000), 18..23);
     assert_eq!(fixture.propose_block().len(), 3);
 }
+
+#[test]
+fn block_interval_follows_the_backlog_only_with_an_embedded_worker() {
+    for (is_embedded, expected_ms) in [(true, [5, 16, 40]), (false, [5; 3])] {
+        let mut fixture = Fixture::new();
+        fixture.context.config.tuning.shares_cores_with_worker = is_embedded;
+        let intervals_ms = [0..10, 10..40, 40..200].map(|objects| {
+            fixture.submit_writes(BUSY, objects);
+            fixture.propose_block();
+            fixture.admission.update_block_interval(&fixture.context, &mut fixture.outbox);
+            fixture.admission.pacing.block_interval.as_millis()
+        });
+        assert_eq!(intervals_ms, expected_ms);
+    }
+}

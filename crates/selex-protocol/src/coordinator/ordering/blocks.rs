@@ -25,6 +25,7 @@ impl OrderingHalf {
             return Bytes::new();
         };
         self.speculator.set_proposal(block.clone(), None);
+        self.admission.update_block_interval(&self.context, &mut self.outbox);
         block.payload.clone()
     }
 
@@ -43,6 +44,7 @@ impl OrderingHalf {
             let unverified_block = (!unverified.is_empty()).then_some(block.digest);
             self.speculator.set_proposal(planned.clone(), unverified_block);
         }
+        self.admission.update_block_interval(&self.context, &mut self.outbox);
         verdict
     }
 

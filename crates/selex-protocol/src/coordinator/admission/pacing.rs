@@ -19,8 +19,9 @@ pub const LOADED_BLOCK_INTERVAL: Duration = Duration::from_millis(11);
 /// A longer interval costs no latency while the executors' queues outlast it. So the next block follows
 /// when only this much uncertified work remains, which covers the transit of tasks and receipts.
 const QUEUE_RESERVE: Duration = Duration::from_millis(24);
-/// The interval between blocks while embedded workers are saturated.
-pub const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
+/// The interval between blocks while embedded workers are saturated. Otherwise the limit is half of it,
+/// since a backlog of a few long requests leaves executors idle.
+pub const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(80);
 const PACING_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -105,7 +106,8 @@ impl Admission {
             true => Duration::from_nanos(self.backlog.get_time_ns()).saturating_sub(QUEUE_RESERVE),
             false => Duration::ZERO,
         };
-        let interval = queue_time.clamp(self.pacing.min_block_interval, MAX_BLOCK_INTERVAL);
+        let max_interval = MAX_BLOCK_INTERVAL / if self.pacing.is_saturated { 1 } else { 2 };
+        let interval = queue_time.clamp(self.pacing.min_block_interval, max_interval);
         if std::mem::replace(&mut self.pacing.block_interval, interval) != interval {
             outbox.send_to_agreement(AgreementCommand::SetBlockInterval(interval));
         }

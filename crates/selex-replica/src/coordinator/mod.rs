@@ -74,6 +74,8 @@ pub fn run_replica(arguments: ReplicaArguments, factory: ServiceFactory) -> anyh
     });
     if settings.embedded_worker.is_none() {
         threads::assign_cores(thread_count)?;
+    } else if let Err(error) = crate::worker::priority::shorten_time_slice() {
+        tracing::warn!(%error, "cannot shorten the time slice of the protocol threads");
     }
     run_on_threads(thread_count, async move {
         let mut drivers = start_drivers(process, settings, thread_count).await?;

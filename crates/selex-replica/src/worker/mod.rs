@@ -11,7 +11,7 @@ mod faults;
 mod inbound;
 mod outbound;
 mod prefault;
-mod priority;
+pub(crate) mod priority;
 mod session;
 #[cfg(test)]
 mod tests;

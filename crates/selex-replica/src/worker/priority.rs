@@ -1,4 +1,4 @@
-//! The scheduling priority and the cores of execution threads.
+//! The scheduling priority and the cores of execution threads and protocol threads.
 //!
 //! Protocol threads must preempt them, and other programs must not starve them, as they would under
 //! `SCHED_IDLE`. See `journal/replica-threads.md`.
@@ -15,16 +15,27 @@ const MAX_NICE: i32 = 19;
 const TIME_SLICE: Duration = Duration::from_millis(4);
 
 /// Lowers the priority of the calling thread, which needs no privilege.
-#[allow(unsafe_code)]
 pub fn lower_thread_priority() -> io::Result<()> {
+    set_scheduling(Some(libc::SCHED_BATCH), NICE_INCREMENT, TIME_SLICE)
+}
+
+/// Makes the calling thread, and those that it then starts, wait less for a core when they wake.
+/// Their share of the CPU time stays the same (journal/short-requests.md).
+pub fn shorten_time_slice() -> io::Result<()> {
+    set_scheduling(None, 0, Duration::from_micros(300))
+}
+
+/// Without a `policy`, the calling thread keeps its own.
+#[allow(unsafe_code)]
+fn set_scheduling(policy: Option<i32>, nice_increment: i32, slice: Duration) -> io::Result<()> {
     let nice = rustix::process::getpriority_process(None)?;
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_BATCH as u32,
-        sched_flags: 0,
-        sched_nice: (nice + NICE_INCREMENT).min(MAX_NICE),
+        sched_policy: policy.unwrap_or_default() as u32,
+        sched_flags: if policy.is_none() { libc::SCHED_FLAG_KEEP_POLICY as u64 } else { 0 },
+        sched_nice: (nice + nice_increment).min(MAX_NICE),
         sched_priority: 0,
-        sched_runtime: TIME_SLICE.as_nanos() as u64,
+        sched_runtime: slice.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };

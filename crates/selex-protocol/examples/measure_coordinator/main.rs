@@ -174,6 +174,7 @@ impl<'a> Replica<'a> {
             3 => self.ordering.handle_input(now, OrderingInput::Block(self.get_block())),
             _ => {}
         }
+        self.ordering.predict_proposal();
         self.ordering.drain_actions().into_iter().find_map(|action| match action {
             OrderingAction::SendToTracking(events) => Some(events),
             _ => None,

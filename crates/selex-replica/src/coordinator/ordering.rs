@@ -1,7 +1,11 @@
-//! The task that owns the coordinator's ordering half. It serves agreement before the clients.
+//! The task that owns the coordinator's ordering half.
+//!
+//! While it is busy, agreement and the clients get equal shares of its time. With priority for
+//! agreement, requests would be seen in a block before their submission, which doubles their cost.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use futures::StreamExt;
 use selex_protocol::coordinator::{
@@ -47,8 +51,10 @@ impl Driver for OrderingDriver {
             self.handle_input(OrderingInput::Tracking(events));
             event_count += 1;
         }
-        event_count += self.poll_verifier(context)? + self.poll_agreement(context)?;
-        event_count += self.poll_clients(context);
+        event_count += self.poll_verifier(context)?;
+        let started_at = Instant::now();
+        event_count += self.poll_agreement(context)?;
+        event_count += self.serve_clients(context, Instant::now() + started_at.elapsed())?;
         if self.timer.poll_tick(context).is_ready() {
             self.handle_tick();
             event_count += 1;
@@ -57,6 +63,9 @@ impl Driver for OrderingDriver {
             return Poll::Pending;
         }
         self.verifier.start_batch_if_due();
+        if !self.has_queued_events() {
+            self.half.predict_proposal();
+        }
         Poll::Ready(self.perform_actions())
     }
 
@@ -122,14 +131,24 @@ impl OrderingDriver {
     }
 
     fn poll_agreement(&mut self, context: &mut Context) -> anyhow::Result<usize> {
+        let Poll::Ready(Some(event)) = self.inbox.agreement.poll_recv(context) else {
+            return Ok(0);
+        };
+        self.now = self.agreement.slot.read_clocks();
+        self.handle_agreement_event(event);
+        self.perform_actions().map(|()| 1)
+    }
+
+    /// Handles clients' messages and their checked signatures, until none waits or `deadline`.
+    fn serve_clients(&mut self, context: &mut Context, deadline: Instant) -> anyhow::Result<usize> {
         let mut event_count = 0;
-        while let Poll::Ready(Some(event)) = self.inbox.agreement.poll_recv(context) {
-            self.now = self.agreement.slot.read_clocks();
-            self.handle_agreement_event(event);
-            self.perform_actions()?;
-            event_count += 1;
+        loop {
+            let added_count = self.poll_verifier(context)? + self.poll_clients(context);
+            event_count += added_count;
+            if added_count == 0 || Instant::now() >= deadline {
+                return Ok(event_count);
+            }
         }
-        Ok(event_count)
     }
 
     fn handle_agreement_event(&mut self, event: AgreementEvent) {

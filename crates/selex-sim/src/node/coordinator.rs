@@ -110,6 +110,7 @@ impl Cluster {
         let now = self.read_clocks(node);
         let ordering = &mut self.nodes[node].process.as_mut()?.ordering;
         let result = call(ordering, now);
+        ordering.predict_proposal();
         for action in ordering.drain_actions() {
             match action {
                 OrderingAction::SendToClient { connection, message } => {

@@ -112,10 +112,14 @@ impl OrderingHalf {
         admission.filter_new_requests(context, outbox, connection, requests)
     }
 
-    /// Returns the effects of the calls since the last drain, in the order to carry them out. It
-    /// first speculates on the latest proposal, so answer agreement before this call.
-    pub fn drain_actions(&mut self) -> Vec<OrderingAction> {
+    /// Starts this replica's executions of the latest proposal. That only saves latency, so call it
+    /// when no input is waiting.
+    pub fn predict_proposal(&mut self) {
         self.speculator.predict_proposal(&self.context, &mut self.outbox, &self.admission);
+    }
+
+    /// Returns the effects of the calls since the last drain, in the order to carry them out.
+    pub fn drain_actions(&mut self) -> Vec<OrderingAction> {
         self.outbox.drain()
     }
 

@@ -5,7 +5,7 @@ use std::time::Instant;
 use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
 use crate::identity::Attempt;
-use crate::tracker::MIN_RETRY_DELAY;
+use crate::tracker::{FlowId, MIN_RETRY_DELAY};
 use crate::{Accepted, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter};
 
 pub(crate) struct Pending<S> {
@@ -18,6 +18,10 @@ pub(crate) struct Pending<S> {
     pub expiry_polled_at: Option<Instant>,
     pub waiters: Vec<Waiter<S>>,
     pub submitted_at: Instant,
+    /// The congestion window in which the request still counts.
+    pub flow: Option<FlowId>,
+    /// The replicas whose queue for that flow was too long.
+    congested: ReplicaSet,
     /// The digest of each distinct answer, with its senders. A replica is in at most one entry.
     answers: Vec<(Digest, ReplicaSet)>,
     pub first_answer_at: Option<Instant>,
@@ -57,6 +61,8 @@ impl<S: ResultSender> Pending<S> {
         poll_due_at: Instant,
     ) -> Self {
         Self {
+            flow: request.get_flow(),
+            congested: ReplicaSet::EMPTY,
             request,
             attempt,
             expires_at,
@@ -149,7 +155,7 @@ impl<S: ResultSender> Pending<S> {
             Refusal::UnknownRequest if self.resubmitted.insert(replica) => return true,
             Refusal::UnknownRequest => {}
             Refusal::Unauthorized => drop(self.unauthorized.insert(replica)),
-            Refusal::Overloaded => drop(self.overloaded.insert(replica)),
+            Refusal::Overloaded | Refusal::Throttled => drop(self.overloaded.insert(replica)),
             Refusal::ReplyQuotaExceeded => self.is_over_quota = true,
             Refusal::UnsupportedLogicVersion => drop(self.unsupported.insert(replica)),
             Refusal::NotReady => {}
@@ -159,6 +165,12 @@ impl<S: ResultSender> Pending<S> {
         }
         self.refusing.insert(replica);
         false
+    }
+
+    /// Returns how many replicas have refused the request with [`Refusal::Overloaded`].
+    pub fn record_congestion(&mut self, replica: ReplicaId) -> usize {
+        self.congested.insert(replica);
+        self.congested.len()
     }
 
     /// Returns the replicas to which the request is sent again now.

@@ -78,6 +78,9 @@ pub enum Refusal {
     Unauthorized,
     /// The request needs a logic version that is not in force, or sets one that the replica lacks.
     UnsupportedLogicVersion,
+    /// Like `Overloaded`, but the limit does not concern the client's other requests: the request
+    /// names a hot object, or the service forbids it.
+    Throttled,
 }
 
 /// A question to one replica. Nothing is ordered, so the requester verifies or compares responses.

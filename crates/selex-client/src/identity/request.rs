@@ -1,7 +1,7 @@
 //! A numbered request, and its latest signed attempt.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use selex_types::{
 };
 
 use super::session::Session;
+use crate::tracker::FlowId;
 
 /// By default, the longest time from signing an attempt to its deadline. A longer call signs further attempts,
 /// so the cluster does little work for a caller that has gone.
@@ -34,6 +35,7 @@ struct Prepared {
     contents: Option<Contents>,
     /// No earlier attempt has a later deadline.
     attempt: Mutex<Option<Attempt>>,
+    was_sent: AtomicBool,
 }
 
 /// What attempts are signed from.
@@ -79,14 +81,18 @@ impl Attempt {
 
 impl PreparedRequest {
     pub(super) fn new(contents: Contents) -> Self {
-        Self(Arc::new(Prepared { contents: Some(contents), attempt: Mutex::new(None) }))
+        Self(Arc::new(Prepared {
+            contents: Some(contents),
+            attempt: Mutex::new(None),
+            was_sent: false.into(),
+        }))
     }
 
     /// Wraps the last attempt that an earlier process signed, to learn the request's outcome. It
     /// keeps its deadline.
     pub fn restore(request: Request) -> Self {
         let attempt = Mutex::new(Some(Attempt::new(request)));
-        Self(Arc::new(Prepared { contents: None, attempt }))
+        Self(Arc::new(Prepared { contents: None, attempt, was_sent: true.into() }))
     }
 
     /// Returns the latest signed attempt. There is none before the request is first sent.
@@ -125,6 +131,21 @@ impl PreparedRequest {
 
     pub(crate) fn get_encoded_attempt(&self) -> Option<Attempt> {
         self.0.attempt.lock().clone()
+    }
+
+    pub(crate) fn mark_sent(&self) {
+        self.0.was_sent.store(true, Ordering::Relaxed);
+    }
+
+    /// Replicas answer a repeat of an ordered request even when they are overloaded.
+    pub(crate) fn was_sent(&self) -> bool {
+        self.0.was_sent.load(Ordering::Relaxed)
+    }
+
+    /// Returns `None` for an administrative command and for a restored request.
+    pub(crate) fn get_flow(&self) -> Option<FlowId> {
+        let Contents { session, options, command, .. } = self.0.contents.as_ref()?;
+        matches!(command, Command::Service(_)).then_some((session.signer.client, options.priority))
     }
 
     pub(crate) fn is_restored(&self) -> bool {

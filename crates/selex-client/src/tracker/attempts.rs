@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use selex_types::{Digest, ReplicaId, Timestamp};
 
+use super::congestion::refuse_call;
 use super::{MIN_RETRY_DELAY, Tracker, add_jitter, schedule_retry};
 use crate::identity::{Attempt, MIN_DEADLINE_EXTENSION};
 use crate::pending::Pending;
@@ -15,7 +16,7 @@ use crate::{CallError, PreparedRequest, ResultSender, Waiter};
 
 /// The longest delay of the retry after the whole cluster has refused a request. A call with less time
 /// left ends at that refusal.
-const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
+pub(super) const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(2);
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
 /// A replica counts as shedding load for this long after a refusal.
 const SHEDDING_TIMEOUT: Duration = Duration::from_millis(200);
@@ -23,6 +24,11 @@ const SHEDDING_TIMEOUT: Duration = Duration::from_millis(200);
 /// Returns when the cluster's time, which is `time` at `now`, passes the deadline of `attempt`.
 pub(super) fn get_expiry_time(attempt: &Attempt, time: Option<Timestamp>, now: Instant) -> Instant {
     now + time.map_or(Duration::ZERO, |time| attempt.deadline.duration_since(time))
+}
+
+/// Returns whether a refusal for overload ends the call.
+pub(super) fn has_no_time_to_retry<S>(waiter: &Waiter<S>, now: Instant) -> bool {
+    waiter.order_by.is_some_and(|end| end <= now + MAX_OVERLOAD_BACKOFF)
 }
 
 impl<S: ResultSender> Tracker<S> {
@@ -100,7 +106,9 @@ impl<S: ResultSender> Tracker<S> {
         }
         pending.expired.insert(replica);
         if pending.expired.len() >= self.quorums.weak() {
-            self.modify_request(digest, |this, pending| this.handle_proven_expiry(pending, now));
+            self.modify_request(digest, now, |this, pending| {
+                this.handle_proven_expiry(pending, now)
+            });
         }
     }
 
@@ -149,7 +157,7 @@ impl<S: ResultSender> Tracker<S> {
             && pending.first_answer_at.is_none()
             && !self.connected.difference(pending.overloaded).iter().any(is_shedding)
         {
-            self.modify_request(digest, |_, pending| Self::shed_calls(pending, now));
+            self.modify_request(digest, now, |_, pending| Self::shed_calls(pending, now));
         }
     }
 
@@ -157,12 +165,8 @@ impl<S: ResultSender> Tracker<S> {
     fn shed_calls(pending: &mut Pending<S>, now: Instant) {
         // Replicas check the key before their load.
         pending.request.set_key_accepted(true);
-        let is_shed = |waiter: &mut Waiter<S>| {
-            waiter.order_by.is_some_and(|end| end <= now + MAX_OVERLOAD_BACKOFF)
-        };
-        for Waiter { sender, timeout, .. } in pending.waiters.extract_if(.., is_shed) {
-            sender.send_result(Err(CallError::Overloaded { timeout }));
-        }
+        let is_shed = |waiter: &mut Waiter<S>| has_no_time_to_retry(waiter, now);
+        pending.waiters.extract_if(.., is_shed).for_each(refuse_call);
         let backoff =
             (now - pending.submitted_at).clamp(MIN_OVERLOAD_BACKOFF, MAX_OVERLOAD_BACKOFF);
         pending.retry_due_at = Some(now + add_jitter(backoff, pending.attempt.digest));

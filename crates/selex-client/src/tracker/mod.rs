@@ -8,7 +8,8 @@
 //! | too few answers | poll after as long again as the first answer took |
 //! | no answer for several typical latencies | poll, with backoff |
 //! | `UnknownRequest` | submit to that replica at once, the first time |
-//! | `Overloaded` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
+//! | `Overloaded` from f + 1 | halve the identity's congestion window |
+//! | `Overloaded` or `Throttled` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 //!
@@ -16,6 +17,7 @@
 
 mod attempts;
 mod budget;
+mod congestion;
 mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -28,6 +30,8 @@ use selex_types::{
 };
 
 use self::budget::RetryBudget;
+use self::congestion::Congestion;
+pub(crate) use self::congestion::FlowId;
 use crate::clock::{ClusterClock, TimeSample};
 use crate::pending::Pending;
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
@@ -76,6 +80,7 @@ pub struct Tracker<S> {
     retry_budget: RetryBudget,
     /// These polls are useless after their calls' timeouts, so they do not wait behind `repeats`.
     expiry_poll_budget: RetryBudget,
+    congestion: Congestion<S>,
     connected: ReplicaSet,
     /// When each replica last refused a request as overloaded.
     overloaded_at: Vec<Option<Instant>>,
@@ -100,6 +105,7 @@ impl<S: ResultSender> Tracker<S> {
             repeats: VecDeque::new(),
             retry_budget: RetryBudget::new(now),
             expiry_poll_budget: RetryBudget::new(now),
+            congestion: Congestion::default(),
             connected: ReplicaSet::EMPTY,
             overloaded_at: vec![None; quorums.replica_count],
             connection_error: String::new(),
@@ -132,7 +138,10 @@ impl<S: ResultSender> Tracker<S> {
         let request_timeout = self.timers.first().map(|&(time, _)| time);
         let unsigned_timeout = self.unsigned.keys().next().map(|&(time, _)| time);
         let repeat_timeout = self.repeats.front().map(|_| self.retry_budget.get_next_token_time());
-        let timeouts = [request_timeout, unsigned_timeout, repeat_timeout].into_iter().flatten();
+        let timeouts =
+            [request_timeout, unsigned_timeout, repeat_timeout, self.congestion.queue_timeout]
+                .into_iter()
+                .flatten();
         timeouts.fold(self.clock.get_refresh_time(), Instant::min)
     }
 
@@ -143,8 +152,7 @@ impl<S: ResultSender> Tracker<S> {
         frames.map(move |(recipients, frame)| (recipients.intersection(connected), frame))
     }
 
-    /// Sends `request` once the cluster's time is known, and delivers its result to `waiter`.
-    pub fn submit_request(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
+    fn send_request(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
         let time = self.get_cluster_time(now);
         if let Some((time, lifetime)) = time.zip(waiter.get_lifetime(now)) {
             request.sign_attempt(time, lifetime);
@@ -153,9 +161,12 @@ impl<S: ResultSender> Tracker<S> {
             return self.defer_request(request, waiter, now);
         };
         let expires_at = attempts::get_expiry_time(&attempt, time, now);
+        let mut added_flow = None;
         let pending = self.pending.entry(attempt.digest).or_insert_with(|| {
             self.outbox.push((self.connected, attempt.frame.clone()));
             let poll_due_at = now + MIN_SILENCE_DELAY;
+            request.mark_sent();
+            added_flow = request.get_flow();
             Box::new(Pending::new(request, attempt.clone(), expires_at, now, poll_due_at))
         });
         if pending.adopt_attempt(attempt, expires_at) {
@@ -163,6 +174,9 @@ impl<S: ResultSender> Tracker<S> {
         }
         pending.waiters.push(waiter);
         update_timer(&mut self.timers, pending, self.quorums);
+        if let Some(flow) = added_flow {
+            self.add_to_window(flow);
+        }
     }
 
     /// Asks `replica` for its time, and sends it all pending requests.
@@ -246,6 +260,7 @@ impl<S: ResultSender> Tracker<S> {
         } else {
             self.retry_budget.record_success(now);
         }
+        self.record_acceptance(&pending, now);
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(pending.last_polled_at > pending.submitted_at);
         self.statistics.wrong_answer_count += wrong_senders.len() as u64;
@@ -266,12 +281,16 @@ impl<S: ResultSender> Tracker<S> {
             self.outbox.push((recipient, pending.attempt.encode_poll()));
             return;
         }
+        let is_refused = reason == Refusal::Overloaded
+            && pending.record_congestion(replica) >= self.quorums.weak();
+        let refused_flow = pending.flow.take_if(|_| is_refused);
+        let is_shed = matches!(reason, Refusal::Overloaded | Refusal::Throttled);
         // The other replicas may have queued the request, so it is likely to be ordered anyway.
-        let min_delay =
-            if reason == Refusal::Overloaded { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };
+        let min_delay = if is_shed { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };
         schedule_retry(pending, min_delay, now);
         update_timer(&mut self.timers, pending, self.quorums);
-        if reason == Refusal::Overloaded {
+        self.record_overload(refused_flow, now);
+        if is_shed {
             self.handle_overload(replica, digest, now);
         }
     }
@@ -285,10 +304,17 @@ impl<S: ResultSender> Tracker<S> {
     }
 
     /// Applies `modify` to a request, and keeps the request if a caller still waits for it.
-    fn modify_request(&mut self, digest: Digest, modify: impl FnOnce(&mut Self, &mut Pending<S>)) {
+    fn modify_request(
+        &mut self,
+        digest: Digest,
+        now: Instant,
+        modify: impl FnOnce(&mut Self, &mut Pending<S>),
+    ) {
         let Some(mut pending) = self.remove_request(digest) else { return };
         modify(self, &mut pending);
-        if !pending.waiters.is_empty() {
+        if pending.waiters.is_empty() {
+            self.record_abandonment(&pending, now);
+        } else {
             update_timer(&mut self.timers, &mut pending, self.quorums);
             self.pending.insert(digest, pending);
         }

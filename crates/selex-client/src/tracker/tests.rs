@@ -40,6 +40,20 @@ impl Fixture {
         request.get_encoded_attempt().unwrap().digest
     }
 
+    /// Signs a new request beforehand, as [`crate::Client`] does.
+    fn start_call(&mut self, timeout: Duration) -> PreparedRequest {
+        let request = self.identity.prepare_request(Bytes::new());
+        request.sign_attempt(Timestamp(0), timeout);
+        self.send_request(&request, timeout);
+        request
+    }
+
+    fn deliver_refusals(&mut self, replicas: std::ops::Range<u8>, digest: Digest, reason: Refusal) {
+        for replica in replicas.map(ReplicaId) {
+            self.tracker.handle_refusal(replica, digest, reason, self.now);
+        }
+    }
+
     fn deliver_expiry(&mut self, replicas: std::ops::Range<u8>, digest: Digest, time: Duration) {
         for replica in replicas.map(ReplicaId) {
             self.tracker.handle_expiry(replica, digest, Timestamp(0) + time, self.now);
@@ -256,4 +270,37 @@ fn overload_ends_a_short_call_at_once_and_a_long_one_retries_soon() {
     let errors = [0, 1].map(|index| fixture.take_error(index));
     assert_eq!(errors, [Some(CallError::Overloaded { timeout: 2 * SECOND }), None]);
     assert_eq!([70, 60].map(|ms| count_submissions(fixture.advance_clock(ms))), [0, 1]);
+}
+
+#[test]
+fn refusal_by_a_weak_quorum_halves_the_open_requests() {
+    let mut fixture = Fixture::new();
+    let digests: Vec<_> = (0..9).map(|_| fixture.submit_request()).collect();
+    // Neither f replicas nor a hot object can limit the identity.
+    fixture.deliver_refusals(0..2, digests[0], Refusal::Throttled);
+    fixture.deliver_refusals(2..3, digests[0], Refusal::Overloaded);
+    assert!(fixture.start_call(2 * SECOND).was_sent());
+    fixture.deliver_refusals(3..4, digests[0], Refusal::Overloaded);
+    assert!(!fixture.start_call(SECOND).was_sent());
+    assert!(matches!(fixture.take_error(10), Some(CallError::Overloaded { .. })));
+    let queued = [(); 2].map(|()| fixture.start_call(30 * SECOND));
+    fixture.now += SECOND;
+    for &digest in &digests[1..6] {
+        assert!(!queued[0].was_sent());
+        (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
+    }
+    assert_eq!(queued.map(|request| request.was_sent()), [true, false]);
+}
+
+#[test]
+fn queued_calls_are_sent_or_ended_although_no_request_is_answered() {
+    let mut fixture = Fixture::new();
+    let digests = [(); 2].map(|()| fixture.submit_request());
+    fixture.deliver_refusals(0..2, digests[0], Refusal::Overloaded);
+    let queued = [30, 30, 5, 30].map(|timeout_s| fixture.start_call(timeout_s * SECOND));
+    fixture.advance_clock(3500);
+    assert_eq!(queued.each_ref().map(PreparedRequest::was_sent), [true, false, false, false]);
+    assert!(matches!(fixture.take_error(4), Some(CallError::Overloaded { .. })));
+    fixture.advance_clock(1000);
+    assert_eq!(queued.each_ref().map(PreparedRequest::was_sent), [true, true, false, true]);
 }

@@ -20,10 +20,11 @@ impl<S: ResultSender> Tracker<S> {
         }
         self.end_unsigned_calls(now);
         for _ in 0..BATCH_SIZE {
+            self.handle_queue_timeout(now);
             let Some(&(_, digest)) = self.timers.first().filter(|(time, _)| *time <= now) else {
                 break;
             };
-            self.modify_request(digest, |this, pending| {
+            self.modify_request(digest, now, |this, pending| {
                 this.end_timed_out_calls(pending, now);
                 if !pending.waiters.is_empty() {
                     this.send_due_messages(pending, now);
@@ -33,7 +34,9 @@ impl<S: ResultSender> Tracker<S> {
         for _ in 0..BATCH_SIZE {
             let has_token = self.retry_budget.get_next_token_time() <= now;
             let Some((digest, repeat)) = self.repeats.pop_front_if(|_| has_token) else { break };
-            self.modify_request(digest, |this, pending| this.send_repeat(pending, repeat, now));
+            self.modify_request(digest, now, |this, pending| {
+                this.send_repeat(pending, repeat, now)
+            });
         }
     }
 

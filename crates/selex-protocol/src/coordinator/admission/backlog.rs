@@ -8,10 +8,11 @@ use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-use selex_types::{ClientId, Digest, Sequence};
+use selex_types::{ClientId, Digest, Sequence, prefetch};
 
 use super::PlannedRequest;
 use super::chains::{Chains, Link};
+use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 use crate::{HashMap, RandomHashMap};
 
 #[derive(Default)]
@@ -108,7 +109,7 @@ impl Backlog {
     }
 
     /// Takes the oldest proposed request, whose block is being applied. With a `sequence` it stays
-    /// until [`Self::finish_request`]. Without one it needs no execution.
+    /// until [`Self::finish_requests`]. Without one it needs no execution.
     pub fn apply_oldest(&mut self, sequence: Option<Sequence>) {
         let item = self.proposed.pop_front().expect("a final block's requests are proposed");
         subtract_from_entry(&mut self.proposed_counts, item.digest_hash, 1);
@@ -121,18 +122,24 @@ impl Backlog {
         }
     }
 
-    /// Does nothing for a request that is already finished.
-    pub fn finish_request(&mut self, sequence: Sequence) {
-        if let Some(item) = self.ordered.remove(&sequence) {
-            self.ordered_cost_us -= item.cost_us;
-            self.subtract_item(item);
+    /// Ignores the requests that are already finished.
+    pub fn finish_requests(&mut self, sequences: &[Sequence]) {
+        for group in sequences.chunks(GROUP_LENGTH) {
+            let items: Group<_> = group.iter().filter_map(|key| self.ordered.remove(key)).collect();
+            let writes = items.iter().filter(|item| item.link.is_some());
+            writes.clone().for_each(|item| prefetch(&item.request.plan));
+            writes.for_each(|item| prefetch(&item.request.plan.accesses[..]));
+            for item in items {
+                self.ordered_cost_us -= item.cost_us;
+                self.subtract_item(item);
+            }
         }
     }
 
     pub fn finish_through(&mut self, last: Sequence) {
         let covered: Vec<_> =
             self.ordered.keys().copied().filter(|&sequence| sequence <= last).collect();
-        covered.into_iter().for_each(|sequence| self.finish_request(sequence));
+        self.finish_requests(&covered);
     }
 
     fn subtract_item(&mut self, Item { request, client, cost_us, time_ns, link, .. }: Item) {
@@ -185,7 +192,7 @@ mod tests {
         assert_eq!((backlog.get_client_time_ns(client), backlog.get_cost_us()), (10, 2 * cost_us));
         backlog.apply_oldest(Some(Sequence(2)));
         backlog.finish_through(Sequence(2));
-        backlog.finish_request(Sequence(2));
+        backlog.finish_requests(&[Sequence(2)]);
         assert_eq!(backlog.get_chains().get_wait_us(&requests[0].plan), 0);
         assert_eq!((backlog.get_time_ns(), backlog.get_ordered_cost_us()), (0, 0));
     }

@@ -133,7 +133,7 @@ impl Admission {
     }
 
     pub fn record_progress(&mut self, context: &Context, progress: &Progress) {
-        progress.finished.iter().for_each(|&sequence| self.backlog.finish_request(sequence));
+        self.backlog.finish_requests(&progress.finished);
         for &ExecutionCost { client, declared_us, measured_us } in &progress.execution_costs {
             self.costs.record_execution(client, declared_us, measured_us, context.now);
         }

@@ -35,7 +35,10 @@ impl Admission {
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
     ) -> Group<&'a Session> {
         let sessions = self.prefetch_sessions(context, requests.clone());
-        requests.for_each(|request| self.pool.queue.prefetch_flows(request.request.body.id.client));
+        for request in requests {
+            prefetch(&request.plan.accesses[..]);
+            self.pool.queue.prefetch_flows(request.request.body.id.client);
+        }
         sessions
     }
 
@@ -55,7 +58,6 @@ impl Admission {
         requests: impl Iterator<Item = &'a PlannedRequest> + Clone,
     ) {
         let sessions = self.prefetch_clients(context, requests.clone());
-        requests.clone().for_each(|request| prefetch(&request.plan.accesses[..]));
         // Acknowledging a reply updates its reference count.
         let oldest_replies = sessions.iter().filter_map(|session| session.replies.iter().next());
         oldest_replies.for_each(|(_, reply)| prefetch(reply.result.0.as_ref()));

@@ -56,8 +56,10 @@ impl Admission {
             return request.supersedes(&pooled.request);
         }
         let disposition = match find_new_request_client(context, &self.recent_reads, request) {
-            Ok(record) if !self.should_shed_request(context, record, request) => return true,
-            Ok(_) => Disposition::Refused(Refusal::Overloaded),
+            Ok(record) => match self.find_refusal(context, record, request) {
+                Some(refusal) => Disposition::Refused(refusal),
+                None => return true,
+            },
             Err(disposition) => disposition,
         };
         self.answer_when_ready(context, outbox, connection, true, request.digest, &disposition);
@@ -102,7 +104,7 @@ impl Admission {
                     pooled.subscribers.add(connection, false);
                     return outbox.notify_work();
                 }
-                Disposition::Refused(Refusal::Overloaded)
+                Disposition::Refused(demand.get_refusal())
             }
             Err(disposition) => disposition,
         };

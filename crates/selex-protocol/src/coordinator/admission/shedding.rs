@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use selex_service::call_service;
 use selex_types::{
-    Caller, ClientId, ClientRecord, Command, RateLimiter, RequestPriority, Signature,
+    Caller, ClientId, ClientRecord, Command, RateLimiter, Refusal, RequestPriority, Signature,
 };
 
 use super::fairness::{Class, Demand};
@@ -32,6 +32,12 @@ const MAX_EXEMPT_COMMAND_BYTES: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct ForbiddenRequestLimits(RandomHashMap<ClientId, RateLimiter>);
+
+impl Demand {
+    pub(super) fn get_refusal(self) -> Refusal {
+        if self.hot_object.is_some() { Refusal::Throttled } else { Refusal::Overloaded }
+    }
+}
 
 impl Admission {
     pub(super) fn compute_demand(
@@ -75,21 +81,24 @@ impl Admission {
         queue.estimate_wait_s(demand, speed).max(chain_us as f64 / 1e6)
     }
 
-    pub(super) fn should_shed_request(
+    pub(super) fn find_refusal(
         &mut self,
         context: &Context,
         record: &ClientRecord,
         request: &PlannedRequest,
-    ) -> bool {
+    ) -> Option<Refusal> {
         let demand = self.compute_demand(context, record, request);
         let remaining = request
             .get_deadline()
             .duration_since(context.block_clock + self.window.get_ordering_delay());
         let max_wait_s = remaining.as_secs_f64() * draw_wait_share(&request.request.signature);
-        self.estimate_wait_s(context, demand) > max_wait_s
+        if self.estimate_wait_s(context, demand) > max_wait_s
             || !self.pool.queue.has_space(demand, context.state.registry.get_client_count())
             || is_over_history_share(context, request)
-            || self.is_forbidden_too_often(context, record, request)
+        {
+            return Some(demand.get_refusal());
+        }
+        self.is_forbidden_too_often(context, record, request).then_some(Refusal::Throttled)
     }
 
     fn is_forbidden_too_often(

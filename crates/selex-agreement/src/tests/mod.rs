@@ -5,6 +5,7 @@
 mod application;
 mod clocks;
 mod cluster;
+mod dependencies;
 pub mod disk;
 mod leaders;
 mod membership;

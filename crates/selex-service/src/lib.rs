@@ -12,7 +12,8 @@ use std::sync::Arc;
 pub use idempotency::add_key_tables;
 pub use retention_table::{RetentionTable, TableFull};
 pub use run::{
-    abort_request, call_service, describe_changes, find_loss_failure, plan_request, run_request,
+    abort_request, call_service, describe_changes, find_loss_failure, plan_request,
+    plan_request_for_revision, run_request,
 };
 use selex_types::Task;
 pub use selex_types::limits;
@@ -31,6 +32,13 @@ pub trait Service: Send + Sync + 'static {
     /// Declares the objects that `payload` names and what it costs. It runs on every replica for
     /// every request, so it must be fast. An error rejects the request before it is ordered.
     fn plan(&self, payload: &[u8]) -> Result<Plan, String>;
+
+    /// Returns the plan that `payload` has in a request of `revision`, which is [`Self::plan`] for
+    /// [`Revision::CURRENT`]. Implement it to change a plan together with an upgrade of selex:
+    /// requests from before the upgrade are executed again, and must keep their plans.
+    fn plan_for_revision(&self, payload: &[u8], _revision: Revision) -> Result<Plan, String> {
+        self.plan(payload)
+    }
 
     /// Executes `payload` on `objects`, one per access of its plan and in the same order, and
     /// returns the reply. An error or a panic is the request's outcome, and discards its writes.

@@ -15,8 +15,17 @@ use crate::{Context, ObjectView, Service};
 
 /// Returns the service's plan for `payload` if it is within the limits, or why it is invalid.
 pub fn plan_request(service: &dyn Service, payload: &[u8]) -> Result<Plan, String> {
+    plan_request_for_revision(service, payload, Revision::CURRENT)
+}
+
+/// Like [`plan_request`], for a request that an earlier release may have ordered.
+pub fn plan_request_for_revision(
+    service: &dyn Service,
+    payload: &[u8],
+    revision: Revision,
+) -> Result<Plan, String> {
     check_limit("payload size in bytes", payload.len(), MAX_PAYLOAD_BYTES)?;
-    let plan = call_service(|| service.plan(payload))?;
+    let plan = call_service(|| service.plan_for_revision(payload, revision))?;
     check_limit("object count", plan.accesses.len(), MAX_ACCESS_COUNT)?;
     check_limit("cost in microseconds", plan.cost_us as usize, MAX_REQUEST_COST_US as usize)?;
     check_limit("declared reply size in bytes", plan.max_reply_bytes as usize, MAX_REPLY_BYTES)?;

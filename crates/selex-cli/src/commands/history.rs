@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use selex_service::{Service, plan_request};
+use selex_service::{Service, plan_request_for_revision};
 use selex_types::{AdminCommand, ClientId, Command, Failure, HistoryRecord, ObjectId, Sequence};
 use serde::Serialize;
 
@@ -109,7 +109,7 @@ fn find_client(client: &str, source: &SourceArgument) -> anyhow::Result<ClientId
 
 fn is_object_named(service: &dyn Service, record: &HistoryRecord, object: ObjectId) -> bool {
     let Command::Service(payload) = &record.request.body.command else { return false };
-    let plan = plan_request(service, payload);
+    let plan = plan_request_for_revision(service, payload, record.request.body.get_revision());
     plan.is_ok_and(|plan| plan.accesses.iter().any(|access| access.object == object))
 }
 

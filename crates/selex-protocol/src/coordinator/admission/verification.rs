@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use selex_service::{Service, add_key_tables, call_service, plan_request};
+use selex_service::{Service, add_key_tables, call_service, plan_request_for_revision};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
     Answer, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, Plan, Request, Revision,
@@ -45,19 +45,20 @@ impl PlannedRequest {
         let byte_count = get_encoded_length(&request);
         let (number, acknowledged) = (request.body.id.number.0, request.body.acknowledged.0);
         let mut required_logic_version = LogicVersion::INITIAL;
+        let revision = request.body.get_revision();
         let plan = match &request.body.command {
             _ if number.checked_sub(acknowledged).is_none_or(|lead| lead >= SESSION_WINDOW) => Err(
                 format!("number {number} is not among the {SESSION_WINDOW} from {acknowledged} on"),
             ),
-            Command::Service(payload) => plan_request(service, payload).and_then(|mut plan| {
-                if let Some(key) = request.body.get_idempotency_key() {
-                    let (client, revision) = (request.body.id.client, request.body.get_revision());
-                    add_key_tables(&mut plan, client, key, revision)?;
-                }
-                required_logic_version =
-                    call_service(|| Ok(service.get_required_logic_version(payload)))?;
-                Ok(plan)
-            }),
+            Command::Service(payload) => plan_request_for_revision(service, payload, revision)
+                .and_then(|mut plan| {
+                    if let Some(key) = request.body.get_idempotency_key() {
+                        add_key_tables(&mut plan, request.body.id.client, key, revision)?;
+                    }
+                    required_logic_version =
+                        call_service(|| Ok(service.get_required_logic_version(payload)))?;
+                    Ok(plan)
+                }),
             Command::Admin(_) if byte_count > MAX_CLIENT_MESSAGE_BYTES => Err(format!(
                 "the request has {byte_count} bytes; the limit is {MAX_CLIENT_MESSAGE_BYTES}"
             )),

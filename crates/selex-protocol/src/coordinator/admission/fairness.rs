@@ -100,6 +100,8 @@ pub(super) struct FairQueue {
     flows: RandomHashMap<(ClientId, Class), [Flow; 2]>,
     classes: [ClassState; 3],
     arrival_count: u64,
+    /// The normal main flow with the most time, as of each flow's latest change.
+    longest_flow: Option<(ClientId, u64)>,
 }
 
 impl FairQueue {
@@ -128,9 +130,14 @@ impl FairQueue {
         // A flow that has had more than its share is passed by later arrivals too, until the virtual
         // time reaches its tag or the class has no backlog left.
         let lead_ns = flow.next_start.saturating_sub(class.virtual_time) as f64 * class_weight;
-        let busy_ns = MAX_PASSING_FACTOR * class_ns;
+        // One client cannot fill the normal window while others have requests, whatever its weight.
+        let passed_ns = self
+            .longest_flow
+            .filter(|&(client, _)| demand.class == Class::Normal && client != demand.client)
+            .map_or(0, |(_, time_ns)| time_ns);
+        let busy_ns = MAX_PASSING_FACTOR * (class_ns - passed_ns as f64);
         let earlier_ns: u64 = earlier.iter().map(|class| class.usages[0].time_ns).sum();
-        (earlier_ns as f64 + flow_ns.min(class_ns).max(lead_ns.min(busy_ns))) / speed / 1e9
+        (earlier_ns as f64 + flow_ns.min(class_ns).max(lead_ns).min(busy_ns)) / speed / 1e9
     }
 
     /// Returns the time of executing the client's pooled requests one by one.
@@ -173,6 +180,8 @@ impl FairQueue {
         let is_burst = flow.usage.time_ns <= CLIENT_BURST_NS && total.time_ns <= CLASS_BURST_NS;
         let virtual_start = flow.next_start.max(main_start);
         flow.next_start = virtual_start + if is_burst { 0 } else { demand.get_virtual_duration() };
+        let flow_ns = flow.usage.time_ns;
+        self.update_longest_flow(demand, flow_ns);
         self.arrival_count += 1;
         Tag { class: demand.class, virtual_start, arrival_number: self.arrival_count }
     }
@@ -198,6 +207,18 @@ impl FairQueue {
             usage.weight -= removed_weight;
         }
         flow.cost_us -= demand.cost_us;
+        let flow_ns = flow.usage.time_ns;
+        self.update_longest_flow(demand, flow_ns);
+    }
+
+    /// Records that the flow of `demand` now has `flow_ns`.
+    fn update_longest_flow(&mut self, demand: Demand, flow_ns: u64) {
+        let is_replaced = |(client, time_ns)| client == demand.client || flow_ns > time_ns;
+        if (demand.class, demand.hot_object) == (Class::Normal, None)
+            && self.longest_flow.is_none_or(is_replaced)
+        {
+            self.longest_flow = Some((demand.client, flow_ns));
+        }
     }
 
     fn get_flows(&self, demand: Demand) -> [Flow; 2] {

@@ -65,3 +65,5 @@ falls to about two thirds of the saturated one. The load generators' client thre
 
 No redesign for overload was tried. The candidates are to refuse requests on the connection threads, to index a session's replies by their number, and to partition
 admission by client over several threads.
+
+[coordinator-overload.md](coordinator-overload.md) has the later redesign.

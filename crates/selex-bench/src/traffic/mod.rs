@@ -92,7 +92,7 @@ impl Iterator for Traffic<'_> {
         let ScheduledPhase { phase, interval, .. } = self.schedule;
         // Shared updates are evenly spaced. At a rate of 0 the division gives infinity.
         let next_shared_update_s =
-            (self.shared_update_count as f64 + 0.5) / phase.shared_updates_per_s;
+            (self.shared_update_count as f64 + 0.5) / phase.price_updates_per_s;
         let offset_us = convert_to_us(self.next_arrival_s.min(next_shared_update_s));
         let scheduled_us = interval.start_us.saturating_add(offset_us);
         if !interval.contains(scheduled_us) {

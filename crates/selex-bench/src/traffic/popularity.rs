@@ -47,7 +47,8 @@ impl<'a> Popularity<'a> {
     pub fn draw_objects(&self, count: usize, random: &mut impl Rng) -> Vec<u64> {
         let mut objects = Vec::with_capacity(count);
         if count > 0 && random.random_bool(self.phase.hot_share) {
-            objects.push(self.hot.get_object(random.random_range(0..self.phase.hot_object_count)));
+            objects
+                .push(self.hot.get_object(random.random_range(0..self.phase.hot_portfolio_count)));
         }
         while objects.len() < count.min(self.object_count as usize) {
             let mut rank = 0;
@@ -65,7 +66,7 @@ impl<'a> Popularity<'a> {
 
     /// Returns whether `object` is hot, whichever way it was drawn.
     pub fn is_hot(&self, object: u64) -> bool {
-        self.hot.get_rank(object) < self.phase.hot_object_count
+        self.hot.get_rank(object) < self.phase.hot_portfolio_count
     }
 }
 

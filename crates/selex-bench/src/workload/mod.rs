@@ -73,8 +73,8 @@ pub struct Phase {
     /// How often other popular and hot objects are picked. 0 means never.
     #[serde(default)]
     pub popularity_period_s: f64,
-    #[serde(default, alias = "hot_portfolio_count")]
-    pub hot_object_count: u64,
+    #[serde(default)]
+    pub hot_portfolio_count: u64,
     /// The share of requests whose first object is drawn uniformly from the hot ones.
     #[serde(default)]
     pub hot_share: f64,
@@ -94,8 +94,8 @@ pub struct Phase {
     #[serde(default)]
     pub group_size_max: usize,
     /// Evenly spaced updates of shared data, in addition to the rate.
-    #[serde(default, alias = "price_updates_per_s")]
-    pub shared_updates_per_s: f64,
+    #[serde(default)]
+    pub price_updates_per_s: f64,
     /// The relative frequency of each operation.
     pub mix: BTreeMap<String, f64>,
 }
@@ -160,7 +160,7 @@ impl Phase {
     /// Returns the mean requests per second at a base `rate`, with bursts and shared updates.
     pub fn get_mean_total_rate(&self, rate: f64) -> f64 {
         let burst_share = self.burst_ms / self.burst_period_ms;
-        rate * (1.0 + (self.burst_factor - 1.0) * burst_share) + self.shared_updates_per_s
+        rate * (1.0 + (self.burst_factor - 1.0) * burst_share) + self.price_updates_per_s
     }
 
     /// Returns the requests per second outside bursts.

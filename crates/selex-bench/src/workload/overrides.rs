@@ -9,12 +9,8 @@ use toml::Value;
 
 use super::WorkloadError;
 
-/// Either key of a pair replaces the other.
-const EXCLUSIVE_KEYS: [[&str; 2]; 3] = [
-    ["load", "rate"],
-    ["hot_object_count", "hot_portfolio_count"],
-    ["shared_updates_per_s", "price_updates_per_s"],
-];
+/// Either key replaces the other.
+const EXCLUSIVE_KEYS: [&str; 2] = ["load", "rate"];
 
 #[derive(Clone, Debug)]
 pub struct Override {
@@ -56,8 +52,8 @@ fn set_value(node: &mut Value, path: &[&str], value: &Value) -> Result<(), Strin
             Err(_) => elements.iter_mut().try_for_each(|element| set_value(element, path, value)),
         },
         Value::Table(table) => {
-            if let Some(pair) = EXCLUSIVE_KEYS.iter().find(|pair| pair.contains(&key)) {
-                table.retain(|name, _| !pair.contains(&name));
+            if EXCLUSIVE_KEYS.contains(&key) {
+                table.retain(|name, _| !EXCLUSIVE_KEYS.contains(&name));
             }
             set_value(table.entry(key).or_insert(Value::Table(toml::Table::new())), rest, value)
         }

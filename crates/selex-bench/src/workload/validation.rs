@@ -101,15 +101,10 @@ fn validate_requests(
     section.require_range("popularity_period_s", period_s, 0.0..=MAX_DURATION_S)?;
     section.require_range("hot_share", phase.hot_share, 0.0..=1.0)?;
     let hot_counts = u64::from(phase.hot_share > 0.0)..=generator.get_object_count();
-    section.require_range(
-        "hot_object_count (hot_portfolio_count)",
-        phase.hot_object_count,
-        hot_counts,
-    )?;
+    section.require_range("hot_portfolio_count", phase.hot_portfolio_count, hot_counts)?;
     section.require_range("duplicate_share", phase.duplicate_share, 0.0..=1.0)?;
     let max_rate = if generator.generate_shared_update(0).is_some() { 10_000.0 } else { 0.0 };
-    let key = "shared_updates_per_s (price_updates_per_s)";
-    section.require_range(key, phase.shared_updates_per_s, 0.0..=max_rate)
+    section.require_range("price_updates_per_s", phase.price_updates_per_s, 0.0..=max_rate)
 }
 
 fn validate_mix(

@@ -12,7 +12,8 @@ use futures::channel::mpsc::unbounded;
 use futures::{StreamExt, stream};
 use selex_checker::{Acceptance, Action, CallFailure, RequestRecord};
 use selex_client::{CallError, Client, Identity, PreparedRequest, Rejection, Uncertainty};
-use selex_types::{Caller, ClientId, WallTime};
+use selex_service::{Service, plan_request};
+use selex_types::{Caller, ClientId, IdempotencyKey, RequestOptions, WallTime};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -42,7 +43,7 @@ pub struct Completion {
 pub struct Call {
     request_id: u64,
     caller: Caller,
-    payload: Bytes,
+    action: Action,
     prepared: PreparedRequest,
 }
 
@@ -50,6 +51,7 @@ pub struct Call {
 pub struct RequestSender {
     client: Client,
     clock: RunClock,
+    service: Arc<dyn Service>,
     identities: HashMap<ClientId, (Identity, Caller)>,
     next_request_id: AtomicU64,
     outstanding_count: AtomicU64,
@@ -65,22 +67,49 @@ impl RequestSender {
                 Identity::new(cluster.config.id, id, cluster.directory.load_client_key(&name)?.key);
             identities.insert(id, (identity, Caller { client: id, roles }));
         }
+        let service = cluster.generator.create_service(&cluster.config.parameters.service);
+        let service = service.map_err(anyhow::Error::msg)?;
         let (next_request_id, outstanding_count, abandonment) = Default::default();
-        Ok(Self { client, clock, identities, next_request_id, outstanding_count, abandonment })
+        Ok(Self {
+            client,
+            clock,
+            service,
+            identities,
+            next_request_id,
+            outstanding_count,
+            abandonment,
+        })
     }
 
     pub fn get_outstanding_count(&self) -> u64 {
         self.outstanding_count.load(Ordering::Relaxed)
     }
 
-    pub fn prepare_call(&self, client: ClientId, payload: Bytes) -> Call {
-        let (identity, caller) = &self.identities[&client];
-        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+    pub fn prepare_call(&self, client: ClientId, action: Action) -> Call {
         Call {
-            request_id,
-            caller: *caller,
-            prepared: identity.prepare_request(payload.clone()),
-            payload,
+            request_id: self.next_request_id.fetch_add(1, Ordering::Relaxed),
+            caller: self.identities[&client].1,
+            prepared: self.prepare_request(client, &action),
+            action,
+        }
+    }
+
+    fn prepare_request(&self, client: ClientId, action: &Action) -> PreparedRequest {
+        let payload = action.get_payload().expect("a call is a request to the service");
+        let options =
+            RequestOptions { idempotency_key: action.get_idempotency_key(), ..Default::default() };
+        self.identities[&client].0.prepare_request_with(payload.clone(), options)
+    }
+
+    /// Drops `key` unless `payload` writes.
+    fn create_action(&self, payload: Bytes, key: Option<IdempotencyKey>) -> Action {
+        let is_write = || {
+            let plan = plan_request(&*self.service, &payload);
+            plan.is_ok_and(|plan| plan.iter_writes().next().is_some())
+        };
+        match key {
+            Some(key) if is_write() => Action::KeyedWrite { payload, key },
+            _ => Action::Service(payload),
         }
     }
 
@@ -118,7 +147,7 @@ impl RequestSender {
         let record = RequestRecord {
             request_id: call.request_id,
             caller: call.caller,
-            action: Action::Service(call.payload.clone()),
+            action: call.action.clone(),
             sent_at,
             acceptance: answer.map(|(sequence, result)| Acceptance {
                 accepted_at,
@@ -153,7 +182,8 @@ impl RequestSender {
             let end_us = (first.scheduled_us + BATCH_WINDOW_US).max(self.clock.get_time_us());
             let batch = from_fn(|| requests.next_if(|request| request.scheduled_us <= end_us));
             let batch = Vec::from_iter(batch.take(MAX_BATCH_SIZE).map(|request| {
-                let call = self.prepare_call(request.client, request.payload.clone());
+                let action = self.create_action(request.payload.clone(), request.idempotency_key);
+                let call = self.prepare_call(request.client, action);
                 self.client
                     .sign_request(&call.prepared, self.get_timeout(self.get_timeout_at(&request)));
                 (request, call)
@@ -179,7 +209,7 @@ impl RequestSender {
     async fn send_scheduled(
         &self,
         mut request: ScheduledRequest,
-        call: Call,
+        mut call: Call,
         results: &Sender<(RequestSample, Completion)>,
     ) {
         loop {
@@ -191,6 +221,11 @@ impl RequestSender {
                 return;
             };
             tokio::time::sleep(Duration::from_micros(delay_us)).await;
+            if call.action.get_idempotency_key().is_some() {
+                // With a new request number, only the key prevents a second effect.
+                call.prepared = self.prepare_request(request.client, &call.action);
+                call.action = Action::KeyRepeat;
+            }
             (request.kind, request.scheduled_us) =
                 (RequestKind::Duplicate, self.clock.get_time_us());
         }

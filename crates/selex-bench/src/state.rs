@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
 use selex_checker::{
-    FinalState, HistoryWriter, LateRequest, Record, RequestRecord, RequestTimes, TimeSource,
+    Action, FinalState, HistoryWriter, LateRequest, Record, RequestRecord, RequestTimes, TimeSource,
 };
 use selex_config::ADMINISTRATOR_NAME;
 use selex_operations::{CheckpointReader, RemoteCluster};
@@ -134,7 +134,7 @@ async fn read_object(
 ) -> anyhow::Result<Vec<RequestRecord>> {
     let (mut records, mut replies) = (Vec::new(), Vec::new());
     while let Some((client, payload)) = generator.generate_read(object, &replies) {
-        let call = sender.prepare_call(client, payload);
+        let call = sender.prepare_call(client, Action::Service(payload));
         let completion =
             sender.send_call(&call, Some(sender.get_time_after(READ_BACK_TIMEOUT))).await;
         completion.error.map_or(Ok(()), Err).context("cannot read an object back")?;

@@ -5,6 +5,7 @@
 //! files and verifies that:
 //!
 //! - no two accepted replies contradict each other, and each request took effect once;
+//! - a repeat of an idempotency key gets the first result, and has no effect;
 //! - a request that was sent after another was accepted has a higher sequence number;
 //! - a request that failed took effect by its deadline or never did;
 //! - every accepted reply equals that of a serial execution in sequence order;

@@ -9,7 +9,7 @@ use selex_types::{LogicVersion, RequestId, RequestResult, Sequence, Timestamp, W
 
 use crate::clocks::{ClockLeads, subtract_timestamps};
 use crate::history::{History, HistoryFile};
-use crate::{CallFailure, LateRequest, Report, RequestRecord, TimeSource, Violation};
+use crate::{Action, CallFailure, LateRequest, Report, RequestRecord, TimeSource, Violation};
 
 /// How far a block's time may lag the time of its proposal: the 2 s that voters accept, and the
 /// errors of the replicas' and the client's estimates of that time.
@@ -38,6 +38,8 @@ pub(crate) struct Order {
     /// The first sequence number without an accepted request. An unresolved request may have it,
     /// or any later gap.
     pub first_gap: Option<Sequence>,
+    /// Repeats of idempotency keys that may have been ordered. Each leaves a gap.
+    key_repeat_count: u64,
 }
 
 /// Takes the requests out of `history`.
@@ -51,9 +53,16 @@ pub(crate) fn build_order(
         history.late_requests.take().map(|late| index_late_requests(late, report));
     for file in &mut history.files {
         let mut requests = std::mem::take(&mut file.requests);
-        requests.par_sort_by_key(|request| request.request_id);
+        let is_repeat = |request: &RequestRecord| request.action == Action::KeyRepeat;
+        requests.par_sort_by_key(|request| (request.request_id, is_repeat(request)));
         for records in requests.chunk_by(|left, right| left.request_id == right.request_id) {
-            if let Some(request) = merge_duplicates(records, file, report) {
+            let (originals, repeats) = records.split_at(records.partition_point(|r| !is_repeat(r)));
+            if let Some(request) = merge_duplicates(originals, file, report) {
+                for repeat in repeats {
+                    check_key_repeat(&request, repeat, report);
+                    order.key_repeat_count +=
+                        u64::from(may_be_ordered(repeat, late_requests.as_ref()));
+                }
                 order.accepted.push(request);
                 continue;
             }
@@ -180,6 +189,30 @@ fn merge_duplicates(
     })
 }
 
+/// Compares the answer to `repeat` with that to the `first` use of its idempotency key.
+fn check_key_repeat(first: &OrderedRequest, repeat: &RequestRecord, report: &mut Report) {
+    let Some(acceptance) = &repeat.acceptance else { return };
+    report.duplicate_count += 1;
+    let (request_id, sequence) = (repeat.request_id, first.sequence);
+    // A repeated reply has the sequence number of the first use, and a repeated failure its own.
+    if acceptance.result.is_ok() && acceptance.sequence != sequence {
+        let (first, second) = (sequence, acceptance.sequence);
+        report.add_violation(Violation::DoubleExecution { request_id, first, second });
+    } else if acceptance.result != first.result {
+        report.add_violation(Violation::ContradictoryReplies { request_id, sequence });
+    }
+}
+
+fn may_be_ordered(
+    request: &RequestRecord,
+    late_requests: Option<&HashMap<RequestId, LateRequest>>,
+) -> bool {
+    request.failure.is_none_or(|failure| match (failure.attempt, late_requests) {
+        (Some((id, _)), Some(late_requests)) => late_requests.contains_key(&id),
+        _ => !failure.is_final,
+    })
+}
+
 fn remove_invalid_sequences(
     accepted: &mut Vec<OrderedRequest>,
     history: &History,
@@ -204,7 +237,7 @@ fn remove_invalid_sequences(
 }
 
 /// Each sequence number up to the highest recorded one belongs to one request, so there can be no
-/// more gaps than unresolved requests. Returns the first gap.
+/// more gaps than unresolved requests and repeats of keys. Returns the first gap.
 fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<Sequence> {
     let start = history.start_sequence.0;
     let last_accepted = order.accepted.last().map(|request| request.sequence);
@@ -217,6 +250,7 @@ fn check_gaps(order: &Order, history: &History, report: &mut Report) -> Option<S
     let contiguous_count = offsets.take_while(|(actual, expected)| actual == expected).count();
     let first_gap = Sequence(start + contiguous_count as u64).next();
     let unanswered_count = order.unresolved.len() as u64;
+    let gap_count = gap_count.saturating_sub(order.key_repeat_count);
     if gap_count > unanswered_count {
         let violation = Violation::UnexplainedSequences { gap_count, first_gap, unanswered_count };
         report.add_violation(violation);

@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use selex_service::{Service, add_key_tables, plan_request};
 use selex_types::{
-    Caller, Digest, LogicVersion, ObjectId, ReplicaId, RequestId, RequestResult, Sequence,
-    Timestamp, WallTime,
+    Caller, Digest, IdempotencyKey, LogicVersion, ObjectId, Plan, ReplicaId, RequestId,
+    RequestResult, Revision, Sequence, Timestamp, WallTime,
 };
 
 /// Histories can be merged if they have the same `settings` and `state`.
@@ -99,11 +100,14 @@ pub struct LateRequest {
 }
 
 impl RequestRecord {
-    pub(crate) fn get_payload(&self) -> Option<&Bytes> {
-        match &self.action {
-            Action::Service(payload) => Some(payload),
-            Action::Admin => None,
-        }
+    /// Returns the plan of a request to the service, with the tables of its idempotency key.
+    pub(crate) fn plan_request(&self, service: &dyn Service) -> Option<Result<Plan, String>> {
+        Some(plan_request(service, self.action.get_payload()?).and_then(|mut plan| {
+            if let Some(key) = self.action.get_idempotency_key() {
+                add_key_tables(&mut plan, self.caller.client, key, Revision::CURRENT)?;
+            }
+            Ok(plan)
+        }))
     }
 }
 
@@ -113,6 +117,27 @@ pub enum Action {
     Service(Bytes),
     /// An administrative command, which takes a sequence number and changes no object.
     Admin,
+    /// A request to the service that writes, and is the first use of its idempotency key.
+    KeyedWrite { payload: Bytes, key: IdempotencyKey },
+    /// A new request with the payload and the key of the accepted [`Self::KeyedWrite`] that has the
+    /// same `request_id`. It takes a sequence number and changes no object.
+    KeyRepeat,
+}
+
+impl Action {
+    pub fn get_payload(&self) -> Option<&Bytes> {
+        match self {
+            Self::Service(payload) | Self::KeyedWrite { payload, .. } => Some(payload),
+            Self::Admin | Self::KeyRepeat => None,
+        }
+    }
+
+    pub fn get_idempotency_key(&self) -> Option<IdempotencyKey> {
+        match self {
+            Self::KeyedWrite { key, .. } => Some(*key),
+            _ => None,
+        }
+    }
 }
 
 /// The answer for which the client had f + 1 matching replies.

@@ -10,14 +10,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use selex_service::{Context, Service, plan_request, run_request};
+use selex_service::{Context, Service, run_request};
 use selex_types::{AccessMode, Failure, Object, ObjectId, Outcome, Plan, RequestResult, Sequence};
 
 use crate::history::History;
 use crate::object_table::ObjectTable;
 use crate::order::{Order, OrderedRequest};
 use crate::selection::Selection;
-use crate::{FinalState, HistoryError, Model, Report, RequestRecord, Shard, Violation};
+use crate::{FinalState, HistoryError, Model, Report, Shard, Violation};
 
 const MAX_BATCH_BYTES: u64 = 512 << 20;
 const MAX_BATCH_REQUEST_COUNT: usize = 32_768;
@@ -79,14 +79,18 @@ impl Step<'_> {
         self.plan.accesses.iter().map(|access| access.object)
     }
 
-    fn execute(&self, service: &dyn Service, inputs: &[Object]) -> (Outcome, Vec<Object>) {
-        let (sequence, caller) = (self.ordered.sequence, self.ordered.request.caller);
-        let context = Context {
+    fn create_context(&self) -> Context {
+        let request = &self.ordered.request;
+        Context {
             logic_version: self.ordered.logic_version,
             running_time: self.ordered.running_time,
-            ..Context::new(sequence, self.ordered.time, caller)
-        };
-        run_request(service, &context, self.payload, &self.plan, inputs)
+            idempotency_key: request.action.get_idempotency_key().map(|key| key.0),
+            ..Context::new(self.ordered.sequence, self.ordered.time, request.caller)
+        }
+    }
+
+    fn execute(&self, service: &dyn Service, inputs: &[Object]) -> (Outcome, Vec<Object>) {
+        run_request(service, &self.create_context(), self.payload, &self.plan, inputs)
     }
 
     fn check_reply(
@@ -187,8 +191,8 @@ impl<'a> Replay<'a> {
     }
 
     fn plan_step(&mut self, ordered: &'a OrderedRequest) -> Option<Step<'a>> {
-        let payload = ordered.request.get_payload()?;
-        match plan_request(&*self.service, payload) {
+        let payload = ordered.request.action.get_payload()?;
+        match ordered.request.plan_request(&*self.service)? {
             Ok(plan) => Some(Step { ordered, payload, plan }),
             Err(cause) => {
                 let sequence = ordered.sequence;
@@ -257,8 +261,8 @@ impl<'a> Replay<'a> {
     /// From the first gap on, any unresolved request may have taken effect.
     fn pass_gap(&mut self, sequence: Sequence) {
         if self.pending_gap.take_if(|gap| *gap <= sequence).is_some() {
-            let payloads = self.order.unresolved.iter().filter_map(RequestRecord::get_payload);
-            for plan in payloads.filter_map(|payload| plan_request(&*self.service, payload).ok()) {
+            let requests = self.order.unresolved.iter();
+            for plan in requests.filter_map(|request| request.plan_request(&*self.service)?.ok()) {
                 self.unknown_objects.extend(plan.iter_writes());
             }
         }
@@ -269,7 +273,9 @@ impl<'a> Replay<'a> {
         self.pass_gap(sequence);
         let digests: HashMap<_, _> = state.digests.iter().copied().collect();
         let all_ids = self.objects.iter_object_ids().chain(digests.keys().copied());
-        let mut ids: Vec<ObjectId> = all_ids.filter(|&id| self.shard.contains_object(id)).collect();
+        // The clients' records do not determine the bytes of the engine's tables.
+        let is_checked = |&id: &ObjectId| self.shard.contains_object(id) && !id.is_key_table();
+        let mut ids: Vec<ObjectId> = all_ids.filter(is_checked).collect();
         ids.par_sort_unstable();
         ids.dedup();
         let unknown = ids.extract_if(.., |id| self.unknown_objects.contains(id));

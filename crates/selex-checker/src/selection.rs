@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use rayon::prelude::*;
-use selex_service::{Service, plan_request};
+use selex_service::Service;
 use selex_types::{ObjectId, Plan, Sequence};
 
 use crate::Shard;
@@ -26,9 +26,9 @@ impl<'a> Selection<'a> {
     pub fn compute(accepted: &'a [OrderedRequest], service: &dyn Service, shard: Shard) -> Self {
         let mut selection = Self { requests: Vec::new(), last_uses: HashMap::new() };
         for chunk in accepted.rchunks(PLANNING_CHUNK_LENGTH) {
-            let plans = chunk.par_iter().filter_map(|ordered| {
-                Some((ordered, plan_request(service, ordered.request.get_payload()?).ok()))
-            });
+            let plans = chunk
+                .par_iter()
+                .filter_map(|ordered| Some((ordered, ordered.request.plan_request(service)?.ok())));
             for (ordered, plan) in plans.collect::<Vec<_>>().into_iter().rev() {
                 if plan.as_ref().is_none_or(|plan| selection.is_needed(plan, shard)) {
                     selection.requests.push(ordered);

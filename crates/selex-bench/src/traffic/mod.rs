@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use selex_types::{ClientId, Digest};
+use selex_types::{ClientId, Digest, IdempotencyKey};
 
 use crate::Generator;
 use crate::recording::{Interval, RequestKind, convert_to_s, convert_to_us};
@@ -27,6 +27,8 @@ pub struct ScheduledRequest {
     pub kind: RequestKind,
     pub client: ClientId,
     pub payload: Bytes,
+    /// It is sent only if the request writes.
+    pub idempotency_key: Option<IdempotencyKey>,
     pub names_hot_object: bool,
     /// From the scheduled send time until the caller gives up.
     pub timeout: Option<Duration>,
@@ -49,6 +51,8 @@ pub struct Traffic<'a> {
     /// Each operation of the mix, with how many objects it names.
     operations: Vec<(&'static str, RangeInclusive<usize>)>,
     random: ChaCha8Rng,
+    /// A separate stream, so that `keyed_share` changes nothing but the keys.
+    key_random: ChaCha8Rng,
     arrivals: Arrivals,
     popularity: Popularity<'a>,
     mix: WeightedIndex<f64>,
@@ -60,6 +64,8 @@ impl<'a> Traffic<'a> {
     pub fn new(schedule: &'a ScheduledPhase, generator: &'a dyn Generator) -> Self {
         let phase = &schedule.phase;
         let mut random = ChaCha8Rng::from_seed(schedule.seed.0);
+        let mut key_random = random.clone();
+        key_random.set_stream(1);
         let mut arrivals = Arrivals::new(phase, schedule.rate);
         let operations = generator.list_operations();
         let weights = operations.iter().map(|(name, _)| phase.mix.get(*name).unwrap_or(&0.0));
@@ -68,6 +74,7 @@ impl<'a> Traffic<'a> {
             generator,
             next_arrival_s: arrivals.draw_time_s(&mut random),
             random,
+            key_random,
             arrivals,
             popularity: Popularity::new(phase, generator.get_object_count(), 0),
             mix: WeightedIndex::new(weights).expect("the workload was validated"),
@@ -109,11 +116,14 @@ impl Iterator for Traffic<'_> {
             (RequestKind::Mix, self.generator.generate_request(name, &objects, nonce), objects)
         };
         let is_duplicated = self.random.random_bool(phase.duplicate_share);
+        let is_keyed = self.key_random.random_bool(phase.keyed_share);
         Some(ScheduledRequest {
             scheduled_us,
             kind,
             client,
             payload,
+            idempotency_key: is_keyed
+                .then(|| IdempotencyKey::from_text(&self.key_random.random::<u128>().to_string())),
             names_hot_object: objects.into_iter().any(|object| self.popularity.is_hot(object)),
             timeout: phase.timeout_ms.map(|timeout_ms| Duration::from_secs_f64(timeout_ms / 1e3)),
             duplicate_delay_us: is_duplicated

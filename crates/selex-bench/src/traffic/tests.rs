@@ -117,3 +117,12 @@ fn objects_are_distinct_under_extreme_skew() {
         assert!(objects.iter().all(|&object| object < 3));
     }
 }
+
+#[test]
+fn keyed_share_adds_distinct_keys_to_the_same_requests() {
+    let mut requests = generate_requests(&["phase.keyed_share=0.3"]);
+    let keys = Vec::from_iter(requests.iter_mut().filter_map(|r| r.idempotency_key.take()));
+    assert_close(keys.len() as f64 / requests.len() as f64, 0.3);
+    assert_eq!(BTreeSet::from_iter(&keys).len(), keys.len());
+    assert_eq!(requests, generate_requests(&[]));
+}

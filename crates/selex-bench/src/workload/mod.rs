@@ -88,6 +88,9 @@ pub struct Phase {
     /// The share of requests that are sent again after they were accepted.
     #[serde(default)]
     pub duplicate_share: f64,
+    /// The share of writes that have an idempotency key.
+    #[serde(default)]
+    pub keyed_share: f64,
     /// The caller gives up this long after the scheduled send time, which is the request's deadline.
     pub timeout_ms: Option<f64>,
     /// The most objects of an operation that names a variable number of them.

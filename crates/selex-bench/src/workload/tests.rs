@@ -28,6 +28,7 @@ fn invalid_value_is_reported_with_its_key() {
         ("phase.load=-1", "phase.0.load is -1.0"),
         ("phase.zipf_exponent=nan", "phase.0.zipf_exponent is NaN"),
         ("phase.hot_share=0.5", "phase.0.hot_portfolio_count is 0"),
+        ("phase.keyed_share=1.5", "phase.0.keyed_share is 1.5"),
         ("phase.burst_ms=1001", "phase.0.burst_ms is 1001.0"),
         ("phase.group_size_max=17", "phase.0.group_size_max is 17"),
         ("phase.mix={}", "at least one value above 0"),

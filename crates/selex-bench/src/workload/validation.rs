@@ -103,6 +103,7 @@ fn validate_requests(
     let hot_counts = u64::from(phase.hot_share > 0.0)..=generator.get_object_count();
     section.require_range("hot_portfolio_count", phase.hot_portfolio_count, hot_counts)?;
     section.require_range("duplicate_share", phase.duplicate_share, 0.0..=1.0)?;
+    section.require_range("keyed_share", phase.keyed_share, 0.0..=1.0)?;
     let max_rate = if generator.generate_shared_update(0).is_some() { 10_000.0 } else { 0.0 };
     section.require_range("price_updates_per_s", phase.price_updates_per_s, 0.0..=max_rate)
 }

@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod files;
+mod keys;
 mod server;
 mod service;
 mod violations;

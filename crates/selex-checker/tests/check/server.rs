@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use selex_checker::*;
-use selex_service::{Context, plan_request, run_request};
+use selex_service::{Context, abort_request, add_key_tables, plan_request, run_request};
 use selex_types::{
-    AccessMode, Caller, ClientId, Failure, Object, ObjectId, Sequence, Timestamp, WallTime, encode,
+    AccessMode, Caller, ClientId, Failure, IdempotencyKey, Object, ObjectId, Plan, Revision,
+    Sequence, Timestamp, WallTime, encode,
 };
 
 use crate::service::*;
@@ -36,32 +37,54 @@ impl Server {
 
     /// Executes and records `operation`. Request `s` is sent at `10 s` and accepted at `10 s + 5`.
     pub fn call(&mut self, operation: &Operation) -> &mut RequestRecord {
+        self.call_with_key(operation, None)
+    }
+
+    pub fn call_with_key(
+        &mut self,
+        operation: &Operation,
+        key: Option<&str>,
+    ) -> &mut RequestRecord {
         self.sequence = self.sequence.next();
         let sequence = self.sequence;
         let service = self.model.create_service(&self.header.settings).unwrap();
         let payload = encode(operation);
-        let plan = plan_request(&*service, &payload).unwrap();
+        let mut plan = plan_request(&*service, &payload).unwrap();
         let caller = Caller { client: ClientId(1), roles: u32::MAX };
-        let inputs = plan.accesses.iter().map(|access| {
-            let created = (access.mode == AccessMode::Create).then(Object::default);
-            let object = self.objects.get(&access.object).cloned().or(created);
-            object.ok_or(Failure::UnknownObject(access.object))
-        });
-        let result = inputs.collect::<Result<Vec<_>, _>>().and_then(|inputs| {
-            let context = Context::new(sequence, Timestamp(sequence.0), caller);
-            let (outcome, outputs) = run_request(&*service, &context, &payload, &plan, &inputs);
-            self.objects.extend(plan.iter_writes().zip(outputs));
-            outcome.result
-        });
+        let mut context = Context::new(sequence, Timestamp(sequence.0), caller);
+        let mut action = Action::Service(payload.clone());
+        if let Some(key) = key.map(IdempotencyKey::from_text) {
+            add_key_tables(&mut plan, caller.client, key, Revision::CURRENT).unwrap();
+            context.idempotency_key = Some(key.0);
+            action = Action::KeyedWrite { payload: payload.clone(), key };
+        }
+        let (outcome, outputs) = match self.collect_inputs(&plan) {
+            Ok(inputs) => run_request(&*service, &context, &payload, &plan, &inputs),
+            Err(failure) => {
+                plan.accesses.retain(|access| access.object.is_key_table());
+                let tables = self.collect_inputs(&plan).unwrap();
+                abort_request(&*service, &context, &payload, &plan, &tables, failure)
+            }
+        };
+        self.objects.extend(plan.iter_writes().zip(outputs));
         let accepted_at = WallTime(sequence.0 * 10 + 5);
         self.requests.push_mut(RequestRecord {
             request_id: sequence.0,
             caller,
-            action: Action::Service(payload),
+            action,
             sent_at: WallTime(sequence.0 * 10),
-            acceptance: Some(Acceptance { accepted_at, sequence, result }),
+            acceptance: Some(Acceptance { accepted_at, sequence, result: outcome.result }),
             failure: None,
         })
+    }
+
+    fn collect_inputs(&self, plan: &Plan) -> Result<Vec<Object>, Failure> {
+        let inputs = plan.accesses.iter().map(|access| {
+            let is_created = access.mode == AccessMode::Create || access.object.exists_implicitly();
+            let object = self.objects.get(&access.object).cloned();
+            object.or(is_created.then(Object::default)).ok_or(Failure::UnknownObject(access.object))
+        });
+        inputs.collect()
     }
 
     pub fn write_object(&mut self, object: u64) -> &mut RequestRecord {

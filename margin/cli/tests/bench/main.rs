@@ -103,6 +103,24 @@ fn full_execution_runs_on_all_replicas_and_selective_execution_does_not() {
 }
 
 #[test]
+fn duplicates_of_keyed_writes_are_ordered_and_have_no_effect() {
+    let (workspace, _lock) = create_workspace("");
+    workspace.run_command("init --replicas 4 --workload workload.toml");
+    for (operation, expected_count) in [("book_trade", 2.0), ("get_margin", 1.0)] {
+        let arguments = format!(
+            "--cluster cluster --set phase.keyed_share=1 --set phase.duplicate_share=1 \
+             --set phase.price_updates_per_s=0 --set phase.mix={{{operation}=1}}"
+        );
+        let report = run_bench(&workspace, operation, &arguments);
+        let ordered_count = report["counters"]["ordered_request_count"].as_f64().unwrap() / 4.0;
+        let distinct_count = report["sent_count"].as_f64().unwrap() / 2.0;
+        // The counters are polled, so they may lack the last requests.
+        assert_eq!((ordered_count / distinct_count).round(), expected_count, "{report:#}");
+        assert_eq!(report["check"]["checked_count"], report["accepted_count"]);
+    }
+}
+
+#[test]
 fn sleeping_executions_are_checked_and_reported_and_need_fault_injection() {
     let (workspace, _lock) = create_workspace("");
     let cost = "--set cost.min_ms=4 --set cost.max_ms=4 --set cost.sleep=true";

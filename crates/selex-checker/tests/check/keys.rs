@@ -1,0 +1,73 @@
+//! A write with an idempotency key has one result and one effect, however often it is repeated.
+
+use selex_checker::*;
+use selex_types::{Failure, Sequence};
+
+use crate::server::*;
+use crate::service::Operation;
+
+const ABSENT_OBJECT: u64 = 1_000;
+
+/// Serves a write of `object` with the key "a", and its repeat, for which the server uses `key`.
+fn serve_repeated_write(object: u64, key: &str) -> Server {
+    let (mut server, operation) = (Server::new(), Operation::Write(vec![object]));
+    let request_id = server.call_with_key(&operation, Some("a")).request_id;
+    let repeat = server.call_with_key(&operation, Some(key));
+    repeat.request_id = request_id;
+    repeat.action = Action::KeyRepeat;
+    let acceptance = get_acceptance(repeat);
+    if let Err(Failure::Repeated { sequence, reply }) = acceptance.result.clone() {
+        acceptance.sequence = sequence;
+        acceptance.result = Ok(reply);
+    }
+    server
+}
+
+#[test]
+fn repeated_reply_or_failure_passes() {
+    for object in [3, ABSENT_OBJECT] {
+        let mut server = serve_repeated_write(object, "a");
+        server.call_with_key(&Operation::WriteShared, Some("b"));
+        server.serve_traffic(20);
+        let report = server.check_history();
+        assert_eq!((report.checked_count, report.duplicate_count), (22, 1));
+        assert_eq!((report.unverified_count, report.violations), (0, vec![]));
+    }
+}
+
+#[test]
+fn repeat_that_executes_fails() {
+    let violations = serve_repeated_write(3, "b").check_history().violations;
+    let (first, second) = (Sequence(1), Sequence(2));
+    assert_eq!(violations[0], Violation::DoubleExecution { request_id: 1, first, second });
+}
+
+#[test]
+fn repeat_that_executes_and_returns_the_first_reply_fails() {
+    let mut server = serve_repeated_write(3, "b");
+    server.requests[1].acceptance = server.requests[0].acceptance.clone();
+    let violations = server.check_history().violations;
+    assert!(matches!(violations[0], Violation::WrongFinalState { .. }), "{violations:?}");
+}
+
+#[test]
+fn repeat_with_another_result_fails() {
+    for result in [Ok(Default::default()), Err(Failure::Aborted)] {
+        let mut server = serve_repeated_write(3, "a");
+        get_acceptance(&mut server.requests[1]).result = result;
+        let expected = Violation::ContradictoryReplies { request_id: 1, sequence: Sequence(1) };
+        assert_eq!(server.check_history().violations, [expected]);
+    }
+}
+
+#[test]
+fn repeat_explains_only_one_sequence_number() {
+    let mut server = serve_repeated_write(3, "a");
+    server.read_object(3);
+    server.requests.pop();
+    let violations = server.check_history().violations;
+    assert!(
+        matches!(violations[..], [Violation::UnexplainedSequences { gap_count: 1, .. }]),
+        "{violations:?}"
+    );
+}

@@ -66,14 +66,13 @@ pub async fn record_initial_state(
 }
 
 /// Records the digest of every object in a stable checkpoint that covers `min_sequence`, and reads
-/// a sample of objects in full. Returns the number of requests that this took, and the last sequence
-/// number that the history now has.
+/// a sample of objects in full. Returns the last sequence number that the history now has.
 pub async fn record_final_state(
     cluster: &Cluster,
     min_sequence: Sequence,
     sender: &RequestSender,
     history: &mut HistoryWriter,
-) -> anyhow::Result<(u64, Sequence)> {
+) -> anyhow::Result<Sequence> {
     let snapshot = connect_administrator(cluster)?.fetch_checkpoint(min_sequence).await?.snapshot;
     let digests = snapshot.iter_objects().map(|entry| (entry.object, entry.digest)).collect();
     let sequence = snapshot.position().sequence;
@@ -87,13 +86,12 @@ pub async fn record_final_state(
     let sample =
         last_written.iter().chain(others.choose_multiple(&mut rand::rng(), READ_BACK_COUNT));
     let reads = sample.map(|entry| read_object(sender, &*cluster.generator, entry.object));
-    let (mut request_count, mut last_sequence) = (0, sequence);
+    let mut last_sequence = sequence;
     for record in try_join_all(reads).await?.into_iter().flatten() {
         last_sequence = record.acceptance.iter().map(|a| a.sequence).fold(last_sequence, Ord::max);
         history.write_record(&Record::Request(record))?;
-        request_count += 1;
     }
-    Ok((request_count, last_sequence))
+    Ok(last_sequence)
 }
 
 /// Records what only the cluster's history knows about the requests after `start` up to `end`:
@@ -134,7 +132,7 @@ async fn read_object(
 ) -> anyhow::Result<Vec<RequestRecord>> {
     let (mut records, mut replies) = (Vec::new(), Vec::new());
     while let Some((client, payload)) = generator.generate_read(object, &replies) {
-        let call = sender.prepare_call(client, Action::Service(payload));
+        let call = sender.prepare_call(client, Action::ReadBack(payload));
         let completion =
             sender.send_call(&call, Some(sender.get_time_after(READ_BACK_TIMEOUT))).await;
         completion.error.map_or(Ok(()), Err).context("cannot read an object back")?;

@@ -24,6 +24,8 @@ pub(crate) struct OrderedRequest {
     pub time: Timestamp,
     pub running_time: Timestamp,
     pub logic_version: LogicVersion,
+    /// How often the caller accepted the result. It is 0 for a failed request.
+    pub acceptance_count: u32,
     /// A request that is sent after this must have a higher sequence number.
     accepted_at: WallTime,
     clock_index: usize,
@@ -57,9 +59,9 @@ pub(crate) fn build_order(
         requests.par_sort_by_key(|request| (request.request_id, is_repeat(request)));
         for records in requests.chunk_by(|left, right| left.request_id == right.request_id) {
             let (originals, repeats) = records.split_at(records.partition_point(|r| !is_repeat(r)));
-            if let Some(request) = merge_duplicates(originals, file, report) {
+            if let Some(mut request) = merge_duplicates(originals, file, report) {
                 for repeat in repeats {
-                    check_key_repeat(&request, repeat, report);
+                    check_key_repeat(&mut request, repeat, report);
                     order.key_repeat_count +=
                         u64::from(may_be_ordered(repeat, late_requests.as_ref()));
                 }
@@ -133,6 +135,7 @@ fn resolve_failure(
         result,
         time,
         running_time: time,
+        acceptance_count: 0,
         accepted_at,
         clock_index: file.clock_index,
         logic_version: file.logic_version,
@@ -160,7 +163,9 @@ fn merge_duplicates(
     let (request, first) = accepted.next()?;
     let (request_id, sequence) = (request.request_id, first.sequence);
     let mut accepted_at = first.accepted_at;
+    let mut acceptance_count = 1;
     for (duplicate, acceptance) in accepted {
+        acceptance_count += 1;
         report.duplicate_count += 1;
         accepted_at = accepted_at.min(acceptance.accepted_at);
         let is_same_request =
@@ -183,6 +188,7 @@ fn merge_duplicates(
         result: first.result.clone(),
         time: Timestamp(0),
         running_time: Timestamp(0),
+        acceptance_count,
         accepted_at,
         clock_index: file.clock_index,
         logic_version: file.logic_version,
@@ -190,8 +196,9 @@ fn merge_duplicates(
 }
 
 /// Compares the answer to `repeat` with that to the `first` use of its idempotency key.
-fn check_key_repeat(first: &OrderedRequest, repeat: &RequestRecord, report: &mut Report) {
+fn check_key_repeat(first: &mut OrderedRequest, repeat: &RequestRecord, report: &mut Report) {
     let Some(acceptance) = &repeat.acceptance else { return };
+    first.acceptance_count += 1;
     report.duplicate_count += 1;
     let (request_id, sequence) = (repeat.request_id, first.sequence);
     // A repeated reply has the sequence number of the first use, and a repeated failure its own.

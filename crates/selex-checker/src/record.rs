@@ -122,12 +122,16 @@ pub enum Action {
     /// A new request with the payload and the key of the accepted [`Self::KeyedWrite`] that has the
     /// same `request_id`. It takes a sequence number and changes no object.
     KeyRepeat,
+    /// The payload of a request that reads the final state, and is not part of the workload.
+    ReadBack(Bytes),
 }
 
 impl Action {
     pub fn get_payload(&self) -> Option<&Bytes> {
         match self {
-            Self::Service(payload) | Self::KeyedWrite { payload, .. } => Some(payload),
+            Self::Service(payload) | Self::ReadBack(payload) | Self::KeyedWrite { payload, .. } => {
+                Some(payload)
+            }
             Self::Admin | Self::KeyRepeat => None,
         }
     }

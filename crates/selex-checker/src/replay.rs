@@ -160,7 +160,7 @@ impl<'a> Replay<'a> {
             }
         }
         self.apply_writes(&mut pending);
-        self.report.checked_count += executions.len() as u64;
+        executions.iter().for_each(|(step, _)| self.report.count_checked_request(step.ordered));
         let executions = executions.into_par_iter().with_max_len(4);
         let violations: Vec<Violation> = executions
             .filter_map(|(step, inputs)| {
@@ -284,7 +284,8 @@ impl<'a> Replay<'a> {
         let expected_digests = expected_digests.collect::<Result<Vec<_>, _>>()?;
         for (object, expected) in ids.into_iter().zip(expected_digests) {
             let actual = digests.get(&object).copied();
-            self.report.checked_object_count += u64::from(actual.or(expected).is_some());
+            self.report.checked_object_count +=
+                u64::from(actual.or(expected).is_some() && !object.is_companion());
             if actual != expected {
                 let violation = Violation::WrongFinalState { sequence, object, actual, expected };
                 self.report.add_violation(violation);

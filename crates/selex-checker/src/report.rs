@@ -3,6 +3,9 @@
 use selex_types::{Digest, ObjectId, Sequence};
 use serde::{Serialize, Serializer};
 
+use crate::Action;
+use crate::order::OrderedRequest;
+
 const MAX_LISTED_VIOLATION_COUNT: usize = 100;
 
 /// With a [`crate::Shard`], the counts of checked and unverified items are those of that shard.
@@ -10,6 +13,10 @@ const MAX_LISTED_VIOLATION_COUNT: usize = 100;
 pub struct Report {
     /// Distinct accepted requests whose reply was compared with the serial execution's.
     pub checked_count: u64,
+    /// Those of them that read the final state back.
+    pub read_back_count: u64,
+    /// How often callers accepted the replies of the others, duplicates included.
+    pub checked_acceptance_count: u64,
     pub violation_count: u64,
     /// Repeated acceptances, each compared with its request's first one.
     pub duplicate_count: u64,
@@ -21,6 +28,7 @@ pub struct Report {
     /// Replies and final digests that depend on an unanswered write that may have taken effect.
     pub unverified_count: u64,
     /// Objects whose digest in a final state was compared with the serial execution's.
+    /// Their companions are compared too, and not counted.
     pub checked_object_count: u64,
     /// An inversion of the real-time order between two machines may go unseen if it is this short.
     pub clock_uncertainty_us: u64,
@@ -30,6 +38,14 @@ pub struct Report {
 }
 
 impl Report {
+    pub(crate) fn count_checked_request(&mut self, ordered: &OrderedRequest) {
+        self.checked_count += 1;
+        match ordered.request.action {
+            Action::ReadBack(_) => self.read_back_count += 1,
+            _ => self.checked_acceptance_count += u64::from(ordered.acceptance_count),
+        }
+    }
+
     pub(crate) fn add_violation(&mut self, violation: Violation) {
         self.violation_count += 1;
         if self.violations.len() < MAX_LISTED_VIOLATION_COUNT {

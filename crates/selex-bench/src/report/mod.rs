@@ -50,6 +50,7 @@ pub struct CheckReport {
     /// Further checked replies, which read a sample of the final objects in full.
     pub read_back_count: u64,
     /// Objects whose digest in a stable checkpoint was compared with the serial execution.
+    /// Their companions are compared too, and not counted.
     pub final_object_count: u64,
     /// An inversion of the real-time order between two machines may go unseen if it is this short.
     pub clock_uncertainty_ms: f64,

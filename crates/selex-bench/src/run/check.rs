@@ -13,8 +13,7 @@ use crate::report::{CheckReport, Report};
 pub struct UncheckedReport {
     pub(super) report: Report,
     pub(super) histories: Vec<PathBuf>,
-    /// The requests that read the final state back, if it was recorded.
-    pub(super) read_back_count: Option<u64>,
+    pub(super) has_final_state: bool,
 }
 
 impl UncheckedReport {
@@ -24,22 +23,20 @@ impl UncheckedReport {
         options: &BenchOptions,
         report_progress: impl Fn(u64, u64),
     ) -> anyhow::Result<Report> {
-        let require_final_state = self.read_back_count.is_some();
-        let check_options = CheckOptions { require_final_state, ..options.check };
+        let check_options =
+            CheckOptions { require_final_state: self.has_final_state, ..options.check };
         let result = check_histories(
             &self.histories,
             options.create_generator,
             &check_options,
             report_progress,
         )?;
-        let read_back_count = self.read_back_count.unwrap_or(0);
         self.report.check = CheckReport {
-            checked_count: (result.checked_count + result.duplicate_count)
-                .saturating_sub(read_back_count + result.late_count),
+            checked_count: result.checked_acceptance_count,
             late_count: result.late_count,
             unverified_count: result.unverified_count,
             violation_count: result.violation_count,
-            read_back_count,
+            read_back_count: result.read_back_count,
             final_object_count: result.checked_object_count,
             clock_uncertainty_ms: result.clock_uncertainty_us as f64 / 1e3,
             violations: result.violations.iter().map(ToString::to_string).collect(),

@@ -250,19 +250,18 @@ impl<'a> Bench<'a> {
     ) -> anyhow::Result<UncheckedReport> {
         let mut report =
             compute_report(self.options, &self.cluster, self.roofline_per_s, &recording);
-        let mut read_back_count = None;
+        let mut has_final_state = false;
         if !sender.abandonment.is_cancelled() {
             self.report_stage("reading the final state");
             let reading = async {
                 let Recording { last_sequence, failed_ids, .. } = &recording;
-                let (request_count, end) =
+                let end =
                     record_final_state(&self.cluster, *last_sequence, sender, &mut history).await?;
                 record_order(&self.cluster, (self.start_sequence, end), failed_ids, &mut history)
-                    .await?;
-                Ok(request_count)
+                    .await
             };
             match self.connection.block_on(reading) {
-                Ok(request_count) => read_back_count = Some(request_count),
+                Ok(()) => has_final_state = true,
                 Err(error) => report.errors.push(format!("cannot read the final state: {error:#}")),
             }
         }
@@ -270,7 +269,7 @@ impl<'a> Bench<'a> {
         history.finish()?;
         histories.push(self.get_history_path());
         histories.extend(self.options.earlier_histories.iter().cloned());
-        Ok(UncheckedReport { report, histories, read_back_count })
+        Ok(UncheckedReport { report, histories, has_final_state })
     }
 }
 

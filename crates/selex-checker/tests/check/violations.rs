@@ -29,6 +29,7 @@ fn correct_history_passes() {
     server.read_object(0).action = Action::Admin;
     let expected = Report {
         checked_count: 103,
+        checked_acceptance_count: 104,
         duplicate_count: 1,
         checked_object_count: OBJECT_COUNT + 2,
         ..Report::default()
@@ -209,12 +210,17 @@ fn shards_together_check_everything_once() {
     let mut server = Server::new();
     server.serve_traffic(1_000);
     get_acceptance(server.read_object(3)).result = Ok(Default::default());
+    server.requests.extend_from_within(..30);
+    let read = server.read_object(5);
+    read.action = Action::ReadBack(read.action.get_payload().unwrap().clone());
     let reports = Vec::from_iter((0..7).map(|index| {
         let options = CheckOptions { shard: Shard::new(index, 7).unwrap(), ..Default::default() };
         check_files(&[(&server.header, server.list_records())], &options)
     }));
     let sum = |get_count: fn(&Report) -> u64| reports.iter().map(get_count).sum::<u64>();
-    assert_eq!(sum(|report| report.checked_count), 1_001);
+    assert_eq!(sum(|report| report.checked_count), 1_002);
+    assert_eq!(sum(|report| report.checked_acceptance_count), 1_031);
+    assert_eq!(sum(|report| report.read_back_count), 1);
     assert_eq!(sum(|report| report.checked_object_count), OBJECT_COUNT + 1);
     assert_eq!(sum(|report| report.violation_count), 1);
 }

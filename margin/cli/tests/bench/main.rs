@@ -41,17 +41,19 @@ fn format_bench(name: &str, arguments: &str) -> String {
     format!("bench --workload workload.toml --no-pin --report {name}.json {arguments}")
 }
 
+fn load_report(workspace: &Workspace, name: &str) -> Value {
+    serde_json::from_slice(&fs::read(workspace.get_path(format!("{name}.json"))).unwrap()).unwrap()
+}
+
 /// Runs a benchmark that must succeed, and returns its report.
 fn run_bench(workspace: &Workspace, name: &str, arguments: &str) -> Value {
     workspace.run_command(&format_bench(name, arguments));
-    let json = fs::read(workspace.get_path(format!("{name}.json"))).unwrap();
-    let report: Value = serde_json::from_slice(&json).unwrap();
+    let report = load_report(workspace, name);
     assert!(report["sent_count"].as_u64().unwrap() > 50, "{report:#}");
     assert_eq!(report["accepted_count"], report["sent_count"]);
     assert_eq!(report["check"]["violation_count"], 0);
-    // The portfolios, the market data, and each trade table that a request has named.
-    let table_count = report["check"]["final_object_count"].as_u64().unwrap() - 201;
-    assert!((1..=200 * 16).contains(&table_count), "{report:#}");
+    // The portfolios and the market data.
+    assert_eq!(report["check"]["final_object_count"], 201);
     assert!(report["stage_ms"]["execution"][1].as_f64().unwrap() > 0.0);
     report
 }
@@ -149,8 +151,7 @@ fn requests_that_time_out_are_accounted_for() {
     let arguments =
         "--replicas 4 --set phase.duration_s=7 --set phase.rate=200 --set phase.timeout_ms=500";
     workspace.run_command(&format_bench("timeouts", arguments));
-    let report: Value =
-        serde_json::from_slice(&fs::read(workspace.get_path("timeouts.json")).unwrap()).unwrap();
+    let report = load_report(&workspace, "timeouts");
     let [sent_count, accepted_count, failed_count] =
         ["sent_count", "accepted_count", "failed_count"].map(|name| report[name].as_u64().unwrap());
     assert!(failed_count > 0 && accepted_count + failed_count == sent_count, "{report:#}");
@@ -165,8 +166,7 @@ fn overload_with_short_requests_ends_no_process_and_leaves_no_request_unanswered
     let arguments = "--replicas 4 --set state.portfolio_count=5000 --set state.portfolio_bytes_mean=1000 \
                      --set phase.duration_s=1 --set phase.rate=40000";
     workspace.run_command(&format_bench("overload", arguments));
-    let report: Value =
-        serde_json::from_slice(&fs::read(workspace.get_path("overload.json")).unwrap()).unwrap();
+    let report = load_report(&workspace, "overload");
     assert!(report["sent_count"].as_u64().unwrap() > 35_000, "{report:#}");
     assert_eq!(report["accepted_count"], report["sent_count"]);
     assert_eq!(report["check"]["checked_count"], report["accepted_count"]);
@@ -216,6 +216,19 @@ fn shares_of_several_generators_merge_into_one_report() {
     );
     assert_eq!([&report["faults"][0]["injected"], &report["faults"][1]["injected"]], [true, false]);
     assert!(report["replicas"][0]["rss_bytes_max"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn checked_counts_of_all_shards_sum_to_the_accepted_count() {
+    let (workspace, _lock) = create_workspace("");
+    workspace.run_command(&format_bench("shard", "--replicas 4 --shard 0/2"));
+    let report = load_report(&workspace, "shard");
+    let other = workspace.run_command("check shard.history --shard 1/2 --json");
+    let other: Value = serde_json::from_str(&other).unwrap();
+    let counts = [&report["check"]["checked_count"], &other["checked_acceptance_count"]];
+    let counts = counts.map(|count| count.as_u64().unwrap());
+    assert!(!counts.contains(&0), "{counts:?}");
+    assert_eq!(report["accepted_count"], counts[0] + counts[1]);
 }
 
 #[test]

@@ -23,11 +23,14 @@ pub(crate) struct ObjectTable<'a> {
     deltas: HashMap<ObjectId, ObjectDelta>,
     /// The digest of every existing object that has been loaded, as of its last unloading.
     digests: HashMap<ObjectId, Digest>,
+    /// The size of all objects minus that of the initial ones.
+    growth_bytes: i64,
 }
 
 impl<'a> ObjectTable<'a> {
     pub fn new(history: &'a History) -> Self {
-        Self { history, loaded: HashMap::new(), deltas: HashMap::new(), digests: HashMap::new() }
+        let (loaded, deltas, digests) = Default::default();
+        Self { history, loaded, deltas, digests, growth_bytes: 0 }
     }
 
     /// Loads exactly `objects`, in parallel. `is_used_later` says of each other loaded object
@@ -77,7 +80,13 @@ impl<'a> ObjectTable<'a> {
     }
 
     pub fn set_object(&mut self, id: ObjectId, object: Object) {
-        self.loaded.get_mut(&id).expect("a written object is loaded").current = Some(object);
+        let current = &mut self.loaded.get_mut(&id).expect("a written object is loaded").current;
+        self.growth_bytes += object.len() as i64 - current.as_ref().map_or(0, Object::len) as i64;
+        *current = Some(object);
+    }
+
+    pub fn growth_bytes(&self) -> i64 {
+        self.growth_bytes
     }
 
     /// Iterates over every object that may exist, some of them more than once.

@@ -21,6 +21,8 @@ use crate::{FinalState, HistoryError, Model, Report, Shard, Violation};
 
 const MAX_BATCH_BYTES: u64 = 512 << 20;
 const MAX_BATCH_REQUEST_COUNT: usize = 32_768;
+/// The number of requests per entry of [`Report::state_growth`].
+const GROWTH_SAMPLE_INTERVAL: u64 = 256;
 const MAX_DESCRIPTION_CHARACTERS: usize = 300;
 
 pub(crate) fn replay_order(
@@ -154,6 +156,9 @@ impl<'a> Replay<'a> {
         let mut pending = PendingWrites::default();
         for step in &steps {
             let inputs = self.start_step(step, &mut pending);
+            if step.ordered.sequence.0.is_multiple_of(GROWTH_SAMPLE_INTERVAL) {
+                self.report.state_growth.push((step.ordered.sequence, self.objects.growth_bytes()));
+            }
             if self.shard.contains_request(&step.plan) {
                 self.report.unverified_count += u64::from(inputs.is_none());
                 executions.extend(inputs.map(|inputs| (step, inputs)));

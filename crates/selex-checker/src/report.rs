@@ -32,6 +32,10 @@ pub struct Report {
     pub checked_object_count: u64,
     /// An inversion of the real-time order between two machines may go unseen if it is this short.
     pub clock_uncertainty_us: u64,
+    /// How many bytes the objects had gained by about each of these requests, in sequence order.
+    /// A shard counts only the writes that it executes.
+    #[serde(skip)]
+    pub state_growth: Vec<(Sequence, i64)>,
     /// The first 100 violations.
     #[serde(serialize_with = "serialize_messages")]
     pub violations: Vec<Violation>,

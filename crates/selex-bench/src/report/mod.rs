@@ -5,6 +5,7 @@
 
 mod counters;
 mod histograms;
+mod minutes;
 mod plots;
 mod recovery;
 mod replicas;
@@ -23,6 +24,7 @@ use crate::recording::{Interval, Recording, RequestKind, RequestState, convert_t
 use crate::workload::Workload;
 use counters::CounterTotals;
 pub use histograms::{ActivityReport, QuantileReport, StageReport};
+pub use minutes::MinuteReport;
 pub(crate) use recovery::Recovery;
 pub use replicas::ReplicaReport;
 pub use timeline::{FaultReport, PhaseReport, SecondReport};
@@ -97,6 +99,7 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     pub counters: CounterTotals,
     pub replicas: Vec<ReplicaReport>,
+    pub minutes: Vec<MinuteReport>,
     pub seconds: Vec<SecondReport>,
 }
 
@@ -168,6 +171,7 @@ impl Report {
                 })),
                 counters,
                 replicas: ReplicaReport::compute_all(recording, run.replica_count),
+                minutes: MinuteReport::compute_all(recording),
                 seconds: SecondReport::compute_all(recording),
             };
         if run.workload.cost.sleep && execution_count > 0 && !report.sleeping_executions {

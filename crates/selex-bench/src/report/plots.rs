@@ -22,7 +22,7 @@ const REFERENCE_COLOR: RGBColor = RGBColor(150, 150, 150);
 /// The bottom of the logarithmic latency axes.
 const MIN_WAIT_MS: f64 = 1.0;
 
-/// Plots waits, throughput and stored requests by second, with faults as shaded intervals.
+/// Plots waits, throughput, stored requests, memory and disk use by second. Faults are shaded.
 pub fn plot_timeline(report: &Report) -> anyhow::Result<String> {
     let list_points = |get_value: fn(&SecondReport) -> f64| -> Vec<_> {
         (0..)
@@ -42,15 +42,23 @@ pub fn plot_timeline(report: &Report) -> anyhow::Result<String> {
     ];
     let stored = list_points(|second| second.stored_request_count_max as f64);
     let stored = [("largest replica", MEDIAN_COLOR, stored)];
+    let sizes = [
+        ("disk", REFERENCE_COLOR, list_points(|second| second.disk_bytes_max as f64 / 1e6)),
+        ("memory", MEDIAN_COLOR, list_points(|second| second.rss_bytes_max as f64 / 1e6)),
+    ];
     let time_range = 0.0..report.seconds.len().max(1) as f64;
-    render_svg(report, 3 * PANEL_HEIGHT, |area| {
-        let panels = area.split_evenly((3, 1));
+    render_svg(report, 4 * PANEL_HEIGHT, |area| {
+        let panels = area.split_evenly((4, 1));
         let wait_range = (MIN_WAIT_MS..find_maximum(&waits) * 3.0).log_scale();
         let mut chart =
             create_builder(&panels[0]).build_cartesian_2d(time_range.clone(), wait_range)?;
         draw_faults(&mut chart, report)?;
         draw_series(&mut chart, ["time (s)", "wait (ms)"], &waits)?;
-        let linear_panels = [("requests/s", &rates[..]), ("stored requests", &stored[..])];
+        let linear_panels = [
+            ("requests/s", &rates[..]),
+            ("stored requests", &stored[..]),
+            ("largest replica (MB)", &sizes[..]),
+        ];
         for (panel, (label, series)) in panels[1..].iter().zip(linear_panels) {
             let range = 0.0..find_maximum(series) * 1.25;
             let mut chart = create_builder(panel).build_cartesian_2d(time_range.clone(), range)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{Display, Formatter, Result};
 
-use super::{FaultReport, PhaseReport, Report};
+use super::{FaultReport, MinuteReport, PhaseReport, Report};
 
 /// Threads that took less of a core than this are left out.
 const MIN_LISTED_CORES: f64 = 0.005;
@@ -49,6 +49,22 @@ impl Display for FaultReport {
     }
 }
 
+impl Display for MinuteReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        let PhaseReport { duration_s, accepted_per_s, p50_ms, p99_ms, .. } = self.traffic;
+        write!(
+            formatter,
+            "accepted {accepted_per_s:.0}/s, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, {:.1} cores; \
+             MB: memory {}, disk {} (history {}), state {:+}",
+            self.cpu_s / duration_s,
+            self.rss_bytes_max / 1_000_000,
+            self.disk_bytes_max / 1_000_000,
+            self.history_bytes_max / 1_000_000,
+            self.state_growth_bytes / 1_000_000,
+        )
+    }
+}
+
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
         writeln!(
@@ -63,6 +79,9 @@ impl Display for Report {
         )?;
         self.phases.iter().try_for_each(|phase| writeln!(formatter, "phase      {phase}"))?;
         self.faults.iter().try_for_each(|fault| writeln!(formatter, "fault      {fault}"))?;
+        for (number, minute) in (1..).zip(&self.minutes).filter(|_| self.minutes.len() > 1) {
+            writeln!(formatter, "minute {number:<3} {minute}")?;
+        }
         if let Some(capacity) = self.capacity {
             let (capacity_per_s, saturated_per_s) =
                 (capacity.capacity_per_s, capacity.saturated_per_s);

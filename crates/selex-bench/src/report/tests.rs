@@ -1,7 +1,7 @@
 use selex_types::{FaultKind, ReplicaId, ReplicaStatus, Sequence, Timestamp};
 
 use super::*;
-use crate::recording::{RequestSample, StatusSample, convert_to_us};
+use crate::recording::{RequestSample, ResourceSample, StatusSample, convert_to_us};
 use crate::workload::tests::build_workload;
 use crate::workload::{Fault, InjectedFault};
 
@@ -196,4 +196,29 @@ fn checkpoint_age_ignores_a_partitioned_replica() {
     let report = compute_report(vec![], statuses.into());
     assert_eq!(report.phases[0].checkpoint_age_ms_max, 1100);
     assert_eq!(report.seconds[3].checkpoint_age_ms, 1100);
+}
+
+#[test]
+fn each_whole_minute_has_its_own_waits_resources_and_state_growth() {
+    let create_resources = |(time_s, rss_bytes)| ResourceSample {
+        time_us: convert_to_us(time_s),
+        rss_bytes,
+        cpu_us_by_thread: [("worker".into(), 500_000)].into(),
+        ..ResourceSample::default()
+    };
+    let create_sample = |(time_s, sequence)| {
+        create_status(time_s, 0, |status| status.applied_sequence = Sequence(sequence))
+    };
+    let minutes = MinuteReport::compute_all(&Recording {
+        phases: vec![Interval { start_us: 0, end_us: convert_to_us(130.0) }],
+        requests: vec![create_request(1.0, 10), create_request(61.0, 30)],
+        resources: [(1.0, 7), (59.0, 5), (61.0, 6)].map(create_resources).into(),
+        statuses: [(59.0, 300), (119.0, 600)].map(create_sample).into(),
+        ..Recording::default()
+    });
+    let figures = minutes.into_iter().map(|mut minute| {
+        minute.set_state_growth(&[(Sequence(256), 1), (Sequence(512), 2), (Sequence(768), 3)]);
+        (minute.traffic.p99_ms, minute.cpu_s, minute.rss_bytes_max, minute.state_growth_bytes)
+    });
+    assert_eq!(Vec::from_iter(figures), [(10.0, 1.0, 7, 1), (30.0, 0.5, 6, 2)]);
 }

@@ -41,6 +41,9 @@ impl UncheckedReport {
             clock_uncertainty_ms: result.clock_uncertainty_us as f64 / 1e3,
             violations: result.violations.iter().map(ToString::to_string).collect(),
         };
+        for minute in &mut self.report.minutes {
+            minute.set_state_growth(&result.state_growth);
+        }
         self.report.save(&options.report_path)?;
         Ok(self.report)
     }

@@ -54,6 +54,17 @@ fn objects_survive_unloading_between_batches() {
 }
 
 #[test]
+fn state_growth_is_that_of_the_serial_execution() {
+    let mut server = Server::new();
+    for _ in 0..256 {
+        server.write_object(3);
+        server.read_object(3);
+    }
+    let expected = [(Sequence(256), 128 * 32), (Sequence(512), 256 * 32)];
+    assert_eq!(server.check_history().state_growth, expected);
+}
+
+#[test]
 fn wrong_reply_fails() {
     for result in [Ok(vec![0; 49].into()), Err(Failure::ObjectQuotaExceeded { quota: 1 })] {
         let mut server = create_used_server();

@@ -226,7 +226,7 @@ impl<S: ResultSender> Pending<S> {
                 })
             }
             Answer::Ordered { result: Err(Failure::ObjectLost(table)), .. }
-                if table.is_key_table() =>
+                if table.is_key_table() && self.request.has_idempotency_key() =>
             {
                 Err(Uncertainty::KeyTableLost { table }.into())
             }

@@ -8,15 +8,16 @@
 //! |---|---|
 //! | 12 | the start of the key's digest |
 //! | 4 | the expiry, in minutes of running time; 0 ends the leaf |
-//! | 2 | the value's length |
+//! | 2 | the value's length, plus the entry's [`Namespace`] |
 //! | | the value |
 
+use std::iter::once;
 use std::time::Duration;
 
 use selex_types::IdempotencyKey;
 use selex_types::limits::{MAX_OBJECT_BYTES, PAGE_BYTES};
 
-use crate::{Digest, ObjectView, Timestamp};
+use crate::{Digest, ObjectId, ObjectView, Timestamp};
 
 const KEY_BYTES: usize = IdempotencyKey::IDENTITY_BYTES;
 const HEADER_BYTES: usize = KEY_BYTES + 4 + 2;
@@ -26,15 +27,61 @@ const MICROSECONDS_PER_MINUTE: u64 = 60_000_000;
 
 type Key = [u8; KEY_BYTES];
 
+/// Who has inserted an entry. Neither can find or replace the other's entries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Namespace {
+    /// The service, or the engine in a table that holds only idempotency keys.
+    Default = 0,
+    /// The engine in a growing table.
+    IdempotencyKeys = 0x8000,
+}
+
+impl Namespace {
+    const MASK: u16 = Self::IdempotencyKeys as u16;
+
+    /// See [`RetentionTable::find_value`].
+    pub fn find_value(self, object: &ObjectView, key: Digest, now: Timestamp) -> Option<Vec<u8>> {
+        let key = truncate_key(key);
+        let nodes = once(object).chain(&object.ancestors);
+        let mut entries =
+            nodes.flat_map(|node| iter_leaf(node, find_leaf(node, key).page_index, now));
+        let entry =
+            entries.find(|entry| entry.starts_with(&key) && get_namespace(entry) == self)?;
+        Some(entry[HEADER_BYTES..].to_vec())
+    }
+
+    /// See [`RetentionTable::insert_value`].
+    pub fn insert_value(
+        self,
+        object: &mut ObjectView,
+        key: Digest,
+        value: &[u8],
+        now: Timestamp,
+        retention: Duration,
+    ) -> Result<(), TableFull> {
+        assert!(
+            value.len() <= RetentionTable::MAX_VALUE_BYTES,
+            "a value has {} bytes",
+            value.len()
+        );
+        let key = truncate_key(key);
+        let expiry = convert_to_minutes(now + retention).saturating_add(1).to_le_bytes();
+        let length_field = (value.len() as u16 | self as u16).to_le_bytes();
+        let entry = [&key[..], &expiry, &length_field, value].concat();
+        insert_entry(object, entry, now)
+    }
+}
+
 /// The table has no room for an entry until others expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TableFull;
 
-/// Maps digests to short values within one object, which starts empty.
+/// Maps digests to short values, in one object that starts empty or in an [`ObjectId::table`],
+/// which grows by further objects.
 ///
-/// A lookup reads two pages, and an insertion writes one, or three when a leaf splits. An entry is
+/// A lookup reads two pages per object, and an insertion writes one, or three when a leaf splits. An entry is
 /// never dropped before its expiry: a full table refuses the insertion instead. An entry takes 18
-/// bytes plus its value, and a table holds at least 5 MB of entries whose keys are uniform.
+/// bytes plus its value, and an object holds at least 5 MB of entries whose keys are uniform.
 ///
 /// Pass [`crate::Context::running_time`] as `now`, so that no clock or stop expires an entry early.
 pub struct RetentionTable;
@@ -45,12 +92,11 @@ impl RetentionTable {
 
     /// Returns the value of `key`, unless it is absent or has expired by `now`.
     pub fn find_value(object: &ObjectView, key: Digest, now: Timestamp) -> Option<Vec<u8>> {
-        let key = truncate_key(key);
-        let mut entries = iter_leaf(object, find_leaf(object, key).page_index, now);
-        entries.find(|entry| entry.starts_with(&key)).map(|entry| entry[HEADER_BYTES..].to_vec())
+        assert_planned_key(object, key);
+        Namespace::Default.find_value(object, key, now)
     }
 
-    /// Iterates over the entries that have not expired by `now`, in no useful order. Each is a key
+    /// Iterates over one object's entries that have not expired by `now`, unordered. Each is a key
     /// that finds it, the last time at which it is retained, and its value. Inserting them with the
     /// retention that remains until that time copies a table.
     pub fn iter_entries(
@@ -58,7 +104,8 @@ impl RetentionTable {
         now: Timestamp,
     ) -> impl Iterator<Item = (Digest, Timestamp, &[u8])> {
         let leaves = usize::from(has_root(object))..object.len().div_ceil(PAGE_BYTES);
-        leaves.flat_map(move |page_index| iter_leaf(object, page_index, now)).map(|entry| {
+        let entries = leaves.flat_map(move |page_index| iter_leaf(object, page_index, now));
+        entries.filter(|entry| get_namespace(entry) == Namespace::Default).map(|entry| {
             let mut key = Digest::ZERO;
             key.0[..KEY_BYTES].copy_from_slice(&entry[..KEY_BYTES]);
             let retained_until = u64::from(get_expiry(entry)) * MICROSECONDS_PER_MINUTE - 1;
@@ -67,11 +114,12 @@ impl RetentionTable {
     }
 
     /// Inserts or replaces the value of `key`, and retains it for at least `retention` from `now`.
-    /// After an error the object is unchanged.
+    /// After an error the object is unchanged. In a growing table, a replaced value may be found again
+    /// if it outlasts its replacement, so use one `retention` per key.
     ///
     /// # Panics
     ///
-    /// If `value` is longer than [`Self::MAX_VALUE_BYTES`].
+    /// If `value` is longer than [`Self::MAX_VALUE_BYTES`], or the plan names the table for another key.
     pub fn insert_value(
         object: &mut ObjectView,
         key: Digest,
@@ -79,27 +127,55 @@ impl RetentionTable {
         now: Timestamp,
         retention: Duration,
     ) -> Result<(), TableFull> {
-        assert!(value.len() <= Self::MAX_VALUE_BYTES, "a value has {} bytes", value.len());
-        let key = truncate_key(key);
-        let expiry = convert_to_minutes(now + retention).saturating_add(1).to_le_bytes();
-        let entry = [&key[..], &expiry, &(value.len() as u16).to_le_bytes(), value].concat();
-        let leaf = find_leaf(object, key);
-        let others = iter_leaf(object, leaf.page_index, now);
-        let mut entries: Vec<&[u8]> = others.filter(|other| !other.starts_with(&key)).collect();
-        entries.insert(entries.partition_point(|other| other[..KEY_BYTES] < key[..]), &entry);
-        let bytes = entries.concat();
-        if bytes.len() > PAGE_BYTES {
-            let offset = find_split_offset(&entries)?;
-            return split_leaf(object, leaf, bytes.split_at(offset));
-        }
-        if has_root(object) {
-            write_page(object, leaf.page_index, &bytes);
-        } else {
-            object.resize(0);
-            object.append(&bytes);
-        }
-        Ok(())
+        assert_planned_key(object, key);
+        Namespace::Default.insert_value(object, key, value, now, retention)
     }
+}
+
+/// Makes `output` have the writes of `view`. Several accesses of a plan may resolve to one table node.
+pub(crate) fn merge_view(
+    output: &mut ObjectView,
+    view: ObjectView,
+    now: Timestamp,
+) -> Result<(), TableFull> {
+    if output.insertions.is_empty() {
+        *output = view;
+        return Ok(());
+    }
+    view.insertions.into_iter().try_for_each(|entry| insert_entry(output, entry, now))
+}
+
+/// Another key's entry would be missed once the table has grown.
+fn assert_planned_key(object: &ObjectView, key: Digest) {
+    let table = object.id();
+    assert!(
+        !table.is_deepest_node() || ObjectId::table(table, key) == table,
+        "the plan names table {table} for another key than {key:?}"
+    );
+}
+
+fn insert_entry(object: &mut ObjectView, entry: Vec<u8>, now: Timestamp) -> Result<(), TableFull> {
+    let key: Key = *entry.first_chunk().expect("an entry starts with its key");
+    let leaf = find_leaf(object, key);
+    let mut entries: Vec<&[u8]> = iter_leaf(object, leaf.page_index, now)
+        .filter(|other| !other.starts_with(&key) || get_namespace(other) != get_namespace(&entry))
+        .collect();
+    entries.insert(entries.partition_point(|other| other[..KEY_BYTES] < key[..]), &entry);
+    let bytes = entries.concat();
+    if bytes.len() > PAGE_BYTES {
+        let offset = find_split_offset(&entries)?;
+        split_leaf(object, leaf, bytes.split_at(offset))?;
+    } else if has_root(object) {
+        write_page(object, leaf.page_index, &bytes);
+    } else {
+        object.set_length(0);
+        object.set_length(bytes.len());
+        object.overwrite_bytes(0, &bytes);
+    }
+    if object.id().is_deepest_node() {
+        object.insertions.push(entry);
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy)]
@@ -143,6 +219,17 @@ fn get_expiry(entry: &[u8]) -> u32 {
     u32::from_le_bytes(*entry[KEY_BYTES..].first_chunk().expect("an entry has a header"))
 }
 
+fn get_length_field(entry: &[u8]) -> u16 {
+    u16::from_le_bytes([entry[HEADER_BYTES - 2], entry[HEADER_BYTES - 1]])
+}
+
+fn get_namespace(entry: &[u8]) -> Namespace {
+    match get_length_field(entry) & Namespace::MASK {
+        0 => Namespace::Default,
+        _ => Namespace::IdempotencyKeys,
+    }
+}
+
 /// Iterates over the encoded entries of a leaf that have not expired by `now`.
 fn iter_leaf(
     object: &ObjectView,
@@ -151,8 +238,8 @@ fn iter_leaf(
 ) -> impl Iterator<Item = &[u8]> {
     let mut remaining = if object.is_empty() { &[] } else { object.get_page(page_index) };
     let entries = std::iter::from_fn(move || {
-        let &[.., low, high] = remaining.first_chunk::<HEADER_BYTES>()?;
-        remaining.split_off(..HEADER_BYTES + usize::from(u16::from_le_bytes([low, high])))
+        let length_field = get_length_field(remaining.get(..HEADER_BYTES)?);
+        remaining.split_off(..HEADER_BYTES + usize::from(length_field & !Namespace::MASK))
     });
     let minute = convert_to_minutes(now);
     entries
@@ -183,12 +270,12 @@ fn split_leaf(
     let mut root = if has_root(object) {
         get_root_entries(object).to_vec()
     } else {
-        object.resize(2 * PAGE_BYTES);
+        object.set_length(2 * PAGE_BYTES);
         leaf.page_index = 1;
         vec![1u64.to_be_bytes()]
     };
     let new_index = object.len() / PAGE_BYTES;
-    object.resize(object.len() + PAGE_BYTES);
+    object.set_length(object.len() + PAGE_BYTES);
     root.insert(leaf.root_index + 1, (get_prefix(upper) | new_index as u64).to_be_bytes());
     write_page(object, 0, root.as_flattened());
     write_page(object, leaf.page_index, lower);
@@ -199,5 +286,5 @@ fn split_leaf(
 fn write_page(object: &mut ObjectView, page_index: usize, bytes: &[u8]) {
     let mut page = [0; PAGE_BYTES];
     page[..bytes.len()].copy_from_slice(bytes);
-    object.write_at(page_index * PAGE_BYTES, &page);
+    object.overwrite_bytes(page_index * PAGE_BYTES, &page);
 }

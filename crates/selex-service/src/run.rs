@@ -1,5 +1,6 @@
 //! Calls a service under the engine's deterministic limits.
 
+use std::borrow::Cow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use selex_types::limits::{
@@ -11,7 +12,9 @@ use selex_types::{
 };
 
 use crate::idempotency::execute_once;
-use crate::{Context, ObjectView, Service};
+use crate::inputs::Inputs;
+use crate::retention_table::merge_view;
+use crate::{Context, ObjectView, Service, TableFull};
 
 /// Returns the service's plan for `payload` if it is within the limits, or why it is invalid.
 pub fn plan_request(service: &dyn Service, payload: &[u8]) -> Result<Plan, String> {
@@ -33,7 +36,16 @@ pub fn plan_request_for_revision(
         if plan.accesses[..index].iter().any(|earlier| earlier.object == object) {
             return Err(format!("the request names object {object} twice"));
         }
-        if object.is_key_table() {
+        if object.is_deepest_node() {
+            let is_write = plan.accesses[index].is_write();
+            let is_parent = |parent: &Access| {
+                object.is_table_node_of(parent.object) && (parent.is_write() || !is_write)
+            };
+            if !plan.accesses.iter().any(is_parent) {
+                let verb = if is_write { "writes" } else { "names" };
+                return Err(format!("the request {verb} table {object} without its parent"));
+            }
+        } else if object.is_key_table() {
             return Err(format!("object {object} belongs to the engine"));
         }
         if object.is_companion()
@@ -53,7 +65,8 @@ pub fn plan_request_for_revision(
 /// Executes `payload` on `inputs`, one per access of `plan`. Returns the outcome, and the new
 /// version of each declared write in the order of the accesses.
 ///
-/// If `context` has an idempotency key, `plan` has been through [`crate::add_key_tables`].
+/// If `context` has an idempotency key, `plan` has been through [`crate::add_key_tables`]. Without
+/// [`crate::resolve_tables`] the results are the same, but nearly every table entry takes an object.
 pub fn run_request(
     service: &dyn Service,
     context: &Context,
@@ -61,23 +74,30 @@ pub fn run_request(
     plan: &Plan,
     inputs: &[Object],
 ) -> (Outcome, Vec<Object>) {
-    let mut views = create_views(plan, inputs);
-    let service_count = count_service_accesses(context, plan);
-    let (objects, tables) = views.split_at_mut(service_count);
-    let mut execute = || {
-        let reply = call_service(|| service.execute(context, payload, objects))?;
+    let inputs = Inputs { plan, objects: inputs };
+    let service_plan = recover_service_plan(service, context, payload, plan);
+    let execute = || {
+        let accesses = &service_plan.accesses;
+        let mut views: Vec<_> = accesses.iter().map(|&access| inputs.create_view(access)).collect();
+        let reply = call_service(|| service.execute(context, payload, &mut views))?;
         check_limit("reply size in bytes", reply.len(), plan.max_reply_bytes as usize)?;
-        if objects.iter().zip(&plan.accesses).any(|(view, access)| view.id() != access.object) {
+        if views.iter().zip(accesses).any(|(view, access)| view.id() != access.object) {
             return Err("the service reordered or replaced its object views".into());
         }
-        Ok(reply.into())
+        let mut outputs = inputs.create_outputs();
+        for (view, access) in views.into_iter().zip(accesses).filter(|pair| pair.1.is_write()) {
+            let index = inputs.find_output_index(access.object);
+            let output = &mut outputs[index.expect("a task has the writes of its service's plan")];
+            merge_view(output, view, context.running_time)
+                .map_err(|TableFull| format!("table {} is full", access.object))?;
+        }
+        Ok((Ok(reply.into()), outputs))
     };
-    let result =
-        execute_once(service, context, payload, tables, || execute().map_err(Failure::Service));
-    if result.is_err() {
-        views.splice(..service_count, create_views(plan, &inputs[..service_count]));
-    }
-    create_outcome(context, result, plan, views)
+    let execute = || {
+        execute().unwrap_or_else(|cause| (Err(Failure::Service(cause)), inputs.create_outputs()))
+    };
+    let (result, outputs) = execute_once(service, context, payload, &service_plan, inputs, execute);
+    create_outcome(context, result, inputs, outputs)
 }
 
 /// Returns what [`run_request`] does if the request fails with `failure`, without executing it. So
@@ -90,18 +110,20 @@ pub fn abort_request(
     inputs: &[Object],
     failure: Failure,
 ) -> (Outcome, Vec<Object>) {
-    let mut views = create_views(plan, inputs);
+    let inputs = Inputs { plan, objects: inputs };
+    let fail = || (Err(failure.clone()), inputs.create_outputs());
     let is_table_lost = matches!(failure, Failure::ObjectLost(object) if object.is_key_table());
-    if is_table_lost || context.revision < Revision::R2 {
-        return create_outcome(context, Err(failure), plan, views);
-    }
-    let tables = &mut views[count_service_accesses(context, plan)..];
-    let result = match execute_once(service, context, payload, tables, || Err(failure.clone())) {
-        // Only the result tells a replay that it must not execute the request.
-        Err(Failure::IdempotencyKeyQuotaExceeded) if failure.is_from_execution() => Err(failure),
-        result => result,
+    let (result, outputs) = if is_table_lost || context.revision < Revision::R2 {
+        fail()
+    } else {
+        let service_plan = recover_service_plan(service, context, payload, plan);
+        match execute_once(service, context, payload, &service_plan, inputs, fail) {
+            // Only the result tells a replay that it must not execute the request.
+            (Err(Failure::IdempotencyKeyQuotaExceeded), _) if failure.is_from_execution() => fail(),
+            execution => execution,
+        }
     };
-    create_outcome(context, result, plan, views)
+    create_outcome(context, result, inputs, outputs)
 }
 
 /// Returns the failure of a request whose `lost_objects`, in the plan's order, no replica has.
@@ -133,31 +155,41 @@ pub fn describe_changes(service: &dyn Service, record: &HistoryRecord) -> Vec<(C
     changes
 }
 
-/// Returns the number of accesses that precede the key tables.
-fn count_service_accesses(context: &Context, plan: &Plan) -> usize {
-    let find_table = |_| plan.accesses.iter().position(|access| access.object.is_key_table());
-    context.idempotency_key.and_then(find_table).unwrap_or(plan.accesses.len())
-}
-
-fn create_views(plan: &Plan, inputs: &[Object]) -> Vec<ObjectView> {
-    let pairs = plan.accesses.iter().zip(inputs);
-    pairs.map(|(access, input)| ObjectView::new(*access, input.clone())).collect()
+/// Returns `plan` as it was before the engine added, replaced or removed accesses for its tables.
+fn recover_service_plan<'a>(
+    service: &dyn Service,
+    context: &Context,
+    payload: &[u8],
+    plan: &'a Plan,
+) -> Cow<'a, Plan> {
+    if !plan.accesses.iter().any(|access| access.object.is_key_table()) {
+        return Cow::Borrowed(plan);
+    }
+    let plan = service.plan_for_revision(payload, context.revision);
+    Cow::Owned(plan.expect("every build can plan an ordered payload"))
 }
 
 fn create_outcome(
     context: &Context,
     result: RequestResult,
-    plan: &Plan,
-    views: Vec<ObjectView>,
+    inputs: Inputs,
+    outputs: Vec<ObjectView>,
 ) -> (Outcome, Vec<Object>) {
-    let mut size_classes = SizeClasses::default();
     // A failure must not depend on its inputs' sizes, since a lost input is given as empty.
+    let nodes = outputs.iter().filter(|view| view.id().is_table_node());
+    let node_sizes = nodes.map(|node| if node.is_resized() { node.len() } else { 0 });
+    let mut size_classes = SizeClasses(node_sizes.map(SizeClass::from_byte_count).collect());
     if result.is_ok() && context.revision >= Revision::R2 {
-        let ordinary = views.iter().filter(|view| view.id().is_ordinary());
-        size_classes.0.extend(ordinary.map(|view| SizeClass::from_byte_count(view.len())));
+        let mut written = outputs.iter();
+        for (access, input) in inputs.plan.accesses.iter().zip(inputs.objects) {
+            let output = access.is_write().then(|| written.next()).flatten();
+            if access.object.is_ordinary() {
+                let byte_count = output.map_or(input.len(), ObjectView::len);
+                size_classes.0.push(SizeClass::from_byte_count(byte_count));
+            }
+        }
     }
-    let written = views.into_iter().zip(&plan.accesses).filter(|(_, access)| access.is_write());
-    let outputs: Vec<Object> = written.map(|(view, _)| view.into_object()).collect();
+    let outputs: Vec<Object> = outputs.into_iter().map(ObjectView::into_object).collect();
     let write_digests = outputs.iter().map(Object::digest).collect();
     (Outcome { result, write_digests, size_classes }, outputs)
 }

@@ -9,18 +9,30 @@ use selex_types::{Access, Digest, Object, ObjectId, Page};
 ///
 /// Like slice indexing, a method panics on a range past the end, on a size past the limit, and on a
 /// write to an object that the plan only reads. The panic fails the request and nothing else.
+/// Only [`crate::RetentionTable`] may write an [`ObjectId::table`], which also holds idempotency keys.
 pub struct ObjectView {
     access: Access,
     input: Object,
     byte_count: usize,
     /// Every page whose bytes or length may differ from the input's.
     written_pages: BTreeMap<usize, Vec<u8>>,
+    /// For a node of a growing table, the nodes above it. The root is the last.
+    pub(crate) ancestors: Vec<ObjectView>,
+    /// The encoded entries that [`crate::RetentionTable`] has inserted into a planned table.
+    pub(crate) insertions: Vec<Vec<u8>>,
 }
 
 impl ObjectView {
     /// Returns a view of `input`, which may be written if `access` allows it.
     pub fn new(access: Access, input: Object) -> Self {
-        Self { access, byte_count: input.len(), input, written_pages: BTreeMap::new() }
+        Self {
+            access,
+            byte_count: input.len(),
+            input,
+            written_pages: BTreeMap::new(),
+            ancestors: Vec::new(),
+            insertions: Vec::new(),
+        }
     }
 
     /// Returns the object's identifier.
@@ -57,6 +69,11 @@ impl ObjectView {
 
     /// Overwrites existing bytes at `offset`.
     pub fn write_at(&mut self, offset: usize, bytes: &[u8]) {
+        self.assert_not_table_node();
+        self.overwrite_bytes(offset, bytes);
+    }
+
+    pub(crate) fn overwrite_bytes(&mut self, offset: usize, bytes: &[u8]) {
         for (index, in_page, in_bytes) in self.split_range(offset, bytes.len()) {
             self.get_page_mut(index)[in_page].copy_from_slice(&bytes[in_bytes]);
         }
@@ -71,6 +88,11 @@ impl ObjectView {
 
     /// Truncates the object, or extends it with zeros.
     pub fn resize(&mut self, byte_count: usize) {
+        self.assert_not_table_node();
+        self.set_length(byte_count);
+    }
+
+    pub(crate) fn set_length(&mut self, byte_count: usize) {
         self.assert_writable();
         let limit = if self.id().is_shared() { MAX_SHARED_OBJECT_BYTES } else { MAX_OBJECT_BYTES };
         assert!(
@@ -101,6 +123,10 @@ impl ObjectView {
         Object::from_pages(pages.collect()).expect("resize keeps page lengths and the size valid")
     }
 
+    pub(crate) fn is_resized(&self) -> bool {
+        self.byte_count != self.input.len()
+    }
+
     pub(crate) fn get_page(&self, index: usize) -> &[u8] {
         match self.written_pages.get(&index) {
             Some(bytes) => bytes,
@@ -115,6 +141,10 @@ impl ObjectView {
         self.written_pages.entry(index).or_insert_with(|| {
             if exists { self.input.pages()[index].bytes().to_vec() } else { Vec::new() }
         })
+    }
+
+    fn assert_not_table_node(&self) {
+        assert!(!self.id().is_table_node(), "only RetentionTable may write table {}", self.id());
     }
 
     fn assert_writable(&self) {

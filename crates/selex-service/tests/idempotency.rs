@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_service::limits::{IDEMPOTENCY_KEY_RETENTION, MAX_KEYED_REPLY_BYTES, PAGE_BYTES};
+use selex_service::limits::{
+    IDEMPOTENCY_KEY_RETENTION, MAX_KEYED_REPLY_BYTES, PAGE_BYTES, TABLE_NODE_BYTES,
+};
 use selex_service::*;
 use selex_types::{Failure, IdempotencyKey, RequestResult};
 
@@ -64,6 +66,9 @@ impl Server {
         let mut plan = plan_request(&self.service, payload).unwrap();
         let Context { caller, revision, .. } = self.context;
         add_key_tables(&mut plan, caller.client, IdempotencyKey(key), revision).unwrap();
+        let is_full =
+            |node| self.objects.get(&node).is_some_and(|node| node.len() >= TABLE_NODE_BYTES);
+        resolve_tables(&mut plan, |object| self.objects.contains_key(&object), is_full);
         let get_input =
             |access: &Access| self.objects.get(&access.object).cloned().unwrap_or_default();
         let inputs: Vec<_> = plan.accesses.iter().map(get_input).collect();
@@ -117,8 +122,21 @@ fn clients_have_separate_keys() {
 }
 
 #[test]
-fn key_past_the_quota_is_refused_without_an_effect() {
+fn keys_of_one_object_outgrow_the_largest_object_without_a_large_node() {
     let mut server = Server::new(ObjectId(1), MAX_KEYED_REPLY_BYTES as u32);
+    let replies =
+        Vec::from_iter((0..20_000).map(|number| server.call(create_key(number), b"a").unwrap()));
+    for (number, reply) in (0..).zip(replies) {
+        let repeated = Failure::Repeated { sequence: Sequence(u64::from(number) + 1), reply };
+        assert_eq!(server.call(create_key(number), b"a"), Err(repeated));
+    }
+    assert_eq!(server.count_appended_bytes(), 20_000);
+    assert!(server.objects.values().all(|object| object.len() <= TABLE_NODE_BYTES));
+}
+
+#[test]
+fn key_of_a_shared_write_past_the_quota_is_refused_without_an_effect() {
+    let mut server = Server::new(ObjectId::shared(1), MAX_KEYED_REPLY_BYTES as u32);
     let count = (0..).take_while(|&number| server.call(create_key(number), b"a").is_ok()).count();
     let result = server.call(create_key(count as u32), b"a");
     assert_eq!(result, Err(Failure::IdempotencyKeyQuotaExceeded));
@@ -215,4 +233,26 @@ fn keys_of_the_previous_revision_keep_their_results() {
         let repeated = Failure::Repeated { sequence: Sequence(number), reply };
         assert_eq!(server.call(IdempotencyKey::from_text(text).0, b"A"), Err(repeated), "{text}");
     }
+}
+
+#[test]
+fn key_of_the_previous_revision_lasts_until_its_expiry_and_its_table_is_not_written() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.context.revision = Revision::R1;
+    let reply = server.call(create_key(1), b"a").unwrap();
+    let table = ObjectId::key_table(server.context.caller.client, 0);
+    let contents = server.objects[&table].clone();
+    server.context.revision = Revision::R2;
+    server.context.running_time = server.context.running_time + IDEMPOTENCY_KEY_RETENTION;
+    assert_eq!(
+        server.call(create_key(1), b"a"),
+        Err(Failure::Repeated { sequence: Sequence(1), reply })
+    );
+    server.context.running_time = server.context.running_time + Duration::from_mins(1);
+    let reply = server.call(create_key(1), b"a").unwrap();
+    assert_eq!(
+        server.call(create_key(1), b"a"),
+        Err(Failure::Repeated { sequence: Sequence(3), reply })
+    );
+    assert_eq!(server.objects[&table], contents);
 }

@@ -69,10 +69,15 @@ fn failed_execution_discards_its_writes() {
 #[test]
 fn invalid_plan_is_rejected() {
     let shared_write = Access { object: ObjectId::shared(0), mode: AccessMode::Write };
+    let table = ObjectId::table(ObjectId(1), selex_service::Digest::ZERO);
+    let table_write = Access { object: table, mode: AccessMode::Write };
     let create_read = |object| create_access(object, AccessMode::Read);
     for (accesses, expected) in [
         (vec![create_read(1), create_read(1)], "names object 1 twice"),
         (vec![create_read(1), shared_write], "only shared objects"),
+        (vec![create_read(2), Access { mode: AccessMode::Read, ..table_write }], "names table"),
+        (vec![create_read(1), table_write], "writes table"),
+        (vec![Access { object: table.get_root_node(), ..table_write }], "belongs to the engine"),
         ((0..=MAX_ACCESS_COUNT as u64).map(create_read).collect(), "object count"),
     ] {
         let service = TestService { accesses, finish: |_| Ok(Vec::new()) };

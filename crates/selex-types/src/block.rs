@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DecodeError, Digest, Height, ReplicaId, Request, Signable, Signed, StartNonce, Timestamp,
+    DecodeError, Digest, Height, ObjectId, ReplicaId, Request, Signable, Signed, StartNonce,
+    Timestamp,
 };
 
 /// A block as agreement presents it. `payload` is an encoded [`BlockPayload`].
@@ -30,8 +31,8 @@ pub struct BlockPayload<R = Request> {
     pub start_nonces: Vec<StartNonce>,
 }
 
-/// What the proposer knows and the order does not. Hints only steer the choice of executors, so
-/// false ones cost only time.
+/// What the proposer knows and the order does not. Hints only steer the choice of executors and of
+/// table nodes, so false ones change no result.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SelectionHints {
     /// For each replica, how much more work waits there than the selector assumes, in microseconds.
@@ -40,6 +41,8 @@ pub struct SelectionHints {
     pub thread_count: u16,
     /// The [`crate::SizeClass`] of each ordinary object that the block's requests access, in order.
     pub size_classes: Bytes,
+    /// The table nodes that get a child if a request of the block would write them, in ascending order.
+    pub full_nodes: Vec<ObjectId>,
 }
 
 impl<R> BlockPayload<R> {
@@ -48,16 +51,19 @@ impl<R> BlockPayload<R> {
     fn has_extension(&self) -> bool {
         self.hints.thread_count > 0
             || !self.hints.size_classes.is_empty()
+            || !self.hints.full_nodes.is_empty()
             || !self.start_nonces.is_empty()
     }
 }
 
 impl<R: BorshSerialize> BorshSerialize for BlockPayload<R> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let SelectionHints { load_corrections_us, thread_count, size_classes } = &self.hints;
+        let SelectionHints { load_corrections_us, thread_count, size_classes, full_nodes } =
+            &self.hints;
         BorshSerialize::serialize(&(&self.reports, &self.requests, load_corrections_us), writer)?;
         if self.has_extension() {
-            BorshSerialize::serialize(&(thread_count, size_classes, &self.start_nonces), writer)?;
+            let extension = (thread_count, size_classes, full_nodes, &self.start_nonces);
+            BorshSerialize::serialize(&extension, writer)?;
         }
         Ok(())
     }
@@ -71,7 +77,8 @@ impl BorshDeserialize for BlockPayload {
             BorshDeserialize::deserialize_reader(reader)?;
         let mut extension = Vec::new();
         if reader.read_to_end(&mut extension)? > 0 {
-            (payload.hints.thread_count, payload.hints.size_classes, payload.start_nonces) =
+            let hints = &mut payload.hints;
+            (hints.thread_count, hints.size_classes, hints.full_nodes, payload.start_nonces) =
                 borsh::from_slice(&extension)?;
             if !payload.has_extension() {
                 return Err(io::Error::other("all fields after load_corrections_us are empty"));

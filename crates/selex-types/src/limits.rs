@@ -23,6 +23,8 @@ pub const MAX_REPLY_BYTES: usize = 64 << 10;
 pub const MAX_ACCESS_COUNT: usize = 32;
 /// Companions of one object. A power of two.
 pub const MAX_COMPANION_COUNT: u8 = 16;
+/// A node of a growing table is full from this size on, and new entries then go to its children.
+pub const TABLE_NODE_BYTES: usize = 1 << 20;
 pub const MAX_REQUEST_COST_US: u32 = 100_000;
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 
@@ -40,7 +42,7 @@ pub const SESSION_ID_OFFSET: u64 = 1 << 52;
 /// A session's request numbers must be less than this far past its acknowledged number.
 pub const SESSION_WINDOW: u64 = 16_384;
 
-/// How long an idempotency key is retained after its first use, in block time.
+/// How long an idempotency key is retained after its first use, in running time.
 pub const IDEMPOTENCY_KEY_RETENTION: std::time::Duration = std::time::Duration::from_hours(24);
 /// Largest reply that a write with an idempotency key may declare.
 pub const MAX_KEYED_REPLY_BYTES: usize = 1024;

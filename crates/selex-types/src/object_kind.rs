@@ -5,15 +5,25 @@
 //! | `0` | ordinary | chosen by the service |
 //! | `1000` | shared | its index |
 //! | `1001` | table of the idempotency keys of shared writes | the client and the shard |
-//! | `1010` | table of all other idempotency keys | the client and the shard |
+//! | `1010` | table of the other idempotency keys of [`crate::Revision::R1`] | the client and the shard |
+//! | `1011` | node of a growing table | 35 bits of its parent's hash, then a 1 and its path |
 //! | `11` | companion | 58 bits of its parent's hash, then its index |
 
 use crate::limits::MAX_COMPANION_COUNT;
-use crate::{ClientId, ObjectId};
+use crate::{ClientId, Digest, ObjectId};
 
 const SHARED_PREFIX: u64 = 0b1000 << 60;
 const SHARED_KEY_TABLE_PREFIX: u64 = 0b1001 << 60;
 const KEY_TABLE_PREFIX: u64 = 0b1010 << 60;
+const TABLE_NODE_PREFIX: u64 = 0b1011 << 60;
+/// A node has up to 2 to the power of this many children.
+const LEVEL_BITS: u32 = 4;
+const MAX_NODE_DEPTH: u32 = 6;
+/// The leading 1 of the node indexes at [`MAX_NODE_DEPTH`]. The root has the index 1.
+const DEEPEST_NODE_BIT: u64 = 1 << (LEVEL_BITS * MAX_NODE_DEPTH);
+const NODE_INDEX_MASK: u64 = 2 * DEEPEST_NODE_BIT - 1;
+/// The bits of an object's hash that select a [`ObjectId::client_table`].
+const CLIENT_TABLE_MASK: u64 = 0xFFF << 52;
 const COMPANION_PREFIX: u64 = 0b11 << 62;
 const COMPANION_INDEX_MASK: u64 = MAX_COMPANION_COUNT as u64 - 1;
 /// The bits of a parent's hash that its companions' identifiers lack.
@@ -53,12 +63,60 @@ impl ObjectId {
         ids.filter(move |&other| other != self && other.is_ordinary())
     }
 
-    /// Returns the identifier of one of the tables of a client's idempotency keys.
+    /// Returns what a plan names to access `key` in the growing table of the ordinary object `parent`.
+    ///
+    /// The table is a trie of objects in its parent's bucket, and this is the deepest possible node
+    /// on the path of `key`. The order replaces it by the nodes that exist. One in 2^35 pairs of
+    /// parents shares a table, and a client can choose such a parent, so `key` must be a digest that
+    /// covers `parent`. Only its first 12 bytes count. A companion or a table node of `parent` may
+    /// stand for it.
+    pub const fn table(parent: Self, key: Digest) -> Self {
+        Self::from_table_hash(parent.compute_placement_hash(), key)
+    }
+
+    /// Like [`Self::table`], for the idempotency keys of `client` on an `object` that is absent or
+    /// not ordinary. A client has 4,096 such tables. Each is usually in the bucket of `object`.
+    pub const fn client_table(client: ClientId, object: Self, key: Digest) -> Self {
+        let client_bits = (client.0 as u64).reverse_bits() >> CLIENT_TABLE_MASK.count_ones();
+        Self::from_table_hash(
+            object.compute_placement_hash() & CLIENT_TABLE_MASK | client_bits,
+            key,
+        )
+    }
+
+    const fn from_table_hash(hash: u64, Digest(key): Digest) -> Self {
+        // A node sorts its entries by the first bytes of their keys, so the path uses others.
+        let path = u32::from_be_bytes([0, key[8], key[9], key[10]]) as u64;
+        Self(TABLE_NODE_PREFIX | hash >> 4).with_node_index(DEEPEST_NODE_BIT | path)
+    }
+
+    const fn with_node_index(self, index: u64) -> Self {
+        Self(self.0 & !NODE_INDEX_MASK | index)
+    }
+
+    /// Returns the root of this node's table.
+    pub const fn get_root_node(self) -> Self {
+        self.with_node_index(1)
+    }
+
+    /// Returns the node above this one, or `None` for a root.
+    pub fn get_parent_node(self) -> Option<Self> {
+        self.iter_table_path().nth_back(1)
+    }
+
+    /// Iterates over the nodes from the root through this one. A node exists only if its ancestors do.
+    pub fn iter_table_path(self) -> impl DoubleEndedIterator<Item = Self> {
+        let get_index = move |height| (self.0 & NODE_INDEX_MASK) >> (height * LEVEL_BITS);
+        let indexes = (0..=MAX_NODE_DEPTH).rev().map(get_index).filter(|&index: &u64| index != 0);
+        indexes.map(move |index| self.with_node_index(index))
+    }
+
+    /// Returns one of the tables in which [`crate::Revision::R1`] retains a client's idempotency keys.
     pub const fn key_table(client: ClientId, shard: u8) -> Self {
         Self(KEY_TABLE_PREFIX | (client.0 as u64) << 8 | shard as u64)
     }
 
-    /// Like [`Self::key_table`], for the keys of requests that write shared objects.
+    /// Returns one of the tables of the idempotency keys of a client's writes of shared objects.
     pub const fn shared_key_table(client: ClientId, shard: u8) -> Self {
         Self(SHARED_KEY_TABLE_PREFIX | (client.0 as u64) << 8 | shard as u64)
     }
@@ -83,7 +141,28 @@ impl ObjectId {
         parent.is_ordinary() && self.0 & !COMPANION_INDEX_MASK == Self::companion(parent, 0).0
     }
 
-    /// Returns whether the object holds idempotency keys, and so belongs to the engine.
+    /// Returns whether the object is a node of a growing table.
+    pub const fn is_table_node(self) -> bool {
+        self.0 >> 60 == TABLE_NODE_PREFIX >> 60
+    }
+
+    /// Returns whether the object is a node that can have no children, as [`Self::table`] returns.
+    pub const fn is_deepest_node(self) -> bool {
+        self.is_table_node() && self.0 & DEEPEST_NODE_BIT != 0
+    }
+
+    /// Returns whether the object is a node of the growing table of `parent`.
+    pub const fn is_table_node_of(self, parent: Self) -> bool {
+        parent.is_ordinary()
+            && self.get_root_node().0 == Self::table(parent, Digest::ZERO).get_root_node().0
+    }
+
+    /// Returns whether [`Self::key_table`] made the identifier.
+    pub const fn is_legacy_key_table(self) -> bool {
+        self.0 >> 60 == KEY_TABLE_PREFIX >> 60
+    }
+
+    /// Returns whether the object may hold idempotency keys, which a node of a growing table may.
     pub const fn is_key_table(self) -> bool {
         self.0 >= SHARED_KEY_TABLE_PREFIX && self.0 < COMPANION_PREFIX
     }
@@ -93,8 +172,19 @@ impl ObjectId {
         self.is_key_table() || self.is_companion()
     }
 
+    /// Returns whether checkpoints record the object's [`crate::SizeClass`].
+    pub(crate) const fn has_size_class(self) -> bool {
+        self.is_ordinary() || self.is_table_node()
+    }
+
     /// Returns a hash whose top 32 bits determine the bucket.
     pub(crate) const fn compute_placement_hash(self) -> u64 {
-        if self.is_companion() { self.0 << 2 } else { self.0.wrapping_mul(HASH_MULTIPLIER) }
+        if self.is_companion() {
+            self.0 << 2
+        } else if self.is_table_node() {
+            self.0 << 4
+        } else {
+            self.0.wrapping_mul(HASH_MULTIPLIER)
+        }
     }
 }

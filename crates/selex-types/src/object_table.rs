@@ -22,7 +22,7 @@ pub struct ObjectEntry {
     pub object: ObjectId,
     pub version: Sequence,
     pub digest: Digest,
-    /// Unknown if the object is not ordinary, or if only an earlier release has accessed it.
+    /// Known for table nodes, and for ordinary objects unless only an earlier release has accessed them.
     pub size_class: SizeClass,
 }
 
@@ -33,7 +33,8 @@ impl ObjectEntry {
 
     /// Returns the row of a version that has `contents`.
     pub fn new(object: ObjectId, version: Sequence, contents: &Object) -> Self {
-        let size_class = object.is_ordinary().then(|| SizeClass::from_byte_count(contents.len()));
+        let size_class =
+            object.has_size_class().then(|| SizeClass::from_byte_count(contents.len()));
         let size_class = size_class.unwrap_or(SizeClass::UNKNOWN);
         Self { object, version, digest: contents.digest(), size_class }
     }

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Caller, Digest, ObjectId, Request, Revision, Sequence, SizeClasses, Timestamp, encode,
+    Caller, Digest, ObjectId, Plan, Request, Revision, Sequence, SizeClass, SizeClasses, Timestamp,
+    encode,
 };
 
 /// Why an ordered request changed no object's bytes.
@@ -78,8 +79,9 @@ pub struct Outcome {
     /// The digest of each declared write, changed or not, in the order of the plan's accesses.
     /// Empty if the order alone decided the result, without execution.
     pub write_digests: Vec<Digest>,
-    /// The size after the request of each of [`crate::Plan::iter_ordinary_objects`]. Empty if `result`
-    /// is a failure, and before [`Revision::R2`].
+    /// The size after the request of each written table node, or [`SizeClass::UNKNOWN`] if it has not
+    /// changed. Unless `result` is a failure, those of [`Plan::iter_ordinary_objects`] follow. Empty
+    /// before [`Revision::R2`].
     pub size_classes: SizeClasses,
 }
 
@@ -87,6 +89,14 @@ impl Outcome {
     /// Returns the outcome of a request that accessed no object.
     pub fn from_result(result: RequestResult) -> Self {
         Self { result, write_digests: Vec::new(), size_classes: SizeClasses::default() }
+    }
+
+    /// Iterates over the sizes that the outcome states for the objects of its request's `plan`.
+    pub fn iter_sizes(&self, plan: &Plan) -> impl Iterator<Item = (ObjectId, SizeClass)> {
+        let nodes = plan.iter_writes().filter(|object| object.is_table_node());
+        let sizes =
+            nodes.chain(plan.iter_ordinary_objects()).zip(self.size_classes.0.iter().copied());
+        sizes.filter(|&(object, class)| object.is_ordinary() || class != SizeClass::UNKNOWN)
     }
 }
 
@@ -101,6 +111,8 @@ pub struct HistoryRecord<R = Request, O = Outcome> {
     pub outcome: O,
     /// See [`crate::Rules::running_time`]. Before [`Revision::R2`] it is `time`, and not stored.
     pub running_time: Timestamp,
+    /// The one of its block's [`crate::SelectionHints::full_nodes`] to which the request added a child.
+    pub full_node: Option<ObjectId>,
 }
 
 impl<R: Borrow<Request>, O: Borrow<Outcome>> BorshSerialize for HistoryRecord<R, O> {
@@ -110,7 +122,7 @@ impl<R: Borrow<Request>, O: Borrow<Outcome>> BorshSerialize for HistoryRecord<R,
         (self.sequence, self.time, self.caller, request, result, write_digests)
             .serialize(writer)?;
         if request.body.get_revision() >= Revision::R2 {
-            (self.running_time, size_classes).serialize(writer)?;
+            (self.running_time, size_classes, self.full_node).serialize(writer)?;
         }
         Ok(())
     }
@@ -121,13 +133,14 @@ impl BorshDeserialize for HistoryRecord {
         let (sequence, time, caller, request): (_, _, _, Request) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (result, write_digests) = BorshDeserialize::deserialize_reader(reader)?;
-        let (running_time, size_classes) = if request.body.get_revision() >= Revision::R2 {
+        let (running_time, size_classes, full_node) = if request.body.get_revision() >= Revision::R2
+        {
             BorshDeserialize::deserialize_reader(reader)?
         } else {
-            (time, SizeClasses::default())
+            (time, SizeClasses::default(), None)
         };
         let outcome = Outcome { result, write_digests, size_classes };
-        Ok(Self { sequence, time, caller, request, outcome, running_time })
+        Ok(Self { sequence, time, caller, request, outcome, running_time, full_node })
     }
 }
 

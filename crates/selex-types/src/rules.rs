@@ -24,6 +24,8 @@ pub struct Rules {
     /// The clock for retention. It advances only while blocks are ordered, and not faster than real
     /// time. It starts at 0 in a new cluster, and at the last request's block time after an upgrade.
     pub running_time: Timestamp,
+    /// The running time by which all idempotency keys of [`Revision::R1`] have expired.
+    pub legacy_key_expiry: Timestamp,
     /// The version of the service's logic under which the next request executes.
     pub logic_version: LogicVersion,
     /// A checkpoint is cut early after this many bytes of blocks.
@@ -99,6 +101,7 @@ impl Rules {
     pub const UNVERSIONED: Self = Self {
         revision: Revision::R0,
         running_time: Timestamp(0),
+        legacy_key_expiry: Timestamp(0),
         logic_version: LogicVersion::UNVERSIONED,
         checkpoint_interval_bytes: 32 << 20,
         max_standby_count: u8::MAX,
@@ -152,7 +155,7 @@ impl Rules {
             self.demotion.serialize(writer)?;
         }
         if self.revision >= Revision::R2 {
-            self.running_time.serialize(writer)?;
+            (self.running_time, self.legacy_key_expiry).serialize(writer)?;
             self.max_standby_count.serialize(writer)?;
         }
         Ok(())
@@ -180,6 +183,7 @@ impl Rules {
         }
         if revision >= Revision::R2 {
             rules.running_time = Timestamp::deserialize_reader(reader)?;
+            rules.legacy_key_expiry = Timestamp::deserialize_reader(reader)?;
             rules.max_standby_count = u8::deserialize_reader(reader)?;
         }
         Ok(rules)

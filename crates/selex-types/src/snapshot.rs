@@ -137,7 +137,7 @@ impl Snapshot {
     ) -> Vec<ObjectEntry> {
         let mut sizes: foldhash::HashMap<_, _> = sizes.into_iter().collect();
         // Only an object's last write becomes a row. A failed one states no size, and changes none.
-        for write in writes.iter_mut().rev().filter(|write| write.object.is_ordinary()) {
+        for write in writes.iter_mut().rev().filter(|write| write.object.has_size_class()) {
             let stated = sizes.remove(&write.object);
             write.size_class = stated.unwrap_or_else(|| self.get_size_class(write.object));
         }

@@ -148,6 +148,10 @@ impl PreparedRequest {
         matches!(command, Command::Service(_)).then_some((session.signer.client, options.priority))
     }
 
+    pub(crate) fn has_idempotency_key(&self) -> bool {
+        self.get_attempt().is_some_and(|attempt| attempt.body.get_idempotency_key().is_some())
+    }
+
     pub(crate) fn is_restored(&self) -> bool {
         self.0.contents.is_none()
     }

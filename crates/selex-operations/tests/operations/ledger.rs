@@ -106,6 +106,7 @@ impl Ledger {
         };
         let request = self.administrator.sign(self.cluster, body);
         self.history.push(HistoryRecord {
+            full_node: None,
             sequence,
             time,
             caller,

@@ -227,11 +227,19 @@ impl MockState {
         let digest =
             earlier.iter().fold(Digest::ZERO, |digest, record| record.extend_digest(digest));
         let mut builder = ChunkBuilder::default();
-        for &HistoryRecord { sequence, mut time, caller, ref request, ref outcome, running_time } in
-            later.iter().take(HISTORY_CHUNK_RECORD_COUNT)
+        for &HistoryRecord {
+            sequence,
+            mut time,
+            caller,
+            ref request,
+            ref outcome,
+            running_time,
+            full_node,
+        } in later.iter().take(HISTORY_CHUNK_RECORD_COUNT)
         {
             time.0 += u64::from(behavior == Behavior::Corrupting);
             builder.push_record(HistoryRecord {
+                full_node,
                 sequence,
                 time,
                 caller,

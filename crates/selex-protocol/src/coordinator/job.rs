@@ -42,9 +42,7 @@ impl Interval {
         self.writes.extend(
             writes.map(|(object, &digest)| ObjectEntry::from_digest(object, sequence, digest)),
         );
-        self.sizes.extend(
-            request.plan.iter_ordinary_objects().zip(outcome.size_classes.0.iter().copied()),
-        );
+        self.sizes.extend(outcome.iter_sizes(&request.plan));
         let request = &request.request;
         self.records.push_record(HistoryRecord {
             sequence,
@@ -53,6 +51,7 @@ impl Interval {
             request,
             outcome,
             running_time: stored.running_time,
+            full_node: stored.request.full_node,
         });
         self.next_sequence = sequence.next();
     }

@@ -78,6 +78,7 @@ pub(super) fn create_planned_request(
         plan: Plan { accesses, cost_us: 20_000, max_reply_bytes: 0 },
         byte_count: 0,
         rejection: None,
+        full_node: None,
         received_at: None,
         estimated_input_bytes: 0,
         required_logic_version: LogicVersion::INITIAL,

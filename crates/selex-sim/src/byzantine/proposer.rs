@@ -76,6 +76,7 @@ impl Behavior for HostileProposer {
                     load_corrections_us: [i32::MAX, i32::MIN, 0].repeat(random.random_range(0..5)),
                     thread_count: if random.random() { 0 } else { u16::MAX },
                     size_classes: payload.requests.iter().map(|_| random.random::<u8>()).collect(),
+                    full_nodes: Vec::new(),
                 }
             }
             _ => {

@@ -47,10 +47,12 @@ impl Oracle {
             }
             let client = request.body.id.client;
             let plan = DigestService.plan(payload).expect("an ordered payload is valid");
-            let table = ObjectId::key_table(client, key.0.0[31]);
-            let is_read_past_quota = plan.iter_writes().next().is_none()
-                && self.model.find_version(table, sequence).is_none();
-            if is_read_past_quota
+            let mut objects = plan.iter_writes().chain(plan.iter_ordinary_objects());
+            let first_object = objects.find(|object| object.is_ordinary());
+            let is_read_of_absent_object = plan.iter_writes().next().is_none()
+                && first_object
+                    .is_some_and(|object| self.model.find_version(object, sequence).is_none());
+            if is_read_of_absent_object
                 || matches!(result, Err(Failure::ObjectLost(object)) if object.is_key_table())
             {
                 continue;
@@ -58,7 +60,9 @@ impl Oracle {
             let operation =
                 DigestService.canonicalize_payload(payload).expect("an ordered payload is valid");
             let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
-            let get_scope = |is_shared| (client, key.0.0[..12].to_vec(), is_shared);
+            let get_scope = |is_shared: bool| {
+                (client, key.0.0[..12].to_vec(), is_shared, first_object.filter(|_| !is_shared))
+            };
             // A shared write does not see the keys of other operations.
             let mut scopes = [is_shared_write, true].into_iter().map(get_scope);
             if let Some(first_use) = scopes.find_map(|scope| first_uses.get(&scope)) {

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_service::{
-    Context, abort_request, add_key_tables, find_loss_failure, plan_request, run_request,
+    Context, abort_request, add_key_tables, find_loss_failure, plan_request, resolve_tables,
+    restrict_to_key_tables, run_request,
 };
+use selex_types::limits::TABLE_NODE_BYTES;
 use selex_types::{
     AccessMode, Digest, Failure, IdempotencyKey, Object, ObjectEntry, ObjectId, Outcome, Sequence,
     Task, TaskInput,
@@ -43,19 +45,24 @@ impl Model {
         let (sequence, context) = (task.sequence, Context::from_task(task));
         let mut plan =
             plan_request(&DigestService, &task.payload).expect("an ordered payload is valid");
+        let exists = |object| self.objects.contains_key(&object);
         if let Some(key) = context.idempotency_key {
             let (client, key) = (context.caller.client, IdempotencyKey(key));
-            // The model has no quotas, so any read may lack the quota for a new table.
-            let is_key_optional = plan.iter_writes().next().is_none()
-                && !self.objects.contains_key(&ObjectId::key_table(client, key.get_shard()));
-            if !is_key_optional || plan != task.plan {
-                add_key_tables(&mut plan, client, key, context.revision)
-                    .expect("an ordered key is valid");
+            add_key_tables(&mut plan, client, key, context.revision)
+                .expect("an ordered key is valid");
+            if task.rejection.is_some() {
+                restrict_to_key_tables(&mut plan, client, key, exists);
             }
         }
-        if task.rejection.is_some() {
-            plan.accesses.retain(|access| access.object.is_key_table());
-        }
+        // A proposer decides when a node gets a child, but no voter accepts that for a small one.
+        let is_full = |node| {
+            let is_child =
+                |child: ObjectId| child.is_table_node() && child.get_parent_node() == Some(node);
+            let latest = self.objects.get(&node).and_then(|versions| versions.last());
+            task.plan.iter_writes().any(|child| is_child(child) && !exists(child))
+                && latest.is_some_and(|(_, object)| object.len() >= TABLE_NODE_BYTES / 2)
+        };
+        resolve_tables(&mut plan, exists, is_full);
         assert_eq!(task.plan, plan, "plan of task {sequence}");
         let mut inputs = Vec::new();
         for (access, input) in plan.accesses.iter().zip(&task.inputs) {

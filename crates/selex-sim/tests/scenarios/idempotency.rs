@@ -3,15 +3,18 @@
 use std::time::Duration;
 
 use selex_client::CallError;
+use selex_sim::byzantine::FixedProposal;
 use selex_sim::{ADMINISTRATOR, Cluster, Operation, Options, SHARED_OBJECT};
+use selex_types::limits::MAX_KEYED_REPLY_BYTES;
 use selex_types::{
-    AccessMode, AdminCommand, Answer, Command, Failure, IdempotencyKey, ObjectId, RequestOptions,
-    RequestResult,
+    AccessMode, AdminCommand, Answer, BlockPayload, Command, Digest, Failure, IdempotencyKey,
+    ObjectId, ReplicaId, RequestOptions, RequestResult, SelectionHints,
 };
 
 use crate::{CLIENT, OBJECT, SECOND, cut_power, start_cluster};
 
 const ABSENT_OBJECT: ObjectId = ObjectId(1000);
+const ROOT_NODE: ObjectId = ObjectId::table(OBJECT, Digest::ZERO).get_root_node();
 const RAISE_QUOTA: AdminCommand = AdminCommand::UpdateClient {
     client: CLIENT,
     roles: None,
@@ -59,7 +62,8 @@ fn key_keeps_the_rejection_for_the_object_quota_and_creates_nothing() {
 fn used_key_conflicts_with_an_operation_that_the_order_rejects() {
     let mut cluster = start_cluster(1);
     call_with_key(&mut cluster, Operation::write(OBJECT), "a").unwrap();
-    let result = call_with_key(&mut cluster, Operation::write(ABSENT_OBJECT), "a");
+    let operation = Operation::new(AccessMode::Write, [OBJECT, ABSENT_OBJECT]);
+    let result = call_with_key(&mut cluster, operation, "a");
     assert!(matches!(result, Err(Failure::IdempotencyKeyConflict { .. })), "{result:?}");
 }
 
@@ -103,14 +107,18 @@ fn outcome_of_a_key_is_unknown_after_the_loss_of_its_table() {
 }
 
 #[test]
-fn key_tables_that_reads_create_count_against_the_object_quota() {
+fn keyed_reads_create_only_the_table_of_an_existing_object() {
     let mut cluster = start_cluster(1);
     for index in 0..200 {
         cluster.submit_with_key(CLIENT, Operation::read(OBJECT), &index.to_string());
     }
     cluster.wait_for_all_answers();
     assert!(cluster.get_submissions().iter().all(|submission| submission.get_result().is_ok()));
-    assert_eq!(list_key_tables(&mut cluster).len(), 4);
+    for object in (1000..1020).map(ObjectId) {
+        let result = call_with_key(&mut cluster, Operation::read(object), "absent");
+        assert_eq!(result, Err(Failure::UnknownObject(object)));
+    }
+    assert_eq!(list_key_tables(&mut cluster), [ROOT_NODE]);
     call_with_key(&mut cluster, Operation::write(OBJECT), "a").unwrap();
     let result = call_with_key(&mut cluster, Operation::write(OBJECT), "a");
     assert!(matches!(result, Err(Failure::Repeated { .. })), "{result:?}");
@@ -141,4 +149,68 @@ fn keys_have_one_outcome_under_load_and_power_losses() {
     let repeat_count =
         results.filter(|result| matches!(result, Err(Failure::Repeated { .. }))).count();
     assert!(repeat_count > 100, "{repeat_count} repeats");
+}
+
+#[test]
+fn key_is_separate_for_each_first_object() {
+    let mut cluster = start_cluster(1);
+    let mut call = |object| call_with_key(&mut cluster, Operation::write(ObjectId(object)), "a");
+    let replies = [1, 2].map(|object| call(object).unwrap());
+    for (object, expected) in (1..).zip(replies) {
+        let result = call(object);
+        assert!(
+            matches!(&result, Err(Failure::Repeated { reply, .. }) if *reply == expected),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn key_adds_no_fetch_to_a_request_on_one_object() {
+    let mut cluster =
+        Cluster::start(Options { worker_count: 2, max_standby_count: 0, ..Options::new(3) });
+    cluster.wait_until_settled();
+    cluster.take_fetches();
+    for index in 0..600 {
+        call_with_key(&mut cluster, Operation::write(ObjectId(index % 40)), &index.to_string())
+            .unwrap();
+    }
+    assert_eq!(cluster.take_fetches(), []);
+    assert_eq!(list_key_tables(&mut cluster).len(), 40);
+}
+
+#[test]
+fn keys_keep_their_replies_while_their_table_grows_through_power_losses() {
+    let mut cluster = Cluster::start(Options { cache_bytes: 16 << 20, ..Options::new(1) });
+    let operation =
+        Operation { max_reply_bytes: MAX_KEYED_REPLY_BYTES as u32, ..Operation::write(OBJECT) };
+    let mut replies = Vec::new();
+    for index in 0..1200 {
+        replies.push(call_with_key(&mut cluster, operation.clone(), &index.to_string()).unwrap());
+        if index % 150 == 0 {
+            cut_power(&mut cluster);
+        }
+    }
+    assert_eq!(list_key_tables(&mut cluster).len(), 17);
+    for (index, expected) in replies.into_iter().enumerate() {
+        let result = call_with_key(&mut cluster, operation.clone(), &index.to_string());
+        assert!(
+            matches!(&result, Err(Failure::Repeated { reply, .. }) if *reply == expected),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn leader_cannot_declare_a_small_table_node_full() {
+    let mut cluster = start_cluster(1);
+    call_with_key(&mut cluster, Operation::write(OBJECT), "first").unwrap();
+    cluster.wait_until_settled();
+    let hints = SelectionHints { full_nodes: vec![ROOT_NODE], ..SelectionHints::default() };
+    let payload = BlockPayload { hints, ..BlockPayload::default() }.encode();
+    cluster.add_behavior(ReplicaId(0), FixedProposal(payload.clone()));
+    for index in 0..100 {
+        call_with_key(&mut cluster, Operation::write(OBJECT), &index.to_string()).unwrap();
+    }
+    assert!(cluster.get_final_blocks().iter().all(|block| block.payload != payload));
 }

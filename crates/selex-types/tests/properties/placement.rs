@@ -83,3 +83,26 @@ fn companions_are_distinct_and_in_the_bucket_of_their_parent() {
         }
     }
 }
+
+#[test]
+fn table_nodes_form_a_path_in_the_bucket_of_their_parent() {
+    for parent in (0..10_000).map(ObjectId) {
+        let key = selex_types::Digest::of_value("key", &parent);
+        let table = ObjectId::table(parent, key);
+        assert_eq!(ObjectId::table(ObjectId::companion(parent, 15), key), table);
+        let mut previous = None;
+        for node in table.iter_table_path() {
+            assert_eq!(get_bucket(node, 16_384), get_bucket(parent, 16_384));
+            assert!(
+                node.is_table_node_of(parent) && !node.is_table_node_of(ObjectId(parent.0 + 1))
+            );
+            assert!(node.exists_implicitly() && !node.is_shared() && !node.is_companion());
+            assert_eq!(
+                (ObjectId::table(node, key), node.is_deepest_node()),
+                (table, node == table)
+            );
+            assert_eq!(node.get_parent_node(), previous.replace(node));
+        }
+        assert_eq!(previous, Some(table));
+    }
+}

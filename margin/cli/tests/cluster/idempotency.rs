@@ -4,13 +4,15 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
 
+use selex_client::{Client, ClientOptions};
+use selex_margin::Operation;
 use selex_replica::LocalCluster;
-use selex_types::ReplicaId;
+use selex_types::{IdempotencyKey, ReplicaId, RequestOptions, Sequence};
 use serde_json::{Value, json};
 
 use crate::backup::{complete_archive, start_archiver};
 use crate::common::gateway::Gateway;
-use crate::common::{Workspace, wait_until};
+use crate::common::{TIMEOUT, Workspace, wait_until};
 
 const HOUSE: &str = "clearing-house-0";
 const DEPOSIT: &str = "adjust_collateral 50 --amount 7";
@@ -86,6 +88,59 @@ fn key_keeps_a_rejection_for_an_absent_portfolio_and_passes_an_audit() {
     assert_eq!(workspace.call_operation("get_margin new")["margin"]["collateral"], 0);
     complete_archive(&workspace);
     workspace.run_command("audit --archive archive --backup backup");
+}
+
+/// Sends a deposit of 1 under each of `keys` at once. Returns the sequence numbers of their effects.
+fn deposit_with_keys(workspace: &Workspace, keys: std::ops::Range<usize>) -> Vec<Sequence> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let _context = runtime.enter();
+    let directory = workspace.get_directory();
+    let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+    let client = Client::open(directory.path(), options).unwrap();
+    let identity = client.load_identity(&directory.get_client_key_path(HOUSE)).unwrap();
+    let calls = Vec::from_iter(keys.map(|key| {
+        let (client, identity) = (client.clone(), identity.clone());
+        let deposit = Operation::AdjustCollateral { portfolio: 50.into(), amount: 1.into() };
+        let idempotency_key = Some(IdempotencyKey::from_text(&key.to_string()));
+        let options = RequestOptions { idempotency_key, ..RequestOptions::default() };
+        tokio::spawn(async move { client.call_with(&identity, deposit.encode(), options).await })
+    }));
+    calls.into_iter().map(|call| runtime.block_on(call).unwrap().unwrap().sequence).collect()
+}
+
+#[test]
+fn keys_survive_a_restore_that_replays_the_growth_of_their_table() {
+    const BATCH_LENGTH: usize = 500;
+    const KEY_COUNT: usize = 20 * BATCH_LENGTH;
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let collateral = get_collateral(&workspace);
+    drop(start_archiver(&workspace));
+    workspace.run_command("backup --output backup");
+    let mut sequences = Vec::new();
+    for start in (0..KEY_COUNT).step_by(BATCH_LENGTH) {
+        if start + BATCH_LENGTH == KEY_COUNT {
+            // Proposers learn from a stable checkpoint that the root is full.
+            complete_archive(&workspace);
+        }
+        sequences.extend(deposit_with_keys(&workspace, start..start + BATCH_LENGTH));
+    }
+    complete_archive(&workspace);
+    let final_collateral = get_collateral(&workspace);
+    assert!(final_collateral >= collateral + KEY_COUNT as i64);
+    drop(cluster);
+    std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
+    workspace
+        .run_command("restore --backup backup --archive archive --source-cluster old --replicas 4");
+    let _cluster = workspace.start_cluster();
+    for keys in [0..BATCH_LENGTH, KEY_COUNT - BATCH_LENGTH..KEY_COUNT] {
+        assert_eq!(deposit_with_keys(&workspace, keys.clone()), sequences[keys]);
+    }
+    assert_eq!(get_collateral(&workspace), final_collateral);
+    workspace.run_command("backup --output restored");
+    let backup = selex_operations::Backup::open(&workspace.get_path("restored"), None).unwrap();
+    let objects = backup.checkpoint().snapshot.iter_objects();
+    assert_eq!(objects.filter(|entry| entry.object.is_table_node()).count(), 17);
 }
 
 #[test]

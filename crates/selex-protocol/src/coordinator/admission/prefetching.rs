@@ -64,6 +64,8 @@ impl Admission {
         self.pool.prefetch_entries(requests.clone().map(|request| request.digest));
         let accesses = requests.flat_map(|request| &request.plan.accesses);
         let objects = accesses.map(|access| access.object).filter(|object| !object.is_shared());
+        let objects = (objects.filter(|object| !object.is_legacy_key_table()))
+            .map(|object| if object.is_table_node() { object.get_root_node() } else { object });
         let mut objects: SmallVec<[_; 2 * GROUP_LENGTH]> = objects.collect();
         objects.iter().for_each(|&object| context.state.placement.prefetch_maintainers(object));
         objects.retain(|&mut object| context.state.find_recent_version(object).is_none());

@@ -88,6 +88,7 @@ impl Admission {
                     thread_count: context.conditions.median_thread_count.min(u16::MAX.into())
                         as u16,
                     size_classes: context.state.list_size_classes(&requests),
+                    full_nodes: context.state.list_full_nodes(&requests),
                 },
             },
             start_nonces: std::mem::take(&mut contents.start_nonces),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use selex_service::{Service, add_key_tables, call_service, plan_request_for_revision};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
-    Answer, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, Plan, Request, Revision,
-    ServerMessage, Timestamp, compute_cost_us, get_encoded_length, verify_batch,
+    Answer, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, ObjectId, Plan, Request,
+    Revision, ServerMessage, Timestamp, compute_cost_us, get_encoded_length, verify_batch,
 };
 
 /// What a request is charged at least, for the work of ordering it.
@@ -24,6 +24,8 @@ pub(crate) struct PlannedRequest {
     pub plan: Plan,
     /// See [`selex_types::Task::rejection`]. Applying the request sets it, and shortens `plan`.
     pub rejection: Option<Box<Failure>>,
+    /// See [`selex_types::HistoryRecord::full_node`]. Applying the request sets it.
+    pub full_node: Option<ObjectId>,
     pub byte_count: usize,
     pub required_logic_version: LogicVersion,
     /// When it reached this coordinator from a client. It then waits for its signature check.
@@ -81,6 +83,7 @@ impl PlannedRequest {
                 digest,
                 plan,
                 rejection: None,
+                full_node: None,
                 byte_count,
                 required_logic_version,
                 received_at: None,

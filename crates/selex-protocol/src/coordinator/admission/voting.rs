@@ -54,6 +54,7 @@ impl Admission {
         }
         let is_urgent = planned.requests.iter().all(|request| is_administration(context, request));
         let is_within_limits = ineffective_bytes <= MAX_INEFFECTIVE_BYTES
+            && planned.hints.full_nodes.iter().all(|&node| context.state.is_node_nearly_full(node))
             && (is_urgent || self.is_backlog_within_limit(context, chain_us));
         // Without state, the replica has no backlog of its own, and the other voters bound the block.
         if context.has_state && !is_within_limits {
@@ -88,6 +89,9 @@ fn validate_block(context: &Context, block: &PlannedBlock) -> Result<(), String>
         if count > limit {
             return Err(format!("the block has {count} {name}; the limit is {limit}"));
         }
+    }
+    if !block.hints.full_nodes.is_sorted_by(|left, right| left < right) {
+        return Err("the block's full table nodes are not in ascending order".into());
     }
     if block.requests.iter().any(|planned| planned.request.body.get_revision() != Revision::CURRENT)
     {

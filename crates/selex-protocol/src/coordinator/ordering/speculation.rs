@@ -114,13 +114,13 @@ impl Speculator {
             forecast.begin_block(block.time, &block.hints, block.sum_cost_us());
             for group in block.requests.chunks(GROUP_LENGTH) {
                 admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
-                for request in group {
-                    if let Some(prediction) = forecast.predict_request(state, request)
+                for mut request in group.iter().cloned() {
+                    if let Some(prediction) = forecast.predict_request(state, &mut request)
                         && prediction.assignment.executors.contains(context.config.replica)
                         && Arc::ptr_eq(block, proposal)
-                        && is_costly(request)
+                        && is_costly(&request)
                     {
-                        predictions.push((request.clone(), prediction));
+                        predictions.push((request, prediction));
                     }
                 }
             }

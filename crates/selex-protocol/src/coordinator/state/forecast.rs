@@ -4,6 +4,8 @@
 //! of a rejected request, and a request that appears twice. A wrong prediction wastes an execution,
 //! and has no other effect.
 
+use std::sync::Arc;
+
 use selex_types::{
     AccessMode, Caller, Command, ControlState, ObjectId, Plan, ReplicaRecord, Rules,
     SelectionHints, Sequence, Timestamp,
@@ -11,6 +13,7 @@ use selex_types::{
 
 use super::selector::Selector;
 use super::session::{Disposition, classify_request};
+use super::tables::resolve_request;
 use super::{Assignment, Inputs, ReplicatedState};
 use crate::HashMap;
 use crate::coordinator::PlannedRequest;
@@ -87,11 +90,12 @@ impl Forecast {
         self.selector = Selector::new(&mut self.control, hints, cost_us);
     }
 
-    /// Adds the block's next request. Returns `None` if the service will not execute it.
+    /// Adds the block's next request, and resolves its tables. Returns `None` if the service will not
+    /// execute it.
     pub fn predict_request(
         &mut self,
         state: &ReplicatedState,
-        request: &PlannedRequest,
+        request: &mut Arc<PlannedRequest>,
     ) -> Option<Prediction> {
         self.selector.begin_request(&request.plan);
         let (time, body) = (self.time, &request.request.body);
@@ -105,13 +109,16 @@ impl Forecast {
         }
         self.sequence = self.sequence.next();
         let Command::Service(_) = body.command else { return None };
+        let find_version =
+            |object| self.versions.get(&object).copied().or_else(|| state.find_version(object));
+        let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
+        let exists = |object| find_version(object).is_some();
+        if let Some(resolved) = resolve_request(request, rules, full_nodes, exists) {
+            *request = resolved;
+        }
         let (sequence, plan) = (self.sequence, &request.plan);
         let inputs = plan.accesses.iter().map(|access| {
-            let version = self
-                .versions
-                .get(&access.object)
-                .copied()
-                .or_else(|| state.find_version(access.object));
+            let version = find_version(access.object);
             let may_be_absent =
                 access.mode == AccessMode::Create || access.object.exists_implicitly();
             (version.is_some() || may_be_absent).then_some(version)
@@ -125,7 +132,7 @@ impl Forecast {
             request,
             inputs,
         );
-        let caller = Caller { client: body.id.client, roles: record.profile.roles };
+        let caller = Caller { client: request.request.body.id.client, roles: record.profile.roles };
         let running_time = self.control.rules.get_running_time(time);
         Some(Prediction { sequence, time, running_time, caller, assignment })
     }

@@ -6,16 +6,17 @@
 mod administration;
 pub(super) mod demotion;
 mod forecast;
-mod keys;
 mod registry;
 mod replay;
 mod selector;
 pub(super) mod session;
+mod tables;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::{
     AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
     LogicVersion, ObjectId, Placement, Position, Report, RequestResult, ResultSlot, Revision,
@@ -128,7 +129,7 @@ impl ReplicatedState {
     }
 
     /// Gives `request` the next sequence number, or returns why it has no effect. The plan of a
-    /// request with an idempotency key may change.
+    /// request with tables may change.
     pub fn apply_request(
         &mut self,
         request: &mut Arc<PlannedRequest>,
@@ -165,12 +166,7 @@ impl ReplicatedState {
     ) -> Result<Assignment, RequestResult> {
         let body = &request.request.body;
         match &body.command {
-            Command::Service(_)
-                if body.get_idempotency_key().is_some() && body.get_revision() >= Revision::R2 =>
-            {
-                self.assign_keyed_request(caller, request).map_err(Err)
-            }
-            Command::Service(_) => self.assign_request(caller, request).map_err(Err),
+            Command::Service(_) => self.assign_with_tables(caller, request).map_err(Err),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {
                 let height = self.position.height;
@@ -201,6 +197,9 @@ impl ReplicatedState {
             let last_request_time = sessions.map(|(_, session)| session.last_used).max();
             rules.running_time =
                 rules.running_time.max(last_request_time.unwrap_or(self.position.time));
+            // A table rounds an expiry up to the next minute.
+            rules.legacy_key_expiry =
+                rules.running_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_mins(1);
         }
     }
 

@@ -11,8 +11,8 @@ use std::hint::select_unpredictable;
 use bytes::Bytes;
 use selex_types::limits::MAX_REPLICA_COUNT;
 use selex_types::{
-    BucketId, ControlState, ExecutionMode, Placement, Plan, ReplicaId, ReplicaSet, Revision,
-    SelectionHints, SelectionRules, Sequence, SizeClass, compute_cost_us,
+    BucketId, ControlState, ExecutionMode, ObjectId, Placement, Plan, ReplicaId, ReplicaSet,
+    Revision, SelectionHints, SelectionRules, Sequence, SizeClass, compute_cost_us,
 };
 use smallvec::SmallVec;
 
@@ -32,7 +32,7 @@ pub(crate) struct Assignment {
     pub inputs: Inputs,
     /// The approximate size of the ordinary objects among them.
     pub input_bytes: u32,
-    /// One per ordinary object, in descending order of penalty.
+    /// One per ordinary object and at most one for a table, in descending order of penalty.
     pub anchors: SmallVec<[Anchor; 2]>,
     /// The bucket of the first anchor. Its ranking gives the substitutes.
     pub primary_bucket: BucketId,
@@ -68,6 +68,8 @@ pub(super) struct Selector {
     /// The demoted replicas, and those that the proposer avoids.
     excluded: ReplicaSet,
     size_classes: Bytes,
+    /// See [`SelectionHints::full_nodes`].
+    pub full_nodes: Vec<ObjectId>,
     /// The indexes in `size_classes` of the present request's objects.
     request_indexes: std::ops::Range<usize>,
 }
@@ -91,6 +93,7 @@ impl Selector {
             thread_count: hints.thread_count.max(1).into(),
             excluded: demoted.union(avoided.collect()),
             size_classes: hints.size_classes.clone(),
+            full_nodes: hints.full_nodes.clone(),
             request_indexes: 0..0,
         };
         if block_cost_us > 0 {
@@ -173,8 +176,16 @@ impl Selector {
         plan: &Plan,
         inputs: &Inputs,
     ) -> SmallVec<[Anchor; 2]> {
-        // Every replica has the shared objects, and key tables and companions are small or follow
-        // their parent.
+        let create_anchor = |object, penalty_us| {
+            let bucket = placement.get_bucket(object);
+            let maintainers = placement.select_highest_ranked(bucket, self.excluded);
+            Anchor {
+                bucket,
+                holders: maintainers.union(placement.get_standbys(bucket)),
+                penalty_us,
+            }
+        };
+        // Every replica has the shared objects, and tables and companions follow their parent.
         let accesses =
             plan.accesses.iter().zip(inputs).filter(|(access, _)| access.object.is_ordinary());
         let mut anchors = SmallVec::<[Anchor; 2]>::new();
@@ -189,13 +200,10 @@ impl Selector {
                 newest_version = version;
                 pinned_index = Some(anchors.len());
             }
-            let bucket = placement.get_bucket(access.object);
-            let maintainers = placement.select_highest_ranked(bucket, self.excluded);
-            let holders = maintainers.union(placement.get_standbys(bucket));
             let size_penalty_us = (byte_count * u64::from(rules.penalty_us_per_mib)) >> 20;
             let penalty_us = rules.base_penalty_us + size_penalty_us as u32;
             highest_us = highest_us.max(penalty_us);
-            anchors.push(Anchor { bucket, holders, penalty_us });
+            anchors.push(create_anchor(access.object, penalty_us));
         }
         if highest_us > rules.max_penalty_us {
             for Anchor { penalty_us, .. } in &mut anchors {
@@ -205,6 +213,14 @@ impl Selector {
         }
         if let Some(index) = pinned_index {
             anchors[index].penalty_us = PINNED_PENALTY_US;
+        } else if let Some((node, _)) =
+            plan.accesses.iter().zip(inputs).find(|(access, version)| {
+                let is_chained = anchors.is_empty() || **version > Some(newest_version);
+                access.object.is_table_node() && access.is_write() && is_chained
+            })
+        {
+            // Reads and rejections with idempotency keys write a table without its parent.
+            anchors.push(create_anchor(node.object, PINNED_PENALTY_US));
         }
         anchors.sort_by_key(|anchor| Reverse(anchor.penalty_us));
         anchors

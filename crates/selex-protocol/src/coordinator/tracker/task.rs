@@ -28,9 +28,11 @@ pub(super) struct TaskDefinition {
 
 impl PartialEq for TaskDefinition {
     fn eq(&self, other: &Self) -> bool {
+        let (left, right) = (&self.request, &other.request);
         self.parameters == other.parameters
-            && (Arc::ptr_eq(&self.request, &other.request)
-                || self.create_task(TaskMode::Execute) == other.create_task(TaskMode::Execute))
+            && (Arc::ptr_eq(left, right)
+                || (&left.request.body, &left.plan, &left.rejection)
+                    == (&right.request.body, &right.plan, &right.rejection))
     }
 }
 

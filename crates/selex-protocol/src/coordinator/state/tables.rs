@@ -1,0 +1,129 @@
+//! The order's part in growing tables, and in giving an idempotency key one outcome.
+//!
+//! The order knows which table nodes exist, and a block's proposer says which are full.
+//!
+//! Only executors can read a key's table. So the order never answers a write with a key by itself:
+//! its own failure is final only if the key has no earlier result, and must be retained.
+
+use std::sync::Arc;
+
+use selex_service::{find_last_node, resolve_tables, restrict_to_key_tables};
+use selex_types::limits::TABLE_NODE_BYTES;
+use selex_types::{Caller, Failure, ObjectId, Revision, Rules};
+
+use super::{Assignment, ReplicatedState};
+use crate::coordinator::PlannedRequest;
+
+/// Returns `request` with the table nodes that it accesses, or `None` if it has no tables.
+pub(super) fn resolve_request(
+    request: &PlannedRequest,
+    rules: &Rules,
+    full_nodes: &[ObjectId],
+    exists: impl Fn(ObjectId) -> bool,
+) -> Option<Arc<PlannedRequest>> {
+    request.plan.accesses.iter().find(|access| access.object.is_key_table())?;
+    let has_legacy_keys = rules.running_time < rules.legacy_key_expiry;
+    let mut request = request.clone();
+    request.full_node = resolve_tables(
+        &mut request.plan,
+        |table| (has_legacy_keys || !table.is_legacy_key_table()) && exists(table),
+        |node| full_nodes.binary_search(&node).is_ok(),
+    );
+    Some(Arc::new(request))
+}
+
+impl ReplicatedState {
+    /// Returns [`selex_types::SelectionHints::full_nodes`] for a block of `requests`.
+    pub fn list_full_nodes(&self, requests: &[Arc<PlannedRequest>]) -> Vec<ObjectId> {
+        let accesses = requests.iter().flat_map(|request| &request.plan.accesses);
+        let mut nodes: Vec<_> = (accesses.map(|access| access.object))
+            .filter(|object| object.is_deepest_node())
+            .filter_map(|table| find_last_node(table, |node| self.contains_object(node)))
+            .filter(|&node| self.get_stable_byte_count(node) >= TABLE_NODE_BYTES)
+            .collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+
+    /// Returns whether a correct proposer, whose stable checkpoint may be newer, can find `node` full.
+    /// A faulty one could otherwise create an object with each request.
+    pub fn is_node_nearly_full(&self, node: ObjectId) -> bool {
+        self.get_stable_byte_count(node) >= TABLE_NODE_BYTES / 2
+    }
+
+    fn get_stable_byte_count(&self, object: ObjectId) -> usize {
+        self.base.get_size_class(object).get_byte_count() as usize
+    }
+
+    fn contains_object(&self, object: ObjectId) -> bool {
+        self.find_version(object).is_some()
+    }
+
+    /// Does what [`Self::assign_request`] does, and makes `request` describe what is executed.
+    pub(super) fn assign_with_tables(
+        &mut self,
+        caller: Caller,
+        request: &mut Arc<PlannedRequest>,
+    ) -> Result<Assignment, Failure> {
+        self.assign_resolved_request(caller, request).or_else(|failure| {
+            let body = &request.request.body;
+            let key = body.get_idempotency_key().filter(|_| body.get_revision() >= Revision::R2);
+            let Some(key) = key else { return Err(failure) };
+            let mut plan = request.plan.clone();
+            restrict_to_key_tables(&mut plan, caller.client, key, |id| self.contains_object(id));
+            if plan.accesses.is_empty() {
+                return Err(failure);
+            }
+            let rejected = Arc::make_mut(request);
+            (rejected.plan, rejected.rejection) = (plan, Some(Box::new(failure)));
+            self.assign_resolved_request(caller, request)
+        })
+    }
+
+    /// Leaves `request` unchanged after a failure.
+    fn assign_resolved_request(
+        &mut self,
+        caller: Caller,
+        request: &mut Arc<PlannedRequest>,
+    ) -> Result<Assignment, Failure> {
+        let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
+        let resolved = resolve_request(request, rules, full_nodes, |id| self.contains_object(id));
+        let assignment = self.assign_request(caller, resolved.as_ref().unwrap_or(request))?;
+        if let Some(resolved) = resolved {
+            *request = resolved;
+        }
+        Ok(assignment)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use selex_service::add_key_tables;
+    use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
+    use selex_types::{ClientId, IdempotencyKey, RequestNumber, Timestamp};
+
+    use super::*;
+    use crate::coordinator::testing::{create_context, create_planned_request};
+
+    #[test]
+    fn legacy_key_table_is_read_until_its_keys_have_expired() {
+        let mut state = ReplicatedState::decode(create_context(1).state.base.clone()).unwrap();
+        let upgrade_time = Timestamp(1 << 50);
+        (state.control.rules.revision, state.position.time) = (Revision::R1, upgrade_time);
+        state.upgrade_rules(Revision::R2);
+        let (client, key) = (ClientId(1), IdempotencyKey::from_text("a"));
+        let mut request = create_planned_request(client, RequestNumber(0), ObjectId(7));
+        add_key_tables(&mut request.plan, client, key, Revision::R2).unwrap();
+        let table = ObjectId::key_table(client, key.get_shard());
+        for (seconds, is_read) in [(59, true), (60, false)] {
+            let rules = &mut state.control.rules;
+            rules.running_time =
+                upgrade_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_secs(seconds);
+            let resolved = resolve_request(&request, rules, &[], |object| object == table).unwrap();
+            assert_eq!(resolved.plan.accesses.iter().any(|access| access.object == table), is_read);
+        }
+    }
+}

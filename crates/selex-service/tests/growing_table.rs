@@ -1,0 +1,169 @@
+//! Growing tables with idempotency keys give the results of two maps, whenever their nodes fill.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use selex_service::limits::IDEMPOTENCY_KEY_RETENTION;
+use selex_service::*;
+use selex_testing::create_config;
+use selex_types::{Failure, IdempotencyKey, RequestResult, decode, encode};
+
+const RETENTION: Duration = Duration::from_hours(10);
+
+/// The entries, each an index of a parent and a number; the value to insert, if any; whether to fail.
+type Operation = (Vec<(u8, u8)>, Option<u8>, bool);
+
+/// Parents 0 and 1 share a table: this identifier's placement hash is 2^10, and that of 0 is 0.
+const PARENTS: [ObjectId; 3] = [ObjectId(0), ObjectId(0xF1DE_83E1_9937_733D << 10), ObjectId(5)];
+
+/// The paths of all keys share many nodes.
+fn create_entry_key(entry: (u8, u8)) -> Digest {
+    let mut key = Digest::of_value("entry", &entry);
+    key.0[8..11].iter_mut().for_each(|byte| *byte &= 0x01);
+    key
+}
+
+fn create_value(byte: u8) -> Vec<u8> {
+    vec![byte; 1 + usize::from(byte) * 4]
+}
+
+/// Replies with the first byte of each entry's previous value.
+struct TableService;
+
+impl Service for TableService {
+    fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
+        let (entries, value, _): Operation = decode(payload).unwrap();
+        let get_parent = |entry: &(u8, u8)| PARENTS[usize::from(entry.0)];
+        let tables = entries
+            .iter()
+            .map(|entry| ObjectId::table(get_parent(entry), create_entry_key(*entry)));
+        let mut objects: Vec<_> = tables.chain(entries.iter().map(get_parent)).collect();
+        objects.dedup_by(|left, right| left == right && left.is_ordinary());
+        let mode = if value.is_some() { AccessMode::Write } else { AccessMode::Read };
+        let accesses = objects.into_iter().map(|object| Access { object, mode }).collect();
+        Ok(Plan { accesses, cost_us: 1, max_reply_bytes: 16 })
+    }
+
+    fn execute(
+        &self,
+        context: &Context,
+        payload: &[u8],
+        objects: &mut [ObjectView],
+    ) -> Result<Vec<u8>, String> {
+        let (entries, value, is_failing): Operation = decode(payload).unwrap();
+        let mut previous = Vec::new();
+        for (key, table) in entries.into_iter().map(create_entry_key).zip(objects) {
+            let now = context.running_time;
+            previous.push(RetentionTable::find_value(table, key, now).map(|value| value[0]));
+            if let Some(byte) = value {
+                RetentionTable::insert_value(table, key, &create_value(byte), now, RETENTION)
+                    .unwrap();
+            }
+        }
+        if is_failing { Err(context.sequence.to_string()) } else { Ok(encode(&previous).into()) }
+    }
+}
+
+/// Each value is stored with the last time at which it is retained.
+#[derive(Default)]
+struct Model {
+    entries: BTreeMap<(u8, u8), (Timestamp, u8)>,
+    keys: BTreeMap<(ClientId, u8, Digest), (Timestamp, FirstUse)>,
+}
+
+type FirstUse = (Sequence, Operation, RequestResult);
+
+impl Model {
+    fn execute_operation(&mut self, context: &Context, operation: &Operation) -> RequestResult {
+        let (now, (entries, value, is_failing)) = (context.running_time, operation);
+        let scope = context.idempotency_key.map(|key| (context.caller.client, entries[0].0, key));
+        let first_use =
+            scope.and_then(|scope| self.keys.get(&scope)).filter(|entry| now <= entry.0);
+        if let Some((_, (sequence, first_operation, result))) = first_use.cloned() {
+            if first_operation != *operation {
+                return Err(Failure::IdempotencyKeyConflict { sequence });
+            }
+            return Err(Failure::Repeated { sequence, reply: result? });
+        }
+        let find_value =
+            |entry| self.entries.get(entry).filter(|entry| now <= entry.0).map(|entry| entry.1);
+        let result = match is_failing {
+            true => Err(Failure::Service(context.sequence.to_string())),
+            false => Ok(encode(&Vec::from_iter(entries.iter().map(find_value)))),
+        };
+        if let Some(byte) = value.filter(|_| result.is_ok()) {
+            self.entries.extend(entries.iter().map(|&entry| (entry, (now + RETENTION, byte))));
+        }
+        let first_use = (context.sequence, operation.clone(), result.clone());
+        self.keys.extend(scope.map(|scope| (scope, (now + IDEMPOTENCY_KEY_RETENTION, first_use))));
+        result
+    }
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    (
+        vec((0..3u8, 0..12u8), 1..=2),
+        prop::option::weighted(0.7, any::<u8>()),
+        prop::bool::weighted(0.1),
+    )
+}
+
+/// An index of an operation, a client, a key, whether every node is full, and the hours that pass.
+fn generate_step() -> impl Strategy<Value = (usize, u32, Option<u8>, bool, u64)> {
+    let hours = prop_oneof![9 => Just(0), 1 => 0..6u64];
+    (0..30usize, 0..2u32, prop::option::weighted(0.7, 0..3u8), prop::bool::weighted(0.3), hours)
+}
+
+proptest! {
+    #![proptest_config(create_config())]
+
+    #[test]
+    fn results_match_the_model(operations in vec(generate_operation(), 30), steps in vec(generate_step(), 0..300)) {
+        prop_assert!(ObjectId::table(PARENTS[0], Digest::ZERO).is_table_node_of(PARENTS[1]));
+        let (mut model, mut objects) = (Model::default(), BTreeMap::from(PARENTS.map(|parent| (parent, Object::default()))));
+        let mut now = Timestamp(0);
+        for (sequence, (index, client, key, is_full, hours)) in (1..).map(Sequence).zip(steps) {
+            now = now + Duration::from_hours(hours);
+            let caller = Caller { client: ClientId(client), roles: 0 };
+            // Four operations share each key.
+            let key = key.map(|key| Digest::of_bytes(&[key, index as u8 / 4]));
+            let context = Context { idempotency_key: key, ..Context::new(sequence, now, caller) };
+            let payload = encode(&operations[index]);
+            let mut plan = match plan_request(&TableService, &payload) {
+                Err(cause) if cause.contains("twice") => continue,
+                plan => plan.unwrap(),
+            };
+            if let Some(key) = key {
+                add_key_tables(&mut plan, caller.client, IdempotencyKey(key), context.revision).unwrap();
+            }
+            resolve_tables(&mut plan, |object| objects.contains_key(&object), |_| is_full);
+            let get_input = |access: &Access| objects.get(&access.object).cloned().unwrap_or_default();
+            let inputs: Vec<_> = plan.accesses.iter().map(get_input).collect();
+            let (outcome, outputs) = run_request(&TableService, &context, &payload, &plan, &inputs);
+            objects.extend(plan.iter_writes().zip(outputs));
+            for (object, size_class) in outcome.iter_sizes(&plan) {
+                prop_assert_eq!(size_class, selex_types::SizeClass::from_byte_count(objects[&object].len()));
+            }
+            prop_assert_eq!(outcome.result, model.execute_operation(&context, &operations[index]));
+        }
+    }
+}
+
+fn create_table_view() -> ObjectView {
+    let object = ObjectId::table(PARENTS[0], Digest::ZERO);
+    ObjectView::new(Access { object, mode: AccessMode::Write }, Object::default())
+}
+
+#[test]
+#[should_panic(expected = "only RetentionTable may write")]
+fn service_cannot_overwrite_a_table() {
+    create_table_view().append(b"bytes");
+}
+
+#[test]
+#[should_panic(expected = "for another key")]
+fn table_refuses_a_key_that_the_plan_does_not_name() {
+    RetentionTable::find_value(&create_table_view(), Digest([1; 32]), Timestamp(0));
+}

@@ -163,7 +163,7 @@ class Client(_BaseClient):
     ) -> Any:
         """Returns the reply that f + 1 replicas agree on, retrying for `timeout` seconds.
 
-        The request never takes effect after that. Calls with the same `idempotency_key` within
+        The request never takes effect after that. Repeats with the same `idempotency_key` within
         24 hours have one effect, and get the same reply, also from other processes.
         """
         prepared = self._ensure_prepared(request, idempotency_key)

@@ -145,7 +145,7 @@ fn build_document<A: Api>() -> utoipa::openapi::OpenApi {
     params(
         (
             "Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
-            description = "Requests with the same key within 24 hours execute once, and get the same outcome."
+            description = "Repeats of a request with the same key within 24 hours execute once, and get the same outcome. Reuse for another first portfolio is not detected."
         ),
         (
             "Request-Timeout" = Option<f64>, Header, nullable = false,

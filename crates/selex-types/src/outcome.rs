@@ -30,7 +30,7 @@ pub enum Failure {
     /// The client used the request's idempotency key with another payload.
     #[error("the idempotency key was used for another operation, at sequence {sequence}")]
     IdempotencyKeyConflict { sequence: Sequence },
-    /// The request's idempotency key is new, and the client has no room to retain it.
+    /// The request's idempotency key is new, and its table has no room to retain it.
     #[error("the client has its quota of idempotency keys; each expires 24 hours after its use")]
     IdempotencyKeyQuotaExceeded,
     /// The request crashed or hung the service, so no replica executes it again.

@@ -72,9 +72,11 @@ fn describe_read_error(snapshot: &Snapshot, error: OperationError) -> anyhow::Er
         return error.into();
     };
     let mut objects = snapshot.iter_objects().map(|entry| entry.object);
-    let subject = match objects.find(|&parent| key.object.is_companion_of(parent)) {
+    let is_parent = |&id: &_| key.object.is_table_node_of(id) || key.object.is_companion_of(id);
+    let subject = match objects.find(is_parent) {
         Some(portfolio) => format!("the trade identifiers of portfolio {}", portfolio.0),
         None if key.object == MARKET_OBJECT => "the market data".into(),
+        None if key.object.is_table_node() => "a table of idempotency keys".into(),
         None => format!("portfolio {}", key.object.0),
     };
     anyhow::Error::new(error).context(format!("cannot read {subject}, so no export was written"))

@@ -94,9 +94,10 @@ impl Filler {
     }
 
     /// Does the work that remains after `spent_ns` of real computation, seeded by the payload and
-    /// the input version of each of `objects`.
+    /// the input version of each of `objects` but the table nodes, which the order chooses.
     pub fn run_remaining_work(&self, objects: &[ObjectView], spent_ns: u64) -> u64 {
-        let inputs: Vec<Digest> = objects.iter().map(ObjectView::input_digest).collect();
+        let objects = objects.iter().filter(|object| !object.id().is_table_node());
+        let inputs: Vec<Digest> = objects.map(ObjectView::input_digest).collect();
         let seed = Digest::of_value("selex margin filler", &(self.payload_digest, inputs));
         let remaining_ns = self.target_ns.saturating_sub(spent_ns);
         run_iterations(get_first_word(seed), remaining_ns * self.iterations_per_ms / 1_000_000)

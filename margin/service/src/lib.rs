@@ -1,6 +1,6 @@
 //! The margin service: portfolios of lots and collateral, checked against price scenarios.
 //!
-//! A portfolio is the object [`get_portfolio_object`], whose companions retain its trades. The
+//! A portfolio is the object [`get_portfolio_object`], whose table retains its trades. The
 //! market data is the shared object [`MARKET_OBJECT`]. A client encodes an [`Operation`] as the
 //! payload of a request and decodes a [`Reply`] from its result.
 
@@ -50,5 +50,6 @@ pub use service::{MarginService, create_service};
 pub use settings::Settings;
 pub use trade_table::{
     RetainedTrade, TRADE_KEY_BYTES, TradeState, decode_retained_trades, encode_retained_trades,
+    is_trade_table,
 };
 pub use unit::Currency;

@@ -1,14 +1,20 @@
 //! The objects and the cost of an operation.
 //!
-//! A plan names the operation's portfolios, then a trade table for each if the operation has a
-//! trade identifier, and then the market data.
+//! A plan names the operation's portfolios first and the market data last. If the operation has a
+//! trade identifier, each portfolio's trade table is between them, and then each one's table of
+//! revision 1. A request of that revision names only the latter.
 
-use selex_service::{Access, AccessMode, Plan};
+use selex_service::{Access, AccessMode, Plan, Revision};
 
 use crate::trade_table::TradeKey;
 use crate::{MARKET_OBJECT, Operation, Reply, Settings, cost, get_portfolio_object};
 
-pub(crate) fn create_plan(operation: &Operation, settings: &Settings, payload: &[u8]) -> Plan {
+pub(crate) fn create_plan(
+    operation: &Operation,
+    settings: &Settings,
+    payload: &[u8],
+    revision: Revision,
+) -> Plan {
     let portfolios = operation.list_portfolios().into_iter().map(get_portfolio_object);
     let mode = match operation {
         Operation::OpenPortfolio { .. } => AccessMode::Create,
@@ -18,10 +24,17 @@ pub(crate) fn create_plan(operation: &Operation, settings: &Settings, payload: &
     let mut accesses: Vec<Access> = portfolios.map(|object| Access { object, mode }).collect();
     let market_mode = if accesses.is_empty() { mode } else { AccessMode::Read };
     if let Some(trade_id) = operation.get_trade_id() {
-        for index in 0..accesses.len() {
+        let portfolio_count = accesses.len();
+        for index in 0..portfolio_count {
             let portfolio = accesses[index].object;
-            let object = TradeKey::new(portfolio, trade_id).get_table(portfolio);
-            accesses.push(Access { object, mode });
+            let key = TradeKey::new(portfolio, trade_id);
+            let mut legacy_table = Access { object: key.get_legacy_table(portfolio), mode };
+            if revision >= Revision::R2 {
+                let table = Access { object: key.get_table(portfolio), mode };
+                accesses.insert(portfolio_count + index, table);
+                legacy_table.mode = AccessMode::Read;
+            }
+            accesses.push(legacy_table);
         }
     }
     accesses.push(Access { object: MARKET_OBJECT, mode: market_mode });

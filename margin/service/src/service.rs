@@ -43,12 +43,16 @@ fn decode_authorized(
 
 impl Service for MarginService {
     fn plan(&self, payload: &[u8]) -> Result<Plan, String> {
+        self.plan_for_revision(payload, Revision::CURRENT)
+    }
+
+    fn plan_for_revision(&self, payload: &[u8], revision: Revision) -> Result<Plan, String> {
         if is_legacy_payload(payload) {
             return legacy::create_plan(&self.settings, payload);
         }
         let operation = Operation::decode(payload).map_err(|error| error.to_string())?;
         operation.validate().map_err(|error| error.to_string())?;
-        Ok(create_plan(&operation, &self.settings, payload))
+        Ok(create_plan(&operation, &self.settings, payload, revision))
     }
 
     fn execute(

@@ -1,9 +1,13 @@
 //! The trades that a portfolio retains by identifier, whatever happens to their lots.
 //!
-//! They are spread by the identifier's digest over the portfolio's companion objects. A payload
-//! thus determines the one table that it needs, and that table is in the portfolio's bucket.
+//! They are in the portfolio's growing table, under the identifier's digest. Revision 1 spread them
+//! over 16 companions, which later requests read if the table lacks an identifier, and never write.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use selex_service::limits::TABLE_NODE_BYTES;
 use selex_service::{
     Access, AccessMode, Digest, Object, ObjectId, ObjectView, RetentionTable, TableFull, Timestamp,
 };
@@ -12,9 +16,14 @@ use crate::limits::TRADE_RETENTION;
 use crate::varint::{read_varint, write_varint};
 use crate::{Decimal, Lot, LotKind, MarginError, MarketView, Name};
 
-const TABLE_COUNT: u8 = 16;
+const LEGACY_TABLE_COUNT: u8 = 16;
 /// The bytes of a key that a table stores.
 pub const TRADE_KEY_BYTES: usize = 12;
+
+/// Returns whether `object` may hold retained trades.
+pub fn is_trade_table(object: ObjectId) -> bool {
+    object.is_table_node() || object.is_companion()
+}
 
 /// The start of the digest of a portfolio's object and a trade's identifier.
 #[derive(Clone, Copy)]
@@ -26,9 +35,12 @@ impl TradeKey {
         Self(digest.0.as_chunks().0[0])
     }
 
-    /// A table sorts by the first bytes of a key, so the last one selects the table.
     pub fn get_table(self, portfolio: ObjectId) -> ObjectId {
-        ObjectId::companion(portfolio, self.0[TRADE_KEY_BYTES - 1] % TABLE_COUNT)
+        ObjectId::table(portfolio, self.to_digest())
+    }
+
+    pub fn get_legacy_table(self, portfolio: ObjectId) -> ObjectId {
+        ObjectId::companion(portfolio, self.0[TRADE_KEY_BYTES - 1] % LEGACY_TABLE_COUNT)
     }
 
     fn to_digest(self) -> Digest {
@@ -36,7 +48,7 @@ impl TradeKey {
     }
 }
 
-/// A trade in one portfolio. A usual one takes about 15 bytes, which decides a table's capacity.
+/// A trade in one portfolio. A usual one takes about 15 bytes.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TradeRecord {
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
@@ -84,12 +96,14 @@ impl TradeRecord {
         (self.instrument, self.quantity, self.price) == (instrument, quantity, price)
     }
 
-    pub fn find(
-        table: &ObjectView,
+    /// Returns the record in the first of `tables` that has `key`.
+    pub fn find<'a>(
+        mut tables: impl Iterator<Item = &'a ObjectView>,
         key: TradeKey,
         now: Timestamp,
     ) -> Result<Option<Self>, MarginError> {
-        let value = RetentionTable::find_value(table, key.to_digest(), now);
+        let value =
+            tables.find_map(|table| RetentionTable::find_value(table, key.to_digest(), now));
         Ok(value.map(|value| selex_types::decode(&value)).transpose()?)
     }
 
@@ -108,7 +122,7 @@ impl TradeRecord {
 /// if the trade is cancelled there, the reversal counts at once and the credit at the next settlement.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RetainedTrade {
-    /// A companion of the trade's portfolio. It depends only on the portfolio's name and on `key`.
+    /// The object that holds the entry. Several objects of a portfolio may have one for `key`.
     pub table: ObjectId,
     /// A table has only this digest of the portfolio and the trade's identifier.
     pub key: [u8; TRADE_KEY_BYTES],
@@ -122,15 +136,20 @@ pub struct RetainedTrade {
 
 impl RetainedTrade {
     pub fn validate(&self, market: &MarketView) -> Result<(), MarginError> {
-        if !self.table.is_companion() {
+        if !is_trade_table(self.table) {
             return Err(MarginError::InvalidTradeTable(self.table));
         }
         let Self { instrument, quantity, price, .. } = *self;
         Lot::new(instrument, quantity, price, None).validate(market)
     }
+
+    /// Returns the root of the table into which [`encode_retained_trades`] inserts the trade.
+    pub fn get_root_node(&self) -> ObjectId {
+        TradeKey(self.key).get_table(self.table).get_root_node()
+    }
 }
 
-/// Returns the entries of the companion object `table` that have not expired by `now`, by key.
+/// Returns the entries of the object `table` that have not expired by `now`, by key.
 pub fn decode_retained_trades(
     table: ObjectId,
     object: &Object,
@@ -147,45 +166,68 @@ pub fn decode_retained_trades(
     Ok(trades)
 }
 
-/// Returns the tables that hold the validated `trades`, which include all entries of each.
+/// Returns the table nodes that hold the newest entry per key of the validated `trades`, which
+/// include all that have the same [`RetainedTrade::get_root_node`].
 pub fn encode_retained_trades(
-    trades: &[RetainedTrade],
+    mut trades: Vec<RetainedTrade>,
 ) -> Result<Vec<(ObjectId, Object)>, MarginError> {
-    // Insertions in the order of the keys would leave every page half empty.
-    let mut shuffled: Vec<&RetainedTrade> = trades.iter().collect();
-    shuffled.sort_unstable_by_key(|trade| (trade.table, &trade.key[6..], trade.key));
-    let tables = shuffled.chunk_by(|left, right| left.table == right.table).map(|trades| {
-        let access = Access { object: trades[0].table, mode: AccessMode::Write };
-        let mut view = ObjectView::new(access, Object::default());
-        for trade in trades {
-            let record =
-                TradeRecord::new(trade.instrument, trade.quantity, trade.price, trade.state);
-            let (key, value) = (TradeKey(trade.key).to_digest(), selex_types::encode(&record));
-            let retention = trade.expiry.duration_since(Timestamp(0));
-            RetentionTable::insert_value(&mut view, key, &value, Timestamp(0), retention)
-                .map_err(|TableFull| MarginError::InvalidTradeTable(access.object))?;
-        }
-        Ok((access.object, view.into_object()))
+    trades.sort_unstable_by_key(|&RetainedTrade { table, key, .. }| {
+        // Insertions in the order of the keys would leave every page half empty. A node's entry
+        // supersedes those of a companion and of its ancestors, which have lower identifiers.
+        ([key[6], key[7]], key, Reverse((table.is_table_node(), table)))
     });
-    tables.collect()
+    trades.dedup_by_key(|trade| trade.key);
+    let mut nodes = BTreeMap::<ObjectId, ObjectView>::new();
+    for RetainedTrade { table, key, expiry, instrument, quantity, price, state } in trades {
+        let key = TradeKey(key);
+        let has_space = |id: &_| nodes.get(id).is_none_or(|node| node.len() < TABLE_NODE_BYTES);
+        let deepest_node = key.get_table(table);
+        let object = deepest_node.iter_table_path().find(has_space).unwrap_or(deepest_node);
+        let access = Access { object, mode: AccessMode::Write };
+        let node =
+            nodes.entry(object).or_insert_with(|| ObjectView::new(access, Object::default()));
+        let value = selex_types::encode(&TradeRecord::new(instrument, quantity, price, state));
+        let start = Timestamp(0);
+        let retention = expiry.duration_since(start);
+        RetentionTable::insert_value(node, key.to_digest(), &value, start, retention)
+            .map_err(|TableFull| MarginError::InvalidTradeTable(object))?;
+    }
+    Ok(nodes.into_iter().map(|(id, node)| (id, node.into_object())).collect())
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
+    use selex_service::{Plan, resolve_tables};
+
     use super::*;
 
-    /// Pages never merge, so the first days are the easiest.
+    type Nodes = BTreeMap<ObjectId, ObjectView>;
+
+    /// Returns the accesses that the order gives a request for `key`, from the root on.
+    fn resolve_accesses(nodes: &Nodes, key: TradeKey, mode: AccessMode) -> Vec<Access> {
+        let accesses = vec![Access { object: key.get_table(ObjectId(1)), mode }];
+        let mut plan = Plan { accesses, cost_us: 0, max_reply_bytes: 0 };
+        let is_full = |id| nodes.get(&id).is_some_and(|node| node.len() >= TABLE_NODE_BYTES);
+        resolve_tables(&mut plan, |id| nodes.contains_key(&id), is_full);
+        plan.accesses
+    }
+
+    /// The share is that of one of the 16 children of the root. Pages never merge, so the first days
+    /// are the easiest.
     #[test]
     fn table_holds_its_share_of_two_million_trades_a_day_for_days() {
-        const DAILY_COUNT: u64 = 2_080_000 / TABLE_COUNT as u64;
+        const DAILY_COUNT: u64 = 2_080_000 / 16;
         const DAY_COUNT: u64 = 4;
-        let access = Access { object: ObjectId(0), mode: AccessMode::Write };
-        let mut table = ObjectView::new(access, Object::default());
+        let mut nodes = Nodes::new();
         let get_time =
             |number: u64| Timestamp(0) + Duration::from_millis(number * 86_400_000 / DAILY_COUNT);
-        let get_key = |number: u64| TradeKey::new(ObjectId(1), &number.into());
+        let get_key = |number: u64| {
+            let mut key = TradeKey::new(ObjectId(1), &number.into());
+            key.0[8] &= 0x0F;
+            key
+        };
         let end = DAY_COUNT * DAILY_COUNT;
         for number in 0..end {
             let price = Decimal::new((110_515_625 + number % 500 * 15_625).into(), 6);
@@ -194,10 +236,19 @@ mod tests {
             if number % 2 == 0 {
                 (record.contract_credit, record.settlement_count) = (31_250_000_000, 2_000);
             }
-            record.insert(&mut table, get_key(number), get_time(number)).unwrap();
+            let accesses = resolve_accesses(&nodes, get_key(number), AccessMode::Write);
+            assert!(accesses.len() <= 3, "trade {number} accesses {accesses:?}");
+            let access = accesses[accesses.len() - 1];
+            let create_node = || ObjectView::new(access, Object::default());
+            let node = nodes.entry(access.object).or_insert_with(create_node);
+            record.insert(node, get_key(number), get_time(number)).unwrap();
         }
-        let find_record =
-            |number| TradeRecord::find(&table, get_key(number), get_time(end)).unwrap();
+        assert_eq!(nodes.len(), 1 + 1 + 16);
+        let find_record = |number| {
+            let accesses = resolve_accesses(&nodes, get_key(number), AccessMode::Read);
+            let tables = accesses.iter().map(|access| &nodes[&access.object]);
+            TradeRecord::find(tables, get_key(number), get_time(end)).unwrap()
+        };
         assert!((end - DAILY_COUNT..end).all(|number| find_record(number).is_some()));
     }
 }

@@ -35,6 +35,12 @@ fn assert_has_fields(actual: &Value, expected: &Value, path: &str) {
 /// Compares the portfolios of `round`, which must be the last one. Reservations are left out, since
 /// they expire.
 fn assert_same_portfolios(workspace: &Workspace, round: u32) {
+    // The release removed a cancelled trade's identifier from its lot, so only a table has it.
+    for round in 1..=round {
+        let reply = workspace.call_operation(&format!("get_trade B{round} --trade-id T-5"));
+        let expected = read_old_reply(workspace, &format!("trade_{round}"));
+        assert_has_fields(&reply["trade"], &expected["trade"], "trade");
+    }
     for portfolio in ["A", "B", "C", "D", "E"] {
         let expected = read_old_reply(workspace, &format!("positions_{portfolio}_{round}"));
         let actual = workspace.call_operation(&format!("get_positions {portfolio}{round}"));
@@ -73,9 +79,6 @@ fn assert_repeats_have_no_effect(workspace: &Workspace, round: u32) {
     let other_payload = format!("adjust_collateral A{round} --amount 501.00");
     assert!(!call_with_key("deposit", &other_payload).status.success());
     let terms = "--trade-id T-5 --instrument ES --quantity 1 --price 9000";
-    let reply = workspace.call_operation(&format!("get_trade B{round} --trade-id T-5"));
-    let expected = read_old_reply(workspace, &format!("trade_{round}"));
-    assert_has_fields(&reply["trade"], &expected["trade"], "trade");
     let output = call_with_key("new", &format!("clear_trade B{round} C{round} {terms}"));
     assert!(String::from_utf8_lossy(&output.stdout).contains("cancelled_trade"), "{output:?}");
 }

@@ -11,7 +11,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
     LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio,
-    decode_retained_trades, is_portfolio_object,
+    decode_retained_trades, is_portfolio_object, is_trade_table,
 };
 use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot};
 
@@ -90,7 +90,7 @@ impl<'a> Exporter<'a> {
 
     /// Whether [`Self::write_objects`] needs `object`.
     pub fn needs_object(object: ObjectId) -> bool {
-        is_portfolio_object(object) || object.is_companion()
+        is_portfolio_object(object) || is_trade_table(object)
     }
 
     /// Formats `objects` in parallel, and appends their rows in order. The empty object that a failed
@@ -98,7 +98,7 @@ impl<'a> Exporter<'a> {
     pub fn write_objects(&mut self, objects: &[(ObjectEntry, Object)]) -> Result<(), CsvError> {
         let objects = objects.par_iter().filter(|(_, object)| !object.is_empty());
         let formatted = objects.map(|(ObjectEntry { object: id, .. }, object)| {
-            let rows = match id.is_companion() {
+            let rows = match is_trade_table(*id) {
                 true => self.formatter.format_trades(*id, object),
                 false => self.formatter.format_portfolio(*id, object),
             };

@@ -5,13 +5,14 @@ use std::sync::Mutex;
 
 use foldhash::{HashSet, HashSetExt};
 use selex_margin::limits::MAX_RECORD_COUNT;
-use selex_margin::{Lot, LotKind, Margin, MarketView, Name, Portfolio, get_portfolio_object};
+use selex_margin::{
+    Lot, LotKind, Margin, MarketView, Name, Portfolio, encode_retained_trades, get_portfolio_object,
+};
 use selex_types::{Object, ObjectId};
 
 use super::sort::Group;
 use super::source::Source;
 use super::totals::{ControlTotals, PortfolioTotals};
-use super::trades;
 use crate::ErrorReport;
 use crate::schema::{PORTFOLIOS, POSITIONS, TRADES};
 
@@ -132,10 +133,10 @@ impl<'a> Encoder<'a> {
         Ok((Object::from_bytes(bytes)?, margin))
     }
 
-    /// Returns `None` after recording an error.
-    pub fn encode_trades(&self, table: ObjectId, trades: Group) -> Option<(ObjectId, Object)> {
-        let result = trades::encode_table(table, trades);
-        result.map_err(|error| self.add_error(TRADES.file_name, "table", error)).ok()?.pop()
+    /// Returns the nodes of one table, or none after recording an error.
+    pub fn encode_trades(&self, trades: Group) -> Vec<(ObjectId, Object)> {
+        let result = encode_retained_trades(trades.decode_rows(std::convert::identity));
+        result.map_err(|error| self.add_error(TRADES.file_name, "table", error)).unwrap_or_default()
     }
 
     fn add_error(&self, file_name: &str, cause: &'static str, message: impl Display) {

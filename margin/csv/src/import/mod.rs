@@ -29,7 +29,6 @@ use selex_types::{ClientId, Object, ObjectId, Rules};
 use sort::SortedRows;
 use source::Source;
 pub use totals::ControlTotals;
-use trades::MAX_TABLE_ROW_COUNT;
 
 use crate::CsvError;
 use crate::schema::{PORTFOLIOS, POSITIONS, PRICES, TRADES};
@@ -159,22 +158,19 @@ impl Import {
             positions.merge_groups(index, MAX_PORTFOLIO_ROW_COUNT).map(|lots| (portfolio, lots))
         });
         let portfolios = portfolios.par_bridge().map(|merged| {
-            merged.map(|(portfolio, lots)| encoder.encode_portfolio(portfolio, lots))
+            merged
+                .map(|(portfolio, lots)| Vec::from_iter(encoder.encode_portfolio(portfolio, lots)))
         });
-        let tables = std::iter::from_fn(|| {
-            let table = trades.peek_key()?;
-            Some(
-                trades.merge_groups(table, MAX_TABLE_ROW_COUNT).map(|rows| (ObjectId(table), rows)),
-            )
-        });
-        let tables = tables
-            .par_bridge()
-            .map(|merged| merged.map(|(table, rows)| encoder.encode_trades(table, rows)));
+        let tables = std::iter::from_fn(|| Some(trades.merge_groups(trades.peek_key()?, u64::MAX)));
+        let tables =
+            tables.par_bridge().map(|merged| merged.map(|rows| encoder.encode_trades(rows)));
         let threads = ThreadPoolBuilder::new().num_threads(ENCODING_THREAD_COUNT).build();
         threads.map_err(CsvError::from)?.install(|| {
-            portfolios.chain(tables).try_for_each(|encoded| match encoded.map_err(to_error)? {
-                Some((id, object)) => add_object(id, &object),
-                None => Ok(()),
+            portfolios.chain(tables).try_for_each(|encoded| {
+                encoded
+                    .map_err(to_error)?
+                    .iter()
+                    .try_for_each(|(id, object)| add_object(*id, object))
             })
         })?;
         Ok(encoder.finish().map_err(CsvError::from)?)

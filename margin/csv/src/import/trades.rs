@@ -3,21 +3,13 @@
 use std::time::Duration;
 
 use selex_margin::limits::TRADE_RETENTION;
-use selex_margin::{
-    Decimal, MarginError, MarketView, RetainedTrade, TRADE_KEY_BYTES, TradeState,
-    encode_retained_trades,
-};
-use selex_types::{Object, ObjectId, Timestamp};
+use selex_margin::{MarketView, RetainedTrade, TRADE_KEY_BYTES};
+use selex_types::{ObjectId, Timestamp};
 
 use super::market::Market;
-use super::sort::{Group, RunBuilder};
+use super::sort::RunBuilder;
 use crate::schema::TRADE_STATES;
 use crate::table::{Cell, Number};
-
-/// More than fit in one table.
-pub(super) const MAX_TABLE_ROW_COUNT: u64 = 1 << 20;
-
-type SortedTrade = ([u8; TRADE_KEY_BYTES], Timestamp, u32, i64, Decimal, TradeState);
 
 /// Adds the row's trade to `run`, under its table. `view` is absent if no instrument is valid.
 pub(super) fn add_trade(
@@ -35,38 +27,20 @@ pub(super) fn add_trade(
         return state.reject("expected booked, cleared or cancelled");
     };
     let seconds = retention.parse_optional(Cell::parse_integer::<u32>)?;
+    // An export rounds up, but an entry must not outlast a later one that supersedes it.
+    let seconds = seconds.map_or(u64::MAX, u64::from);
+    let retention = Duration::from_secs(seconds).min(TRADE_RETENTION);
     // The running time of a new cluster starts at 0.
     let trade = RetainedTrade {
         table: ObjectId(u64::from_be_bytes(*bytes.first_chunk()?)),
         key: *bytes.last_chunk()?,
-        expiry: Timestamp(0) + seconds.map_or(TRADE_RETENTION, |it| Duration::from_secs(it.into())),
+        expiry: Timestamp(0) + retention,
         instrument: market.instruments.find_index(instrument)?,
         quantity: quantity.parse_integer()?,
         price: market.unit.parse_price(price)?.1,
         state,
     };
     key.check_row_result(trade.validate(view?))?;
-    let RetainedTrade { table, key, expiry, instrument, quantity, price, state } = trade;
-    run.add_row::<SortedTrade>(table.0, &(key, expiry, instrument, quantity, price, state));
+    run.add_row(trade.get_root_node().0, &trade);
     Some(Number::default())
-}
-
-pub(super) fn encode_table(
-    table: ObjectId,
-    group: Group,
-) -> Result<Vec<(ObjectId, Object)>, MarginError> {
-    if group.row_count > MAX_TABLE_ROW_COUNT {
-        return Err(MarginError::InvalidTradeTable(table));
-    }
-    encode_retained_trades(&group.decode_rows(
-        |(key, expiry, instrument, quantity, price, state): SortedTrade| RetainedTrade {
-            table,
-            key,
-            expiry,
-            instrument,
-            quantity,
-            price,
-            state,
-        },
-    ))
 }

@@ -89,6 +89,8 @@ struct Account<'a> {
     portfolio: PortfolioView<'a>,
     /// The table of the request's trade identifier, if it has one.
     trade_table: Option<&'a mut ObjectView>,
+    /// The table in which revision 1 retained that identifier, unless it is `trade_table`.
+    legacy_trade_table: Option<&'a ObjectView>,
 }
 
 impl Execution<'_> {
@@ -114,11 +116,13 @@ impl Execution<'_> {
         }
         let names = operation.list_portfolios();
         let (portfolios, tables) = objects.split_at_mut(names.len());
-        let mut tables = tables.iter_mut();
+        let (tables, legacy_tables) = tables.split_at_mut(names.len().min(tables.len()));
+        let (mut tables, mut legacy_tables) = (tables.iter_mut(), legacy_tables.iter());
         let accounts = names.into_iter().zip(portfolios).map(|(name, object)| {
             Ok(Account {
                 portfolio: self.open_portfolio(name, object)?,
                 trade_table: tables.next(),
+                legacy_trade_table: legacy_tables.next(),
             })
         });
         accounts.collect()

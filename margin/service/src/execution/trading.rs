@@ -279,16 +279,16 @@ impl Execution<'_> {
         }))
     }
 
-    /// The table has the recent trades. Older and imported ones are known as long as their lots.
+    /// The tables have the recent trades. Older and imported ones are known as long as their lots.
     pub(super) fn find_trade(
         &self,
         account: &Account,
         trade_id: &Name,
     ) -> Result<Option<TradeRecord>, MarginError> {
-        let table = account.trade_table.as_ref().expect("the plan names the trade's table");
+        let tables = account.trade_table.as_deref().into_iter().chain(account.legacy_trade_table);
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
         let find_lot = || account.portfolio.find_lot(trade_id);
-        let record = TradeRecord::find(table, key, self.running_time)?;
+        let record = TradeRecord::find(tables, key, self.running_time)?;
         Ok(record.or_else(|| find_lot().map(|(_, lot)| TradeRecord::from_lot(&lot))))
     }
 

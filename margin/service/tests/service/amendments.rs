@@ -6,19 +6,19 @@ use serde_json::{Value, json};
 
 use crate::fixture::*;
 
-fn clear_trade(fixture: &mut Fixture, quantity: i64, price: i64) -> Value {
+pub fn clear_trade(fixture: &mut Fixture, quantity: i64, price: i64) -> Value {
     let fields = json!({
         "buyer": 1, "seller": 3, "trade_id": "X", "instrument": 0, "quantity": quantity, "price": price
     });
     fixture.call(HOUSE, "clear_trade", fields)["status"].take()
 }
 
-fn get_trade(fixture: &mut Fixture, trade_id: impl Into<Value>) -> Value {
+pub fn get_trade(fixture: &mut Fixture, trade_id: impl Into<Value>) -> Value {
     let fields = json!({"portfolio": 1, "trade_id": trade_id.into()});
     fixture.call(FIRM, "get_trade", fields)["trade"].take()
 }
 
-fn cancel_trade(fixture: &mut Fixture, trade_id: impl Into<Value>) -> Value {
+pub fn cancel_trade(fixture: &mut Fixture, trade_id: impl Into<Value>) -> Value {
     let fields = json!({"portfolio": 1, "trade_id": trade_id.into()});
     fixture.call(HOUSE, "cancel_trade", fields)["status"].take()
 }
@@ -129,10 +129,7 @@ fn decoded_objects_encode_to_the_same_margins_and_trades() {
     fixture.set_price(0, 107);
 
     let mut copy = fixture.export_and_import();
-    let tables = copy.objects.iter().filter(|(id, _)| id.is_companion());
-    let trades = tables
-        .flat_map(|(&id, object)| decode_retained_trades(id, object, copy.running_time).unwrap());
-    assert_eq!(trades.count(), 41);
+    assert_eq!(copy.list_retained_trades().len(), 41);
     assert_eq!(copy.get_margin(1), fixture.get_margin(1));
     copy.advance_time(TRADE_RETENTION);
     assert_eq!(copy.book_with_id(3, 1, 83), "cancelled_trade");

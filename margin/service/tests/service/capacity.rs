@@ -104,7 +104,7 @@ fn identifier_outlives_its_netted_lot_until_its_retention_ends() {
 }
 
 #[test]
-fn full_trade_table_refuses_both_sides_until_its_entries_expire() {
+fn full_trade_table_refuses_both_sides_until_it_grows_or_its_entries_expire() {
     let mut fixture = Fixture::with_empty_portfolios();
     let access = Access { object: ObjectId(0), mode: AccessMode::Write };
     let mut table = ObjectView::new(access, Object::default());
@@ -114,11 +114,11 @@ fn full_trade_table_refuses_both_sides_until_its_entries_expire() {
         let _ =
             RetentionTable::insert_value(&mut table, key, &value, fixture.time, TRADE_RETENTION);
     }
-    let table = table.into_object();
-    fixture
-        .objects
-        .extend((0..16).map(|index| (ObjectId::companion(ObjectId(3), index), table.clone())));
+    let root = ObjectId::table(ObjectId(3), Digest::ZERO).get_root_node();
+    fixture.objects.insert(root, table.into_object());
     let trade = json!({"buyer": 1, "seller": 3, "trade_id": 1, "instrument": 0, "quantity": 1, "price": 100});
+    assert_eq!(fixture.clone().call(HOUSE, "clear_trade", trade.clone())["status"], "applied");
+    fixture.table_node_bytes = usize::MAX;
     fixture.assert_error(HOUSE, "clear_trade", trade.clone(), "portfolio 3 has no space to retain");
     fixture.advance_time(TRADE_RETENTION + Duration::from_secs(60));
     assert_eq!(fixture.call(HOUSE, "clear_trade", trade)["status"], "applied");

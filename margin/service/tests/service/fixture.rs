@@ -6,7 +6,7 @@ use std::time::Duration;
 use selex_margin::*;
 use selex_service::{
     Caller, ClientId, Context, LogicVersion, Object, ObjectId, Revision, Sequence, Timestamp,
-    plan_request, run_request,
+    plan_request_for_revision, resolve_tables, run_request,
 };
 use serde_json::{Value, json};
 
@@ -24,6 +24,8 @@ pub struct Fixture {
     pub running_time: Timestamp,
     pub revision: Revision,
     pub logic_version: LogicVersion,
+    /// The size from which a table node gets children.
+    pub table_node_bytes: usize,
     trade_count: u64,
 }
 
@@ -62,6 +64,7 @@ impl Fixture {
             running_time: time,
             revision: Revision::CURRENT,
             logic_version: LogicVersion::INITIAL,
+            table_node_bytes: selex_service::limits::TABLE_NODE_BYTES,
             trade_count: 0,
         }
     }
@@ -145,14 +148,17 @@ impl Fixture {
         let market = MarketData::decode(&self.objects[&MARKET_OBJECT]).unwrap();
         let mut copy = Self { objects: Self::new(&market).objects, ..self.clone() };
         self.list_portfolios().iter().for_each(|portfolio| copy.set_portfolio(portfolio));
-        let tables = self.objects.iter().filter(|(id, _)| id.is_companion());
-        let trades: Vec<RetainedTrade> = tables
-            .flat_map(|(&id, object)| {
-                decode_retained_trades(id, object, self.running_time).unwrap()
-            })
-            .collect();
-        copy.objects.extend(encode_retained_trades(&trades).unwrap());
+        copy.objects.extend(encode_retained_trades(self.list_retained_trades()).unwrap());
         copy
+    }
+
+    pub fn list_trade_tables(&self) -> Vec<ObjectId> {
+        self.objects.keys().copied().filter(|&id| is_trade_table(id)).collect()
+    }
+
+    pub fn list_retained_trades(&self) -> Vec<RetainedTrade> {
+        let decode_table = |id| decode_retained_trades(id, &self.objects[&id], self.running_time);
+        self.list_trade_tables().into_iter().flat_map(|id| decode_table(id).unwrap()).collect()
     }
 
     pub fn advance_time(&mut self, duration: Duration) {
@@ -166,7 +172,10 @@ impl Fixture {
 
     /// Returns the encoded reply.
     pub fn run_payload(&mut self, caller: Caller, payload: &[u8]) -> Result<Vec<u8>, String> {
-        let plan = plan_request(&self.service, payload)?;
+        let mut plan = plan_request_for_revision(&self.service, payload, self.revision)?;
+        let is_full =
+            |id| self.objects.get(&id).is_some_and(|node| node.len() >= self.table_node_bytes);
+        resolve_tables(&mut plan, |id| self.objects.contains_key(&id), is_full);
         let inputs = plan.accesses.iter().map(|access| self.objects.get(&access.object).cloned());
         let inputs: Vec<Object> = inputs.map(Option::unwrap_or_default).collect();
         let context = Context::new(Sequence(7), self.time, caller);

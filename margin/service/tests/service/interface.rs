@@ -193,19 +193,16 @@ fn largest_price_update_fits_in_a_payload() {
 }
 
 #[test]
-fn trade_writes_only_its_portfolio_and_one_companion() {
+fn trade_writes_only_its_portfolio_and_its_table() {
     let trade =
         json!({"portfolio": "P", "trade_id": "T", "instrument": 0, "quantity": 1, "price": 1});
     let plan = Fixture::with_empty_portfolios()
         .service
         .plan(&create_payload("book_trade", trade))
         .unwrap();
-    let [portfolio, table, market] = plan.accesses[..] else { panic!("{plan:?}") };
-    assert!(
-        (0..16).any(
-            |index| table.object == selex_service::ObjectId::companion(portfolio.object, index)
-        )
-    );
+    let [portfolio, table, legacy_table, market] = plan.accesses[..] else { panic!("{plan:?}") };
+    assert!(table.object.is_table_node_of(portfolio.object));
+    assert!(legacy_table.object.is_companion_of(portfolio.object) && !legacy_table.is_write());
     assert_eq!((market.object, market.mode), (MARKET_OBJECT, AccessMode::Read));
 }
 

@@ -19,3 +19,4 @@ mod release_2;
 mod requests;
 mod reservations;
 mod settlement;
+mod trade_tables;

@@ -26,8 +26,10 @@ fn compute_outcome_digest(logic_version: u32) -> String {
                 generate_request(book_index * 500 + index, Revision::R1, 0);
             fields["operation"] = name.into();
             let payload = serde_json::from_value::<Operation>(fields).unwrap().encode();
-            let (plan, result) =
-                (fixture.service.plan(&payload), fixture.run_payload(caller, &payload));
+            let (plan, result) = (
+                fixture.service.plan_for_revision(&payload, Revision::R1),
+                fixture.run_payload(caller, &payload),
+            );
             let objects: Vec<_> =
                 fixture.objects.iter().map(|(id, object)| (id, object.digest())).collect();
             digest = Digest::of_value("outcomes", &(digest, &payload[..], plan, result, objects));

@@ -1,0 +1,123 @@
+//! The objects that retain trade identifiers: their growth, and those of revision 1.
+
+use selex_margin::limits::{MAX_COLLATERAL, TRADE_RETENTION};
+use selex_margin::*;
+use selex_service::Revision;
+use serde_json::Value;
+
+use crate::amendments::{cancel_trade, clear_trade, get_trade};
+use crate::fixture::*;
+use crate::requests::{Request, create_book, generate_request};
+
+/// Portfolio 1 has booked the identifiers below `trade_count` under `revision`, each with a credit.
+fn create_traded(revision: Revision, trade_count: u64) -> Fixture {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.set_lots(MAX_COLLATERAL, Vec::new());
+    fixture.revision = revision;
+    (0..trade_count).for_each(|id| assert_eq!(fixture.book_with_id(id, 1, 90), "applied"));
+    fixture.revision = Revision::CURRENT;
+    fixture
+}
+
+/// Asserts that the tables alone, also after an export, retain the trades of [`create_traded`] for
+/// `TRADE_RETENTION`, and that only `cancelled_id` is cancelled.
+fn assert_retained(mut fixture: Fixture, trade_count: u64, cancelled_id: u64) {
+    fixture.set_lots(MAX_COLLATERAL, Vec::new());
+    let imported = fixture.export_and_import();
+    assert!(matches!(imported.list_trade_tables()[..], [root] if root.is_table_node()));
+    for mut fixture in [fixture, imported] {
+        fixture.advance_time(TRADE_RETENTION);
+        for id in 0..trade_count {
+            let expected = if id == cancelled_id { "cancelled_trade" } else { "duplicate_trade" };
+            assert_eq!(fixture.book_with_id(id, 1, 90), expected, "trade {id}");
+        }
+        fixture.advance_time(TRADE_RETENTION);
+        assert_eq!(get_trade(&mut fixture, cancelled_id), Value::Null);
+    }
+}
+
+/// At 40,000 requests/s, of which 30% are trades, each of 500,000 portfolios has 2,074 a day.
+#[test]
+fn ordinary_portfolio_has_one_table_after_a_day() {
+    let fixture = create_traded(Revision::CURRENT, 2_074);
+    let tables = fixture.list_trade_tables();
+    assert_eq!(tables.len(), 1);
+    assert!(fixture.objects[&tables[0]].len() <= 128 << 10);
+}
+
+#[test]
+fn identifiers_of_revision_1_are_retained_and_their_tables_never_change() {
+    let mut fixture = create_traded(Revision::R1, 100);
+    let previous = fixture.clone();
+    assert_eq!(fixture.book_with_id(100, 1, 90), "applied");
+    assert_eq!(cancel_trade(&mut fixture, 100), "applied");
+    let tables = previous.list_trade_tables();
+    assert_eq!((tables.len(), fixture.list_trade_tables().len()), (16, 17));
+    assert!(tables.iter().all(|id| fixture.objects[id] == previous.objects[id]));
+    assert_retained(fixture, 101, 100);
+}
+
+#[test]
+fn cancellation_supersedes_the_entry_of_revision_1() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    let expected_margins = [1, 3].map(|id| fixture.get_margin(id));
+    fixture.revision = Revision::R1;
+    assert_eq!(clear_trade(&mut fixture, 5, 90), "applied");
+    fixture.revision = Revision::CURRENT;
+    assert_eq!(clear_trade(&mut fixture, 5, 90), "duplicate_trade");
+    let fields = serde_json::json!({"portfolio": 1, "counterparty": 3, "trade_id": "X"});
+    assert_eq!(fixture.call(HOUSE, "cancel_trade", fields.clone())["status"], "applied");
+    for mut fixture in [fixture.export_and_import(), fixture] {
+        // Only the entry has the pending credit that the cancellation removes.
+        assert_eq!([1, 3].map(|id| fixture.get_margin(id)), expected_margins);
+        assert_eq!(fixture.call(HOUSE, "cancel_trade", fields.clone())["status"], "unchanged");
+        assert_eq!(clear_trade(&mut fixture, 5, 90), "cancelled_trade");
+    }
+}
+
+#[test]
+fn cancellation_supersedes_the_entry_in_a_full_node() {
+    let mut fixture = create_traded(Revision::CURRENT, 10);
+    fixture.table_node_bytes = 100;
+    (10..200).for_each(|id| assert_eq!(fixture.book_with_id(id, 1, 90), "applied"));
+    assert_eq!(cancel_trade(&mut fixture, 3), "applied");
+    assert!(fixture.list_trade_tables().len() > 17);
+    assert_eq!(fixture.list_retained_trades().len(), 201);
+    assert_retained(fixture, 200, 3);
+}
+
+#[test]
+fn import_divides_a_large_table_into_nodes() {
+    let mut fixture = create_traded(Revision::R1, 200);
+    fixture.set_lots(MAX_COLLATERAL, Vec::new());
+    let mut trades = fixture.list_retained_trades();
+    for number in 0..60_000_u32 {
+        let key = selex_service::Digest::of_bytes(&number.to_le_bytes()).0.as_chunks().0[0];
+        trades.push(RetainedTrade { key, ..trades[0].clone() });
+    }
+    fixture.objects.retain(|&id, _| !is_trade_table(id));
+    fixture.objects.extend(encode_retained_trades(trades).unwrap());
+    assert_eq!(fixture.list_trade_tables().len(), 17);
+    assert_eq!(fixture.list_retained_trades().len(), 60_200);
+    (0..200).for_each(|id| assert_eq!(fixture.book_with_id(id, 1, 90), "duplicate_trade"));
+}
+
+#[test]
+fn replies_do_not_depend_on_when_tables_grow() {
+    let mut fixture = create_book();
+    let settings = Settings {
+        min_cost_us: 50,
+        max_cost_us: 50,
+        iterations_per_ms: 1_000,
+        instrument_count: 3,
+    };
+    fixture.service = MarginService::new(settings).unwrap();
+    let mut growing = fixture.clone();
+    growing.table_node_bytes = 1;
+    for seed in 0..2_000 {
+        let Request { caller, name, fields } = generate_request(seed, Revision::CURRENT, 0);
+        let expected = fixture.try_call(caller, name, fields.clone());
+        assert_eq!(growing.try_call(caller, name, fields), expected, "seed {seed}");
+    }
+    assert!(growing.list_trade_tables().len() > 2 * fixture.list_trade_tables().len());
+}

@@ -36,3 +36,9 @@ p99 is 18 to 35 ms with three faulty replicas, when substitutes must start at on
 ## The hedge burst
 
 Only one worker's share of the burst is free at a start. Assigned work pays for the rest. A replica with one worker is unchanged.
+The effect on separate machines is calculated, not measured.
+
+## Result
+
+The first run above, repeated on `5265a9a`, had 4.21 executions and 51,000 substitutes, and accepted 21,000/s. Only 0.3% was stolen then, and admission and the client
+had changed too, so this does not isolate the gain.

@@ -36,12 +36,18 @@ than any variant. Threads' CPU time and their time in the run queue were steadie
 
 ## Result
 
-These alternating runs have 100,000 portfolios and no fault. They include pinned execution threads. Pairs are p50/p99 in ms, from 3 to 8 s.
+`5265a9a` also includes pinned execution threads and a new rule for the block interval. The runs alternated and had no fault, and 1/16 of their replies were
+checked, without a violation. Pairs are p50/p99 in ms.
 
-| | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| Release 0.2 | 44/91 | 35/84 | 155/1,325 (9.2% stolen) |
-| `5265a9a` | 31/62 | 24/70 | 35/78 (1.7% stolen) |
+| Host and state | Commit | Run 1 | Run 2 | Run 3 | Executions, whole run |
+|---|---|---|---|---|---|
+| Quiet, without AVX-512; 200,000 portfolios; 4 to 12 s | Release 0.2 | 41/82 | 35/70 | 34/68 | 4.01 to 4.06 |
+| | `5265a9a` | 31/57 | 29/51 | 28/56 | 4.20 to 4.21 |
+| Shared, with AVX-512; 100,000 portfolios; 3 to 8 s | Release 0.2 | 44/91 | 35/84 | 155/1,325 (9.2% stolen) | 4.04 to 4.14 |
+| | `5265a9a` | 31/62 | 24/70 | 35/78 (1.7% stolen) | 4.24 to 4.26 |
 
-The target of 25/50 is missed. Agreement is the largest stage, at 10 to 15 ms in the median and 31 to 45 ms at p99. The first 3 s had a p99 of 99 to 148 ms
-and 4.3 to 4.4 executions, and the rest 4.07 to 4.13. Hedges use their whole budget.
+One run with all 2 million portfolios, on a quiet host and seed 81302, had 38/119 in the first 4 s, 31/59 in the next 8 s, a steady p99 of 61 ms during
+a pause of 6 s, and 4.17 executions. `7c1fb0e` had 183/673 on that seed and another host. That regression never recurred on a quiet host, so its cause is inferred from the runs with contention.
+
+The target of 25/50 is missed. On the quiet host, agreement is the largest stage (12/30), the verifier takes 0.37 core, and the run takes 7% more CPU time than with
+release 0.2. Hedges use their whole budget, and their gain here is not measured.

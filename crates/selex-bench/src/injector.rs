@@ -51,7 +51,7 @@ pub struct Injector {
 }
 
 impl InjectedFault {
-    fn kills_processes(self) -> bool {
+    pub(crate) fn kills_processes(self) -> bool {
         matches!(self, Self::Kill | Self::Wipe | Self::Rollback)
     }
 

@@ -4,6 +4,7 @@ use super::*;
 use crate::generator::tests::create_generator;
 
 const PEAK: &str = include_str!("../../../../workloads/peak.toml");
+const SOAK: &str = include_str!("../../../../workloads/soak.toml");
 const THREE_DOWN: &str = include_str!("../../../../workloads/three_down.toml");
 
 fn parse_with(text: &str, overrides: &[&str]) -> Result<Workload, WorkloadError> {
@@ -87,4 +88,16 @@ fn random_faults_cover_every_kind_and_wipe_every_replica() {
         let wipes = faults.iter().filter(|fault| fault.kind == InjectedFault::Wipe);
         assert_eq!(BTreeSet::from_iter(wipes.flat_map(|fault| &fault.replicas)).len(), 10);
     }
+}
+
+#[test]
+fn soak_has_a_replica_that_runs_for_50_minutes_without_a_restart() {
+    let faults = parse_with(SOAK, &[]).unwrap().list_faults(4).unwrap();
+    let has_long_uptime = |replica| {
+        let kills =
+            faults.iter().filter(|f| f.kind.kills_processes() && f.replicas[0].0 == replica);
+        let times_s = [vec![0.0], kills.map(|fault| fault.at_s).collect(), vec![3600.0]].concat();
+        times_s.windows(2).any(|pair| pair[1] - pair[0] > 51.0 * 60.0)
+    };
+    assert!((0..4).any(has_long_uptime));
 }

@@ -23,6 +23,8 @@ const MAX_BATCH_BYTES: u64 = 512 << 20;
 const MAX_BATCH_REQUEST_COUNT: usize = 32_768;
 /// The number of requests per entry of [`Report::state_growth`].
 const GROWTH_SAMPLE_INTERVAL: u64 = 256;
+/// Fewer writes take less time than waking another thread.
+const MIN_WRITES_PER_TASK: usize = 64;
 const MAX_DESCRIPTION_CHARACTERS: usize = 300;
 
 pub(crate) fn replay_order(
@@ -234,7 +236,8 @@ impl<'a> Replay<'a> {
     fn apply_writes(&mut self, pending: &mut PendingWrites) {
         pending.object_ids.clear();
         let service = &*self.state_service;
-        let outputs = pending.steps.par_drain(..).flat_map_iter(|(step, inputs)| {
+        let steps = pending.steps.par_drain(..).with_min_len(MIN_WRITES_PER_TASK);
+        let outputs = steps.flat_map_iter(|(step, inputs)| {
             step.plan.iter_writes().zip(step.execute(service, &inputs).1)
         });
         for (id, output) in outputs.collect::<Vec<_>>() {

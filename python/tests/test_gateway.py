@@ -86,7 +86,6 @@ def test_unsafe_starts_are_refused(cluster: Cluster, port: int, tmp_path: Path) 
     cases: list[tuple[list[object], str]] = [
         (["--listen", "0.0.0.0:0"], "pass --token-file"),
         (["--listen", "127.0.0.1:0", "--token-file", tmp_path / "token"], "at least 32"),
-        (["--listen", "127.0.0.1:0", "--retention", 86401], "retains an idempotency key for"),
         (["--listen", f"127.0.0.1:{port}"], "cannot listen"),
     ]
     for arguments, expected in cases:

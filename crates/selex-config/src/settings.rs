@@ -105,6 +105,7 @@ pub struct WorkerSettings {
     /// The highest rate at which the worker fetches missing objects in the background.
     pub repair_bytes_per_second: u64,
     /// Runs execution threads at a lower priority, so that protocol threads preempt them.
+    // `selex init` of release 0.1 stored the alias in every settings file.
     #[serde(alias = "use_idle_priority")]
     pub use_low_priority: bool,
 }

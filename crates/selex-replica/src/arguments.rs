@@ -58,7 +58,7 @@ pub(crate) struct ProcessArguments {
     #[arg(long, env = "SELEX_CACHE_BYTES", value_name = "BYTES")]
     cache_bytes: Option<u64>,
     /// Whether execution threads run at a lower priority than protocol threads
-    #[arg(long, alias = "use-idle-priority", env = "SELEX_USE_LOW_PRIORITY", value_name = "BOOL")]
+    #[arg(long, env = "SELEX_USE_LOW_PRIORITY", value_name = "BOOL")]
     use_low_priority: Option<bool>,
     /// Derive default thread counts from this many cores [default: all that the process may use]
     #[arg(long, env = "SELEX_CORE_COUNT", value_name = "COUNT")]

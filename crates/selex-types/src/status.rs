@@ -40,7 +40,6 @@ pub struct ReplicaStatus {
     pub lost_object_count: u64,
     pub lost_objects: Vec<ObjectId>,
     /// The first few requests that have ended a process of this replica, and have no outcome yet.
-    #[serde(default)]
     pub interrupted_requests: Vec<Sequence>,
     pub demoted: Vec<(ReplicaId, FaultKind)>,
     pub suspected: ReplicaSet,

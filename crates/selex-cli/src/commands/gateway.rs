@@ -36,22 +36,9 @@ pub struct Arguments {
     /// Honor those keys for this many seconds after their first use
     #[arg(long, default_value_t = IDEMPOTENCY_KEY_RETENTION.as_secs(), value_name = "SECONDS")]
     stored_key_retention: u64,
-    /// Fail unless the cluster retains an idempotency key for at least this many seconds
-    #[arg(long, value_name = "SECONDS")]
-    retention: Option<u64>,
-    /// Has no effect: the gateway retains no new key
-    #[arg(long, hide = true, value_name = "MIB")]
-    retention_memory: Option<u32>,
 }
 
 pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
-    let (required_s, actual_s) =
-        (arguments.retention.unwrap_or(0), IDEMPOTENCY_KEY_RETENTION.as_secs());
-    anyhow::ensure!(
-        required_s <= actual_s,
-        "--retention is {required_s}, but the cluster retains an idempotency key for {actual_s} s; \
-         for the keys that release 0.1 stored, pass --stored-key-retention {required_s} instead"
-    );
     block_on(async {
         let directory = arguments.cluster.get_directory();
         let client = Client::open(directory.path(), ClientOptions::default())?;

@@ -136,3 +136,16 @@ fn closed_standard_output_changes_no_exit_status() {
         assert_eq!(get_exit_code(arguments), Some(0), "selex {arguments}");
     }
 }
+
+#[test]
+fn removed_flags_are_refused() {
+    for arguments in [
+        "gateway --retention 1",
+        "gateway --retention-memory 1",
+        "replica --use-idle-priority true",
+        "client add --portfolio-quota 1",
+        "client update --portfolio-quota 1",
+    ] {
+        Workspace::new().assert_error(arguments, "unexpected argument");
+    }
+}

@@ -96,7 +96,7 @@ struct ProfileArguments {
     #[arg(long)]
     weight: Option<u16>,
     /// How many objects the client may create [default: 10000]
-    #[arg(long, visible_alias = "portfolio-quota", value_name = "COUNT")]
+    #[arg(long, value_name = "COUNT")]
     object_quota: Option<u64>,
 }
 
@@ -110,7 +110,7 @@ struct UpdateArguments {
     #[arg(long)]
     weight: Option<u16>,
     /// How many objects it may create
-    #[arg(long, visible_alias = "portfolio-quota", value_name = "COUNT")]
+    #[arg(long, value_name = "COUNT")]
     object_quota: Option<u64>,
 }
 

@@ -8,11 +8,11 @@ use selex_types::{Digest, Height};
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
-        "cannot {operation} the agreement log at {}: {source}; \
+        "cannot {operation} the agreement log at {}: {cause}; \
          remove that cause, then restart the replica",
         path.display()
     )]
-    Disk { operation: &'static str, path: PathBuf, source: io::Error },
+    Disk { operation: &'static str, path: PathBuf, cause: io::Error },
     #[error(
         "another process uses the agreement log at {}; stop it, or choose another directory",
         path.display()
@@ -39,4 +39,16 @@ pub enum Error {
          at {expected}; start this replica with an empty directory"
     )]
     ChainMismatch { height: Height, expected: Digest, actual: Digest },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_chain_has_the_cause_once() {
+        let cause = io::Error::other("disk full");
+        let error = Error::Disk { operation: "write", path: "log".into(), cause };
+        assert_eq!(format!("{:#}", anyhow::Error::new(error)).matches("disk full").count(), 1);
+    }
 }

@@ -34,7 +34,7 @@ impl FileDisk {
     pub fn open(directory: &Path) -> Result<Self, Error> {
         let lock = lock_directory(directory).map_err(|error| match error {
             TryLockError::WouldBlock => Error::DirectoryLocked { path: directory.to_owned() },
-            TryLockError::Error(source) => describe_failure("open", directory)(source),
+            TryLockError::Error(cause) => describe_failure("open", directory)(cause),
         })?;
         let (sender, jobs) = mpsc::channel::<Job>();
         let mut writer = Writer { directory: directory.to_owned(), ..Writer::default() };
@@ -172,5 +172,5 @@ fn get_file_path(directory: &Path, file_index: usize) -> PathBuf {
 }
 
 fn describe_failure(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {
-    move |source| Error::Disk { operation, path: path.to_owned(), source }
+    move |cause| Error::Disk { operation, path: path.to_owned(), cause }
 }

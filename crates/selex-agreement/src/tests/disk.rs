@@ -57,8 +57,8 @@ impl Disk for MemoryDisk {
         Box::pin(async move {
             tokio::time::sleep(latency).await;
             if is_full {
-                let source = io::ErrorKind::StorageFull.into();
-                return Err(Error::Disk { operation: "write", path: "memory".into(), source });
+                let cause = io::ErrorKind::StorageFull.into();
+                return Err(Error::Disk { operation: "write", path: "memory".into(), cause });
             }
             disk.finish_write(usize::MAX);
             Ok(())

@@ -9,6 +9,7 @@ mod disk;
 mod executor;
 mod faults;
 mod inbound;
+mod memory_limit;
 mod outbound;
 mod prefault;
 pub(crate) mod priority;
@@ -66,6 +67,7 @@ impl WorkerDriver {
     pub async fn open(options: WorkerOptions) -> anyhow::Result<Self> {
         let WorkerOptions { cluster, address, key, settings, store_directory, faults, .. } =
             options;
+        memory_limit::check_cache_size(settings.cache_bytes)?;
         let service = (options.service_factory)(&cluster.parameters.service)
             .map_err(|cause| anyhow!("cannot create the service from its settings: {cause}"))?;
         let endpoint = Endpoint::new(cluster.id, Some(&key));

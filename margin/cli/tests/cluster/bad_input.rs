@@ -51,6 +51,7 @@ fn replica_refuses_bad_configuration() {
     );
     workspace.assert_error("replica --replica 4", "no replica 4");
     workspace.assert_error("replica --replica 0 --cache-bytes 5", "cache_bytes is 5");
+    workspace.assert_error("replica --replica 0 --cache-bytes 1000000000000000", "memory limit");
 
     let key_path = workspace.get_path("cluster/replica-0/private.key");
     fs::copy(workspace.get_path("cluster/replica-1/private.key"), &key_path).unwrap();

@@ -19,6 +19,8 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer, fmt};
 
+use crate::output::escape_invisible_characters;
+
 const MAX_QUEUED_LINE_COUNT: usize = 4096;
 /// Each statement of level `info` or above logs one line per interval, after a burst.
 const LINE_INTERVAL: Duration = Duration::from_secs(1);
@@ -92,9 +94,10 @@ impl Log {
     pub fn report_failure(&self, error: &anyhow::Error) {
         *self.queue.exclusive_thread.write().expect("no writer panics") =
             Some(std::thread::current().id());
+        let message = escape_invisible_characters(format!("{error:#}"));
         match self.format {
-            Format::Text => self.queue.push_line(format!("error: {error:#}\n").into_bytes()),
-            Format::Json => tracing::error!("{error:#}"),
+            Format::Text => self.queue.push_line(format!("error: {message}\n").into_bytes()),
+            Format::Json => tracing::error!("{message}"),
         }
     }
 }

@@ -6,9 +6,53 @@ use std::io::{ErrorKind, Write, stdout};
 use anyhow::Context;
 
 /// Unlike `println!`, it never panics. A reader that has exited, such as `head`, is no error.
+/// It applies [`escape_invisible_characters`].
 pub fn print_line(line: impl Display) -> anyhow::Result<()> {
-    match writeln!(stdout(), "{line}") {
+    match writeln!(stdout(), "{}", escape_invisible_characters(line.to_string())) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Replaces the characters that hide or reorder text in a terminal by escapes such as `\u202e`.
+/// These are JSON's escapes, so JSON text keeps its value.
+pub fn escape_invisible_characters(text: String) -> String {
+    if !text.contains(is_invisible) {
+        return text;
+    }
+    let mut escaped = String::new();
+    for character in text.chars() {
+        if is_invisible(character) {
+            let mut buffer = [0; 2];
+            let units = character.encode_utf16(&mut buffer);
+            escaped.extend(units.iter().map(|unit| format!("\\u{unit:04x}")));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+/// Matches control characters, and Unicode's bidirectional, zero-width, separator and tag characters.
+fn is_invisible(character: char) -> bool {
+    match character {
+        '\n' | '\t' => false,
+        '\u{ad}' | '\u{61c}' | '\u{180e}' | '\u{feff}' => true,
+        '\u{200b}'..='\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2060}'..='\u{206f}' => true,
+        '\u{fff9}'..='\u{fffb}' | '\u{e0000}'..='\u{e007f}' => true,
+        _ => character.is_control(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escaped_json_has_the_same_value() {
+        let text = "Zürich\u{202e}1\u{9b}\u{e0041}";
+        let escaped = escape_invisible_characters(serde_json::to_string(text).unwrap());
+        assert_eq!(escaped, "\"Zürich\\u202e1\\u009b\\udb40\\udc41\"");
+        assert_eq!(serde_json::from_str::<String>(&escaped).unwrap(), text);
     }
 }

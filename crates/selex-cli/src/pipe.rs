@@ -8,6 +8,8 @@ use std::os::fd::AsFd;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{retry_on_intr, write};
 
+use crate::output::escape_invisible_characters;
+
 /// Linux's `PIPE_BUF`: a writable pipe accepts this many bytes atomically, without blocking.
 const ATOMIC_WRITE_BYTES: usize = 4096;
 /// Bounds the delay of a cancellation.
@@ -15,8 +17,8 @@ const POLL_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 /// Writes `line` and a line break, unbuffered. A cancellation leaves a partial line only if that
 /// exceeds [`ATOMIC_WRITE_BYTES`]. It blocks the thread for up to [`POLL_TIMEOUT`] at a time.
-pub async fn write_line(output: impl AsFd, mut line: String) -> io::Result<()> {
-    line.push('\n');
+pub async fn write_line(output: impl AsFd, line: String) -> io::Result<()> {
+    let line = escape_invisible_characters(line) + "\n";
     let mut remaining = line.as_bytes();
     while !remaining.is_empty() {
         while !poll_writable(&output)? {

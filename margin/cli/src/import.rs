@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};
+use selex_cli::output::{escape_invisible_characters, print_line};
 use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
 use selex_margin::limits::MAX_INSTRUMENT_COUNT;
@@ -49,7 +50,7 @@ impl selex_cli::Import for ImportArguments {
         })?;
         records.into_iter().for_each(|(id, record)| builder.add_client(id, record, None));
         builder.finish(Sequence(0))?;
-        println!("{totals}");
+        print_line(&totals)?;
         Ok(format!("{firm_count} firms, {portfolio_count} portfolios"))
     }
 
@@ -60,7 +61,7 @@ impl selex_cli::Import for ImportArguments {
     ) -> anyhow::Result<()> {
         let import = read_import(&self.import, temporary_directory)?;
         loader.set_rules(import.get_rules());
-        println!("{}", write_objects(import, loader)?);
+        print_line(write_objects(import, loader)?)?;
         Ok(())
     }
 }
@@ -96,7 +97,11 @@ fn write_objects(import: Import, loader: &StateLoader) -> anyhow::Result<Control
 }
 
 pub fn print_warnings(warnings: &ErrorReport) {
-    warnings.format_lines().iter().for_each(|line| eprintln!("warning: {line}"));
+    warnings
+        .format_lines()
+        .into_iter()
+        .map(escape_invisible_characters)
+        .for_each(|line| eprintln!("warning: {line}"));
 }
 
 /// Gives each client without a public key a new key, which is saved unless the client is revoked.

@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::recovery::SourceArgument;
 use crate::Application;
+use crate::output::escape_invisible_characters;
 
 #[derive(clap::Args)]
 pub struct Arguments<A: Application> {
@@ -82,7 +83,7 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
             let line = create_line::<A>(&record).map_err(anyhow::Error::msg);
             let line =
                 line.with_context(|| format!("cannot decode request {}", record.sequence))?;
-            writeln!(output, "{}", serde_json::to_string(&line)?)?;
+            writeln!(output, "{}", escape_invisible_characters(serde_json::to_string(&line)?))?;
         }
         anyhow::Ok(())
     });

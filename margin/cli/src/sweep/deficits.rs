@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use anyhow::Context;
-use selex_cli::output::print_line;
+use selex_cli::output::{escape_invisible_characters, print_line};
 use selex_cli::runtime::block_on_until_signal;
 use selex_margin::{Operation, Reply, ReplyBody};
 
@@ -57,6 +57,7 @@ pub fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
 }
 
 fn print_row(cells: [&dyn ToString; 5]) -> anyhow::Result<()> {
-    let [name, owner, excess, equity, requirement] = cells.map(ToString::to_string);
+    let [name, owner, excess, equity, requirement] =
+        cells.map(|cell| escape_invisible_characters(cell.to_string()));
     print_line(format_args!("{name:24} {owner:>8} {excess:>20} {equity:>20} {requirement:>20}"))
 }

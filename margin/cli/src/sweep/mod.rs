@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use selex_cli::connection::{CallerArguments, ClusterArgument, Connection};
+use selex_cli::output::escape_invisible_characters;
 use selex_cli::progress::Progress;
 use selex_client::{CallError, Identity, Rejection};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey};
@@ -95,7 +96,8 @@ impl Sweep {
             match result? {
                 (_, Ok(accepted)) => handle_reply(Reply::decode(&accepted.reply)?)?,
                 (portfolio, Err(CallError::Rejected(Rejection::Failed { failure, .. }))) => {
-                    eprintln!("error: portfolio {portfolio}: {failure}");
+                    let line = format!("error: portfolio {portfolio}: {failure}");
+                    eprintln!("{}", escape_invisible_characters(line));
                     failure_count += 1;
                 }
                 (_, Err(error)) => return Err(error.into()),

@@ -180,3 +180,23 @@ fn totals_and_a_nonzero_sum_are_printed_although_a_portfolio_overflows() {
         assert!(expected.iter().all(|text| message.contains(text)), "{message}");
     }
 }
+
+#[test]
+fn right_to_left_override_in_a_name_is_escaped() {
+    let workspace = create_balanced_book();
+    let _cluster = workspace.start_cluster();
+    let name = "A\u{202e}B";
+    for operation in [
+        format!("open_portfolio {name}"),
+        format!("adjust_collateral {name} --amount 30000.00"),
+        format!("book_trade {name} --trade-id 1 --instrument ES --quantity 1 --price 6000.00"),
+        "update_prices ES=5000.00 --confirm".into(),
+    ] {
+        workspace.call_operation(&operation);
+    }
+    for arguments in ["deficits", "deficits --json", "settle", &format!("call get_margin {name}")] {
+        let output = workspace.run_command(arguments);
+        assert!(output.contains("A\\u202eB") && !output.contains(name), "{arguments}: {output}");
+    }
+    workspace.assert_error(&format!("call get_margin {name}2"), "A\\u202eB2");
+}

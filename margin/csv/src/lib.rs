@@ -7,6 +7,7 @@ mod import;
 mod report;
 mod schema;
 mod table;
+mod text;
 
 pub use error::CsvError;
 pub use export::Exporter;

@@ -185,10 +185,6 @@ pub(crate) static CLIENTS: Schema<9> = Schema {
     ignored_columns: &[EXPORTED_KEY_COLUMN],
 };
 
-/// A spreadsheet shows a cell that starts with this character as text, never as a formula, number
-/// or date. An import removes it, and takes the rest as written.
-pub(crate) const TEXT_PREFIX: char = '\'';
-
 /// Whether a row that starts with `field` is a totals row.
 #[inline]
 pub(crate) fn is_totals_label(field: &[u8]) -> bool {

@@ -85,13 +85,14 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
         "settle_portfolio GSI-HOUSE-01",
         "update_prices ZNH7=110.0078125",
         "open_portfolio Total",
+        "open_portfolio a;=1+1;b",
         &format!("{trade} 1,200"),
         &format!("{trade} T-2"),
         "cancel_trade NTC-HOUSE-01 --trade-id T-2",
     ] {
         first.call_operation(arguments);
     }
-    let query = "get_group_margin GSI-HOUSE-01 MRX-CLIENT-07 NTC-HOUSE-01 Total";
+    let query = "get_group_margin GSI-HOUSE-01 MRX-CLIENT-07 NTC-HOUSE-01 Total a;=1+1;b";
     let expected_margin = first.call_operation(query)["margin"].take();
     first.run_command("export --output output");
     first.assert_error("export --output output", "never overwritten");
@@ -102,6 +103,7 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
         "{files:?}"
     );
     assert!(files["clients.csv"].contains("\n103,'=1+1,"), "{files:?}");
+    assert!(files["portfolios.csv"].contains("\n'escaped:a;'=1+1;'b,"), "{files:?}");
     // 120 x 50 x 5990.50 x 8% + 300 x 1000 x 71.43 x 15%, after a settlement of 133500.00.
     let row =
         "\nGSI-HOUSE-01,100,25133500.00,133500,0,0.00,25133500.00,6089790.00,19043710.00,USD\n";

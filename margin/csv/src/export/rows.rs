@@ -1,5 +1,6 @@
 //! Formats rows, and appends them to a file that only its user can read.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -9,8 +10,9 @@ use selex_margin::{Decimal, Name};
 use smallvec::SmallVec;
 
 use crate::CsvError;
-use crate::schema::{TEXT_PREFIX, is_totals_label};
+use crate::schema::is_totals_label;
 use crate::table::{NameForm, classify_name};
+use crate::text::{TEXT_PREFIX, escape_inner_formulas};
 
 const BUFFER_BYTES: usize = 256 << 10;
 const OWNER_ONLY_MODE: u32 = 0o600;
@@ -83,10 +85,11 @@ impl Rows {
             })
             && classify_name(text.as_bytes()) == NameForm::Text
             && !is_totals_label(text.as_bytes());
-        if is_plain && !text.contains([',', '"', '\r', '\n']) {
-            return self.add_bytes(text.as_bytes());
-        }
-        let text = if is_plain { text.into() } else { format!("{TEXT_PREFIX}{text}") };
+        let text: Cow<str> = match escape_inner_formulas(text) {
+            Some(escaped) => escaped.into(),
+            None if is_plain => text.into(),
+            None => format!("{TEXT_PREFIX}{text}").into(),
+        };
         match text.contains([',', '"', '\r', '\n']) {
             true => self.add_bytes(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes()),
             false => self.add_bytes(text.as_bytes()),

@@ -63,7 +63,7 @@ impl Registry {
             if client.public_key.is_some_and(|key| !keys.insert(key)) {
                 return public_key.reject("an earlier row has it too");
             }
-            if client_id.is_none() && registry.indexes_by_name.contains_key(name.parse_text()?) {
+            if client_id.is_none() && registry.indexes_by_name.contains_key(&*name.parse_text()?) {
                 return name.reject("an earlier row has it too");
             }
             registry.add_client(if client_id.is_some() { id } else { name }, client_id, client)?;
@@ -97,7 +97,7 @@ impl Registry {
 
     /// Returns the index of the client in `cell`, and registers it as a firm unless it is known.
     pub fn register_owner(&mut self, cell: Cell) -> Option<usize> {
-        let text = cell.parse_text()?;
+        let text = &*cell.parse_text()?;
         if text.chars().any(char::is_alphabetic) {
             return self.register_named_owner(cell, text);
         }
@@ -177,7 +177,7 @@ fn parse_client(cells: [Cell; 9]) -> Option<(Option<ClientId>, ImportedClient)> 
     let is_administrator = is_administrator.parse_optional(Cell::parse_flag);
     let is_revoked = is_revoked.parse_flag();
     let public_key = key.parse_optional(parse_public_key);
-    let (text, id) = (name.parse_text()?, id?);
+    let (text, id) = (&*name.parse_text()?, id?);
     if id.is_none() || text.len() > MAX_TEXT_BYTES {
         check_new_name(name, text)?;
     }
@@ -204,7 +204,7 @@ fn parse_client(cells: [Cell; 9]) -> Option<(Option<ClientId>, ImportedClient)> 
 
 /// Parses the sum of the roles' bits, or their names.
 fn parse_roles(cell: Cell) -> Option<u32> {
-    let text = cell.parse_text()?;
+    let text = &*cell.parse_text()?;
     if text.starts_with(|character: char| character.is_ascii_digit()) {
         return cell.parse_integer();
     }

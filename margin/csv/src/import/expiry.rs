@@ -18,7 +18,7 @@ const MIN_YEAR: i16 = 1000;
 
 /// A value such as `01/02/2027` has several readings. It passes if none is before `today`.
 pub(super) fn check_expiry(cell: Cell, today: Date) -> Option<()> {
-    let dates = list_readings(cell.parse_text()?);
+    let dates = list_readings(&cell.parse_text()?);
     match dates.iter().filter(|&&date| date < today).count() {
         _ if dates.is_empty() => cell.reject("expected a date, such as 2027-03-19"),
         0 => Some(()),

@@ -164,7 +164,7 @@ pub(super) fn parse_multiplier(cell: Cell) -> Option<Decimal> {
 pub(super) fn check_contract(currency: Cell, kind: Cell, strike: Cell) -> Option<()> {
     let is_same_currency = currency.check_currency();
     if kind.has_column() {
-        kind.check_result(check_instrument_type(kind.parse_text()?))?;
+        kind.check_result(check_instrument_type(&kind.parse_text()?))?;
     }
     if strike.parse_optional(Cell::parse_money)?.is_some_and(|strike| strike.mantissa != 0) {
         return strike

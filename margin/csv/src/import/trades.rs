@@ -19,7 +19,7 @@ pub(super) fn add_trade(
     run: &mut RunBuilder,
 ) -> Option<Number> {
     let mut bytes = [0; size_of::<ObjectId>() + TRADE_KEY_BYTES];
-    if hex::decode_to_slice(key.parse_text()?, &mut bytes).is_err() {
+    if hex::decode_to_slice(&*key.parse_text()?, &mut bytes).is_err() {
         return key.reject("expected the hexadecimal digits that the export wrote");
     }
     let is_named = |(_, name): &&(_, &str)| name.as_bytes().eq_ignore_ascii_case(state.bytes());

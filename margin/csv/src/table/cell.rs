@@ -1,6 +1,7 @@
 //! The values of cells. A method that returns `None` has recorded an error, so that a caller can
 //! parse all cells of a row before it gives up on the row.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::fmt::Display;
 
@@ -13,7 +14,7 @@ use super::number::{
 };
 use super::unit::{BookCurrency, Unit};
 use crate::report::ErrorKind;
-use crate::schema::TEXT_PREFIX;
+use crate::text::unescape_text;
 
 const MAX_QUOTED_CHARACTERS: usize = 70;
 const MAX_DECIMAL_COUNT: u32 = 18;
@@ -184,7 +185,7 @@ impl<'a> Cell<'a> {
         if !self.has_column() {
             return Some(());
         }
-        match self.row.currency.check_code(self.parse_text()?) {
+        match self.row.currency.check_code(&self.parse_text()?) {
             _ if self.is_empty() => self.reject("expected a currency code"),
             Ok(()) => Some(()),
             Err(currency) => self.reject_currency(currency),
@@ -205,10 +206,10 @@ impl<'a> Cell<'a> {
     }
 
     #[inline]
-    pub fn parse_text(self) -> Option<&'a str> {
+    pub fn parse_text(self) -> Option<Cow<'a, str>> {
         let text = str::from_utf8(self.bytes()).ok();
         let text = text.or_else(|| self.reject("it is not UTF-8; save the file as UTF-8"))?;
-        Some(text.strip_prefix(TEXT_PREFIX).unwrap_or(text))
+        Some(unescape_text(text))
     }
 
     /// Undoes a spreadsheet's formatting of a name that is a number, such as `9,001` or `9001.0`.

@@ -13,7 +13,8 @@ use super::header::Header;
 use super::number::{DecimalMark, Number, parse_formatted_number, parse_plain_number};
 use super::unit::{BookCurrency, Unit};
 use crate::report::{ErrorKind, ErrorReport};
-use crate::schema::{CURRENCY, Schema, TEXT_PREFIX, is_totals_label};
+use crate::schema::{CURRENCY, Schema, is_totals_label};
+use crate::text::TEXT_PREFIX;
 
 /// Where a file has the columns of its schema, and how it writes numbers.
 pub(crate) struct Layout<const COLUMN_COUNT: usize> {

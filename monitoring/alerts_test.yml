@@ -6,14 +6,14 @@ tests:
   - name: outage
     interval: 15s
     input_series:
-      - {series: 'selex_max_faults{instance="r0"}', values: 1x60}
-      - {series: 'selex_max_faults{instance="r1"}', values: 1x60}
-      - {series: 'selex_max_faults{instance="r2"}', values: 1x60}
-      - {series: 'selex_max_faults{instance="r3"}', values: 1x60}
-      - {series: 'selex_serving{instance="r0"}', values: 1x8 0x52}
-      - {series: 'selex_serving{instance="r1"}', values: 1x8 0x52}
-      - {series: 'selex_serving{instance="r2"}', values: 1x8 0x52}
-      - {series: 'selex_serving{instance="r3"}', values: 0x8 1x52}
+      - {series: 'up{job="selex",instance="r0"}', values: 1x60}
+      - {series: 'up{job="selex",instance="r1"}', values: 1x60}
+      - {series: 'up{job="selex",instance="r2"}', values: 1x60}
+      - {series: 'up{job="selex",instance="r3"}', values: 1x60}
+      - {series: 'selex_serving{job="selex",instance="r0"}', values: 1x8 0x52}
+      - {series: 'selex_serving{job="selex",instance="r1"}', values: 1x8 0x52}
+      - {series: 'selex_serving{job="selex",instance="r2"}', values: 1x8 0x52}
+      - {series: 'selex_serving{job="selex",instance="r3"}', values: 0x8 1x52}
     alert_rule_test:
       - alertname: SelexOutage
         eval_time: 2m
@@ -40,14 +40,14 @@ tests:
   - name: one faulty replica
     interval: 15s
     input_series:
-      - {series: 'selex_max_faults{instance="r0"}', values: 1x60}
-      - {series: 'selex_max_faults{instance="r1"}', values: 1x60}
-      - {series: 'selex_max_faults{instance="r2"}', values: 1x60}
-      - {series: 'selex_max_faults{instance="r3"}', values: 1x60}
-      - {series: 'selex_faulty_replicas{instance="r0"}', values: 0x8 1x52}
-      - {series: 'selex_faulty_replicas{instance="r1"}', values: 0x8 1x52}
-      - {series: 'selex_faulty_replicas{instance="r2"}', values: 0x8 1x52}
-      - {series: 'selex_faulty_replicas{instance="r3"}', values: 1x8 0x52}
+      - {series: 'selex_max_faults{job="selex",instance="r0"}', values: 1x60}
+      - {series: 'selex_max_faults{job="selex",instance="r1"}', values: 1x60}
+      - {series: 'selex_max_faults{job="selex",instance="r2"}', values: 1x60}
+      - {series: 'selex_max_faults{job="selex",instance="r3"}', values: 1x60}
+      - {series: 'selex_faulty_replicas{job="selex",instance="r0"}', values: 0x8 1x52}
+      - {series: 'selex_faulty_replicas{job="selex",instance="r1"}', values: 0x8 1x52}
+      - {series: 'selex_faulty_replicas{job="selex",instance="r2"}', values: 0x8 1x52}
+      - {series: 'selex_faulty_replicas{job="selex",instance="r3"}', values: 1x8 0x52}
     alert_rule_test:
       - alertname: SelexNoFaultTolerated
         eval_time: 2m
@@ -66,23 +66,23 @@ tests:
   - name: clock difference
     interval: 15s
     input_series:
-      - {series: 'selex_clock_difference_seconds{instance="r0"}', values: 0x8 61x52}
-      - {series: 'selex_clock_difference_seconds{instance="r1"}', values: 60x60}
+      - {series: 'selex_clock_difference_seconds{job="selex",instance="r0"}', values: 0x8 61x52}
+      - {series: 'selex_clock_difference_seconds{job="selex",instance="r1"}', values: 60x60}
     alert_rule_test:
       - alertname: SelexClockDifference
         eval_time: 2m
       - alertname: SelexClockDifference
         eval_time: 4m
         exp_alerts:
-          - exp_labels: {severity: warning, instance: r0}
+          - exp_labels: {severity: warning, job: selex, instance: r0}
             exp_annotations: {summary: "Block time is over a minute from a system clock. Check the clocks."}
   - name: overload
     interval: 15s
     input_series:
-      - {series: 'selex_overloaded{instance="r0"}', values: 0x8 1x52}
-      - {series: 'selex_overloaded{instance="r1"}', values: 0x8 1x52}
-      - {series: 'selex_overloaded{instance="r2"}', values: 0x8 1x52}
-      - {series: 'selex_overloaded{instance="r3"}', values: 1x8 0x52}
+      - {series: 'selex_overloaded{job="selex",instance="r0"}', values: 0x8 1x52}
+      - {series: 'selex_overloaded{job="selex",instance="r1"}', values: 0x8 1x52}
+      - {series: 'selex_overloaded{job="selex",instance="r2"}', values: 0x8 1x52}
+      - {series: 'selex_overloaded{job="selex",instance="r3"}', values: 1x8 0x52}
     alert_rule_test:
       - alertname: SelexOverloaded
         eval_time: 2m
@@ -94,10 +94,10 @@ tests:
   - name: stuck request
     interval: 15s
     input_series:
-      - {series: 'selex_oldest_request_age_seconds{instance="r0"}', values: 0x8 20x52}
-      - {series: 'selex_oldest_request_age_seconds{instance="r1"}', values: 0x8 20x52}
-      - {series: 'selex_oldest_request_age_seconds{instance="r2"}', values: 0x8 20x52}
-      - {series: 'selex_oldest_request_age_seconds{instance="r3"}', values: 20x8 0x52}
+      - {series: 'selex_oldest_request_age_seconds{job="selex",instance="r0"}', values: 0x8 20x52}
+      - {series: 'selex_oldest_request_age_seconds{job="selex",instance="r1"}', values: 0x8 20x52}
+      - {series: 'selex_oldest_request_age_seconds{job="selex",instance="r2"}', values: 0x8 20x52}
+      - {series: 'selex_oldest_request_age_seconds{job="selex",instance="r3"}', values: 20x8 0x52}
     alert_rule_test:
       - alertname: SelexRequestStuck
         eval_time: 2m
@@ -109,10 +109,10 @@ tests:
   - name: old checkpoint
     interval: 15s
     input_series:
-      - {series: 'selex_checkpoint_age_seconds{instance="r0"}', values: 15x8 50x52}
-      - {series: 'selex_checkpoint_age_seconds{instance="r1"}', values: 15x8 50x52}
-      - {series: 'selex_checkpoint_age_seconds{instance="r2"}', values: 15x8 50x52}
-      - {series: 'selex_checkpoint_age_seconds{instance="r3"}', values: 50x8 15x52}
+      - {series: 'selex_checkpoint_age_seconds{job="selex",instance="r0"}', values: 15x8 50x52}
+      - {series: 'selex_checkpoint_age_seconds{job="selex",instance="r1"}', values: 15x8 50x52}
+      - {series: 'selex_checkpoint_age_seconds{job="selex",instance="r2"}', values: 15x8 50x52}
+      - {series: 'selex_checkpoint_age_seconds{job="selex",instance="r3"}', values: 50x8 15x52}
     alert_rule_test:
       - alertname: SelexCheckpointStalled
         eval_time: 2m
@@ -124,10 +124,10 @@ tests:
   - name: wrong results
     interval: 15s
     input_series:
-      - {series: 'selex_wrong_receipt_total{instance="r0"}', values: 0x8 5x52}
-      - {series: 'selex_wrong_receipt_total{instance="r1"}', values: 0x8 5x52}
-      - {series: 'selex_wrong_receipt_total{instance="r2"}', values: 0x8 5x52}
-      - {series: 'selex_wrong_receipt_total{instance="r3"}', values: 5x8 0x52}
+      - {series: 'selex_wrong_receipt_total{job="selex",instance="r0"}', values: 0x8 5x52}
+      - {series: 'selex_wrong_receipt_total{job="selex",instance="r1"}', values: 0x8 5x52}
+      - {series: 'selex_wrong_receipt_total{job="selex",instance="r2"}', values: 0x8 5x52}
+      - {series: 'selex_wrong_receipt_total{job="selex",instance="r3"}', values: 5x8 0x52}
     alert_rule_test:
       - alertname: SelexWrongResults
         eval_time: 2m
@@ -139,10 +139,10 @@ tests:
   - name: lagging archiver
     interval: 15s
     input_series:
-      - {series: 'selex_archive_lag_percent{instance="r0"}', values: 0x8 25x52}
-      - {series: 'selex_archive_lag_percent{instance="r1"}', values: 0x8 25x52}
-      - {series: 'selex_archive_lag_percent{instance="r2"}', values: 0x8 25x52}
-      - {series: 'selex_archive_lag_percent{instance="r3"}', values: 25x8 0x52}
+      - {series: 'selex_archive_lag_percent{job="selex",instance="r0"}', values: 0x8 25x52}
+      - {series: 'selex_archive_lag_percent{job="selex",instance="r1"}', values: 0x8 25x52}
+      - {series: 'selex_archive_lag_percent{job="selex",instance="r2"}', values: 0x8 25x52}
+      - {series: 'selex_archive_lag_percent{job="selex",instance="r3"}', values: 25x8 0x52}
     alert_rule_test:
       - alertname: SelexArchiverBehind
         eval_time: 2m
@@ -154,10 +154,10 @@ tests:
   - name: archive near a gap
     interval: 15s
     input_series:
-      - {series: 'selex_archive_lag_percent{instance="r0"}', values: 25x8 50x52}
-      - {series: 'selex_archive_lag_percent{instance="r1"}', values: 25x8 50x52}
-      - {series: 'selex_archive_lag_percent{instance="r2"}', values: 25x8 50x52}
-      - {series: 'selex_archive_lag_percent{instance="r3"}', values: 50x8 25x52}
+      - {series: 'selex_archive_lag_percent{job="selex",instance="r0"}', values: 25x8 50x52}
+      - {series: 'selex_archive_lag_percent{job="selex",instance="r1"}', values: 25x8 50x52}
+      - {series: 'selex_archive_lag_percent{job="selex",instance="r2"}', values: 25x8 50x52}
+      - {series: 'selex_archive_lag_percent{job="selex",instance="r3"}', values: 50x8 25x52}
     alert_rule_test:
       - alertname: SelexArchiveAtRisk
         eval_time: 2m
@@ -169,10 +169,10 @@ tests:
   - name: stale prices
     interval: 15s
     input_series:
-      - {series: 'selex_shared_data_age_seconds{name="prices",instance="r0"}', values: 1x8 400x52}
-      - {series: 'selex_shared_data_age_seconds{name="prices",instance="r1"}', values: 1x8 400x52}
-      - {series: 'selex_shared_data_age_seconds{name="prices",instance="r2"}', values: 1x8 400x52}
-      - {series: 'selex_shared_data_age_seconds{name="prices",instance="r3"}', values: 400x8 1x52}
+      - {series: 'selex_shared_data_age_seconds{job="selex",name="prices",instance="r0"}', values: 1x8 400x52}
+      - {series: 'selex_shared_data_age_seconds{job="selex",name="prices",instance="r1"}', values: 1x8 400x52}
+      - {series: 'selex_shared_data_age_seconds{job="selex",name="prices",instance="r2"}', values: 1x8 400x52}
+      - {series: 'selex_shared_data_age_seconds{job="selex",name="prices",instance="r3"}', values: 400x8 1x52}
     alert_rule_test:
       - alertname: SelexPricesStale
         eval_time: 2m
@@ -184,36 +184,37 @@ tests:
   - name: damage
     interval: 15s
     input_series:
-      - {series: 'selex_worker_damaged_object_total{instance="r0"}', values: 0x8 1x52}
+      - {series: 'selex_worker_damaged_object_total{job="selex",instance="r0"}', values: 0x8 1x52}
     alert_rule_test:
       - alertname: SelexDiskDamage
         eval_time: 2m
       - alertname: SelexDiskDamage
         eval_time: 4m
         exp_alerts:
-          - exp_labels: {severity: warning, instance: r0}
+          - exp_labels: {severity: warning, job: selex, instance: r0}
             exp_annotations: {summary: "A stored object was damaged. Check the disk."}
   - name: crash, which also restarts the counter
     interval: 15s
     input_series:
-      - {series: 'selex_crashed_request_total{instance="r0"}', values: 0x8 1x60}
+      - {series: 'selex_crashed_request_total{job="selex",instance="r0"}', values: 0x8 1x60}
+      - {series: 'selex_start_time_seconds{job="selex",instance="r0"}', values: 0x8 130x60}
     alert_rule_test:
       - alertname: SelexServiceCrashed
         eval_time: 2m
       - alertname: SelexServiceCrashed
         eval_time: 4m
         exp_alerts:
-          - exp_labels: {severity: page, instance: r0}
+          - exp_labels: {severity: page, job: selex, instance: r0}
             exp_annotations: {summary: "A request crashed or hung the service. The replica's log names it."}
       - alertname: SelexServiceCrashed
         eval_time: 15m
   - name: slow disks
     interval: 15s
     input_series:
-      - {series: 'selex_checkpoint_backlog_percent{instance="r0"}', values: 0x8 50x52}
-      - {series: 'selex_checkpoint_backlog_percent{instance="r1"}', values: 0x8 50x52}
-      - {series: 'selex_checkpoint_backlog_percent{instance="r2"}', values: 0x8 50x52}
-      - {series: 'selex_checkpoint_backlog_percent{instance="r3"}', values: 50x8 0x52}
+      - {series: 'selex_checkpoint_backlog_percent{job="selex",instance="r0"}', values: 0x8 50x52}
+      - {series: 'selex_checkpoint_backlog_percent{job="selex",instance="r1"}', values: 0x8 50x52}
+      - {series: 'selex_checkpoint_backlog_percent{job="selex",instance="r2"}', values: 0x8 50x52}
+      - {series: 'selex_checkpoint_backlog_percent{job="selex",instance="r3"}', values: 50x8 0x52}
     alert_rule_test:
       - alertname: SelexCheckpointBacklog
         eval_time: 2m
@@ -225,15 +226,71 @@ tests:
   - name: lost object
     interval: 15s
     input_series:
-      - {series: 'selex_lost_objects{instance="r0"}', values: 0x8 1x52}
-      - {series: 'selex_lost_objects{instance="r1"}', values: 0x8 1x52}
-      - {series: 'selex_lost_objects{instance="r2"}', values: 0x8 1x52}
-      - {series: 'selex_lost_objects{instance="r3"}', values: 1x8 0x52}
+      - {series: 'selex_lost_objects{job="selex",instance="r0"}', values: 0x8 1x52}
+      - {series: 'selex_lost_objects{job="selex",instance="r1"}', values: 0x8 1x52}
+      - {series: 'selex_lost_objects{job="selex",instance="r2"}', values: 0x8 1x52}
+      - {series: 'selex_lost_objects{job="selex",instance="r3"}', values: 1x8 0x52}
     alert_rule_test:
       - alertname: SelexObjectsLost
         eval_time: 2m
       - alertname: SelexObjectsLost
         eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No replica has a copy of an object. Restore a backup with the archive."}
+  - name: second crash, after which the counter has its earlier value again
+    interval: 15s
+    input_series:
+      - {series: 'selex_crashed_request_total{job="selex",instance="r0"}', values: 1x100 0 1x60}
+      - {series: 'selex_crashed_request_total{job="selex",instance="r1"}', values: 1x162}
+      - {series: 'selex_crashed_request_total{job="selex",instance="r2"}', values: 1x162}
+      - {series: 'selex_start_time_seconds{job="selex",instance="r0"}', values: 0x100 1510x61}
+      - {series: 'selex_start_time_seconds{job="selex",instance="r1"}', values: 0x100 1510x61}
+      - {series: 'selex_start_time_seconds{job="selex",instance="r2"}', values: 0x162}
+    alert_rule_test:
+      - alertname: SelexServiceCrashed
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {severity: page, job: selex, instance: r0}
+            exp_annotations: {summary: "A request crashed or hung the service. The replica's log names it."}
+          - exp_labels: {severity: page, job: selex, instance: r1}
+            exp_annotations: {summary: "A request crashed or hung the service. The replica's log names it."}
+  - name: one replica and its workers report false values in many series
+    interval: 15s
+    input_series:
+      - {series: 'up{job="selex",instance="r0"}', values: 1x60}
+      - {series: 'up{job="selex",instance="r1"}', values: 1x60}
+      - {series: 'up{job="selex",instance="r2"}', values: 1x60}
+      - {series: 'up{job="selex",instance="r3"}', values: 1x60}
+      - {series: 'selex_max_faults{job="selex",instance="r3"}', values: -1x20}
+      - {series: 'selex_serving{job="selex",instance="r0"}', values: 0x20}
+      - {series: 'selex_serving{job="selex",instance="r1"}', values: 0x20}
+      - {series: 'selex_serving{job="selex",instance="r2"}', values: 0x20}
+      - {series: 'selex_serving{job="selex",instance="r3",copy="0"}', values: 2x20}
+      - {series: 'selex_serving{job="selex",instance="r3",copy="1"}', values: 2x20}
+      - {series: 'selex_serving{job="selex",instance="r3",copy="2"}', values: 2x20}
+      - {series: 'selex_serving{job="selex",instance="r3",copy="3"}', values: 2x20}
+      - {series: 'selex_serving{job="selex-workers",instance="r3w1"}', values: 2x20}
+      - {series: 'selex_serving{job="selex-workers",instance="r3w2"}', values: 2x20}
+      - {series: 'selex_serving{job="selex-workers",instance="r3w3"}', values: 2x20}
+      - {series: 'selex_lost_objects{job="selex",instance="r0"}', values: 1x20}
+      - {series: 'selex_lost_objects{job="selex",instance="r1"}', values: 1x20}
+      - {series: 'selex_lost_objects{job="selex",instance="r2"}', values: 1x20}
+      - {series: 'selex_lost_objects{job="selex",instance="r3",copy="0"}', values: 0x20}
+      - {series: 'selex_lost_objects{job="selex",instance="r3",copy="1"}', values: 0x20}
+      - {series: 'selex_lost_objects{job="selex",instance="r3",copy="2"}', values: 0x20}
+      - {series: 'selex_lost_objects{job="selex",instance="r3",copy="3"}', values: 0x20}
+      - {series: 'selex_lost_objects{job="selex-workers",instance="r3w1"}', values: 0x20}
+      - {series: 'selex_lost_objects{job="selex-workers",instance="r3w2"}', values: 0x20}
+      - {series: 'selex_lost_objects{job="selex-workers",instance="r3w3"}', values: 0x20}
+    alert_rule_test:
+      - alertname: SelexOutage
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Requests are not being accepted, or the replicas cannot be reached. Run selex status."}
+      - alertname: SelexObjectsLost
+        eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "No replica has a copy of an object. Restore a backup with the archive."}

@@ -71,6 +71,12 @@ pub trait Service: Send + Sync + 'static {
         None
     }
 
+    /// Returns all names of [`Self::name_shared_update`], so that each has an age before its first
+    /// update after a start.
+    fn list_shared_update_names(&self) -> &'static [&'static str] {
+        &[]
+    }
+
     /// Returns who may follow what the write `payload` changed, given its `reply`: each owner of a
     /// changed object once, with a JSON value on one line that reveals nothing of the others. Return
     /// nothing for a write that was declined. Replicas' descriptions must match, as replies do.

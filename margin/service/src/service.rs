@@ -92,6 +92,10 @@ impl Service for MarginService {
         is_applied.then_some("prices")
     }
 
+    fn list_shared_update_names(&self) -> &'static [&'static str] {
+        &["prices"]
+    }
+
     fn describe_changes(&self, payload: &[u8], reply: &[u8]) -> Vec<(ClientId, String)> {
         match (Operation::decode(payload), Reply::decode_for_payload(payload, reply)) {
             (Ok(operation), Ok(reply)) => describe_changes(&operation, &reply),

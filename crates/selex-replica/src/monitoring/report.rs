@@ -122,8 +122,14 @@ fn register_process_metrics(registry: &mut Registry) {
 fn register_counters(registry: &mut Registry, counters: &[Sample]) {
     for &(name, help, value) in counters {
         // The encoder appends `_total` to the name, and a period to the description.
-        let name = name.trim_end_matches("_count");
-        registry.register(name, help.trim_end_matches('.'), ConstCounter::new(value));
+        let (name, help) = (name.trim_end_matches("_count"), help.trim_end_matches('.'));
+        match name.strip_suffix("_us") {
+            Some(name) => {
+                let seconds = ConstCounter::new(value as f64 / 1e6);
+                registry.register(format!("{name}_seconds"), help, seconds);
+            }
+            None => registry.register(name, help, ConstCounter::new(value)),
+        }
     }
 }
 

@@ -17,7 +17,7 @@ fn list_metrics_addresses(workspace: &Workspace) -> [String; 4] {
     REPLICAS.map(|replica| load_address(replica).unwrap().unwrap())
 }
 
-/// Returns the sum that the alert `SelexOutage` compares with f.
+/// Returns the count that the alert `SelexOutage` compares with f.
 fn count_serving_replicas(workspace: &Workspace) -> usize {
     let is_serving = |address: &&String| {
         get_metrics(address).is_ok_and(|text| text.contains("\nselex_serving 1"))
@@ -138,11 +138,32 @@ fn alert_rules_and_grafana_dashboard_use_metrics_that_exist() {
         metrics = get_metrics(address).unwrap();
         expected.iter().all(|sample| metrics.contains(sample))
     });
+    assert!(metrics.contains("selex_execution_cpu_seconds_total") && !metrics.contains("_us_"));
     let text = [ALERT_RULES, GRAFANA_DASHBOARD].concat();
     let words =
         text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("selex_")) {
         let family = name.trim_end_matches("_total").trim_end_matches("_bucket");
         assert!(metrics.contains(&format!("# TYPE {family} ")), "no metric is named {name}");
+    }
+}
+
+#[test]
+fn age_of_prices_is_reported_after_a_restart() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    workspace.call_operation("update_prices 0=10000");
+    workspace.wait_for_status("a checkpoint with the update", |status| {
+        (0..4).all(|replica| status["replicas"][replica]["status"]["stable_sequence"] == 1)
+    });
+    drop(cluster);
+    let _cluster = workspace.start_cluster();
+    let prefix = "selex_shared_data_age_seconds{name=\"prices\"} ";
+    for address in list_metrics_addresses(&workspace) {
+        wait_until("the age of prices", || {
+            let metrics = get_metrics(&address).unwrap();
+            let age_s = metrics.lines().find_map(|line| line.strip_prefix(prefix)?.parse().ok());
+            age_s.is_some_and(|age_s: f64| (1.0..3600.0).contains(&age_s))
+        });
     }
 }

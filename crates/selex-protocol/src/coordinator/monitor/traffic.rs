@@ -21,7 +21,8 @@ const MAX_PENDING_WRITE_COUNT: usize = 256;
 pub struct TrafficReport {
     /// The busiest clients' ordered requests per second in the last period, highest first.
     pub client_rates: Vec<(ClientId, f64)>,
-    /// The time since each [`Service::name_shared_update`] that this process has seen.
+    /// The time since each [`Service::name_shared_update`]. Without one since the checkpoint that
+    /// this process started from, it is the time since that checkpoint, which is a lower bound.
     pub shared_data_ages: Vec<(&'static str, Duration)>,
 }
 
@@ -64,6 +65,13 @@ impl TrafficMonitor {
     }
 
     pub fn handle_tick(&mut self, context: &Context) {
+        // The initial state has no time, and a replica that starts from it may skip to a checkpoint.
+        let mut positions = [context.state.base.position(), context.state.position].into_iter();
+        if let Some(start) = positions.find(|position| position.height.0 > 0) {
+            for name in self.service.list_shared_update_names() {
+                self.update_times.entry(name).or_insert(start.time);
+            }
+        }
         self.pending_writes.retain(|(time, request, result)| {
             if let (Command::Service(payload), Some(Ok(reply))) =
                 (&request.request.body.command, result.0.get())

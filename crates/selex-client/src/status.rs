@@ -48,6 +48,8 @@ pub struct ClusterStatus {
     pub oldest_request_age_ms: Option<u64>,
     /// Objects of which no replica has a copy.
     pub lost_object_count: Option<u64>,
+    /// Clients whose requests are refused until the archiver has fetched their records.
+    pub over_share_client_count: Option<u32>,
     /// The latest demotions and restorations, oldest first.
     pub events: Vec<DemotionEvent>,
     /// One per replica, in order.
@@ -142,6 +144,8 @@ impl ReplicaReport {
         let Some(reason) = self.demotion else { return state.to_owned() };
         match self.state {
             ReplicaState::Demoted => format!("demoted ({reason})"),
+            // It was silent while it was down, and is restored once its repair ends.
+            ReplicaState::Repairing if reason == FaultKind::Silent => state.to_owned(),
             _ => format!("{state}, demoted ({reason})"),
         }
     }
@@ -190,6 +194,8 @@ impl ClusterStatus {
             oldest_request_age_ms: reports
                 .get_confirmed_value(|status| status.progress.oldest_request_age_ms),
             lost_object_count: reports.get_confirmed_value(|status| status.lost_object_count),
+            over_share_client_count: reports
+                .get_confirmed_value(|status| status.history.over_share_client_count),
             events: reports.list_events(),
             replicas,
         }
@@ -211,6 +217,13 @@ impl ClusterStatus {
             Some(count @ 1..) => {
                 format!("{count} objects are LOST, and requests that name them fail. {faults}")
             }
+            _ => faults,
+        };
+        let faults = match self.over_share_client_count {
+            Some(count @ 1..) => format!(
+                "THE ARCHIVER IS BEHIND, so {count} clients are refused, which the replicas' logs \
+                 name. Start `selex archive`, or run `selex archive --detach`. {faults}"
+            ),
             _ => faults,
         };
         match self.health {
@@ -292,6 +305,9 @@ impl Reports<'_> {
         result: &Result<ReplicaStatus, QueryError>,
     ) -> ReplicaReport {
         let demotion = self.find_demotion(replica);
+        let is_repairing = self.unrecovered.contains(replica)
+            || self.is_confirmed(|other| other.repairing.contains(replica));
+        let has_lied = matches!(demotion, Some(FaultKind::WrongOutcome | FaultKind::WrongBytes));
         let state = match result {
             Err(_) => ReplicaState::Unreachable,
             Ok(own) if self.is_diverged(own) => ReplicaState::Diverged,
@@ -305,13 +321,8 @@ impl Reports<'_> {
                 ReplicaState::NotVoting
             }
             Ok(own) if own.worker_count == 0 => ReplicaState::NoWorker,
+            Ok(_) if is_repairing && !has_lied => ReplicaState::Repairing,
             Ok(_) if demotion.is_some() => ReplicaState::Demoted,
-            Ok(_)
-                if self.unrecovered.contains(replica)
-                    || self.is_confirmed(|other| other.repairing.contains(replica)) =>
-            {
-                ReplicaState::Repairing
-            }
             Ok(_) if self.is_confirmed(|other| other.suspected.contains(replica)) => {
                 ReplicaState::Suspected
             }

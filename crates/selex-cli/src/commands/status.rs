@@ -87,16 +87,6 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
             status.faulty_count, status.max_fault_count
         ))?;
     }
-    let reports = status.replicas.iter().filter_map(|report| report.status.as_ref());
-    let refusing_count =
-        reports.filter(|report| report.history.over_share_client_count > 0).count();
-    if refusing_count > status.max_fault_count {
-        print_line(format_args!(
-            "THE ARCHIVER IS BEHIND: {refusing_count} replicas refuse the clients with the most \
-             unarchived records, and name them in their logs. Start `selex archive`, or run \
-             `selex archive --detach`."
-        ))?;
-    }
     print_line(status.describe_health())
 }
 

@@ -71,6 +71,33 @@ fn replica_without_a_checkpoint_from_after_its_start_uses_a_tolerated_fault() {
 }
 
 #[test]
+fn repair_is_shown_instead_of_a_demotion_unless_the_replica_has_lied() {
+    for (fault, complete_height, expected) in [
+        (FaultKind::Silent, None, "repairing"),
+        (FaultKind::Silent, Some(Height(5)), "demoted (silent)"),
+        (FaultKind::WrongBytes, None, "demoted (wrong object bytes)"),
+    ] {
+        let demoted = vec![(ReplicaId(2), fault)];
+        let mut statuses = vec![ReplicaStatus { demoted, ..create_status() }; 4];
+        statuses[2].recovery.complete_height = complete_height;
+        let status = ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect());
+        assert_eq!(status.replicas[2].describe_state(), expected);
+    }
+}
+
+#[test]
+fn health_names_an_archiver_that_a_weak_quorum_waits_for() {
+    for (report_count, is_named) in [(1, false), (2, true)] {
+        let mut statuses = vec![create_status(); 4];
+        for status in &mut statuses[..report_count] {
+            status.history.over_share_client_count = 1;
+        }
+        let status = ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect());
+        assert_eq!(status.describe_health().contains("ARCHIVER"), is_named);
+    }
+}
+
+#[test]
 fn replica_whose_votes_do_not_arrive_uses_a_tolerated_fault() {
     let create_report = |index| {
         let mut status = ReplicaStatus { replica: ReplicaId(index), ..create_status() };

@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use selex_client::{ClusterStatus, Health, ReplicaState};
+use selex_client::{ClusterStatus, ReplicaState};
 use selex_types::{Timestamp, WallTime};
 use serde::{Deserialize, Serialize};
 
 const MAX_EVENT_COUNT: usize = 500;
+/// A longer time between two samples is an event.
+const MAX_SAMPLE_GAP: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Event {
@@ -18,12 +21,14 @@ struct Event {
 }
 
 /// Events from the replicas' records, and changes between the dashboard's own samples.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct EventLog {
     /// Oldest first.
     events: VecDeque<Event>,
     /// The time of the newest event from the replicas' records.
     last_demotion_time: Timestamp,
+    /// Microseconds since the Unix epoch.
+    last_sample_time: Option<u64>,
 }
 
 impl EventLog {
@@ -43,6 +48,13 @@ impl EventLog {
         Ok(file.persist(path).map(drop)?)
     }
 
+    /// Returns whether `saved` lacks an event, or would misdate the start of a gap after a crash.
+    pub fn is_newer_than(&self, saved: &Self) -> bool {
+        let max_gap_us = MAX_SAMPLE_GAP.as_micros() as u64;
+        self.events != saved.events
+            || self.last_sample_time > saved.last_sample_time.map(|time| time + max_gap_us)
+    }
+
     pub fn record_changes(
         &mut self,
         previous: Option<&ClusterStatus>,
@@ -54,7 +66,19 @@ impl EventLog {
             self.last_demotion_time = event.time;
             self.add_event(event.time.0, event.to_string());
         }
-        if previous.map_or(Health::Serving, |previous| previous.health) != status.health {
+        let last_sample_time = self.last_sample_time.replace(now.0).unwrap_or(now.0);
+        let gap = now.duration_since(WallTime(last_sample_time));
+        if gap > MAX_SAMPLE_GAP {
+            let cause = if previous.is_some() { "paused" } else { "not running" };
+            let text = format!(
+                "the dashboard was {cause} for {} s; only demotions are listed for that time",
+                gap.as_secs()
+            );
+            self.add_event(last_sample_time, text);
+        }
+        if previous.is_none() {
+            self.add_event(now.0, format!("The dashboard started. {}", status.describe_health()));
+        } else if previous.is_some_and(|previous| previous.health != status.health) {
             self.add_event(now.0, status.describe_health());
         }
         // An outage or a lost connection changes every row, which would only repeat the above.
@@ -105,8 +129,25 @@ mod tests {
             let mut log = EventLog::load(&path).unwrap();
             log.record_changes(None, &status, WallTime(9));
             let expected = Event { time: 5, text: "replica 2 was demoted (wrong results)".into() };
-            assert_eq!(log.events, [expected]);
+            assert_eq!(log.events.iter().filter(|event| **event == expected).count(), 1);
             log.save(path.clone()).unwrap();
+        }
+    }
+
+    #[test]
+    fn time_without_samples_is_an_event() {
+        let status = ClusterStatus::compare_reports(vec![Ok(ReplicaStatus::default()); 4]);
+        let (mut log, mut saved) = (EventLog::default(), EventLog::default());
+        for time_s in (0..=60).chain([100]) {
+            log.record_changes(Some(&status), &status, WallTime(time_s * 1_000_000));
+            if time_s <= 60 && log.is_newer_than(&saved) {
+                saved = log.clone();
+            }
+        }
+        saved.record_changes(None, &status, WallTime(100_000_000));
+        for (log, expected) in [(log, "paused for 40 s"), (saved, "not running for 40 s")] {
+            let event = &log.events[0];
+            assert!(event.time == 60_000_000 && event.text.contains(expected), "{event:?}");
         }
     }
 }

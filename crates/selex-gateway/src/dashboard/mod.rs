@@ -83,7 +83,7 @@ async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>, event_path: 
         dashboard.overview.lock().add_sample(status, sampled_at);
         let events = dashboard.overview.lock().events.clone();
         if let Some(event_path) = &event_path
-            && events != saved_events
+            && events.is_newer_than(&saved_events)
         {
             saved_events = events.clone();
             let path = event_path.clone();

@@ -9,6 +9,9 @@ use serde::Serialize;
 use super::events::EventLog;
 
 const HISTORY_LENGTH: usize = 120;
+/// A pause of this process fails the queries in progress, and the next ones if the replicas have
+/// closed its connections. So a replica is unreachable only after this many further samples.
+const MAX_DISCARDED_SAMPLE_COUNT: u32 = 2;
 
 #[derive(Default, Serialize)]
 pub(super) struct Overview {
@@ -16,6 +19,8 @@ pub(super) struct Overview {
     summary: String,
     #[serde(skip)]
     pub sampled_at: LocalTime,
+    #[serde(skip)]
+    discarded_sample_count: u32,
     rows: Vec<Row>,
     /// One point per sample, oldest first.
     history: VecDeque<Point>,
@@ -56,8 +61,19 @@ impl Overview {
     }
 
     pub fn add_sample(&mut self, status: ClusterStatus, sampled_at: LocalTime) {
-        self.events.record_changes(self.status.as_ref(), &status, WallTime::now());
         let previous = self.status.as_ref().map_or(&[][..], |previous| &previous.replicas);
+        let is_newly_unreachable = |report: &ReplicaReport| {
+            let earlier = previous.get(report.replica.index());
+            report.status.is_none() && earlier.is_none_or(|earlier| earlier.status.is_some())
+        };
+        if self.discarded_sample_count < MAX_DISCARDED_SAMPLE_COUNT
+            && status.replicas.iter().any(is_newly_unreachable)
+        {
+            self.discarded_sample_count += 1;
+            return;
+        }
+        self.discarded_sample_count = 0;
+        self.events.record_changes(self.status.as_ref(), &status, WallTime::now());
         let measure = |report: &ReplicaReport| {
             measure_activity(previous.get(report.replica.index())?, report)
         };
@@ -131,7 +147,8 @@ fn measure_activity(earlier: &ReplicaReport, later: &ReplicaReport) -> Option<Ac
 mod tests {
     use std::time::Duration;
 
-    use selex_types::ReplicaStatus;
+    use selex_client::QueryError;
+    use selex_types::{ReplicaId, ReplicaStatus};
 
     use super::*;
 
@@ -158,5 +175,22 @@ mod tests {
         assert_eq!((point.requests_per_s, point.latency_ms), (Some(500.0), Some(20_001.0)));
         let shares: Vec<_> = overview.rows.iter().filter_map(|row| row.executed_share).collect();
         assert_eq!(shares, [0.5, 0.5, 0.5, 1.0]);
+    }
+
+    #[test]
+    fn queries_that_a_pause_has_failed_are_no_outage() {
+        let error = QueryError::Timeout { replica: ReplicaId(0), timeout: Duration::ZERO };
+        let failed_sample = ClusterStatus::compare_reports(vec![Err(error); 4]);
+        for (failure_count, is_recorded) in [(2, false), (3, true)] {
+            let mut overview = Overview::default();
+            for _ in 0..2 {
+                overview.add_sample(create_sample([0; 4]), LocalTime(0));
+                for _ in 0..failure_count {
+                    overview.add_sample(failed_sample.clone(), LocalTime(0));
+                }
+            }
+            let events = serde_json::to_string(&overview.events).unwrap();
+            assert_eq!(events.contains("UNKNOWN"), is_recorded, "{events}");
+        }
     }
 }

@@ -15,6 +15,9 @@ pub trait Api: 'static {
     const DESCRIPTION: &str;
     /// The program's version.
     const VERSION: &str;
+    /// Examples for the OpenAPI document and the gateway's page: a JSON object that maps an
+    /// operation's name to an object with a `request` and its `reply`.
+    const EXAMPLES: &str = "{}";
 
     /// What a caller asks for.
     type Operation: Serialize + DeserializeOwned + ToSchema + Send + Sync;

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 /// Why a server did not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    #[error("Api::EXAMPLES is invalid: {0}")]
+    InvalidExamples(serde_json::Error),
     #[error("cannot listen on {address}: {cause}; choose another address with --listen")]
     Bind { address: SocketAddr, cause: io::Error },
     #[error(

@@ -1,4 +1,4 @@
-//! The gateway's routes and its OpenAPI document.
+//! The gateway's routes.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -8,17 +8,16 @@ use std::time::{Duration, Instant};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::routing::{get, post};
-use axum::{Json, Router, middleware};
+use axum::{Router, middleware};
 use selex_client::{CallError, Client, Identity, PreparedRequest};
 use selex_config::ClusterDirectory;
 use selex_types::{Digest, IdempotencyKey, RequestOptions};
 use tokio::sync::Semaphore;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::{OpenApi, PartialSchema, ToSchema};
 
 use crate::access::{Access, check_access};
 use crate::body::OperationBody;
-use crate::changes::{self, Changes, get_changes};
+use crate::changes::{Changes, get_changes};
+use crate::documentation::create_documentation_routes;
 use crate::monitoring::{Monitoring, get_metrics, measure_call};
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::stored_keys::{Progress, StoredKeys};
@@ -76,11 +75,11 @@ impl Gateway {
         let router = Router::new()
             .route("/v1/call", post(call_operation::<A>).layer(measurement))
             .route("/v1/changes", get(get_changes).with_state(changes))
-            .route("/openapi.json", get(async || Json(build_document::<A>())))
             .route("/metrics", get(get_metrics).with_state(monitoring.clone()))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(middleware::from_fn_with_state(access, check_access))
-            .with_state(Arc::new(gateway));
+            .with_state(Arc::new(gateway))
+            .merge(create_documentation_routes::<A>()?);
         Server::bind(options.address, router.merge(monitoring.create_probe_routes())).await
     }
 
@@ -111,28 +110,6 @@ impl Gateway {
             result => Some(JsonResponse::from_result::<A>(operation, &payload, result)),
         }
     }
-}
-
-#[derive(OpenApi)]
-#[openapi(
-    paths(call_operation, changes::get_changes),
-    security((), ("token" = []))
-)]
-struct Document;
-
-fn build_document<A: Api>() -> utoipa::openapi::OpenApi {
-    let mut document = Document::openapi();
-    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.info = utoipa::openapi::Info::new(&format!("{} gateway", A::NAME)[..], A::VERSION);
-    document.info.description = Some(A::DESCRIPTION.into());
-    let mut schemas =
-        vec![("Operation".into(), A::Operation::schema()), ("Reply".into(), A::Reply::schema())];
-    A::Operation::schemas(&mut schemas);
-    A::Reply::schemas(&mut schemas);
-    let components = document.components.get_or_insert_default();
-    components.schemas.extend(schemas);
-    components.add_security_scheme("token", scheme);
-    document
 }
 
 /// Executes one operation.

@@ -9,6 +9,7 @@ mod api;
 mod body;
 mod changes;
 mod dashboard;
+mod documentation;
 mod error;
 mod gateway;
 mod monitoring;

@@ -11,6 +11,7 @@ impl Api for Margin {
     const NAME: &str = "selex";
     const DESCRIPTION: &str = env!("CARGO_PKG_DESCRIPTION");
     const VERSION: &str = env!("CARGO_PKG_VERSION");
+    const EXAMPLES: &str = include_str!("examples.json");
 
     type Operation = Operation;
     type Reply = Reply;

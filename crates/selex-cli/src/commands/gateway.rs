@@ -55,7 +55,7 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
         };
         let server = Gateway::bind::<A>(client, identity, options).await?;
         let address = server.local_address();
-        println!("Serving client {client_id} at http://{address}/v1/call (see /openapi.json).");
+        println!("Serving client {client_id} at http://{address}/v1/call (see / for the manual).");
         Ok(server.serve_until_signal().await?)
     })
 }

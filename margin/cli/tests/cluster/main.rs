@@ -8,6 +8,7 @@ mod clocks;
 mod common;
 mod deployment;
 mod faulty_peer;
+mod gateway;
 mod host;
 mod idempotency;
 mod import_export;

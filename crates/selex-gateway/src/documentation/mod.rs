@@ -1,0 +1,60 @@
+//! The OpenAPI document, and a page that shows it. They depend only on the program, and a browser
+//! cannot send a token, so they need none.
+
+mod page;
+
+use std::collections::BTreeMap;
+
+use axum::response::Html;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{OpenApi, PartialSchema, ToSchema};
+
+use crate::{Api, StartError, changes, gateway};
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Example {
+    request: Value,
+    reply: Value,
+}
+
+pub(crate) fn create_documentation_routes<A: Api>() -> Result<Router, StartError> {
+    let examples: BTreeMap<String, Example> =
+        serde_json::from_str(A::EXAMPLES).map_err(StartError::InvalidExamples)?;
+    let mut document = json!(build_document::<A>());
+    let call = &mut document["paths"]["/v1/call"]["post"];
+    for (name, Example { request, reply }) in &examples {
+        let add_example = |body: &mut Value, value| {
+            body["content"]["application/json"]["examples"][name] = json!({ "value": value });
+        };
+        add_example(&mut call["requestBody"], request);
+        add_example(&mut call["responses"]["200"], reply);
+    }
+    let page = Html(page::render_page(&document, &examples));
+    Ok(Router::new().route("/", get(page)).route("/openapi.json", get(Json(document))))
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    paths(gateway::call_operation, changes::get_changes),
+    security((), ("token" = []))
+)]
+struct Document;
+
+fn build_document<A: Api>() -> utoipa::openapi::OpenApi {
+    let mut document = Document::openapi();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.info = utoipa::openapi::Info::new(&format!("{} gateway", A::NAME)[..], A::VERSION);
+    document.info.description = Some(A::DESCRIPTION.into());
+    let mut schemas =
+        vec![("Operation".into(), A::Operation::schema()), ("Reply".into(), A::Reply::schema())];
+    A::Operation::schemas(&mut schemas);
+    A::Reply::schemas(&mut schemas);
+    let components = document.components.get_or_insert_default();
+    components.schemas.extend(schemas);
+    components.add_security_scheme("token", scheme);
+    document
+}

@@ -36,6 +36,8 @@ pub(crate) struct Pending<S> {
     unauthorized: ReplicaSet,
     /// Replicas that have said that the request needs a newer version of the logic.
     unsupported: ReplicaSet,
+    /// Replicas that have refused it with [`Refusal::ArchiverBehind`].
+    awaiting_archiver: ReplicaSet,
     /// Replicas that were sent the request again since the last retry, after `UnknownRequest`.
     resubmitted: ReplicaSet,
     /// When the first poll after an answer left.
@@ -78,6 +80,7 @@ impl<S: ResultSender> Pending<S> {
             busy: ReplicaSet::EMPTY,
             unauthorized: ReplicaSet::EMPTY,
             unsupported: ReplicaSet::EMPTY,
+            awaiting_archiver: ReplicaSet::EMPTY,
             resubmitted: ReplicaSet::EMPTY,
             polled_at: None,
             last_polled_at: now,
@@ -158,6 +161,7 @@ impl<S: ResultSender> Pending<S> {
             Refusal::Overloaded | Refusal::Throttled => drop(self.overloaded.insert(replica)),
             Refusal::ReplyQuotaExceeded => self.is_over_quota = true,
             Refusal::UnsupportedLogicVersion => drop(self.unsupported.insert(replica)),
+            Refusal::ArchiverBehind => drop(self.awaiting_archiver.insert(replica)),
             Refusal::NotReady => {}
         }
         if !matches!(reason, Refusal::UnknownRequest | Refusal::Unauthorized) {
@@ -197,6 +201,9 @@ impl<S: ResultSender> Pending<S> {
     pub fn describe_expiry(&self, quorums: Quorums) -> &'static str {
         if self.unsupported.len() >= quorums.weak() {
             "it needs a newer version of the service's logic than the one in force"
+        } else if self.awaiting_archiver.len() >= quorums.weak() {
+            "the replicas refuse this client until the archiver has fetched its earlier requests; \
+             the cluster's operator must start `selex archive`, or run `selex archive --detach`"
         } else if self.was_refused(quorums) {
             "the cluster was overloaded or catching up"
         } else {

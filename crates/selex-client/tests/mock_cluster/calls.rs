@@ -211,3 +211,12 @@ async fn large_refused_backlog_causes_no_retry_storm() {
     let message_count = message_count.load(Ordering::Relaxed);
     assert!(message_count < 4 * REQUEST_COUNT, "replica 0 got {message_count} messages");
 }
+
+#[tokio::test]
+async fn error_names_a_lagging_archiver() {
+    let refuse = || Response::Refusal(Refusal::ArchiverBehind);
+    let cluster = MockCluster::start(move |_, message| expire_or(message, refuse())).await;
+    cluster.wait_for_cluster_time().await;
+    let error = cluster.call(Duration::from_secs(2)).await.unwrap_err();
+    assert!(error.is_final() && error.to_string().contains("selex archive"), "{error}");
+}

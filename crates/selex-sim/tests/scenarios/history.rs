@@ -74,7 +74,7 @@ fn flood_history(cluster: &mut Cluster, duration: Duration) -> bool {
             .submit_admin(ADMINISTRATOR, AdminCommand::AddClient { client: CLIENT, profile });
         cluster.run_for(30 * MILLISECOND);
         let refusals = &cluster.get_submission(handle).refusals;
-        is_refused = refusals.iter().any(|(_, reason)| *reason == Refusal::Overloaded);
+        is_refused = refusals.iter().any(|(_, reason)| *reason == Refusal::ArchiverBehind);
         cluster.abandon_request(handle);
     }
     is_refused

@@ -87,6 +87,9 @@ impl Admission {
         record: &ClientRecord,
         request: &PlannedRequest,
     ) -> Option<Refusal> {
+        if is_over_history_share(context, request) {
+            return Some(Refusal::ArchiverBehind);
+        }
         let demand = self.compute_demand(context, record, request);
         let remaining = request
             .get_deadline()
@@ -94,7 +97,6 @@ impl Admission {
         let max_wait_s = remaining.as_secs_f64() * draw_wait_share(&request.request.signature);
         if self.estimate_wait_s(context, demand) > max_wait_s
             || !self.pool.queue.has_space(demand, context.state.registry.get_client_count())
-            || is_over_history_share(context, request)
         {
             return Some(demand.get_refusal());
         }

@@ -137,10 +137,16 @@ impl Client {
                 format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
             return Err(Rejection::Invalid(cause).into());
         }
-        let (sender, receiver) = oneshot::channel();
-        let waiter = Waiter::for_sending(sender, timeout, Instant::now());
+        let (mut request, started_at) = (request.get_current(), Instant::now());
         self.sign_request(request, timeout);
-        self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await
+        loop {
+            let (sender, receiver) = oneshot::channel();
+            let waiter = Waiter::for_sending(sender, timeout, started_at);
+            let command = Command::Send(request.clone(), waiter);
+            let result = self.wait_for_result(command, receiver).await;
+            let Some(successor) = request.get_successor() else { return result };
+            request = successor;
+        }
     }
 
     /// Learns the outcome of a request that was sent, without extending its deadline. While the
@@ -152,7 +158,7 @@ impl Client {
     ) -> Result<Accepted, CallError> {
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter::for_resolving(sender, timeout, Instant::now());
-        self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await
+        self.wait_for_result(Command::Send(request.get_current().clone(), waiter), receiver).await
     }
 
     /// Signs `request` on the calling thread for a call with `timeout` that starts now or soon, if

@@ -6,7 +6,9 @@ use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaS
 
 use crate::identity::Attempt;
 use crate::tracker::{FlowId, MIN_RETRY_DELAY};
-use crate::{Accepted, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter};
+use crate::{
+    Accepted, CallError, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter,
+};
 
 pub(crate) struct Pending<S> {
     pub request: PreparedRequest,
@@ -251,6 +253,12 @@ impl<S: ResultSender> Pending<S> {
             Answer::Acknowledged | Answer::SessionExpired => {
                 self.request.expire_session();
                 Err(Uncertainty::SessionExpired.into())
+            }
+            Answer::SessionClosed => {
+                self.request.renumber_request(now);
+                let timeouts = self.waiters.iter().map(|waiter| waiter.timeout);
+                let cause = "the cluster had evicted its session".into();
+                Err(CallError::Expired { timeout: timeouts.max().unwrap_or_default(), cause })
             }
             Answer::Expired { .. } => unreachable!("expiry is counted apart from other answers"),
         }

@@ -62,6 +62,8 @@ pub enum Answer {
     /// The replica has applied a block that is later than `deadline`, and the request was not
     /// ordered up to there. So only an attempt with a later deadline can take effect.
     Expired { deadline: Timestamp },
+    /// The session was evicted before it reached this number, so the request never takes effect.
+    SessionClosed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,6 @@
 //! The replicated state of one client: its registration and its sessions.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -70,6 +71,18 @@ pub struct ClientRecord {
     /// No session with a lower identifier may be opened, so an evicted one never executes again.
     pub session_floor: SessionId,
     pub sessions: SortedMap<SessionId, Session>,
+    /// The latest evictions, oldest first. They are in no checkpoint, and affect only answers.
+    #[borsh(skip)]
+    pub evictions: VecDeque<SessionEviction>,
+}
+
+/// Proves that an evicted session's later requests had no effect.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionEviction {
+    pub session: SessionId,
+    /// No request with this number or a higher one has written anything.
+    pub first_unused: RequestNumber,
+    pub time: Timestamp,
 }
 
 impl ClientRecord {
@@ -80,6 +93,7 @@ impl ClientRecord {
             created_object_count: 0,
             session_floor: SessionId(0),
             sessions: SortedMap::default(),
+            evictions: VecDeque::new(),
         }
     }
 }

@@ -119,8 +119,14 @@ impl Identity {
             if let Some(session) = &sessions.current
                 && let Some(number) = session.allocate_number(now)
             {
-                let session = session.clone();
-                return PreparedRequest::new(Contents { session, number, options, command });
+                let (identity, session) = (self.clone(), session.clone());
+                return PreparedRequest::new(Contents {
+                    identity,
+                    session,
+                    number,
+                    options,
+                    command,
+                });
             }
             let first_number = sessions.random.random::<u64>() >> 2;
             sessions.current = Some(Session::open(self.signer.clone(), first_number, now));

@@ -1,8 +1,8 @@
 //! A numbered request, and its latest signed attempt.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,6 +11,7 @@ use selex_types::{
     RequestTerms, Timestamp, decode, encode,
 };
 
+use super::Identity;
 use super::session::Session;
 use crate::tracker::FlowId;
 
@@ -30,16 +31,20 @@ pub(crate) const MIN_DEADLINE_EXTENSION: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct PreparedRequest(Arc<Prepared>);
 
+#[derive(Default)]
 struct Prepared {
     /// `None` for a restored request.
     contents: Option<Contents>,
     /// No earlier attempt has a later deadline.
     attempt: Mutex<Option<Attempt>>,
     was_sent: AtomicBool,
+    /// The same command in a new session, once this request is proven never to take effect.
+    successor: OnceLock<PreparedRequest>,
 }
 
 /// What attempts are signed from.
 pub(super) struct Contents {
+    pub identity: Identity,
     pub session: Arc<Session>,
     pub number: RequestNumber,
     pub options: RequestOptions,
@@ -81,23 +86,19 @@ impl Attempt {
 
 impl PreparedRequest {
     pub(super) fn new(contents: Contents) -> Self {
-        Self(Arc::new(Prepared {
-            contents: Some(contents),
-            attempt: Mutex::new(None),
-            was_sent: false.into(),
-        }))
+        Self(Arc::new(Prepared { contents: Some(contents), ..Prepared::default() }))
     }
 
     /// Wraps the last attempt that an earlier process signed, to learn the request's outcome. It
     /// keeps its deadline.
     pub fn restore(request: Request) -> Self {
         let attempt = Mutex::new(Some(Attempt::new(request)));
-        Self(Arc::new(Prepared { contents: None, attempt, was_sent: true.into() }))
+        Self(Arc::new(Prepared { attempt, was_sent: true.into(), ..Prepared::default() }))
     }
 
     /// Returns the latest signed attempt. There is none before the request is first sent.
     pub fn get_attempt(&self) -> Option<Request> {
-        match decode(&self.get_encoded_attempt()?.frame) {
+        match decode(&self.get_current().get_encoded_attempt()?.frame) {
             Ok(ClientMessage::Submit(request)) => Some(request),
             _ => unreachable!("an attempt's frame is an encoded submission"),
         }
@@ -166,6 +167,26 @@ impl PreparedRequest {
         if let Some(contents) = &self.0.contents {
             contents.session.signer.is_key_accepted.store(is_accepted, Ordering::Relaxed);
         }
+    }
+
+    /// Numbers the command again in a new session, after f + 1 replicas have answered that the
+    /// session was evicted before this request.
+    pub(crate) fn renumber_request(&self, now: Instant) {
+        self.expire_session();
+        if let Some(Contents { identity, options, command, .. }) = &self.0.contents {
+            self.0
+                .successor
+                .get_or_init(|| identity.prepare_command(command.clone(), *options, now));
+        }
+    }
+
+    /// Returns the request that stands for this one since [`Self::renumber_request`].
+    pub(crate) fn get_current(&self) -> &Self {
+        self.get_successor().map_or(self, Self::get_current)
+    }
+
+    pub(crate) fn get_successor(&self) -> Option<&Self> {
+        self.0.successor.get()
     }
 
     /// Makes the identity's later requests use a new session.

@@ -1,4 +1,4 @@
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -219,4 +219,27 @@ async fn error_names_a_lagging_archiver() {
     cluster.wait_for_cluster_time().await;
     let error = cluster.call(Duration::from_secs(2)).await.unwrap_err();
     assert!(error.is_final() && error.to_string().contains("selex archive"), "{error}");
+}
+
+#[tokio::test]
+async fn request_moves_to_a_new_session_only_if_a_weak_quorum_has_closed_its_own() {
+    for (closing_count, expected_session_count) in [(1, 1), (4, 2)] {
+        let sessions = Arc::new(parking_lot::Mutex::new(BTreeSet::new()));
+        let seen = sessions.clone();
+        let cluster = MockCluster::start(move |index, message| {
+            let Submit(request) = message else { return Response::Nothing };
+            let (mut seen, session) = (seen.lock(), request.body.id.session);
+            seen.insert(session);
+            match index < closing_count && seen.first() == Some(&session) {
+                true => Response::Answers(vec![Answer::SessionClosed]),
+                false => reply_with("right"),
+            }
+        })
+        .await;
+        let request = cluster.identity.prepare_request("payload".into());
+        for _ in 0..2 {
+            cluster.client.send_request(&request, LONG_TIMEOUT).await.unwrap();
+        }
+        assert_eq!(sessions.lock().len(), expected_session_count);
+    }
 }

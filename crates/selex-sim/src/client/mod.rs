@@ -320,7 +320,9 @@ impl Cluster {
         let clients = &mut self.clients;
         let submission = &mut clients.submissions[handle.0];
         let id = submission.request.body.id;
-        if let Err(CallError::Expired { .. } | CallError::Unauthorized { .. }) = result {
+        if let Err(CallError::Expired { .. } | CallError::Unauthorized { .. }) = result
+            && answer != Some(&Answer::SessionClosed)
+        {
             self.oracle.record_final_refusal(submission.digest);
         } else if let Some(answer) = answer {
             let senders = submission.replies.iter().find(|(reply, _)| reply == answer);

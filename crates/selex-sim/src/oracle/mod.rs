@@ -210,7 +210,7 @@ impl Oracle {
                 let known = self.expiries.entry(request_digest).or_default();
                 return *known = *deadline.max(known);
             }
-            Answer::Invalid(_) | Answer::NumberReused => Timestamp(0),
+            Answer::Invalid(_) | Answer::NumberReused | Answer::SessionClosed => Timestamp(0),
             Answer::Acknowledged | Answer::SessionExpired => self.latest_block_time,
         };
         let known = self.deadlines.entry(request_digest).or_insert(deadline);

@@ -89,6 +89,7 @@ fn session_flood_evicts_only_the_flooder_and_its_sessions_never_execute_again() 
     let [own, other] = [CLIENT, OTHER_CLIENT]
         .map(|client| cluster.submit_operation(client, Operation::write(OBJECT)));
     cluster.wait_for_all_answers();
+    let unsent = cluster.prepare_operation(CLIENT, Operation::write(OBJECT), Default::default());
     for _ in 0..2 * MAX_SESSION_COUNT {
         cluster.open_session(CLIENT, create_client_key(CLIENT));
         cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
@@ -97,6 +98,8 @@ fn session_flood_evicts_only_the_flooder_and_its_sessions_never_execute_again() 
     cluster.resubmit_request(other);
     assert_eq!(cluster.wait_for_answer(own).get_answer(), Some(&Answer::SessionExpired));
     assert!(cluster.wait_for_answer(other).get_result().is_ok());
+    let late = cluster.send_request(&unsent, Duration::MAX);
+    assert_eq!(cluster.wait_for_answer(late).get_answer(), Some(&Answer::SessionClosed));
     let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
     assert_eq!(tables[CLIENT.0 as usize][&CLIENT].sessions.len(), MAX_SESSION_COUNT);
 }

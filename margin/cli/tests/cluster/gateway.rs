@@ -1,6 +1,9 @@
 //! The gateway's documentation and its sessions.
 
-use serde_json::Value;
+use futures::StreamExt;
+use selex_client::{Client, ClientOptions};
+use selex_margin::Operation;
+use serde_json::{Value, json};
 
 use crate::common::Workspace;
 use crate::common::gateway::Gateway;
@@ -33,4 +36,27 @@ fn every_operation_has_a_working_example_in_the_document_and_on_the_page() {
         assert!(page.contains(&format!("operation&quot;: &quot;{name}&quot;")), "{name}: {page}");
     }
     assert!(page.contains("<td>price<td>Decimal<td>no<td>Defaults to the market price."), "{page}");
+}
+
+#[tokio::test]
+async fn call_after_the_eviction_of_the_session_takes_effect_once() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    let deposit_collateral = || {
+        let deposit = json!({"operation": "adjust_collateral", "portfolio": 0, "amount": 1});
+        let (status, reply) = gateway.post_operation(&deposit, &[]);
+        assert_eq!(status, 200, "{reply}");
+        reply["margin"]["collateral"].as_i64().unwrap()
+    };
+    let collateral = deposit_collateral();
+    let client = Client::open(&workspace.get_path("cluster"), ClientOptions::default()).unwrap();
+    let key_path = workspace.get_path("cluster/clients/clearing-house-0.key");
+    let call_in_new_session = async |_| {
+        let payload = Operation::GetMargin { portfolio: 1.into() }.encode();
+        client.call(&client.load_identity(&key_path).unwrap(), payload).await.unwrap();
+    };
+    // A client keeps at most 1,024 sessions.
+    futures::stream::iter(0..1100).for_each_concurrent(32, call_in_new_session).await;
+    assert_eq!(deposit_collateral(), collateral + 1);
 }

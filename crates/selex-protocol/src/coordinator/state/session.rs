@@ -11,7 +11,7 @@ use std::time::Duration;
 use selex_types::limits::SESSION_ID_OFFSET;
 use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestBody, RequestId, RequestNumber, ResultSlot,
-    RetainedReply, Sequence, Session, SessionId, SessionRules, Timestamp,
+    RetainedReply, Sequence, Session, SessionEviction, SessionId, SessionRules, Timestamp,
 };
 
 use crate::coordinator::PlannedRequest;
@@ -50,12 +50,14 @@ pub(crate) fn find_request(
 
 fn find_in_session(record: &ClientRecord, id: RequestId, digest: Digest) -> Disposition {
     let Some(session) = record.sessions.get(id.session) else {
-        let is_expired = id.session < record.session_floor;
-        return if is_expired {
-            Disposition::Answered(Answer::SessionExpired)
-        } else {
-            Disposition::New
-        };
+        if id.session >= record.session_floor {
+            return Disposition::New;
+        }
+        let eviction = record.evictions.iter().rfind(|eviction| eviction.session == id.session);
+        return Disposition::Answered(match eviction {
+            Some(eviction) if id.number >= eviction.first_unused => Answer::SessionClosed,
+            _ => Answer::SessionExpired,
+        });
     };
     match session.replies.get(id.number) {
         Some(reply) if reply.request_digest == digest => {
@@ -127,11 +129,18 @@ pub(super) fn record_request(
     let reserved_bytes = request.plan.max_reply_bytes + REPLY_OVERHEAD_BYTES;
     let quota = u64::from(record.profile.weight) * rules.reply_bytes_per_weight;
     let idle_before = Timestamp(time.0.saturating_sub(u64::from(rules.min_idle_ms) * 1000));
+    // A client does not use an idle session again, so it needs no older evictions.
+    while record.evictions.front().is_some_and(|oldest| {
+        oldest.time < idle_before || record.evictions.len() > 4 * rules.max_count as usize
+    }) {
+        record.evictions.pop_front();
+    }
     // Short-lived processes leave many sessions, which must not displace one that is in use.
     while record.sessions.len() > rules.base_count as usize {
         let is_over_limit =
             record.sessions.len() > rules.max_count as usize || sum_reserved_bytes(record) > quota;
-        if !evict_session(record, body.id.session, if is_over_limit { time } else { idle_before }) {
+        let used_by = if is_over_limit { time } else { idle_before };
+        if !evict_session(record, body.id.session, used_by, time) {
             break;
         }
     }
@@ -139,7 +148,7 @@ pub(super) fn record_request(
         return Ok(ResultSlot::default());
     }
     while !is_exempt && sum_reserved_bytes(record) + u64::from(reserved_bytes) > quota {
-        if !evict_session(record, body.id.session, idle_before) {
+        if !evict_session(record, body.id.session, idle_before, time) {
             return Err(Disposition::Refused(Refusal::ReplyQuotaExceeded));
         }
     }
@@ -173,11 +182,22 @@ fn sum_reserved_bytes(record: &ClientRecord) -> u64 {
 }
 
 /// Evicts the least recently used session other than `current`, if it was last used by `used_by`.
-fn evict_session(record: &mut ClientRecord, current: SessionId, used_by: Timestamp) -> bool {
+fn evict_session(
+    record: &mut ClientRecord,
+    current: SessionId,
+    used_by: Timestamp,
+    time: Timestamp,
+) -> bool {
     let sessions = record.sessions.iter().map(|(id, session)| (session.last_used, id));
     let oldest = sessions.filter(|&(last_used, id)| id != current && last_used <= used_by).min();
     let Some((_, id)) = oldest else { return false };
-    record.sessions.remove(id);
+    let session = record.sessions.remove(id).expect("the session was just found");
+    let last_number = session.replies.iter().next_back().map(|(number, _)| number.0);
+    // If the last number is `u64::MAX`, none is unused.
+    let first_unused = last_number.map_or(Some(session.acknowledged.0), |last| last.checked_add(1));
+    if let Some(first_unused) = first_unused.map(RequestNumber) {
+        record.evictions.push_back(SessionEviction { session: id, first_unused, time });
+    }
     record.session_floor = record.session_floor.max(SessionId(id.0.saturating_add(1)));
     true
 }

@@ -140,6 +140,7 @@ impl Client {
         let (mut request, started_at) = (request.get_current(), Instant::now());
         self.sign_request(request, timeout);
         loop {
+            request.record_call(started_at);
             let (sender, receiver) = oneshot::channel();
             let waiter = Waiter::for_sending(sender, timeout, started_at);
             let command = Command::Send(request.clone(), waiter);

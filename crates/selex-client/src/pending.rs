@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use bytes::Bytes;
 use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
 use crate::identity::Attempt;
@@ -92,6 +93,10 @@ impl<S: ResultSender> Pending<S> {
             retried_at: None,
             timer: None,
         }
+    }
+
+    pub fn encode_submission(&self, now: Instant) -> Bytes {
+        self.attempt.encode_submission(self.request.record_submission(now))
     }
 
     /// Switches to `attempt` if it is newer, and returns whether its deadline is later.

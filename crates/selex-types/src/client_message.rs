@@ -11,7 +11,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClientMessage {
     /// Sent to all replicas. The request's executors reply.
-    Submit(Request),
+    Submit(Request, CallProgress),
     /// Asks for the reply to a submitted request. Any replica answers once it trusts the outcome.
     Poll {
         id: RequestId,
@@ -25,6 +25,15 @@ pub enum ClientMessage {
     },
     /// Asks for [`ServerMessage::Time`]. Only a replica that votes answers.
     GetTime,
+}
+
+/// What a client reports about the call behind a submission. It is unsigned, and only statistics use it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CallProgress {
+    /// The time since the request's first call. It saturates, which bounds a liar's effect on a mean.
+    pub wait_ms: u16,
+    /// The request was submitted before.
+    pub is_retry: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

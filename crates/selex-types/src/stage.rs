@@ -9,10 +9,12 @@ use serde::{Deserialize, Serialize};
 const BUCKET_COUNT: usize = 32;
 const FIRST_BOUND_US: u64 = 250;
 
-/// A part of a request's time in a replica. After speculation, `Dispatch` through `Execution`
+/// A part of a request's time. After speculation, `Dispatch` through `Execution`
 /// overlap `Agreement`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
+    /// From the call until its admitted submission, as the client reports it: queues and retries.
+    Client,
     /// From the request's arrival to the proposal of its block.
     Pool,
     /// From that proposal until the final block is applied.
@@ -31,7 +33,8 @@ pub enum Stage {
 
 impl Stage {
     /// Every stage with its name in metrics and reports, in the order of a request's way.
-    pub const ALL: [(Self, &'static str); 7] = [
+    pub const ALL: [(Self, &'static str); 8] = [
+        (Self::Client, "client"),
         (Self::Pool, "pool"),
         (Self::Agreement, "agreement"),
         (Self::Dispatch, "dispatch"),

@@ -155,7 +155,7 @@ define_counters! {
         certification_wait_us,
         /// Receipts that contradicted a certified outcome.
         wrong_receipt_count,
-        /// Requests refused because of overload or catch-up.
+        /// Requests whose first submission was refused, other than for its key.
         refused_request_count,
         /// Requests that crashed or hung the service in an earlier process of this replica.
         crashed_request_count,

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::{
-    ClientMessage, Command, Digest, Request, RequestId, RequestNumber, RequestOptions,
-    RequestTerms, Timestamp, decode, encode,
+    CallProgress, ClientMessage, Command, Digest, Request, RequestId, RequestNumber,
+    RequestOptions, RequestTerms, Timestamp, decode, encode,
 };
 
 use super::Identity;
@@ -38,6 +38,7 @@ struct Prepared {
     /// No earlier attempt has a later deadline.
     attempt: Mutex<Option<Attempt>>,
     was_sent: AtomicBool,
+    first_called_at: OnceLock<Instant>,
     /// The same command in a new session, once this request is proven never to take effect.
     successor: OnceLock<PreparedRequest>,
 }
@@ -64,7 +65,7 @@ pub(crate) struct Attempt {
     pub digest: Digest,
     pub deadline: Timestamp,
     pub acknowledged: RequestNumber,
-    pub frame: Bytes,
+    frame: Bytes,
 }
 
 impl Attempt {
@@ -74,8 +75,16 @@ impl Attempt {
             digest: request.compute_digest(),
             deadline: request.body.get_deadline().unwrap_or_default(),
             acknowledged: request.body.acknowledged,
-            frame: encode(&ClientMessage::Submit(request)),
+            frame: encode(&ClientMessage::Submit(request, CallProgress::default())),
         }
+    }
+
+    pub fn encode_submission(&self, progress: CallProgress) -> Bytes {
+        if progress == CallProgress::default() {
+            return self.frame.clone();
+        }
+        let suffix = encode(&progress);
+        [&self.frame[..self.frame.len() - suffix.len()], &suffix].concat().into()
     }
 
     pub fn encode_poll(&self) -> Bytes {
@@ -99,7 +108,7 @@ impl PreparedRequest {
     /// Returns the latest signed attempt. There is none before the request is first sent.
     pub fn get_attempt(&self) -> Option<Request> {
         match decode(&self.get_current().get_encoded_attempt()?.frame) {
-            Ok(ClientMessage::Submit(request)) => Some(request),
+            Ok(ClientMessage::Submit(request, _)) => Some(request),
             _ => unreachable!("an attempt's frame is an encoded submission"),
         }
     }
@@ -134,8 +143,17 @@ impl PreparedRequest {
         self.0.attempt.lock().clone()
     }
 
-    pub(crate) fn mark_sent(&self) {
-        self.0.was_sent.store(true, Ordering::Relaxed);
+    pub(crate) fn record_call(&self, started_at: Instant) {
+        self.0.first_called_at.get_or_init(|| started_at);
+    }
+
+    /// Returns what a submission at `now` reports.
+    pub(crate) fn record_submission(&self, now: Instant) -> CallProgress {
+        let wait = now - *self.0.first_called_at.get_or_init(|| now);
+        CallProgress {
+            wait_ms: wait.as_millis().try_into().unwrap_or(u16::MAX),
+            is_retry: self.0.was_sent.swap(true, Ordering::Relaxed),
+        }
     }
 
     /// Replicas answer a repeat of an ordered request even when they are overloaded.

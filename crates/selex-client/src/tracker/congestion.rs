@@ -54,6 +54,7 @@ impl<S: ResultSender> Tracker<S> {
             None => self.send_request(request, waiter, now),
             Some(_) if has_no_time_to_retry(&waiter, now) => refuse_call(waiter),
             Some(flow) => {
+                request.record_call(now);
                 queues.entry(flow).or_default().push_back((request, waiter));
                 queue_timeout.get_or_insert(now + MAX_RETRY_DELAY);
             }

@@ -163,14 +163,14 @@ impl<S: ResultSender> Tracker<S> {
         let expires_at = attempts::get_expiry_time(&attempt, time, now);
         let mut added_flow = None;
         let pending = self.pending.entry(attempt.digest).or_insert_with(|| {
-            self.outbox.push((self.connected, attempt.frame.clone()));
+            self.outbox
+                .push((self.connected, attempt.encode_submission(request.record_submission(now))));
             let poll_due_at = now + MIN_SILENCE_DELAY;
-            request.mark_sent();
             added_flow = request.get_flow();
             Box::new(Pending::new(request, attempt.clone(), expires_at, now, poll_due_at))
         });
         if pending.adopt_attempt(attempt, expires_at) {
-            self.outbox.push((self.connected, pending.attempt.frame.clone()));
+            self.outbox.push((self.connected, pending.encode_submission(now)));
         }
         pending.waiters.push(waiter);
         update_timer(&mut self.timers, pending, self.quorums);
@@ -187,7 +187,8 @@ impl<S: ResultSender> Tracker<S> {
         let mut requests: Vec<_> = self.pending.values().collect();
         requests.sort_unstable_by_key(|pending| (pending.submitted_at, pending.attempt.digest));
         for pending in requests {
-            self.outbox.push((recipient, pending.attempt.frame.clone()));
+            let sent_at = pending.retried_at.unwrap_or(pending.submitted_at);
+            self.outbox.push((recipient, pending.encode_submission(sent_at)));
             if pending.polled_at.is_some() {
                 self.outbox.push((recipient, pending.attempt.encode_poll()));
             }
@@ -277,7 +278,7 @@ impl<S: ResultSender> Tracker<S> {
         let Some(pending) = self.pending.get_mut(&digest) else { return };
         if pending.record_refusal(replica, reason) {
             let recipient = ReplicaSet::single(replica);
-            self.outbox.push((recipient, pending.attempt.frame.clone()));
+            self.outbox.push((recipient, pending.encode_submission(now)));
             self.outbox.push((recipient, pending.attempt.encode_poll()));
             return;
         }

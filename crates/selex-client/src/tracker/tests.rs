@@ -84,7 +84,7 @@ impl Fixture {
 }
 
 fn count_submissions(messages: Vec<ClientMessage>) -> usize {
-    messages.iter().filter(|message| matches!(message, ClientMessage::Submit(_))).count()
+    messages.iter().filter(|message| matches!(message, ClientMessage::Submit(..))).count()
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn paced_requests_resume_when_the_backlog_is_gone() {
         (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
     }
     let messages = fixture.advance_clock(1500);
-    assert!(messages.iter().any(|message| matches!(message, ClientMessage::Submit(_))));
+    assert!(messages.iter().any(|message| matches!(message, ClientMessage::Submit(..))));
     assert!(messages.iter().any(
         |message| matches!(message, ClientMessage::Poll { request_digest, .. } if *request_digest == digests[1])
     ));

@@ -110,7 +110,7 @@ impl<S: ResultSender> Tracker<S> {
         let is_extended = self.renew_attempt(pending, now);
         let refusing = pending.start_retry(now);
         let recipients = if is_extended { self.connected } else { refusing };
-        self.outbox.push((recipients, pending.attempt.frame.clone()));
+        self.outbox.push((recipients, pending.encode_submission(now)));
         if pending.polled_at.is_some() {
             self.outbox.push((recipients, pending.attempt.encode_poll()));
         }

@@ -15,7 +15,7 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(400);
 #[tokio::test]
 async fn matching_executors_are_accepted() {
     let cluster = MockCluster::start(|index, message| match message {
-        Submit(request) if index < 2 && request.is_signed_by(CLUSTER, request.body.key) => {
+        Submit(request, _) if index < 2 && request.is_signed_by(CLUSTER, request.body.key) => {
             reply_with("right")
         }
         _ => Response::Nothing,
@@ -43,7 +43,7 @@ async fn repeated_and_changing_answers_of_one_replica_count_once() {
 async fn poll_outvotes_a_lying_executor() {
     let cluster = MockCluster::start(|index, message| match (index, message) {
         (0, _) => reply_with("wrong"),
-        (1, Submit(_)) | (_, Poll { .. }) => reply_with("right"),
+        (1, Submit(..)) | (_, Poll { .. }) => reply_with("right"),
         _ => Response::Nothing,
     })
     .await;
@@ -54,7 +54,7 @@ async fn poll_outvotes_a_lying_executor() {
 #[tokio::test]
 async fn poll_replaces_a_withheld_reply() {
     let cluster = MockCluster::start(|index, message| match (index, message) {
-        (1, Submit(_)) | (2.., Poll { .. }) => reply_with("right"),
+        (1, Submit(..)) | (2.., Poll { .. }) => reply_with("right"),
         _ => Response::Nothing,
     })
     .await;
@@ -65,7 +65,7 @@ async fn poll_replaces_a_withheld_reply() {
 async fn lost_request_is_submitted_again() {
     let mut has_polled = [false; 4];
     let cluster = MockCluster::start(move |index, message| match message {
-        Submit(_) if has_polled[index] => reply_with("right"),
+        Submit(..) if has_polled[index] => reply_with("right"),
         Poll { .. } => {
             has_polled[index] = true;
             Response::Refusal(Refusal::UnknownRequest)
@@ -80,8 +80,10 @@ async fn lost_request_is_submitted_again() {
 async fn request_is_submitted_again_after_a_reconnect() {
     let mut seen = HashSet::new();
     let cluster = MockCluster::start(move |index, message| match message {
-        Submit(request) if seen.insert((index, request.compute_digest())) => Response::Disconnect,
-        Submit(_) => reply_with("right"),
+        Submit(request, _) if seen.insert((index, request.compute_digest())) => {
+            Response::Disconnect
+        }
+        Submit(..) => reply_with("right"),
         _ => Response::Nothing,
     })
     .await;
@@ -183,7 +185,7 @@ async fn oversized_request_is_rejected_locally() {
 async fn burst_over_the_reply_quota_completes() {
     let mut acknowledged = [0; 4];
     let cluster = MockCluster::start(move |index, message| {
-        let Submit(request) = message else { return Response::Nothing };
+        let Submit(request, _) = message else { return Response::Nothing };
         acknowledged[index] = request.body.acknowledged.0.max(acknowledged[index]);
         match request.body.id.number.0 < acknowledged[index] + 8 {
             true => reply_with("right"),
@@ -227,7 +229,7 @@ async fn request_moves_to_a_new_session_only_if_a_weak_quorum_has_closed_its_own
         let sessions = Arc::new(parking_lot::Mutex::new(BTreeSet::new()));
         let seen = sessions.clone();
         let cluster = MockCluster::start(move |index, message| {
-            let Submit(request) = message else { return Response::Nothing };
+            let Submit(request, _) = message else { return Response::Nothing };
             let (mut seen, session) = (seen.lock(), request.body.id.session);
             seen.insert(session);
             match index < closing_count && seen.first() == Some(&session) {

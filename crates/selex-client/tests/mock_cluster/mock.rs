@@ -109,7 +109,7 @@ async fn serve_connection(connection: Connection, index: usize, behavior: Behavi
     while let Ok(frame) = receiver.receive().await {
         let message = decode(&frame).unwrap();
         let (request_digest, query_id) = match &message {
-            ClientMessage::Submit(request) => (request.compute_digest(), 0),
+            ClientMessage::Submit(request, _) => (request.compute_digest(), 0),
             ClientMessage::Poll { request_digest, .. } => (*request_digest, 0),
             ClientMessage::Query { query_id, .. } => (Digest::ZERO, *query_id),
             ClientMessage::GetTime => {

@@ -139,7 +139,7 @@ async fn membership_of_a_weak_quorum_is_adopted_and_stored() {
             (1 | 2, ClientMessage::Query { .. }, Some(next)) => {
                 Response::Query(QueryResponse::Membership(next.clone()))
             }
-            (2 | 4, ClientMessage::Submit(_), _) => reply_with("right"),
+            (2 | 4, ClientMessage::Submit(..), _) => reply_with("right"),
             _ => Response::Nothing,
         })
         .await;

@@ -41,7 +41,7 @@ struct Row {
 struct Point {
     requests_per_s: Option<f64>,
     refusals_per_s: Option<f64>,
-    /// The median over replicas of their mean time from a request's arrival to its certification.
+    /// The median over replicas of their mean time from a request's call to its certification.
     latency_ms: Option<f64>,
     waiting_request_count: Option<u64>,
 }
@@ -133,7 +133,8 @@ fn measure_activity(earlier: &ReplicaReport, later: &ReplicaReport) -> Option<Ac
             .compute_mean_since(earlier.stages.get_histogram(stage));
         mean.unwrap_or_default().as_secs_f64() * 1e3
     };
-    let ordering_ms = get_mean_ms(Stage::Pool) + get_mean_ms(Stage::Agreement);
+    let ordering_ms =
+        get_mean_ms(Stage::Client) + get_mean_ms(Stage::Pool) + get_mean_ms(Stage::Agreement);
     (earlier.started_at == later.started_at).then(|| Activity {
         ordered_count: get_increase(|counters| counters.ordered_request_count),
         certified_count,
@@ -155,8 +156,10 @@ mod tests {
     fn create_sample(counts: [u64; 4]) -> ClusterStatus {
         let create_status = |count: u64| {
             let mut status = ReplicaStatus::default();
-            (0..count.min(1))
-                .for_each(|_| status.stages.record_duration(Stage::Pool, Duration::from_secs(20)));
+            if count > 0 {
+                status.stages.record_duration(Stage::Client, Duration::from_secs(15));
+                status.stages.record_duration(Stage::Pool, Duration::from_secs(5));
+            }
             let counters = &mut status.counters;
             (counters.ordered_request_count, counters.execution_count) = (count, count / 2);
             (counters.certified_request_count, counters.certification_wait_us) =

@@ -92,7 +92,7 @@ function showOverview({ status, summary, rows, history, events }) {
   setText("throughput", formatNumber(point.requests_per_s));
   setText("throughput-note", `refused: ${formatNumber(point.refusals_per_s, 0, "/s")}`);
   setText("latency", point.requests_per_s === 0 ? "–" : formatNumber(point.latency_ms, 1, " ms"));
-  setText("latency-note", "without the client's round trip");
+  setText("latency-note", "with retries, without the round trip");
   setText("backlog", formatNumber(point.waiting_request_count));
   setText("backlog-note", `oldest ordered: ${formatSeconds(status.oldest_request_age_ms)}`);
   drawPlot("throughput", history.map((point) => point.requests_per_s));

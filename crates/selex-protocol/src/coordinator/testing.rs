@@ -80,6 +80,7 @@ pub(super) fn create_planned_request(
         rejection: None,
         full_node: None,
         received_at: None,
+        call_progress: Default::default(),
         estimated_input_bytes: 0,
         required_logic_version: LogicVersion::INITIAL,
     }

@@ -191,8 +191,8 @@ impl Reader {
     /// Hashes and plans a request here, so that the driver's thread only passes a pointer to it.
     fn add_message(&self, batch: &mut ClientBatch, message: ClientMessage) {
         match message {
-            ClientMessage::Submit(request) => {
-                match UnverifiedRequest::new(self.service.as_ref(), request) {
+            ClientMessage::Submit(request, progress) => {
+                match UnverifiedRequest::with_progress(self.service.as_ref(), request, progress) {
                     Ok(request) => batch.requests.push(request),
                     Err(invalid) => batch.invalid_requests.push(invalid),
                 }

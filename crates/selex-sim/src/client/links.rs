@@ -9,8 +9,8 @@ use selex_protocol::coordinator::{
     verify_requests,
 };
 use selex_types::{
-    Answer, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, Request, RequestBody,
-    ServerMessage, Timestamp, decode,
+    Answer, CallProgress, ClientMessage, Digest, Quorums, ReplicaId, ReplicaSet, Request,
+    RequestBody, ServerMessage, Timestamp, decode,
 };
 
 use super::Clients;
@@ -172,7 +172,9 @@ impl Cluster {
     fn send_client_frame(&mut self, recipients: ReplicaSet, frame: &Bytes) {
         let message = decode(frame).expect("the client's frames are decodable");
         let submitted = match &message {
-            ClientMessage::Submit(request) => Some(self.check_submission(request)),
+            ClientMessage::Submit(request, progress) => {
+                Some(self.check_submission(request, *progress))
+            }
             _ => None,
         };
         for node in 0..self.nodes.len() {
@@ -203,10 +205,15 @@ impl Cluster {
         }
     }
 
-    fn check_submission(&mut self, request: &Request) -> Result<Submitted, InvalidRequest> {
+    fn check_submission(
+        &mut self,
+        request: &Request,
+        progress: CallProgress,
+    ) -> Result<Submitted, InvalidRequest> {
         let clients = &mut self.clients;
         clients.submissions[clients.handles[&request.compute_digest()].0].request = request.clone();
-        let unverified = UnverifiedRequest::new(&DigestService, request.clone())?;
+        let unverified =
+            UnverifiedRequest::with_progress(&DigestService, request.clone(), progress)?;
         let verified = verify_requests(CLUSTER, vec![unverified.clone()]).remove(0);
         if verified.is_ok() {
             clients.links.signed.insert(Digest::of_value("attempt", request));

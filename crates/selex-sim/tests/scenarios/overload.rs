@@ -1,7 +1,7 @@
 //! Overload by callers that give up, and one client's effect on the others.
 
 use selex_sim::{Load, Operation, RequestHandle};
-use selex_types::{AdminCommand, RequestPriority};
+use selex_types::{AdminCommand, Refusal, RequestPriority, Stage};
 
 use crate::*;
 
@@ -259,4 +259,34 @@ fn mild_overload_by_equal_clients_starves_none_of_them() {
     cluster.wait_for_all_answers();
     let max_latency = cluster.get_submissions().iter().filter_map(Submission::get_latency).max();
     assert!(max_latency < Some(3 * SECOND), "{max_latency:?}");
+}
+
+#[test]
+fn statistics_cover_the_whole_wait_and_count_a_refused_request_once() {
+    let mut cluster = start_loaded_cluster();
+    let load = Load { timeout: 60 * SECOND, ..create_load(10.0) };
+    let [handles, _] = offer_load(&mut cluster, &load, SECOND, |_| vec![]);
+    cluster.wait_for_all_answers();
+    let submissions = handles.iter().map(|&handle| cluster.get_submission(handle));
+    let expected_wait: Duration = submissions.clone().filter_map(Submission::get_latency).sum();
+    let sum_stage_s = |stage| {
+        cluster.sum_statuses(|status| status.stages.get_histogram(stage).get_sum().as_secs()) as f64
+    };
+    let shares =
+        [Stage::Client, Stage::Pool].map(|stage| sum_stage_s(stage) / expected_wait.as_secs_f64());
+    assert!(shares[0] > 0.2 && (0.9..1.1).contains(&(shares[0] + shares[1])), "{shares:?}");
+
+    let (mut refusal_count, mut refusing_count) = (0, 0);
+    for submission in submissions {
+        let refusals =
+            submission.refusals.iter().filter(|(_, reason)| *reason != Refusal::UnknownRequest);
+        refusal_count += refusals.clone().count() as u64;
+        refusing_count += ReplicaSet::from_iter(refusals.map(|&(replica, _)| replica)).len() as u64;
+    }
+    let actual_count = cluster.sum_statuses(|status| status.counters.refused_request_count);
+    assert!(refusal_count > refusing_count, "no retry was refused");
+    assert!(
+        (refusing_count / 2..=refusing_count).contains(&actual_count),
+        "{actual_count} of {refusing_count}"
+    );
 }

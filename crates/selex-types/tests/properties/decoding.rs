@@ -38,7 +38,7 @@ proptest! {
 
     #[test]
     fn client_link_encodings_are_canonical(mutation in generate_mutation()) {
-        check_decoder(&ClientMessage::Submit(create_request()), &mutation);
+        check_decoder(&ClientMessage::Submit(create_request(), Default::default()), &mutation);
         let result = Err(Failure::Service("no".into()));
         let answer = Answer::Ordered { sequence: Sequence(4), result };
         check_decoder(&ServerMessage::Reply { request_digest: Digest::ZERO, answer }, &mutation);

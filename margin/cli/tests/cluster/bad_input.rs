@@ -103,7 +103,7 @@ async fn bad_requests_are_rejected_without_being_ordered() {
     };
     let mut unsigned = sign_request(Operation::GetMargin { portfolio: 0.into() }.encode());
     unsigned.signature.0 = [0; 64];
-    let submit = |request| encode(&ClientMessage::Submit(request));
+    let submit = |request| encode(&ClientMessage::Submit(request, Default::default()));
     for (frame, expected_reason) in [
         (submit(unsigned), "the signature is not valid"),
         (Bytes::from_static(b"\xff not a message"), "malformed"),

@@ -124,6 +124,8 @@ impl Admission {
         let received_at = pooled.request.received_at.unwrap_or(pooled.arrived_at);
         // Only the proposer has both ends of these stages on one clock.
         if let Some(proposed_at) = block.proposed_at {
+            let client_wait = Duration::from_millis(pooled.request.call_progress.wait_ms.into());
+            outbox.stages.record_duration(Stage::Client, client_wait);
             outbox.stages.record_duration(Stage::Pool, proposed_at.duration_since(received_at));
             outbox
                 .stages

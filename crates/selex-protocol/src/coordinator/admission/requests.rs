@@ -62,6 +62,7 @@ impl Admission {
             },
             Err(disposition) => disposition,
         };
+        count_refusal(outbox, request, &disposition);
         self.answer_when_ready(context, outbox, connection, true, request.digest, &disposition);
         false
     }
@@ -108,6 +109,7 @@ impl Admission {
             }
             Err(disposition) => disposition,
         };
+        count_refusal(outbox, &request, &disposition);
         self.answer_when_ready(context, outbox, connection, false, digest, &disposition);
     }
 
@@ -177,6 +179,7 @@ impl Admission {
     /// Removes a request from the pool, and answers its subscribers.
     fn drop_request(&mut self, outbox: &mut Outbox, digest: Digest, disposition: &Disposition) {
         let pooled = self.pool.remove(digest).expect("the request is pooled");
+        count_refusal(outbox, &pooled.request, disposition);
         for (connection, has_polled) in pooled.subscribers.0 {
             self.answer_connection(outbox, connection, has_polled, digest, disposition);
         }
@@ -209,7 +212,6 @@ impl Admission {
                 ServerMessage::Refusal { request_digest, reason: Refusal::UnknownRequest }
             }
             Disposition::Refused(reason) => {
-                outbox.refused_request_count += u64::from(*reason != Refusal::Unauthorized);
                 ServerMessage::Refusal { request_digest, reason: *reason }
             }
             Disposition::Answered(answer) => {
@@ -235,6 +237,13 @@ impl Admission {
         };
         outbox.send_to_client(connection, message);
     }
+}
+
+/// Counts a request once, however often its client retries it.
+fn count_refusal(outbox: &mut Outbox, request: &PlannedRequest, disposition: &Disposition) {
+    let is_refused =
+        matches!(disposition, Disposition::Refused(reason) if *reason != Refusal::Unauthorized);
+    outbox.refused_request_count += u64::from(is_refused && !request.call_progress.is_retry);
 }
 
 /// Returns the client of a request that could be ordered now, or else the request's disposition.

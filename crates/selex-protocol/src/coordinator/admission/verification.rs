@@ -5,8 +5,9 @@ use std::sync::Arc;
 use selex_service::{Service, add_key_tables, call_service, plan_request_for_revision};
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, SESSION_WINDOW};
 use selex_types::{
-    Answer, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, ObjectId, Plan, Request,
-    Revision, ServerMessage, Timestamp, compute_cost_us, get_encoded_length, verify_batch,
+    Answer, CallProgress, ClusterId, Command, Digest, Failure, LocalTime, LogicVersion, ObjectId,
+    Plan, Request, Revision, ServerMessage, Timestamp, compute_cost_us, get_encoded_length,
+    verify_batch,
 };
 
 /// What a request is charged at least, for the work of ordering it.
@@ -30,6 +31,7 @@ pub(crate) struct PlannedRequest {
     pub required_logic_version: LogicVersion,
     /// When it reached this coordinator from a client. It then waits for its signature check.
     pub received_at: Option<LocalTime>,
+    pub call_progress: CallProgress,
     /// The size of its objects in this replica's stable checkpoint, or 0 if it was not submitted.
     pub estimated_input_bytes: u64,
 }
@@ -87,6 +89,7 @@ impl PlannedRequest {
                 byte_count,
                 required_logic_version,
                 received_at: None,
+                call_progress: CallProgress::default(),
                 estimated_input_bytes: 0,
             }),
             Err(reason) => Err(InvalidRequest { digest, reason }),
@@ -140,7 +143,16 @@ pub struct UnverifiedRequest(pub(crate) Arc<PlannedRequest>);
 
 impl UnverifiedRequest {
     pub fn new(service: &dyn Service, request: Request) -> Result<Self, InvalidRequest> {
-        PlannedRequest::new(service, request).map(|planned| Self(Arc::new(planned)))
+        Self::with_progress(service, request, CallProgress::default())
+    }
+
+    pub fn with_progress(
+        service: &dyn Service,
+        request: Request,
+        call_progress: CallProgress,
+    ) -> Result<Self, InvalidRequest> {
+        let planned = PlannedRequest::new(service, request)?;
+        Ok(Self(Arc::new(PlannedRequest { call_progress, ..planned })))
     }
 
     pub fn request(&self) -> &Request {

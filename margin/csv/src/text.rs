@@ -25,7 +25,10 @@ pub(crate) fn escape_inner_formulas(text: &str) -> Option<String> {
 #[inline]
 pub(crate) fn unescape_text(cell: &str) -> Cow<'_, str> {
     match cell.strip_prefix(ESCAPED_PREFIX) {
-        Some(parts) => parts.split_inclusive(DELIMITERS).map(remove_prefix).collect(),
+        Some(escaped) => {
+            let mut parts = escaped.split_inclusive(DELIMITERS);
+            parts.next().into_iter().chain(parts.map(remove_prefix)).collect()
+        }
         None => remove_prefix(cell).into(),
     }
 }

@@ -1,5 +1,7 @@
 # Where the evidence for idempotency keys and trade identifiers lives
 
+[Growing tables](growing-tables.md) later replaced the fixed numbers of tables that are described here.
+
 **Problem.** A gateway's own log of keys does not help at another gateway, after a restore, or for the command line. The evidence
 must be replicated state. Trade identifiers need the same for a day, at up to 2 million for one portfolio.
 

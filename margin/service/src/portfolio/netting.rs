@@ -1,7 +1,5 @@
 //! Netting, which bounds a portfolio's size. It changes no position and no balance.
 
-use std::collections::BTreeMap;
-
 use selex_service::Timestamp;
 
 use super::record::{self, Record};
@@ -17,10 +15,12 @@ pub(super) fn create_netted_lots(
     positions: impl Iterator<Item = (u32, i64)>,
     market: &MarketView,
 ) -> Vec<Lot> {
-    let mut sums = BTreeMap::<u32, i64>::new();
-    positions.for_each(|(instrument, quantity)| *sums.entry(instrument).or_default() += quantity);
+    let mut positions: Vec<(u32, i64)> = positions.collect();
+    positions.sort_unstable_by_key(|&(instrument, _)| instrument);
     let mut lots = Vec::new();
-    for (instrument, mut remaining) in sums {
+    for group in positions.chunk_by(|left, right| left.0 == right.0) {
+        let instrument = group[0].0;
+        let mut remaining: i64 = group.iter().map(|&(_, quantity)| quantity).sum();
         while remaining != 0 {
             let quantity = remaining.clamp(-MAX_QUANTITY, MAX_QUANTITY);
             let price = market.compute_price(instrument);

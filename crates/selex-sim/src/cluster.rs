@@ -13,6 +13,7 @@ use selex_types::{
 
 use crate::agreement::Agreement;
 use crate::client::{ClientEvent, Clients};
+use crate::durability::DurabilityInputs;
 use crate::genesis::{Genesis, Options};
 use crate::network::Conditions;
 use crate::node::{Node, NodeEvent, NodeId, ProcessId};
@@ -56,6 +57,7 @@ pub struct Cluster {
     pub(crate) agreement: Agreement,
     pub(crate) clients: Clients,
     pub(crate) oracle: Oracle,
+    pub(crate) checked_durability_inputs: Option<DurabilityInputs>,
     /// The response that [`Self::query_replica`] waits for.
     pub(crate) query_response: Option<QueryResponse>,
     /// Each version that a worker received from another replica, with the receiving replica.
@@ -84,6 +86,7 @@ impl Cluster {
             agreement: Agreement::new(control.membership.clone()),
             clients: Clients::new(control.membership.quorums()),
             oracle: Oracle::new(&genesis),
+            checked_durability_inputs: None,
             query_response: None,
             fetches: Vec::new(),
             options,

@@ -1,13 +1,17 @@
 //! The safety checks on what is on disk.
 
-use selex_types::{CheckpointVote, ObjectEntry, ObjectId, ReplicaId, ReplicaSet, Sequence};
+use selex_types::{CheckpointVote, Height, ObjectEntry, ObjectId, ReplicaId, ReplicaSet, Sequence};
 
 use crate::Cluster;
 use crate::node::{Node, NodeId};
 
-/// The checks read every object. So a larger state is checked once per checkpoint and for one of its
-/// voters, not at every step and vote.
-const MAX_SMALL_OBJECT_COUNT: u64 = 1000;
+/// The inputs of the durability check besides the disks.
+#[derive(PartialEq)]
+pub(crate) struct DurabilityInputs {
+    stable_height: Height,
+    faulty: ReplicaSet,
+    members: Vec<NodeId>,
+}
 
 impl Node {
     fn holds_intact_copy(&self, entry: ObjectEntry) -> bool {
@@ -48,28 +52,32 @@ impl Cluster {
     /// Checks that each version of the stable checkpoint would still have a correct holder if
     /// further replicas, up to f in all, became faulty.
     pub(crate) fn check_durability(&mut self) {
-        let height = Some(self.get_stable_snapshot().position().height);
-        let is_repeated = std::mem::replace(&mut self.oracle.durable_height, height) == height;
-        if self.options.object_count > MAX_SMALL_OBJECT_COUNT && is_repeated {
-            return;
-        }
-        let (snapshot, faulty) = (self.get_stable_snapshot(), self.get_faulty());
-        for entry in snapshot.iter_objects().filter(|entry| !self.oracle.is_lost(entry.object)) {
+        let (stable_height, faulty) =
+            (self.get_stable_snapshot().position().height, self.get_faulty());
+        let inputs =
+            Some(DurabilityInputs { stable_height, faulty, members: self.members.clone() });
+        let stores = self.nodes.iter_mut().flat_map(|node| node.disks.stores.values_mut());
+        let changed: Vec<_> = stores.flat_map(|store| store.changed_objects.drain(..)).collect();
+        // Only faulty replicas lose held versions other than through their stores' operations. So
+        // with equal inputs, every other object has the holders that it had at the last check.
+        let snapshot = self.oracle.get_stable_snapshot();
+        let entries: Vec<_> = if self.checked_durability_inputs == inputs {
+            changed.into_iter().filter_map(|object| snapshot.find_object(object)).collect()
+        } else {
+            snapshot.iter_objects().collect()
+        };
+        self.checked_durability_inputs = inputs;
+        for entry in entries.into_iter().filter(|entry| !self.oracle.is_lost(entry.object)) {
             let holders = self.get_holders(entry.object).difference(faulty);
             assert!(
                 !holders.is_empty() && holders.len() + faulty.len() > self.options.max_faults,
-                "{entry:?} of checkpoint {} is durable only on {holders:?}; {faulty:?} are faulty",
-                snapshot.position().height,
+                "{entry:?} of checkpoint {stable_height} is durable only on {holders:?}; {faulty:?} are faulty",
             );
         }
     }
 
     /// Checks that `vote` claims only versions that are durable on the voter's disks.
     pub(crate) fn check_claims(&mut self, node: NodeId, vote: &CheckpointVote) {
-        let is_sampled = vote.height.0 as usize % self.nodes.len() == node;
-        if self.options.object_count > MAX_SMALL_OBJECT_COUNT && !is_sampled {
-            return;
-        }
         let entries = self.oracle.get_entries(vote.height);
         let (stable, voter) = (self.get_stable_snapshot(), &self.nodes[node]);
         let block_time = self.agreement.chain[vote.height.0 as usize - 1].time;

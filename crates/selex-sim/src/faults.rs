@@ -38,14 +38,19 @@ pub enum Damage {
 /// What happens to an outdated copy. Its replica does not count as faulty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutdatedCopyFault {
-    Damage,
+    Damage(Damage),
     /// It becomes what it was at the last [`Cluster::back_up`].
     Rollback,
     Deletion,
 }
 
 impl OutdatedCopyFault {
-    pub const ALL: [Self; 3] = [Self::Damage, Self::Rollback, Self::Deletion];
+    pub const ALL: [Self; 4] = [
+        Self::Damage(Damage::Unreadable),
+        Self::Damage(Damage::WrongBytes),
+        Self::Rollback,
+        Self::Deletion,
+    ];
 }
 
 impl Node {
@@ -149,10 +154,7 @@ impl Cluster {
         node.lost_data_at = Some(now);
         let versions = node.disks.stores.values_mut().flat_map(|store| &mut store.versions);
         for (_, stored) in versions.filter(|(key, _)| key.object == object) {
-            stored.damage = Some(damage);
-            if damage == Damage::WrongBytes {
-                stored.object = Object::default();
-            }
+            stored.apply_damage(damage);
         }
     }
 
@@ -170,11 +172,11 @@ impl Cluster {
             if store.iter_versions(object).map(|stored| stored.is_held).max() != Some(false) {
                 continue;
             }
-            if fault == OutdatedCopyFault::Damage {
+            if let OutdatedCopyFault::Damage(damage) = fault {
                 store
                     .versions
                     .range_mut(oldest..=newest)
-                    .for_each(|(_, stored)| stored.damage = Some(Damage::Unreadable));
+                    .for_each(|(_, stored)| stored.apply_damage(damage));
                 continue;
             }
             store.versions.retain(|key, _| key.object != object);

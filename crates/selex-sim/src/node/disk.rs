@@ -57,12 +57,13 @@ impl Disks {
             "worker:1",
             thread_count,
         );
-        let (versions, unsynced, buckets, uncached) = Default::default();
+        let (versions, changed_objects, unsynced, buckets, uncached) = Default::default();
         self.stores.insert(
             id,
             ObjectStore {
                 info,
                 versions,
+                changed_objects,
                 unsynced,
                 buckets,
                 uncached,
@@ -96,6 +97,8 @@ impl Disks {
 pub(crate) struct ObjectStore {
     pub info: WorkerInfo,
     pub versions: BTreeMap<ObjectVersion, StoredVersion>,
+    /// The objects of which a version was deleted or overwritten since the last durability check.
+    pub changed_objects: Vec<ObjectId>,
     /// The versions that were written since the last sync.
     unsynced: Vec<ObjectVersion>,
     /// Every bucket that has ever had a version here.
@@ -116,6 +119,13 @@ pub(crate) struct StoredVersion {
 }
 
 impl StoredVersion {
+    pub fn apply_damage(&mut self, damage: Damage) {
+        self.damage = Some(damage);
+        if damage == Damage::WrongBytes {
+            self.object = Object::default();
+        }
+    }
+
     fn has_page(&self, index: usize, page: &Page) -> bool {
         self.object.pages().get(index).is_some_and(|own| own.digest() == page.digest())
     }
@@ -190,7 +200,7 @@ impl ObjectStore {
             return LoadResult::Absent;
         };
         if stored.damage == Some(Damage::Unreadable) {
-            self.versions.remove(&found);
+            self.remove_versions(&[found]);
             return LoadResult::Damaged;
         }
         LoadResult::Found { version: found.version, object: stored.object.clone() }
@@ -199,7 +209,14 @@ impl ObjectStore {
     /// Removes the damaged versions, and returns their keys.
     pub fn scrub_versions(&mut self) -> Vec<ObjectVersion> {
         let damaged = self.versions.extract_if(.., |_, stored| stored.damage.is_some());
-        damaged.map(|(key, _)| key).collect()
+        damaged.map(|(key, _)| key).inspect(|key| self.changed_objects.push(key.object)).collect()
+    }
+
+    fn remove_versions(&mut self, keys: &[ObjectVersion]) {
+        for key in keys {
+            self.versions.remove(key);
+            self.changed_objects.push(key.object);
+        }
     }
 
     fn has_version(&self, key: ObjectVersion, digest: Digest) -> bool {
@@ -237,7 +254,10 @@ impl ObjectStore {
             || placement.get_maintainers(bucket, ReplicaSet::EMPTY).contains(replica);
         self.unsynced.push(key);
         self.buckets.insert(bucket);
-        self.versions.insert(key, StoredVersion { object, is_synced: false, damage, is_held });
+        let stored = StoredVersion { object, is_synced: false, damage, is_held };
+        if self.versions.insert(key, stored).is_some() {
+            self.changed_objects.push(key.object);
+        }
     }
 
     /// `replica` is the one that has this store.
@@ -280,14 +300,17 @@ impl ObjectStore {
                 let superseded = pairs.filter(|(older, newer)| {
                     older.object == newer.object && newer.version <= sequence
                 });
-                for key in superseded.map(|(older, _)| *older).collect::<Vec<_>>() {
-                    self.versions.remove(&key);
-                }
+                let keys: Vec<_> = superseded.map(|(older, _)| *older).collect();
+                self.remove_versions(&keys);
             }
             StoreOperation::Release { bucket, .. } if !self.buckets.contains(&bucket) => {}
-            StoreOperation::Release { bucket, sequence } => self.versions.retain(|key, _| {
-                key.version > sequence || placement.get_bucket(key.object) != bucket
-            }),
+            StoreOperation::Release { bucket, sequence } => {
+                let is_released = |key: &ObjectVersion| {
+                    key.version <= sequence && placement.get_bucket(key.object) == bucket
+                };
+                let keys: Vec<_> = self.versions.keys().copied().filter(is_released).collect();
+                self.remove_versions(&keys);
+            }
         }
         StoreResult::Done(self.space)
     }

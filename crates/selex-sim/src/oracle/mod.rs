@@ -64,8 +64,6 @@ pub(crate) struct Oracle {
     stable: Arc<Snapshot>,
     /// The epochs in which a checkpoint became stable.
     pub stable_epochs: BTreeSet<u64>,
-    /// The last stable checkpoint whose durability was checked.
-    pub durable_height: Option<Height>,
 }
 
 /// Stores the first statement of a fact, and compares every later one with it.
@@ -96,7 +94,6 @@ impl Oracle {
             positions: BTreeMap::from([(Height(0), Sequence(0))]),
             roots: BTreeMap::new(),
             stable_epochs: BTreeSet::new(),
-            durable_height: None,
             initial_keys: clients.map(|(id, record)| (id, record.profile.key)).collect(),
             stable: genesis.checkpoint.snapshot.clone(),
         }

@@ -1,6 +1,6 @@
 //! Outdated copies: what they save, and that nothing depends on them.
 
-use selex_sim::{Load, Operation, OutdatedCopyFault};
+use selex_sim::{Damage, Load, Operation, OutdatedCopyFault};
 use selex_types::limits::PAGE_BYTES;
 use selex_types::{DiskSpace, Sequence, WorkerId};
 
@@ -71,12 +71,14 @@ fn standby_holds_an_intact_version_after_any_fault_of_its_outdated_copy() {
 
 #[test]
 fn standby_verifies_unchanged_objects_before_it_claims_a_whole_bucket() {
-    let mut cluster = start_cluster(1);
-    let ranking = cluster.rank_replicas(OBJECT);
-    cluster.inject_outdated_copy_fault(ranking[2], OBJECT, OutdatedCopyFault::Damage);
-    cluster.crash_replica(ranking[0], DataLoss::None);
-    cluster.run_for(70 * SECOND);
-    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 0..3));
+    for damage in [Damage::Unreadable, Damage::WrongBytes] {
+        let mut cluster = start_cluster(1);
+        let ranking = cluster.rank_replicas(OBJECT);
+        cluster.inject_outdated_copy_fault(ranking[2], OBJECT, OutdatedCopyFault::Damage(damage));
+        cluster.crash_replica(ranking[0], DataLoss::None);
+        cluster.run_for(70 * SECOND);
+        assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 0..3), "{damage:?}");
+    }
 }
 
 #[test]

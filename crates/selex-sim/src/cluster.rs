@@ -219,6 +219,7 @@ impl Cluster {
     }
 
     pub(crate) fn get_node_mut(&mut self, replica: ReplicaId) -> &mut Node {
+        self.checked_durability_inputs = None;
         &mut self.nodes[self.members[replica.index()]]
     }
 

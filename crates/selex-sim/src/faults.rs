@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use selex_types::{
-    DiskSpace, Object, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Sequence, Timestamp,
+    DiskSpace, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Sequence, Timestamp,
     WorkerId,
 };
 

@@ -93,16 +93,36 @@ fn start_cluster_with_late_receipts() -> Cluster {
 
 #[test]
 fn receipts_just_inside_the_timeout_do_not_raise_it() {
+    for operation in [Operation::read(OBJECT), Operation::write(OBJECT)] {
+        let mut cluster = start_cluster_with_late_receipts();
+        // A worker gets substitutes only once all its receipts have been late for this long.
+        let suspected_at = cluster.now() + 500 * MILLISECOND;
+        for _ in 0..60 {
+            let previous_count = count_escalations(&cluster);
+            cluster.call_operation(CLIENT, operation.clone()).unwrap();
+            cluster.run_for(80 * MILLISECOND);
+            let max_count = if cluster.now() < suspected_at { 0 } else { previous_count + 2 };
+            assert!(count_escalations(&cluster) <= max_count, "{operation:?}");
+        }
+        // This replica is not suspected, so the next request waits for one whole timeout.
+        cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+        let request = cluster.submit_operation(CLIENT, operation);
+        let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+        assert!((80 * MILLISECOND..110 * MILLISECOND).contains(&latency), "{latency:?}");
+    }
+}
+
+#[test]
+fn isolated_receipts_just_inside_the_timeout_cause_no_escalation() {
     let mut cluster = start_cluster_with_late_receipts();
     for _ in 0..60 {
-        cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
-        cluster.run_for(80 * MILLISECOND);
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+        // A worker's lateness expires after 2 s, so only a timeout could add a substitute.
+        cluster.run_for(2200 * MILLISECOND);
     }
-    // This replica is not suspected, so the next request waits for one whole timeout.
-    cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
-    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
-    let latency = cluster.wait_for_answer(request).get_latency().unwrap();
-    assert!((80 * MILLISECOND..110 * MILLISECOND).contains(&latency), "{latency:?}");
+    let counters = cluster.get_status(cluster.rank_replicas(OBJECT)[9]).counters;
+    assert!(counters.certification_wait_us / counters.certified_request_count > 30_000);
+    assert_eq!(count_escalations(&cluster), 0);
 }
 
 #[test]
@@ -116,9 +136,10 @@ fn receipts_just_inside_the_timeout_move_executions_and_demote_no_one() {
     assert!(2 * count_executions(0) < count_executions(2));
     // The load has not raised the timeout.
     cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
-    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+    // The lower bound shows that the crashed replica was an executor.
     let latency = cluster.wait_for_answer(request).get_latency().unwrap();
-    assert!(latency < 200 * MILLISECOND, "{latency:?}");
+    assert!((80 * MILLISECOND..200 * MILLISECOND).contains(&latency), "{latency:?}");
 }
 
 #[test]

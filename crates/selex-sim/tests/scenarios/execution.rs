@@ -96,7 +96,7 @@ fn speculation_saves_the_time_of_an_execution_and_adds_none() {
 }
 
 #[test]
-fn speculation_on_a_block_that_never_becomes_final_has_no_effect() {
+fn speculation_without_a_quorum_is_discarded_and_sends_no_reply() {
     let mut cluster = start_with_slow_agreement(Duration::ZERO);
     cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     // The executors' side has no quorum, so each of its leaders proposes the request in vain.
@@ -112,7 +112,7 @@ fn speculation_on_a_block_that_never_becomes_final_has_no_effect() {
 }
 
 #[test]
-fn speculative_outcome_is_not_used_for_another_request_at_its_sequence() {
+fn speculation_on_a_block_that_never_becomes_final_has_no_effect() {
     let mut cluster = start_with_slow_agreement(MILLISECOND);
     cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.partition_network(get_ranked(&cluster, 0..5));
@@ -120,7 +120,7 @@ fn speculative_outcome_is_not_used_for_another_request_at_its_sequence() {
     let count_speculations =
         |cluster: &Cluster| cluster.sum_statuses(|status| status.counters.speculated_request_count);
     let initial_count = count_speculations(&cluster);
-    cluster.send_request(&expiring, 400 * MILLISECOND);
+    let expired = cluster.send_request(&expiring, 400 * MILLISECOND);
     cluster.run_for(450 * MILLISECOND);
     assert!(count_speculations(&cluster) >= initial_count + 4);
     cluster.restore_links();
@@ -128,6 +128,8 @@ fn speculative_outcome_is_not_used_for_another_request_at_its_sequence() {
     let operation = Operation { cost_us: 100, ..Operation::write(OBJECT) };
     cluster.call_operation(OTHER_CLIENT, operation).unwrap();
     cluster.wait_for_checkpoint();
+    assert_eq!(cluster.wait_for_answer(expired).get_answer(), None);
+    assert_eq!(cluster.get_stable_snapshot().find_object(OBJECT).unwrap().version.0, 2);
 }
 
 #[test]

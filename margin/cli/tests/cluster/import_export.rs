@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Instant;
 
 use selex_replica::allocate_ports;
 use selex_types::{ObjectVersion, ReplicaId, Sequence};
@@ -27,6 +28,12 @@ fn read_csv_files(directory: &Path) -> BTreeMap<String, String> {
         }
     };
     paths.map(|path| (path.file_name().unwrap().display().to_string(), read_file(&path))).collect()
+}
+
+/// Returns the `retention_seconds` of each row of the workspace's exported `retained_trades.csv`.
+fn read_retention_seconds(workspace: &Workspace) -> Vec<u64> {
+    let text = fs::read_to_string(workspace.get_path("output/retained_trades.csv")).unwrap();
+    text.lines().skip(1).map(|row| row.rsplit_once(',').unwrap().1.parse().unwrap()).collect()
 }
 
 /// Returns a workspace whose directory `input` has the CSV files of `source`, which may be relative
@@ -113,6 +120,16 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
     }
 
     let second = create_workspace(first.get_path("output"));
+    // Each row gets its own retention, far from the default, so that a lost or exchanged cell shows.
+    let imported_seconds: Vec<u64> = (read_retention_seconds(&first).iter().zip(1..))
+        .map(|(seconds, row_number)| seconds - 1000 * row_number)
+        .collect();
+    let path = second.get_path("input/retained_trades.csv");
+    let header = fs::read_to_string(&path).unwrap().lines().next().unwrap().to_owned();
+    let rows = files["retained_trades.csv"].lines().skip(1).zip(&imported_seconds);
+    let rows: String = rows.map(|(row, seconds)| format!("{row}{seconds}\n")).collect();
+    fs::write(path, format!("{header}\n{rows}")).unwrap();
+    let imported_at = Instant::now();
     second.run_command("init --replicas 4 --import input");
     let _cluster = second.start_cluster();
     assert_eq!(second.call_operation(query)["margin"], expected_margin);
@@ -121,6 +138,13 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
     assert_eq!(cancelled["trade"]["is_cancelled"], true);
     second.run_command("export --output output");
     assert_eq!(read_csv_files(&second.get_path("output")), files);
+    assert_eq!(imported_seconds.len(), 2);
+    // An export rounds up, and block time may differ from this clock by a fraction of a second.
+    let elapsed_seconds = imported_at.elapsed().as_secs() + 1;
+    for (actual, imported) in read_retention_seconds(&second).iter().zip(imported_seconds) {
+        let expected = imported - elapsed_seconds..=imported;
+        assert!(expected.contains(actual), "retention_seconds is {actual}; expected {expected:?}");
+    }
 
     let positions = files["positions.csv"].trim_end().rsplit_once('\n').unwrap().0;
     fs::write(second.get_path("input/positions.csv"), format!("{positions}\n")).unwrap();
@@ -157,9 +181,9 @@ fn export_carries_counterparties_roles_the_logic_version_and_the_remaining_reten
     let actual = second.call_operation("get_margin GSI-HOUSE-01");
     assert_eq!((&actual["logic_version"], &actual["margin"]), (&json!(2), &expected["margin"]));
     second.run_command("export --output output");
-    let trades = &fs::read_to_string(second.get_path("output/retained_trades.csv")).unwrap();
-    let seconds = trades.lines().filter_map(|row| row.rsplit(',').next()?.parse::<u32>().ok());
-    assert_eq!(seconds.filter(|seconds| seconds.abs_diff(86_400) < 600).count(), 5, "{trades}");
+    let seconds = read_retention_seconds(&second);
+    let is_one_day = |seconds: &u64| seconds.abs_diff(86_400) < 600;
+    assert!(seconds.len() == 5 && seconds.iter().all(is_one_day), "{seconds:?}");
     let cancel = "cancel_trade GSI-HOUSE-01 --trade-id";
     second.assert_error(&format!("call {cancel} T-2 --counterparty MRX-HOUSE-01"), "rejected");
     for arguments in [

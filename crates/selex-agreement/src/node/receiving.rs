@@ -43,12 +43,15 @@ pub struct PeerLimits {
     counts_as_voter_until: Instant,
     frames: RateLimiter<Instant>,
     responses: RateLimiter<Instant>,
+    /// This replica's position at its last summary with certificates, and when those may be repeated.
+    last_summary: (Position, Instant),
 }
 
 impl PeerLimits {
     pub fn new(now: Instant) -> Self {
         let [frames, responses] = [FRAME_BURST, RESPONSE_BURST].map(RateLimiter::new);
-        Self { banned_until: now, counts_as_voter_until: now, frames, responses }
+        let last_summary = (Position::default(), now);
+        Self { banned_until: now, counts_as_voter_until: now, frames, responses, last_summary }
     }
 
     /// Returns whether the peer may have another response, and charges the minimum for it.
@@ -185,10 +188,18 @@ impl Node {
 
     /// Sends what a peer needs to reach this replica's epoch and view.
     fn send_summary(&mut self, peer: ReplicaId, nonce: Option<u64>) {
-        if !self.peer_limits[peer.index()].admit_request(self.now) {
+        let position = self.create_header().position;
+        let limits = &mut self.peer_limits[peer.index()];
+        // A peer behind a slow link lags because of its queue, which repeats would lengthen.
+        let is_repeat = limits.last_summary.0 == position && self.now < limits.last_summary.1;
+        if (is_repeat && nonce.is_none()) || !limits.admit_request(self.now) {
             return;
         }
-        let mut messages = self.outbox.list_newest_certificates();
+        let mut messages = Vec::new();
+        if !is_repeat {
+            limits.last_summary = (position, self.now + self.config.timeouts.idle_block_interval);
+            messages = self.outbox.list_newest_certificates();
+        }
         if let Some(record) = self.log.get_journal().get_epoch()
             && let Some(bytes) = record.closing_certificate
         {

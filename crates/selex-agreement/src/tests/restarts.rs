@@ -1,5 +1,8 @@
 //! Restarts from current, old and empty disks, and catching up.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use selex_types::{Digest, Height};
@@ -62,6 +65,30 @@ async fn isolated_replica_redelivers_from_its_disk_but_does_not_vote() {
     cluster.run_for(millis(5000)).await;
     assert!(cluster.get_applied_height(0).0 + 1 >= height.0);
     assert_eq!(cluster.update_endpoint(0, |endpoint| endpoint.vote_count), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_with_delayed_inbound_frames_gets_few_summaries() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.is_loaded = false;
+    let summary_count = Arc::new(AtomicUsize::new(0));
+    let counter = summary_count.clone();
+    cluster.update_endpoint(0, |endpoint| {
+        // The frames of a replica whose inbound queue is longer than its view timeout.
+        endpoint.rewrite =
+            Some(Box::new(|header, _| (header.position.view, header.is_abandoning) = (1, true)));
+        endpoint.rewrite_received = Some(Box::new(move |_, messages| {
+            let is_summary = matches!(messages.last(), Some(Message::Summary { .. }));
+            counter.fetch_add(is_summary.into(), Ordering::Relaxed);
+            messages.clear();
+        }));
+    });
+    cluster.run_for(millis(5000)).await;
+    summary_count.store(0, Ordering::Relaxed);
+    cluster.run_for(millis(4000)).await;
+    // Each of three peers sends one per idle block, and at most one repeat.
+    let count = summary_count.load(Ordering::Relaxed);
+    assert!((3 * 15..=3 * 40).contains(&count), "{count} summaries");
 }
 
 #[tokio::test(start_paused = true)]

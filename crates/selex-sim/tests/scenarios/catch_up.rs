@@ -1,9 +1,16 @@
 //! Replicas that fall behind, and outages.
 
-use selex_sim::byzantine::{Behavior, FalseHeights, Rewritten, Sender, send_at_once};
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use selex_sim::byzantine::{
+    Behavior, FalseHeights, Rewritten, Sender, Traffic, Withhold, send_at_once,
+};
 use selex_sim::{Conditions, Operation};
 use selex_types::limits::{MAX_REPLY_BYTES, SYNC_CHUNK_BYTES};
-use selex_types::{BucketId, PeerMessage, Snapshot, SyncResponse, get_bucket_partitions};
+use selex_types::{
+    BucketId, PeerMessage, Snapshot, SyncResponse, Timestamp, get_bucket_partitions,
+};
 
 use crate::*;
 
@@ -182,6 +189,46 @@ fn slow_sync_retains_the_outcomes_that_were_certified_meanwhile() {
     assert!(before.state_sync_count > 0);
     assert_eq!(after.state_sync_count, before.state_sync_count);
     assert!(after.stable_checkpoint_count > before.stable_checkpoint_count + 5);
+}
+
+/// Records when each manifest is sent.
+#[derive(Debug)]
+struct ManifestRecorder(Rc<RefCell<Vec<Timestamp>>>);
+
+impl Behavior for ManifestRecorder {
+    fn rewrite_peer_message(
+        &self,
+        sender: &mut Sender,
+        _: ReplicaId,
+        message: PeerMessage,
+    ) -> Rewritten<PeerMessage> {
+        if matches!(message, PeerMessage::SyncResponse(SyncResponse::Checkpoint { .. })) {
+            self.0.borrow_mut().push(sender.now);
+        }
+        send_at_once(message)
+    }
+}
+
+#[test]
+fn manifest_is_not_requested_again_while_a_slow_link_transmits_it() {
+    let (mut cluster, send_times) = (start_cluster(1), Rc::<RefCell<Vec<_>>>::default());
+    cluster.add_behavior(ReplicaId(1), ManifestRecorder(send_times.clone()));
+    cluster.add_behavior(
+        ReplicaId(1),
+        Withhold { delay: Some(SECOND), ..Withhold::drop_all(Traffic::SyncResponses) },
+    );
+    cluster.cut_links([2, 3].map(ReplicaId).into_iter().collect(), ReplicaSet::single(LAGGARD));
+    cluster.crash_replica(LAGGARD, DataLoss::None);
+    cluster.run_workload(15 * SECOND, 10);
+    cluster.resume_replica(LAGGARD);
+    cluster.run_for(5 * SECOND);
+    cluster.restore_links();
+    measure_rejoin_time(&mut cluster);
+    let times = send_times.borrow();
+    assert!(
+        times.len() > 1 && times.is_sorted_by(|&earlier, &later| earlier + SECOND <= later),
+        "{times:?}"
+    );
 }
 
 #[test]

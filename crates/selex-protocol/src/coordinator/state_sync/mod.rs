@@ -6,6 +6,7 @@
 
 mod transfer;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +22,9 @@ pub(super) use transfer::Target;
 use transfer::Transfer;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
+/// An unanswered request is repeated only after this long. A manifest can take longer than
+/// `REQUEST_INTERVAL` on a slow link, where repeats would delay all other messages without limit.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A peer keeps a checkpoint for this long after a request for it. So a transfer gives way to a newer
 /// checkpoint after this long without progress, or when f + 1 peers lack its own.
@@ -30,7 +34,8 @@ pub(super) const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
 pub(super) struct StateSync {
     /// When the replica fell behind, last advanced while behind, or last asked.
     waiting_since: Option<LocalTime>,
-    asked: ReplicaSet,
+    /// The peers whose response is outstanding, each with the time of its request.
+    requested_at: BTreeMap<ReplicaId, LocalTime>,
     transfer: Option<Transfer>,
     /// The newest certified checkpoint past that of the transfer.
     candidate: Option<Target>,
@@ -77,9 +82,15 @@ impl StateSync {
             self.waiting_since = None;
         } else if context.now >= *self.waiting_since.get_or_insert(context.now) + REQUEST_INTERVAL {
             self.waiting_since = Some(context.now);
-            self.asked = self.asked.union(ahead);
+            let is_due = |peer: &ReplicaId| {
+                context.peers.get_heartbeat(*peer).stable_height > self.get_newest_height()
+                    && (self.requested_at.get(peer))
+                        .is_none_or(|&time| context.now >= time + RESPONSE_TIMEOUT)
+            };
+            let recipients: ReplicaSet = ahead.iter().filter(is_due).collect();
+            self.requested_at.extend(recipients.iter().map(|peer| (peer, context.now)));
             let message = PeerMessage::SyncRequest(SyncRequest::Checkpoint);
-            outbox.push(Action::SendToPeers { recipients: ahead, message, is_urgent: true });
+            outbox.push(Action::SendToPeers { recipients, message, is_urgent: true });
         }
     }
 
@@ -142,8 +153,7 @@ impl StateSync {
         certificate: Certificate,
         manifest: Manifest,
     ) -> Result<Option<Target>, PeerError> {
-        let was_asked = self.asked.contains(sender);
-        self.asked.remove(sender);
+        let was_asked = self.requested_at.remove(&sender).is_some();
         let known_height = context.state.base.position().height.max(self.get_newest_height());
         if !was_asked || certificate.height <= known_height {
             return Ok(None);

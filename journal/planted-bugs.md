@@ -61,3 +61,21 @@ A model that had not written them planted 15 more bugs in the same way, and ran 
 
 Each new test fails with its bug and passes without. The random runs were not tried with the two bugs in limits. The history bug probably
 passed because the simulated history store had the same short delays as the other stores, so its write had ended before a checkpoint was saved.
+
+## Review of weakened tests
+
+By a model that had written none of them.
+
+| Test | As strict as before? | Now |
+|---|---|---|
+| Durability above 1,000 objects | No: once per checkpoint, and one voter | Every vote. After each step, every object that is new or lost a version, and all objects after a fault |
+| Late receipts cause no escalation | No: the assertion was deleted when late workers began to get substitutes, and 60 reads caused 37 | Zero in the first 500 ms and at most one per late replica afterwards. A second test expects zero from 60 isolated late receipts |
+| Late receipts under load | No: its last request avoided the crashed replica, and took 4 ms against a limit of 200 | The read and the lower bound of 80 ms are back. It takes 95 ms |
+| Export, import and export | No: it ignored `retention_seconds`, and the other test would pass if the import used the default | Two rows get different retentions, which must survive within the table's rounding |
+| Retries of 40,000 refused requests | Not in the first seconds. Release 0.2 sent 4,096 in 6 s, because its pacing postponed them all together, and 208,349 in 50 s. The present limit is 24,000 in 6 s, which is 200,000 in 50 s | Unchanged. The limit is exactly the documented budget, and the old one would need a fourfold smaller budget |
+
+| Planted bug | Found by |
+|---|---|
+| Confirm a speculation without comparing the tasks | `speculation_on_a_block_that_never_becomes_final_has_no_effect`. The test that had this name passes, and is now named for what it checks |
+| Claim a version without verifying the stored pages | the check of claims, in three `standby_` scenarios |
+| No lower bound on a block's time | `lying_replica_cannot_backdate_a_block_into_an_outage` |

@@ -13,7 +13,7 @@ use selex_types::{
 
 use crate::agreement::Agreement;
 use crate::client::{ClientEvent, Clients};
-use crate::durability::DurabilityInputs;
+use crate::durability::DurabilityCheck;
 use crate::genesis::{Genesis, Options};
 use crate::network::Conditions;
 use crate::node::{Node, NodeEvent, NodeId, ProcessId};
@@ -57,7 +57,7 @@ pub struct Cluster {
     pub(crate) agreement: Agreement,
     pub(crate) clients: Clients,
     pub(crate) oracle: Oracle,
-    pub(crate) checked_durability_inputs: Option<DurabilityInputs>,
+    pub(crate) last_durability_check: DurabilityCheck,
     /// The response that [`Self::query_replica`] waits for.
     pub(crate) query_response: Option<QueryResponse>,
     /// Each version that a worker received from another replica, with the receiving replica.
@@ -86,7 +86,7 @@ impl Cluster {
             agreement: Agreement::new(control.membership.clone()),
             clients: Clients::new(control.membership.quorums()),
             oracle: Oracle::new(&genesis),
-            checked_durability_inputs: None,
+            last_durability_check: DurabilityCheck::default(),
             query_response: None,
             fetches: Vec::new(),
             options,
@@ -219,7 +219,8 @@ impl Cluster {
     }
 
     pub(crate) fn get_node_mut(&mut self, replica: ReplicaId) -> &mut Node {
-        self.checked_durability_inputs = None;
+        // The caller may change the disks, so the next check reads every object.
+        self.last_durability_check = DurabilityCheck::default();
         &mut self.nodes[self.members[replica.index()]]
     }
 

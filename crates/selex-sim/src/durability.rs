@@ -1,14 +1,16 @@
 //! The safety checks on what is on disk.
 
-use selex_types::{CheckpointVote, Height, ObjectEntry, ObjectId, ReplicaId, ReplicaSet, Sequence};
+use selex_types::{
+    CheckpointVote, ObjectEntry, ObjectId, Position, ReplicaId, ReplicaSet, Sequence,
+};
 
 use crate::Cluster;
 use crate::node::{Node, NodeId};
 
-/// The inputs of the durability check besides the disks.
-#[derive(PartialEq)]
-pub(crate) struct DurabilityInputs {
-    stable_height: Height,
+/// What the last durability check covered.
+#[derive(Default)]
+pub(crate) struct DurabilityCheck {
+    stable_sequence: Sequence,
     faulty: ReplicaSet,
     members: Vec<NodeId>,
 }
@@ -52,21 +54,23 @@ impl Cluster {
     /// Checks that each version of the stable checkpoint would still have a correct holder if
     /// further replicas, up to f in all, became faulty.
     pub(crate) fn check_durability(&mut self) {
-        let (stable_height, faulty) =
-            (self.get_stable_snapshot().position().height, self.get_faulty());
-        let inputs =
-            Some(DurabilityInputs { stable_height, faulty, members: self.members.clone() });
-        let stores = self.nodes.iter_mut().flat_map(|node| node.disks.stores.values_mut());
-        let changed: Vec<_> = stores.flat_map(|store| store.changed_objects.drain(..)).collect();
+        let (snapshot, faulty) = (self.oracle.get_stable_snapshot(), self.get_faulty());
+        let Position { height: stable_height, sequence: stable_sequence, .. } = snapshot.position();
+        let check = DurabilityCheck { stable_sequence, faulty, members: self.members.clone() };
+        let previous = std::mem::replace(&mut self.last_durability_check, check);
         // Only faulty replicas lose held versions other than through their stores' operations. So
-        // with equal inputs, every other object has the holders that it had at the last check.
-        let snapshot = self.oracle.get_stable_snapshot();
-        let entries: Vec<_> = if self.checked_durability_inputs == inputs {
-            changed.into_iter().filter_map(|object| snapshot.find_object(object)).collect()
-        } else {
-            snapshot.iter_objects().collect()
-        };
-        self.checked_durability_inputs = inputs;
+        // each entry that is not selected here has the holders that it had at the previous check.
+        let stores = self.nodes.iter_mut().flat_map(|node| node.disks.stores.values_mut());
+        let changed = stores.flat_map(|store| store.changed_objects.drain(..));
+        let mut entries: Vec<_> =
+            changed.filter_map(|object| snapshot.find_object(object)).collect();
+        if previous.faulty != faulty || previous.members != self.members {
+            entries = snapshot.iter_objects().collect();
+        } else if previous.stable_sequence != stable_sequence {
+            entries.extend(
+                snapshot.iter_objects().filter(|entry| entry.version > previous.stable_sequence),
+            );
+        }
         for entry in entries.into_iter().filter(|entry| !self.oracle.is_lost(entry.object)) {
             let holders = self.get_holders(entry.object).difference(faulty);
             assert!(

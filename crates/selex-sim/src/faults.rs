@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use selex_types::{
-    DiskSpace, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Sequence, Timestamp,
-    WorkerId,
+    DiskSpace, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Sequence, Timestamp, WorkerId,
 };
 
 use crate::byzantine::Behavior;

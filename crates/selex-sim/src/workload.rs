@@ -37,8 +37,11 @@ impl Cluster {
         let min_index = if self.random.random() { 0 } else { new_index };
         let index = self.random.random_range(min_index..=new_index);
         let (client, mut operation) = self.clients.keyed_calls[index].clone();
-        if self.random.random_bool(0.2) {
-            operation = self.draw_operation();
+        match self.random.random_range(0..10) {
+            0 => operation = self.draw_operation(),
+            // It has the same first object, so it conflicts.
+            1 | 2 => operation.cost_us += 1,
+            _ => {}
         }
         let quote = if self.random.random() { "\"" } else { "" };
         self.submit_with_key(client, operation, &format!("{quote}{index}{quote}"));

@@ -1,13 +1,14 @@
 //! Behaviors of a leader.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use selex_types::{
-    BlockPayload, ClientId, Command, ObjectId, Request, RequestBody, RequestId, RequestNumber,
-    RequestTerms, SelectionHints, SessionId, encode,
+    BlockPayload, ClientId, Command, Digest, ObjectId, Request, RequestBody, RequestId,
+    RequestNumber, RequestTerms, SelectionHints, SessionId, encode,
 };
 
 use super::{Behavior, Sender};
@@ -76,7 +77,7 @@ impl Behavior for HostileProposer {
                     load_corrections_us: [i32::MAX, i32::MIN, 0].repeat(random.random_range(0..5)),
                     thread_count: if random.random() { 0 } else { u16::MAX },
                     size_classes: payload.requests.iter().map(|_| random.random::<u8>()).collect(),
-                    full_nodes: Vec::new(),
+                    full_nodes: draw_table_nodes(random),
                 }
             }
             _ => {
@@ -90,6 +91,13 @@ impl Behavior for HostileProposer {
         payload.requests.shuffle(sender.random);
         payload.encode()
     }
+}
+
+/// Returns the roots of popular objects' tables and some of their children, so that tables grow.
+fn draw_table_nodes(random: &mut impl Rng) -> Vec<ObjectId> {
+    let tables = (0..16).map(|index| ObjectId::table(ObjectId(index % 4), Digest(random.random())));
+    let nodes: BTreeSet<_> = tables.flat_map(|table| table.iter_table_path().take(2)).collect();
+    nodes.into_iter().collect()
 }
 
 /// Returns a request in a client's name, validly signed with the replica's own key.

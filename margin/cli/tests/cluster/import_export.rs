@@ -121,9 +121,8 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
 
     let second = create_workspace(first.get_path("output"));
     // Each row gets its own retention, far from the default, so that a lost or exchanged cell shows.
-    let imported_seconds: Vec<u64> = (read_retention_seconds(&first).iter().zip(1..))
-        .map(|(seconds, row_number)| seconds - 1000 * row_number)
-        .collect();
+    let imported_seconds = [3600, 7200];
+    assert_eq!(read_retention_seconds(&first).len(), imported_seconds.len());
     let path = second.get_path("input/retained_trades.csv");
     let header = fs::read_to_string(&path).unwrap().lines().next().unwrap().to_owned();
     let rows = files["retained_trades.csv"].lines().skip(1).zip(&imported_seconds);
@@ -138,11 +137,10 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
     assert_eq!(cancelled["trade"]["is_cancelled"], true);
     second.run_command("export --output output");
     assert_eq!(read_csv_files(&second.get_path("output")), files);
-    assert_eq!(imported_seconds.len(), 2);
-    // An export rounds up, and block time may differ from this clock by a fraction of a second.
-    let elapsed_seconds = imported_at.elapsed().as_secs() + 1;
+    // A table rounds each expiry up to the next minute, and an export to the next second.
+    let elapsed_seconds = imported_at.elapsed().as_secs();
     for (actual, imported) in read_retention_seconds(&second).iter().zip(imported_seconds) {
-        let expected = imported - elapsed_seconds..=imported;
+        let expected = imported - elapsed_seconds..=imported + 61;
         assert!(expected.contains(actual), "retention_seconds is {actual}; expected {expected:?}");
     }
 

@@ -229,6 +229,7 @@ impl Executor {
         // The cluster lost what these stand for, and this execution has just rebuilt it.
         if record.outcome.result == Err(Failure::OutcomeLost) {
             outcome.result = Err(Failure::OutcomeLost);
+            outcome.size_classes.0.clear();
         }
         for (digest, &recorded) in
             outcome.write_digests.iter_mut().zip(&record.outcome.write_digests)

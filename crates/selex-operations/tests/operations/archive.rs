@@ -7,7 +7,7 @@ use selex_operations::{
     Archive, Archiver, Backup, LostObjectPolicy, OperationError, RecoveredState, ReplayOptions,
 };
 use selex_service::ServiceFactory;
-use selex_types::{Failure, Sequence};
+use selex_types::{Failure, RequestBody, RequestTerms, Sequence};
 use tempfile::{TempDir, tempdir};
 
 use crate::backup::{restore_genesis, run_backup};
@@ -231,6 +231,11 @@ async fn lost_outcome_is_listed_by_an_audit_and_rebuilt_by_a_restore() {
         if record.outcome.result.is_ok() {
             record.outcome.result = Err(Failure::OutcomeLost);
             record.outcome.write_digests.fill(selex_types::Digest::LOST);
+            // Only records of the current revision store size classes, and a lost outcome has none.
+            record.outcome.size_classes = Default::default();
+            let terms = Some(RequestTerms::new(record.time, Default::default()));
+            let body = RequestBody { terms, ..record.request.body.clone() };
+            record.request = ledger.administrator.sign(ledger.cluster, body);
             break record.sequence;
         }
     };

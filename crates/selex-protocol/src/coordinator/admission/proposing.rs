@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES};
-use selex_types::{Block, BlockPayload, Report, SelectionHints, Signed, StartNonce, Timestamp};
+use selex_types::{
+    Block, BlockPayload, ObjectId, Report, SelectionHints, Signed, StartNonce, Timestamp,
+};
 
 use super::fairness::Class;
 use super::planning::PlannedBlock;
@@ -134,9 +136,12 @@ impl Admission {
                 Class::Normal => limit.time_ns,
                 Class::Low => low_limit.time_ns,
             };
+            // Each access adds at most a size class or a full node to the hints.
+            let block_bytes =
+                request.byte_count + request.plan.accesses.len() * size_of::<ObjectId>();
             if backlog.get_time_ns() >= class_time_ns
                 || requests.len() == MAX_PROPOSED_REQUEST_COUNT
-                || byte_count + request.byte_count > MAX_BLOCK_BYTES
+                || byte_count + block_bytes > MAX_BLOCK_BYTES
             {
                 return Visit::Stop;
             }
@@ -174,7 +179,7 @@ impl Admission {
                 ineffective_bytes += request.byte_count;
             }
             backlog.push_proposed(request.clone(), self.costs.estimate_time_ns(request));
-            byte_count += request.byte_count;
+            byte_count += block_bytes;
             requests.push(request.clone());
             Visit::Withdraw
         });

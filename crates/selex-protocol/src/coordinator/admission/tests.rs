@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use selex_testing::IncrementService;
+use selex_types::limits::{MAX_ACCESS_COUNT, MAX_BLOCK_BYTES};
 use selex_types::{
-    Answer, Block, ClientProfile, ClientRecord, ControlState, Digest, Height, Now, ObjectId,
-    PublicKey, RequestNumber, RequestOptions, RequestPriority, RequestTerms, ServerMessage,
-    Snapshot,
+    Access, AccessMode, Answer, Block, ClientProfile, ClientRecord, Command, ControlState, Digest,
+    Height, Now, ObjectId, PublicKey, RequestNumber, RequestOptions, RequestPriority, RequestTerms,
+    ServerMessage, Snapshot, get_encoded_length,
 };
 
 use super::*;
@@ -78,6 +79,15 @@ impl Fixture {
 
     /// Submits a write of 20 ms for each of `objects`, and returns how many are admitted.
     fn submit_writes(&mut self, client: ClientId, objects: impl IntoIterator<Item = u64>) -> usize {
+        self.submit_modified_writes(client, objects, |_| ())
+    }
+
+    fn submit_modified_writes(
+        &mut self,
+        client: ClientId,
+        objects: impl IntoIterator<Item = u64>,
+        modify_request: impl Fn(&mut PlannedRequest),
+    ) -> usize {
         let Self { admission, context, outbox, .. } = self;
         let initial_count = admission.count_pooled_requests();
         for object in objects {
@@ -86,6 +96,7 @@ impl Fixture {
                 create_planned_request(client, RequestNumber(self.request_count), ObjectId(object));
             planned.request.body.terms =
                 Some(RequestTerms::new(context.block_clock + self.lifetime, self.options));
+            modify_request(&mut planned);
             planned.digest = planned.request.compute_digest();
             planned.request.signature.0[..32].copy_from_slice(&planned.digest.0);
             let (connection, requests) =
@@ -219,4 +230,22 @@ fn block_interval_follows_the_backlog_only_with_an_embedded_worker() {
         });
         assert_eq!(intervals_ms, expected_ms);
     }
+}
+
+#[test]
+fn full_block_has_space_for_the_hints_of_its_requests() {
+    const REQUEST_BYTES: usize = 2016;
+    let mut fixture = Fixture::new();
+    fixture.context.conditions.median_thread_count = 1000;
+    fixture.advance_clock(Duration::ZERO);
+    let admitted_count = fixture.submit_modified_writes(BUSY, 0..2048, |planned| {
+        let payload = vec![0; REQUEST_BYTES - get_encoded_length(&planned.request)];
+        planned.request.body.command = Command::Service(payload.into());
+        let create_read = |object| Access { object: ObjectId(object), mode: AccessMode::Read };
+        planned.plan.accesses = (0..MAX_ACCESS_COUNT as u64).map(create_read).collect();
+        (planned.plan.cost_us, planned.byte_count) = (1, REQUEST_BYTES);
+    });
+    assert_eq!(admitted_count, 2048);
+    fixture.propose_block();
+    assert_within(fixture.ancestors[0].payload.len(), MAX_BLOCK_BYTES * 3 / 4..MAX_BLOCK_BYTES + 1);
 }

@@ -229,13 +229,11 @@ impl History {
     }
 
     pub fn handle_tick(&mut self, outbox: &mut Outbox, now: LocalTime) {
+        self.feed.handle_tick(outbox, &self.index, now);
         if now < self.next_tick_at {
             return;
         }
         self.next_tick_at = now + WRITE_INTERVAL;
-        if let Some(position) = self.get_certified_position() {
-            self.feed.handle_tick(outbox, &self.index, position, now);
-        }
         self.start_write(outbox);
         self.advance_refill(outbox, now);
     }

@@ -10,7 +10,7 @@ use selex_types::{
 };
 
 use super::certificates::FetchedCheckpoint;
-use super::feed::{ChangeQuery, ChunkChanges};
+use super::feed::ChunkChanges;
 use crate::coordinator::Requester;
 
 /// Who needs the items, and in which form.
@@ -25,8 +25,8 @@ pub(super) enum Reader {
     Verifier { cluster: ClusterId, trusted: Option<Membership>, fetched: FetchedCheckpoint },
     /// A peer that lacks the outcomes of requests that the stable checkpoint covers.
     Receipts { peer: ReplicaId, sequences: BTreeSet<Sequence> },
-    /// The change feed, for one query or else for its cache.
-    Changes { service: Arc<dyn Service>, query: Option<ChangeQuery> },
+    /// The change feed, for its cache.
+    Changes(Arc<dyn Service>),
 }
 
 #[derive(Debug)]
@@ -35,7 +35,7 @@ pub(super) enum Response {
     Peer(ReplicaId, Vec<PeerMessage>),
     Verified { fetched: FetchedCheckpoint, is_trusted: bool },
     Receipts(ReplicaId, Vec<Receipt>),
-    Changes(Option<ChangeQuery>, Vec<ChunkChanges>),
+    Changes(Vec<ChunkChanges>),
 }
 
 /// Work for a thread that may block on the history store.
@@ -101,9 +101,9 @@ impl HistoryRead {
                 });
                 Response::Verified { fetched, is_trusted }
             }
-            Reader::Changes { service, query } => {
+            Reader::Changes(service) => {
                 let describe_chunk = |chunk| ChunkChanges::describe_chunk(&*service, chunk);
-                Response::Changes(query, chunks.iter().map(describe_chunk).collect())
+                Response::Changes(chunks.iter().map(describe_chunk).collect())
             }
             Reader::Receipts { peer, sequences } => {
                 Response::Receipts(peer, create_receipts(&chunks, &sequences))

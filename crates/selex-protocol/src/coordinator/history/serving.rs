@@ -84,7 +84,7 @@ impl History {
         let first = Sequence(query.after.0.saturating_add(1));
         match &self.certified {
             Some(header) if self.find_next_available(first) == first => {
-                self.feed.handle_query(outbox, &self.index, (query, header.manifest.position), now);
+                self.feed.handle_query(outbox, &self.index, (query, header.sequence()), now);
             }
             _ => outbox.respond_to_query(query.requester, QueryResponse::ChangesDiscarded),
         }
@@ -157,9 +157,7 @@ impl History {
                 self.read_limits.client_read_count -= 1;
                 outbox.respond_to_query(requester, response);
             }
-            Response::Changes(query, chunks) => {
-                self.feed.handle_read(outbox, &self.index, (query, chunks), now)
-            }
+            Response::Changes(chunks) => self.feed.handle_read(outbox, &self.index, chunks, now),
             Response::Peer(peer, messages) => {
                 self.read_limits.get_peer_limits(peer).read_count -= 1;
                 messages.into_iter().for_each(|message| outbox.send_to_peer(peer, message));

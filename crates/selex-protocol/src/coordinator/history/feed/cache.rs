@@ -1,0 +1,160 @@
+//! The described chunks from which all clients' queries are answered.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use selex_service::{Service, describe_changes};
+use selex_types::limits::SYNC_CHUNK_BYTES;
+use selex_types::{Change, ChangeBatch, ChunkRange, ClientId, HistoryChunk, LocalTime, Sequence};
+
+use super::ChangeQuery;
+use crate::coordinator::history::index::{HistoryIndex, MAX_BATCH_CHUNK_COUNT};
+
+/// The cache exceeds this by at most one read.
+pub(super) const MAX_CACHE_BYTES: usize = 128 << 20;
+
+/// The changes in one chunk, by recipient and then in order.
+#[derive(Debug)]
+pub(in super::super) struct ChunkChanges {
+    range: ChunkRange,
+    changes: Vec<(ClientId, Change)>,
+    byte_count: usize,
+}
+
+impl ChunkChanges {
+    pub fn describe_chunk(service: &dyn Service, chunk: &HistoryChunk) -> Self {
+        let mut changes = Vec::new();
+        for record in chunk.iter_records().flatten() {
+            let (sequence, time) = (record.sequence, record.time);
+            let descriptions = describe_changes(service, &record).into_iter();
+            changes.extend(
+                descriptions
+                    .map(|(client, json)| (client, Change { sequence, time, json: json.into() })),
+            );
+        }
+        Self::new(chunk.range, changes)
+    }
+
+    /// `changes` are in the order of their requests.
+    pub fn new(range: ChunkRange, mut changes: Vec<(ClientId, Change)>) -> Self {
+        changes.sort_by_key(|&(client, _)| client);
+        let change_bytes: usize = changes.iter().map(|(_, change)| get_change_bytes(change)).sum();
+        Self { range, changes, byte_count: size_of::<Self>() + change_bytes }
+    }
+
+    fn iter_changes(&self, query: ChangeQuery) -> impl Iterator<Item = &Change> {
+        let is_earlier = |(client, change): &(_, Change)| {
+            (*client, change.sequence) <= (query.client, query.after)
+        };
+        let changes = self.changes[self.changes.partition_point(is_earlier)..].iter();
+        changes.map_while(move |(client, change)| (*client == query.client).then_some(change))
+    }
+}
+
+/// Evicts in the order of insertion, so that no client can pin a chunk by repeating its query.
+#[derive(Default)]
+pub(super) struct ChangeCache {
+    /// By last sequence number.
+    chunks: BTreeMap<Sequence, ChunkChanges>,
+    insertions: VecDeque<(LocalTime, Sequence)>,
+    byte_count: usize,
+}
+
+impl ChangeCache {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_chunk(&self, range: ChunkRange) -> Option<&ChunkChanges> {
+        self.chunks.get(&range.end.sequence).filter(|cached| cached.range == range)
+    }
+
+    pub fn insert_chunk(&mut self, chunk: ChunkChanges, now: LocalTime) {
+        let last = chunk.range.end.sequence;
+        self.byte_count += chunk.byte_count;
+        match self.chunks.insert(last, chunk) {
+            Some(replaced) => self.byte_count -= replaced.byte_count,
+            None => self.insertions.push_back((now, last)),
+        }
+    }
+
+    /// Evicts chunks that were inserted up to `inserted_by`, until at most `max_bytes` are left.
+    pub fn evict_chunks(&mut self, max_bytes: usize, inserted_by: LocalTime) {
+        while self.byte_count > max_bytes
+            && let Some((_, last)) = self.insertions.pop_front_if(|(time, _)| *time <= inserted_by)
+        {
+            self.byte_count -= self.chunks.remove(&last).expect("the chunk is cached").byte_count;
+        }
+    }
+
+    /// Returns where the consecutive cached chunks after the request `after` end, within one response.
+    pub fn find_cached_end(&self, index: &HistoryIndex, after: Sequence) -> Sequence {
+        self.iter_chunks(index, after).last().map_or(after, |chunk| chunk.range.end.sequence)
+    }
+
+    pub fn create_batch(&self, index: &HistoryIndex, query: ChangeQuery) -> ChangeBatch {
+        collect_batch(query, self.iter_chunks(index, query.after))
+    }
+
+    fn iter_chunks(
+        &self,
+        index: &HistoryIndex,
+        after: Sequence,
+    ) -> impl Iterator<Item = &ChunkChanges> {
+        let chunks = index.iter_chunks_from(after.next()).take(MAX_BATCH_CHUNK_COUNT);
+        chunks.map_while(|chunk| self.get_chunk(chunk.range))
+    }
+}
+
+/// Returns the changes for `query` in `chunks`, which are consecutive from the request after its
+/// position on, up to about one chunk's size.
+fn collect_batch<'a>(
+    query: ChangeQuery,
+    chunks: impl Iterator<Item = &'a ChunkChanges>,
+) -> ChangeBatch {
+    let (mut batch, mut byte_count) =
+        (ChangeBatch { changes: Vec::new(), through: query.after }, 0);
+    for chunk in chunks.take_while(|chunk| chunk.range.end.sequence <= query.applied) {
+        for change in chunk.iter_changes(query) {
+            batch.changes.push(change.clone());
+            byte_count += get_change_bytes(change);
+            if byte_count >= SYNC_CHUNK_BYTES {
+                return ChangeBatch { through: change.sequence, ..batch };
+            }
+        }
+        batch.through = chunk.range.end.sequence;
+    }
+    batch
+}
+
+pub(super) fn get_change_bytes(change: &Change) -> usize {
+    size_of::<(ClientId, Change)>() + change.json.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{Digest, HistoryPosition, Timestamp};
+
+    use super::*;
+    use crate::coordinator::{ConnectionId, Requester};
+
+    #[test]
+    fn waiting_query_gets_no_change_that_was_ordered_after_its_authorization() {
+        let (client, time) = (ClientId(7), Timestamp(0));
+        let create_position =
+            |number| HistoryPosition { sequence: Sequence(number), digest: Digest::ZERO };
+        let chunks = [1, 2].map(|number| ChunkChanges {
+            range: ChunkRange {
+                base: create_position(number - 1),
+                end: create_position(number),
+                time,
+            },
+            changes: vec![(client, Change { sequence: Sequence(number), time, json: "1".into() })],
+            byte_count: 0,
+        });
+        let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };
+        let query =
+            ChangeQuery { requester, client, roles: 0, after: Sequence(0), applied: Sequence(1) };
+        let batch = collect_batch(query, chunks.iter());
+        assert_eq!((batch.changes.len(), batch.through), (1, Sequence(1)));
+    }
+}

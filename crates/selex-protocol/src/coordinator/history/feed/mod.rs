@@ -1,0 +1,240 @@
+//! Tells each client which certified requests changed its objects.
+//!
+//! No read belongs to one query. Chunks are described once for all recipients and cached, and every
+//! response comes from that cache. New chunks are read as they are certified, and older ones ahead of
+//! the lagging clients' cursors. Those older reads and the responses each have one rate limit for all
+//! clients, who take turns. So the number of watchers does not change what they take from requests.
+
+mod cache;
+mod cursors;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selex_service::{Caller, Service, call_service};
+use selex_types::{
+    ChangeBatch, ClientId, HistorySummary, LocalTime, QueryResponse, RateLimiter, Sequence,
+};
+
+use super::index::{HistoryIndex, MAX_BATCH_CHUNK_COUNT, take_batch};
+use super::reading::{HistoryRead, Reader};
+use crate::HashMap;
+use crate::coordinator::{Action, Outbox, Requester, TICK_INTERVAL};
+pub(super) use cache::ChunkChanges;
+use cache::{ChangeCache, MAX_CACHE_BYTES, get_change_bytes};
+use cursors::Cursors;
+
+/// How long after a query the replica reads ahead, and how long it caches chunks if no client lags.
+const READ_AHEAD_TTL: Duration = Duration::from_secs(10);
+/// What a client is charged for a query, and for each byte of a response, per second of its time.
+const QUERY_COST: Duration = Duration::from_millis(10);
+const RESPONSE_BYTE_COST: Duration = Duration::from_nanos(50);
+/// Limits the reads of older chunks, and the responses to all clients, to 50 MB/s each.
+const SHARED_BYTE_COST: Duration = Duration::from_nanos(20);
+/// Limits the turns of all clients to 5,000 per second.
+const TURN_COST: Duration = Duration::from_micros(200);
+const MAX_WAITING_QUERY_COUNT_PER_CLIENT: usize = 4;
+
+/// A client's query for its changes after a request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ChangeQuery {
+    pub requester: Requester,
+    pub client: ClientId,
+    pub roles: u32,
+    pub after: Sequence,
+    /// The request as of which the client's key and `roles` were read. The response ends there at
+    /// the latest, since the client may lose its access while the query waits.
+    pub applied: Sequence,
+}
+
+struct Watcher {
+    rate_limiter: RateLimiter,
+    /// Oldest first. All are answered in the client's next turn, so a caller that times out and
+    /// repeats its query keeps its index in the queue.
+    waiting_queries: Vec<ChangeQuery>,
+}
+
+pub(super) struct ChangeFeed {
+    service: Arc<dyn Service>,
+    cache: ChangeCache,
+    watchers: HashMap<ClientId, Watcher>,
+    /// Each client with waiting queries, and when the first of them arrived.
+    turns: VecDeque<(ClientId, LocalTime)>,
+    /// The turns that wait for the running read instead.
+    deferred_turns: Vec<(ClientId, LocalTime)>,
+    response_limiter: RateLimiter,
+
+    /// Until `live_until`, the chunks after this request are read without a cursor or a rate limit.
+    live_position: Sequence,
+    live_until: LocalTime,
+    cursors: Cursors,
+    /// The positions whose next request is being read. Empty if no read is running.
+    running_read: Range<Sequence>,
+    read_limiter: RateLimiter,
+}
+
+impl ChangeFeed {
+    pub fn new(service: Arc<dyn Service>) -> Self {
+        Self {
+            service,
+            cache: ChangeCache::default(),
+            watchers: HashMap::default(),
+            turns: VecDeque::new(),
+            deferred_turns: Vec::new(),
+            response_limiter: RateLimiter::new(TICK_INTERVAL),
+            live_position: Sequence(0),
+            live_until: LocalTime(0),
+            cursors: Cursors::default(),
+            running_read: Range::default(),
+            read_limiter: RateLimiter::new(TICK_INTERVAL),
+        }
+    }
+
+    /// Answers `query` in its client's turn. `certified` is the last certified request.
+    pub fn handle_query(
+        &mut self,
+        outbox: &mut Outbox,
+        index: &HistoryIndex,
+        (query, certified): (ChangeQuery, Sequence),
+        now: LocalTime,
+    ) {
+        let caller = Caller { client: query.client, roles: query.roles };
+        if call_service(|| self.service.authorize_watch(caller)).is_err() {
+            return outbox.respond_to_query(query.requester, QueryResponse::Unauthorized);
+        }
+        let watcher = self.watchers.entry(query.client).or_insert_with(|| Watcher {
+            rate_limiter: RateLimiter::new(Duration::from_secs(1)),
+            waiting_queries: Vec::new(),
+        });
+        if query.after > certified || !watcher.rate_limiter.try_charge(now, QUERY_COST) {
+            return send_empty_batch(outbox, query.requester, query.after.min(certified));
+        }
+        if watcher.waiting_queries.is_empty() {
+            self.turns.push_back((query.client, now));
+        } else if watcher.waiting_queries.len() == MAX_WAITING_QUERY_COUNT_PER_CLIENT {
+            let oldest = watcher.waiting_queries.remove(0);
+            send_empty_batch(outbox, oldest.requester, oldest.after);
+        }
+        watcher.waiting_queries.push(query);
+
+        if now >= std::mem::replace(&mut self.live_until, now + READ_AHEAD_TTL) {
+            self.live_position = certified;
+        }
+        let last = index.iter_chunks_from(query.after.next()).take(MAX_BATCH_CHUNK_COUNT).last();
+        let end = last.map_or(query.after, |chunk| chunk.range.end.sequence);
+        let unread = self.cache.find_cached_end(index, query.after)..end.min(self.live_position);
+        if !unread.is_empty() {
+            self.cursors.set_cursor(query.client, query.after, unread, now);
+            self.start_next_read(outbox, index, now);
+        }
+        self.serve_turns(outbox, index, now);
+    }
+
+    pub fn handle_read(
+        &mut self,
+        outbox: &mut Outbox,
+        index: &HistoryIndex,
+        chunks: Vec<ChunkChanges>,
+        now: LocalTime,
+    ) {
+        let start = std::mem::take(&mut self.running_read).start;
+        chunks.into_iter().for_each(|chunk| self.cache.insert_chunk(chunk, now));
+        self.cursors.advance_cursors(start..self.cache.find_cached_end(index, start));
+        self.deferred_turns.drain(..).rev().for_each(|turn| self.turns.push_front(turn));
+        self.serve_turns(outbox, index, now);
+        self.start_next_read(outbox, index, now);
+    }
+
+    pub fn handle_tick(&mut self, outbox: &mut Outbox, index: &HistoryIndex, now: LocalTime) {
+        self.cursors.remove_expired_cursors(now);
+        if self.cursors.is_empty() {
+            self.cache.evict_chunks(0, self.get_oldest_arrival(now) - READ_AHEAD_TTL);
+        }
+        self.serve_turns(outbox, index, now);
+        self.start_next_read(outbox, index, now);
+    }
+
+    fn get_oldest_arrival(&self, now: LocalTime) -> LocalTime {
+        self.turns.front().map_or(now, |&(_, arrived_at)| arrived_at)
+    }
+
+    fn start_next_read(&mut self, outbox: &mut Outbox, index: &HistoryIndex, now: LocalTime) {
+        if !self.running_read.is_empty() {
+            return;
+        }
+        // A state sync leaves a gap, which must not stop the reads of new chunks.
+        let available = index.find_next_available(self.live_position.next());
+        self.live_position = self.cache.find_cached_end(index, Sequence(available.0 - 1));
+        if now < self.live_until
+            && self.start_read(outbox, index, self.live_position..Sequence(u64::MAX)).is_some()
+        {
+            self.live_position = self.running_read.end;
+            return self.cache.evict_chunks(MAX_CACHE_BYTES, now);
+        }
+        // A chunk stays until the clients that waited at its read have had their turns. Otherwise
+        // reads could outrun the responses, and evict each chunk unused.
+        self.cache.evict_chunks(MAX_CACHE_BYTES, self.get_oldest_arrival(now));
+        if self.cache.get_byte_count() <= MAX_CACHE_BYTES
+            && self.read_limiter.has_capacity(now)
+            && let Some(position) = self.cursors.select_position(self.live_position, now)
+        {
+            match self.start_read(outbox, index, position..self.live_position) {
+                Some(byte_count) => {
+                    self.read_limiter.charge_cost(now, SHARED_BYTE_COST * byte_count)
+                }
+                None => self.cursors.stop_cursors(position),
+            }
+        }
+    }
+
+    /// Starts to read the uncached chunks that follow the first of `positions`, and returns their
+    /// bytes. Returns `None` if there are none.
+    fn start_read(
+        &mut self,
+        outbox: &mut Outbox,
+        index: &HistoryIndex,
+        positions: Range<Sequence>,
+    ) -> Option<u32> {
+        let entries =
+            take_batch(index.iter_chunks_from(positions.start.next()).take_while(|chunk| {
+                chunk.range.base.sequence < positions.end
+                    && self.cache.get_chunk(chunk.range).is_none()
+            }));
+        let HistorySummary::Chunk(last) = entries.last()?.summary else { return None };
+        self.running_read = positions.start..last.end.sequence;
+        let read = HistoryRead { entries, reader: Reader::Changes(self.service.clone()) };
+        let byte_count = read.get_byte_count() as u32;
+        outbox.push(Action::ReadHistory(read));
+        Some(byte_count)
+    }
+
+    fn serve_turns(&mut self, outbox: &mut Outbox, index: &HistoryIndex, now: LocalTime) {
+        while self.response_limiter.has_capacity(now)
+            && let Some(turn @ (client, _)) = self.turns.pop_front()
+        {
+            let Watcher { rate_limiter, waiting_queries } =
+                self.watchers.get_mut(&client).expect("a waiting client is a watcher");
+            if waiting_queries.iter().all(|query| self.running_read.contains(&query.after)) {
+                self.deferred_turns.push(turn);
+                continue;
+            }
+            self.response_limiter.charge_cost(now, TURN_COST);
+            for query in waiting_queries.drain(..) {
+                let batch = self.cache.create_batch(index, query);
+                let byte_count = batch.changes.iter().map(get_change_bytes).sum::<usize>() as u32;
+                rate_limiter.charge_cost(now, RESPONSE_BYTE_COST * byte_count);
+                self.response_limiter.charge_cost(now, SHARED_BYTE_COST * byte_count);
+                outbox.respond_to_query(query.requester, QueryResponse::Changes(batch));
+            }
+        }
+    }
+}
+
+fn send_empty_batch(outbox: &mut Outbox, requester: Requester, through: Sequence) {
+    let batch = ChangeBatch { changes: Vec::new(), through };
+    outbox.respond_to_query(requester, QueryResponse::Changes(batch));
+}

@@ -15,6 +15,7 @@ pub fn create_increment_task(
 ) -> Task {
     let accesses = vec![Access { object, mode: AccessMode::Create }];
     Task {
+        yield_count: 0,
         sequence: Sequence(sequence),
         time: Timestamp(0),
         caller: Caller { client: ClientId(0), roles: 0 },

@@ -84,6 +84,10 @@ pub enum RequestPriority {
 }
 
 impl RequestBody {
+    pub fn has_low_priority(&self) -> bool {
+        self.get_options().priority == RequestPriority::Low
+    }
+
     /// Returns whether release 0.1 signed the request.
     pub fn is_legacy_format(&self) -> bool {
         self.terms.is_none()

@@ -155,6 +155,8 @@ pub struct Task {
     pub logic_version: LogicVersion,
     pub idempotency_key: Option<Digest>,
     pub mode: TaskMode,
+    /// Once it is ready, the tasks of up to this many later requests start before it.
+    pub yield_count: u32,
     /// The failure that the order decided for a request with an idempotency key. The task only
     /// retains it under that key, so `plan` has no other objects than the key tables.
     pub rejection: Option<Box<Failure>>,

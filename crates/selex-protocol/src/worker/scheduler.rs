@@ -3,7 +3,8 @@
 //! A task waits in the backlog, is admitted to collect its inputs, becomes ready, and runs. Each
 //! step takes shared writes first, then the oldest task. Admission bounds the bytes that waiting
 //! tasks keep in memory. Later tasks return to the backlog to make room for earlier ones, which they
-//! may be waiting for, so the bound cannot deadlock.
+//! may be waiting for, so the bound cannot deadlock. Only a ready task yields to later ones, since it
+//! waits for none of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,18 +31,23 @@ const MIN_COST_US: u32 = 25;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
     is_ordinary: bool,
+    /// The last request whose task goes before this one.
+    yields_through: Sequence,
     sequence: Sequence,
 }
 
 impl Rank {
+    /// Returns the rank of `task` once it is ready.
     pub fn of_task(task: &Task) -> Self {
         let is_ordinary = !task.plan.iter_writes().any(|object| object.is_shared());
-        Self { is_ordinary, sequence: task.sequence }
+        let yields_through = Sequence(task.sequence.0 + u64::from(task.yield_count));
+        Self { is_ordinary, yields_through, sequence: task.sequence }
     }
 }
 
 struct PendingTask {
     task: Task,
+    /// The rank for admission.
     rank: Rank,
     /// One per access. Empty until the task is admitted.
     inputs: Vec<Option<Object>>,
@@ -132,7 +138,7 @@ impl Scheduler {
         if self.is_pending(sequence) {
             return;
         }
-        let rank = Rank::of_task(&task);
+        let rank = Rank { yields_through: sequence, ..Rank::of_task(&task) };
         self.missing_inputs.extend(iter_input_keys(&task).map(|key| (key, sequence)));
         self.backlog.insert(rank);
         let progress = TaskProgress { received_at: now, ready_at: now, acquired_bytes: 0 };
@@ -252,13 +258,13 @@ impl Scheduler {
             while let Some(rank) = self.pop_admissible_task() {
                 self.admit_task(context, fetcher, rank);
             }
-            if !self.can_start_execution() {
-                return;
-            }
             let mut ready = self.ready.iter();
             let Some(&rank) = ready.find(|rank| !self.running.contains_key(&rank.sequence)) else {
                 return;
             };
+            if !self.can_start_execution(rank) {
+                return;
+            }
             self.start_execution(context, rank.sequence);
         }
     }
@@ -284,7 +290,7 @@ impl Scheduler {
         }
         self.missing_inputs.extend(iter_input_keys(&pending.task).map(|key| (key, rank.sequence)));
         self.admitted.remove(&rank);
-        self.ready.remove(&rank);
+        self.ready.remove(&Rank::of_task(&pending.task));
         self.backlog.insert(rank);
     }
 
@@ -297,7 +303,7 @@ impl Scheduler {
         self.admitted.insert(rank);
         let keys: Vec<ObjectVersion> = iter_input_keys(&pending.task).collect();
         if keys.is_empty() {
-            self.ready.insert(rank);
+            self.ready.insert(Rank::of_task(&pending.task));
         }
         for key in keys {
             self.request_input(context, fetcher, rank.sequence, key);
@@ -343,13 +349,15 @@ impl Scheduler {
         pending.progress.ready_at = now;
         self.prefetch_bytes += pending.count_prefetch_bytes();
         if pending.inputs.iter().all(Option::is_some) {
-            self.ready.insert(pending.rank);
+            self.ready.insert(Rank::of_task(&pending.task));
         }
     }
 
     /// One execution per thread is queued ahead, so that no thread waits for the state machine.
-    fn can_start_execution(&self) -> bool {
-        self.running.len() < 2 * self.thread_count
+    /// A task that yields is not, since a thread could take it before a later task is queued.
+    fn can_start_execution(&self, rank: Rank) -> bool {
+        let count_per_thread = if rank.yields_through > rank.sequence { 1 } else { 2 };
+        self.running.len() < count_per_thread * self.thread_count
             || self.running_cost_us < QUEUED_COST_US_PER_THREAD * self.thread_count as u64
     }
 
@@ -375,9 +383,9 @@ impl Scheduler {
     fn remove_task(&mut self, sequence: Sequence) -> Option<PendingTask> {
         let pending = self.tasks.remove(&sequence)?;
         self.prefetch_bytes -= pending.count_prefetch_bytes();
-        for stage in [&mut self.backlog, &mut self.admitted, &mut self.ready] {
-            stage.remove(&pending.rank);
-        }
+        self.backlog.remove(&pending.rank);
+        self.admitted.remove(&pending.rank);
+        self.ready.remove(&Rank::of_task(&pending.task));
         Some(pending)
     }
 

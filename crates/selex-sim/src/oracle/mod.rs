@@ -28,7 +28,7 @@ use crate::service::DigestService;
 #[derive(Default)]
 struct Record {
     request_digest: Option<Digest>,
-    /// Without locations, which differ between replicas.
+    /// Without locations and `yield_count`, which differ between replicas.
     task: Option<Task>,
     result: Option<RequestResult>,
     write_digests: Option<Vec<Digest>>,
@@ -158,6 +158,7 @@ impl Oracle {
     pub fn record_task(&mut self, task: &Task) {
         let (mut task, sequence) = (task.clone(), task.sequence);
         task.mode = Default::default();
+        task.yield_count = 0;
         for input in &mut task.inputs {
             if let TaskInput::Version { location, .. } = input {
                 *location = None;

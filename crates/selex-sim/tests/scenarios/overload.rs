@@ -1,7 +1,7 @@
 //! Overload by callers that give up, and one client's effect on the others.
 
 use selex_sim::{Load, Operation, RequestHandle};
-use selex_types::{AdminCommand, Refusal, RequestPriority, Stage};
+use selex_types::{AdminCommand, Refusal, RequestOptions, RequestPriority, Stage};
 
 use crate::*;
 
@@ -153,6 +153,62 @@ fn low_priority_requests_use_the_spare_capacity_and_delay_no_others() {
     let [live, bulk] = handles.map(|handles| compute_figures(&cluster, &handles, 3 * SECOND));
     assert!(live.p99 < 50 * MILLISECOND && live.failure_p99.is_none(), "{live:?}");
     assert!(bulk.accepted_share > 0.8 * 0.5, "{bulk:?}");
+}
+
+/// Returns traffic that keeps 1,024 requests with a low priority in flight, one object after another.
+fn create_sweep(
+    create_operation: fn(ObjectId) -> Operation,
+) -> impl FnMut(&mut Cluster) -> Vec<RequestHandle> {
+    let (mut pending, mut objects) = (Vec::new(), (1..2000).cycle().map(ObjectId));
+    move |cluster| {
+        pending.retain(|&handle| cluster.get_submission(handle).accepted.is_none());
+        let submit = |object| {
+            let operation = Operation { cost_us: 4000, ..create_operation(object) };
+            let options = RequestOptions { priority: RequestPriority::Low, ..Default::default() };
+            let request = cluster.prepare_operation(GREEDY_CLIENT, operation, options);
+            cluster.send_request(&request, Duration::MAX)
+        };
+        let handles: Vec<_> = objects.by_ref().take(1024 - pending.len()).map(submit).collect();
+        pending.extend(&handles);
+        handles
+    }
+}
+
+#[test]
+fn sweep_of_an_idle_cluster_uses_its_capacity_and_is_no_overload() {
+    let mut cluster = start_loaded_cluster();
+    let [_, handles] =
+        offer_load(&mut cluster, &create_load(0.0), 3 * SECOND, create_sweep(Operation::read));
+    let sweep = compute_figures(&cluster, &handles, 3 * SECOND);
+    assert_eq!(count_overloaded_replicas(&cluster), 0);
+    assert!(sweep.accepted_share > 0.8, "{sweep:?}");
+}
+
+#[test]
+fn live_requests_pass_the_tasks_of_a_sweep() {
+    for create_operation in [Operation::read, Operation::write] {
+        let (mut cluster, load) = (start_loaded_cluster(), create_load(0.5));
+        let alone = measure_load(&mut cluster, &load, 2 * SECOND, |_| vec![]);
+        let handles = offer_load(&mut cluster, &load, 3 * SECOND, create_sweep(create_operation));
+        let [live, sweep] = handles.map(|handles| compute_figures(&cluster, &handles, 3 * SECOND));
+        // Executions are not preempted, and each takes 4 ms.
+        assert!(live.p99 < alone.p99 + 8 * MILLISECOND, "{alone:?}, then {live:?}");
+        assert!(sweep.accepted_share > 0.8 * 0.5, "{sweep:?}");
+        assert_eq!(count_overloaded_replicas(&cluster), 0);
+        assert_eq!(cluster.sum_statuses(|status| status.counters.demotion_count), 0);
+    }
+}
+
+#[test]
+fn ordered_tasks_of_a_sweep_finish_during_an_overload() {
+    let mut cluster = start_loaded_cluster();
+    offer_load(&mut cluster, &create_load(0.0), SECOND, create_sweep(Operation::write));
+    offer_load(&mut cluster, &create_load(3.0), 2 * SECOND, |cluster| {
+        let age_ms = cluster.sum_statuses(|status| status.progress.oldest_request_age_ms) / 4;
+        assert!(age_ms < 500, "{age_ms}");
+        vec![]
+    });
+    assert_eq!(cluster.sum_statuses(|status| status.counters.demotion_count), 0);
 }
 
 #[test]

@@ -23,6 +23,7 @@ pub(super) struct Backlog {
     proposed_counts: RandomHashMap<u64, u64>,
     ordered: HashMap<Sequence, Item>,
     time_ns: u64,
+    normal_time_ns: u64,
     cost_us: u64,
     ordered_cost_us: u64,
     client_times_ns: RandomHashMap<ClientId, u64>,
@@ -36,6 +37,7 @@ struct Item {
     client: ClientId,
     cost_us: u64,
     time_ns: u64,
+    is_normal: bool,
     link: Option<Link>,
 }
 
@@ -43,6 +45,11 @@ impl Backlog {
     /// Returns the cluster's estimated time for all requests.
     pub fn get_time_ns(&self) -> u64 {
         self.time_ns
+    }
+
+    /// Leaves out the requests with a low priority, which a new request would pass.
+    pub fn get_normal_time_ns(&self) -> u64 {
+        self.normal_time_ns
     }
 
     pub fn get_client_time_ns(&self, client: ClientId) -> u64 {
@@ -80,13 +87,23 @@ impl Backlog {
     pub fn push_proposed(&mut self, request: Arc<PlannedRequest>, time_ns: u64) -> u64 {
         let cost_us = request.get_charged_cost_us();
         let client = request.request.body.id.client;
+        let is_normal = !request.request.body.has_low_priority();
         self.time_ns += time_ns;
+        self.normal_time_ns += u64::from(is_normal) * time_ns;
         self.cost_us += cost_us;
         *self.client_times_ns.entry(client).or_default() += time_ns;
         let digest_hash = self.hash_digest(request.digest);
         *self.proposed_counts.entry(digest_hash).or_default() += 1;
         let (chain_us, link) = self.chains.add_request(&request.plan, cost_us);
-        self.proposed.push_back(Item { request, digest_hash, client, cost_us, time_ns, link });
+        self.proposed.push_back(Item {
+            request,
+            digest_hash,
+            client,
+            cost_us,
+            time_ns,
+            is_normal,
+            link,
+        });
         chain_us
     }
 
@@ -142,7 +159,9 @@ impl Backlog {
         self.finish_requests(&covered);
     }
 
-    fn subtract_item(&mut self, Item { request, client, cost_us, time_ns, link, .. }: Item) {
+    fn subtract_item(&mut self, item: Item) {
+        let Item { request, client, cost_us, time_ns, is_normal, link, .. } = item;
+        self.normal_time_ns -= u64::from(is_normal) * time_ns;
         self.time_ns -= time_ns;
         self.cost_us -= cost_us;
         subtract_from_entry(&mut self.client_times_ns, client, time_ns);

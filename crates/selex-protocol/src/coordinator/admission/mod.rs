@@ -115,6 +115,9 @@ impl Admission {
             let period = &mut self.pacing.period;
             period.request_count += 1;
             period.cost_us += request.get_charged_cost_us();
+            if !request.request.body.has_low_priority() {
+                period.normal_cost_us += request.get_charged_cost_us();
+            }
             period.time_ns += match &pooled {
                 Some(pooled) => pooled.demand.time_ns,
                 None => self.costs.estimate_time_ns(request),
@@ -124,9 +127,12 @@ impl Admission {
         let received_at = pooled.request.received_at.unwrap_or(pooled.arrived_at);
         // Only the proposer has both ends of these stages on one clock.
         if let Some(proposed_at) = block.proposed_at {
-            let client_wait = Duration::from_millis(pooled.request.call_progress.wait_ms.into());
-            outbox.stages.record_duration(Stage::Client, client_wait);
-            outbox.stages.record_duration(Stage::Pool, proposed_at.duration_since(received_at));
+            // A low priority waits by design, and long waits in these stages mean overload.
+            if pooled.demand.class != fairness::Class::Low {
+                let wait_ms = pooled.request.call_progress.wait_ms;
+                outbox.stages.record_duration(Stage::Client, Duration::from_millis(wait_ms.into()));
+                outbox.stages.record_duration(Stage::Pool, proposed_at.duration_since(received_at));
+            }
             outbox
                 .stages
                 .record_duration(Stage::Agreement, context.now.duration_since(proposed_at));

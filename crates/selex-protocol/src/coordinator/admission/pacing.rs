@@ -42,6 +42,8 @@ pub(super) struct Period {
     /// Sums over the ordered requests.
     pub request_count: u64,
     pub cost_us: u64,
+    /// Requests with a low priority only use spare capacity, so they must not space the blocks.
+    pub normal_cost_us: u64,
     pub time_ns: u64,
     /// The least time for the pooled normal requests.
     min_pooled_ns: u64,
@@ -89,7 +91,7 @@ impl Admission {
             self.window.record_sample(sample, self.get_nominal_window(context));
         }
         let capacity_us = self.costs.compute_capacity_us(elapsed).max(1);
-        let utilization_percent = 100 * period.cost_us / capacity_us;
+        let utilization_percent = 100 * period.normal_cost_us / capacity_us;
         let step = BLOCK_INTERVALS.iter().rfind(|(percent, _)| utilization_percent >= *percent);
         self.pacing.min_block_interval = match step {
             Some(&(_, interval)) if context.config.tuning.shares_cores_with_worker => interval,
@@ -103,7 +105,8 @@ impl Admission {
     /// Sets the time from the latest proposal, which the backlog must include, to the next one.
     pub fn update_block_interval(&mut self, context: &Context, outbox: &mut Outbox) {
         let queue_time = match context.config.tuning.shares_cores_with_worker {
-            true => Duration::from_nanos(self.backlog.get_time_ns()).saturating_sub(QUEUE_RESERVE),
+            true => Duration::from_nanos(self.backlog.get_normal_time_ns())
+                .saturating_sub(QUEUE_RESERVE),
             false => Duration::ZERO,
         };
         let max_interval = MAX_BLOCK_INTERVAL / if self.pacing.is_saturated { 1 } else { 2 };

@@ -150,7 +150,9 @@ impl Admission {
                 && client_time_ns
                     > (light_time_ns * u64::from(demand.weight)).min(low_limit.time_ns);
             let chain_limit_us = match demand.class {
-                Class::Normal if is_heavy && backlog.get_time_ns() >= heavy_limit.time_ns => {
+                Class::Normal
+                    if is_heavy && backlog.get_normal_time_ns() >= heavy_limit.time_ns =>
+                {
                     return Visit::SkipLane;
                 }
                 Class::Normal if is_heavy => heavy_limit.chain_us,

@@ -155,6 +155,9 @@ impl RequestTracker {
     ) {
         let (stored, replica) = (&self.log[sequence], producer.replica);
         let lag = stored.timing.get_lag(context.now).unwrap_or_default();
+        if stored.timing.has_low_priority && lag > context.suspicion.hedge_delay {
+            return;
+        }
         // Lateness counts against a bucket's owner, so a sibling's receipt must clear it. Without
         // lateness, the lookup is not worth its cache miss.
         let has_slow_workers = context.suspicion.slow_worker_replicas.contains(replica);

@@ -145,6 +145,7 @@ impl RequestTracker {
         let timing = &mut stored.timing;
         let lag = timing.get_lag(context.now);
         let is_newly_late = lag > Some(context.suspicion.hedge_delay)
+            && !timing.has_low_priority
             && !std::mem::replace(&mut timing.has_reported_lateness, true);
         if !is_newly_late && timeouts == 0 {
             return;

@@ -10,6 +10,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::log::{Execution, Purpose};
 use super::{RequestTracker, StoredRequest};
+use crate::coordinator::admission::PlannedRequest;
 use crate::coordinator::exchange::ExecutionCost;
 use crate::coordinator::{Context, Outbox};
 
@@ -232,8 +233,15 @@ impl RequestTracker {
         let stored = &self.log[sequence];
         let task = stored.define_task().create_task(mode);
         let task = task.expect("a request with executors is for the service");
-        let task = self.locate_inputs(context, task, worker);
+        let yield_count = self.compute_yield_count(&stored.request);
+        let task = self.locate_inputs(context, Task { yield_count, ..task }, worker);
         outbox.send_to_worker(worker, WorkerCommand::Execute(task));
+    }
+
+    /// Returns [`Task::yield_count`]. With as many requests as are in flight, a low priority about
+    /// doubles a task's wait at most, whatever the rate and the costs. So it never starves.
+    pub(super) fn compute_yield_count(&self, request: &PlannedRequest) -> u32 {
+        if request.request.body.has_low_priority() { self.log.uncertified_count as u32 } else { 0 }
     }
 
     /// Adds the locations of the inputs that final requests have written, as far as they are known.

@@ -66,6 +66,9 @@ pub(crate) struct StoredRequest {
 pub(super) struct Timing {
     /// The block was old when it arrived, so the request is probably certified elsewhere.
     pub is_late: bool,
+    /// Its tasks yield to others. So a late receipt needs no hedge and says nothing of its executor,
+    /// until it is overdue.
+    pub has_low_priority: bool,
     pub ordered_at: LocalTime,
     pub dispatched_at: LocalTime,
     /// When this replica had its own outcome.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use selex_types::{
     ExecutionMode, ExecutionUsage, LocalTime, ObjectVersion, Outcome, RateLimiter, Sequence,
-    SpeculationId, TaskMode, WorkerCommand, WorkerId,
+    SpeculationId, Task, TaskMode, WorkerCommand, WorkerId,
 };
 
 use super::RequestTracker;
@@ -111,7 +111,8 @@ impl RequestTracker {
             definition.request.get_charged_cost_us(),
         );
         self.loads.add_load(worker, cost_us);
-        let located = self.locate_inputs(context, task, worker);
+        let yield_count = self.compute_yield_count(&definition.request);
+        let located = self.locate_inputs(context, Task { yield_count, ..task }, worker);
         outbox.send_to_worker(worker, WorkerCommand::Speculate { id, task: located });
         outbox.counters.speculated_request_count += 1;
         let speculation = Speculation {

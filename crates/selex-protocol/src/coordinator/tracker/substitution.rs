@@ -59,6 +59,7 @@ impl RequestTracker {
         }
         let stalled = self.find_slow_replicas(context, stored, all, WorkerHealth::Stalled);
         if !stored.timing.is_late
+            && !stored.timing.has_low_priority
             && is_replacement(context, stored, stalled, hedge_round)
             && let Some(worker) =
                 self.loads.admit_hedge(context, anchor, stored.get_charged_cost_us())

@@ -56,6 +56,7 @@ impl TaskDefinition {
             logic_version,
             idempotency_key: body.get_idempotency_key().map(|key| key.0),
             mode,
+            yield_count: 0,
             rejection: self.request.rejection.clone(),
             payload: payload.clone(),
             plan: self.request.plan.clone(),

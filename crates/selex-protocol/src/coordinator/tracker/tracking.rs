@@ -51,9 +51,10 @@ impl RequestTracker {
         let expected = if is_each_expected { executors } else { ReplicaSet::EMPTY };
         let queued_us = (expected.difference(context.suspicion.suspected).iter())
             .map(|executor| self.log.get_expected_cost_us(executor));
+        let has_low_priority = request.request.body.has_low_priority();
         let queue_time = Duration::from_micros(
             queued_us.max().unwrap_or(0) / context.peers.get_median_thread_count(),
-        );
+        ) * (1 + u32::from(has_low_priority));
         self.log.push(StoredRequest {
             sequence,
             block_time: context.state.position.time,
@@ -72,6 +73,7 @@ impl RequestTracker {
             waiting_peers: ReplicaSet::EMPTY,
             timing: Timing {
                 is_late,
+                has_low_priority,
                 ordered_at: context.now,
                 queue_time,
                 expected,

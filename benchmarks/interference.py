@@ -61,7 +61,7 @@ class Run:
         self.bench = self.start_process(
             "bench.log",
             *(self.selex, "bench", "--workload", workload, "--seed", self.arguments.seed),
-            *("--set", f"state.portfolio_count={portfolio_count}", "--shard", "0/16"),
+            *("--set", f"state.portfolio_count={portfolio_count}", "--shard", "0/64"),
             *("--replicas", self.arguments.replicas, "--work-directory", self.directory),
             *("--report", self.directory / "report.json", *["--no-pin"] * self.arguments.no_pin),
         )
@@ -99,7 +99,7 @@ class Run:
         self.wait_for_phases(len(self.phases))
         self.bench.wait()
         report = json.loads((self.directory / "report.json").read_text())
-        print("phase            live/s  ordered/s  p50 ms  p99 ms  executions  cores  overloaded")
+        print("phase            live/s  ordered/s  p50 ms  p99 ms  executed/s  cores  overloaded")
         for index, (phase, live) in enumerate(zip(self.phases, report["phases"], strict=True)):
             (start_s, before), (end_s, after) = self.samples[index : index + 2]
             rates = {name: (after[name] - before.get(name, 0)) / (end_s - start_s) for name in after}
@@ -117,7 +117,7 @@ class Run:
 
 def measure_watchers(run: Run) -> None:
     arguments = run.arguments
-    durations_s = {"connecting": 9, "paused": arguments.lag_s - 3, "resuming": 12, "following": 8}
+    durations_s = {"connecting": 16, "paused": arguments.lag_s - 10, "resuming": 10, "following": 6}
     run.start_load("many_objects", 60_000, [Phase(*item, 15_000) for item in durations_s.items()])
     hosts = {
         f"watchers-{index}.json": run.start_process(

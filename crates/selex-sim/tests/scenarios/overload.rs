@@ -212,6 +212,18 @@ fn ordered_tasks_of_a_sweep_finish_during_an_overload() {
 }
 
 #[test]
+fn sweep_and_live_requests_finish_while_an_executor_is_paused() {
+    let (mut cluster, mut sweep) = (start_loaded_cluster(), create_sweep(Operation::write));
+    let [mut handles, _] = offer_load(&mut cluster, &create_load(0.3), SECOND, &mut sweep);
+    cluster.pause_replica(ReplicaId(2));
+    let [later_handles, _] = offer_load(&mut cluster, &create_load(0.3), 2 * SECOND, &mut sweep);
+    handles.extend(later_handles);
+    cluster.wait_for_all_answers();
+    let live = compute_figures(&cluster, &handles, 3 * SECOND);
+    assert!(live.p99 < 200 * MILLISECOND && live.failure_p99.is_none(), "{live:?}");
+}
+
+#[test]
 fn administrator_suspends_a_client_at_once_under_overload() {
     let mut cluster = start_loaded_cluster();
     let load = Load { timeout: Duration::MAX, ..create_load(3.0) };

@@ -1,6 +1,7 @@
 """Runs replicas and a gateway on loopback with the commands of docs/operations.md."""
 
 import asyncio
+import csv
 import itertools
 import json
 import os
@@ -11,6 +12,7 @@ import socket
 import subprocess
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -21,6 +23,10 @@ REPLICAS = range(10)
 FAULT_LIMIT = 3
 # Some commands wait forever for a cluster that has stopped.
 COMMAND_TIMEOUT_S = 90
+# The four high bits of a table node's identifier.
+TABLE_NODE_KIND = 0b1011
+# The identifiers of one table's nodes differ only in this many low bits.
+NODE_INDEX_BIT_COUNT = 25
 
 
 async def send_http_request(
@@ -205,6 +211,14 @@ class Cluster:
         await self.run_program("audit", "--archive", self.archive)
         output = await self.run_program("history", "--archive", self.archive)
         return [json.loads(line) for line in output.splitlines()]
+
+    async def count_largest_table_nodes(self) -> int:
+        """Counts them in an export, where each trade's key starts with its node's identifier."""
+        output_directory = self.work_directory / "export"
+        await self.run_command("export", "--output", output_directory)
+        rows = csv.DictReader((output_directory / "retained_trades.csv").read_text().splitlines())
+        nodes = {int(row["key"][:16], 16) for row in rows}
+        return max(Counter(node >> NODE_INDEX_BIT_COUNT for node in nodes if node >> 60 == TABLE_NODE_KIND).values())
 
     async def replace_replica(self, replica: int) -> None:
         """Starts a new member in the slot. The old process keeps running, if it still does."""

@@ -21,14 +21,20 @@ from risk import Json
 
 HOT_PORTFOLIO_COUNT = 6
 RECENT_COUNT = 20
+# The probability per operation that a trade of any age is added to the recent trades.
+OLD_TRADE_SHARE = 0.15
+TRADE_OPERATIONS = ("book_trade", "clear_trade")
 
 # The weight, the client, the operation's name and its parameters.
 Choice = tuple[float, str, str, Json]
 
 
 class OperationGenerator:
-    def __init__(self, generator: random.Random) -> None:
+    def __init__(self, generator: random.Random, hot_share: float = 0) -> None:
+        """`hot_share` is the extra share of operations whose first portfolio has index 0."""
         self.generator = generator
+        self.hot_share = hot_share
+        self.all_trades: list[Json] = []
         self.trades: deque[Json] = deque(maxlen=RECENT_COUNT)
         self.orders: deque[Json] = deque(maxlen=RECENT_COUNT)
         self.opened_count = 0
@@ -40,6 +46,8 @@ class OperationGenerator:
     def generate_operation(self) -> tuple[str, Json]:
         """Returns the name of a client that has the role for the operation, and the operation."""
         generator = self.generator
+        if self.all_trades and generator.random() < OLD_TRADE_SHARE:
+            self.trades.append(generator.choice(self.all_trades))
         first, second, third = self._choose_portfolios()
         portfolio, pair = {"portfolio": first}, {"source": first, "destination": second}
         trade = self.generate_trade()
@@ -100,8 +108,9 @@ class OperationGenerator:
         ]
         [(_, client, name, parameters)] = generator.choices(choices, [it[0] for it in choices])
         operation = parameters | {"operation": name}
-        if name in ("book_trade", "clear_trade"):
+        if name in TRADE_OPERATIONS:
             self.trades.append(operation)
+            self.all_trades.append(operation)
         elif name == "reserve_margin":
             self.orders.append(operation)
         elif name == "open_portfolio":
@@ -122,7 +131,10 @@ class OperationGenerator:
 
     def _choose_portfolios(self) -> list[str]:
         count = self.generator.choice([HOT_PORTFOLIO_COUNT, LARGE_PORTFOLIO_COUNT, PORTFOLIO_COUNT])
-        return [get_portfolio_name(index) for index in self.generator.sample(range(count), 3)]
+        indexes = self.generator.sample(range(count), 3)
+        if self.generator.random() < self.hot_share:
+            indexes = [0, *self.generator.sample(range(1, count), 2)]
+        return [get_portfolio_name(index) for index in indexes]
 
     def _generate_price(self, instrument: str) -> str:
         return f"{generate_price(self.generator, instrument):f}"

@@ -94,8 +94,9 @@ async def record_history(
     cluster.restart_gateway()
     cluster.start_archiver()
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
-    traffic, failures = Traffic(cluster, f"{options.seed} {len(restored.calls)}", options.rate), []
-    traffic.calls += restored.calls
+    seed, failures = f"{options.seed} {len(restored.calls)}", []
+    traffic = Traffic(cluster, seed, options.rate, options.hot_share)
+    traffic.add_earlier_calls(restored.calls)
     monitors = Monitors(cluster, len(restored.records) + 1)
     sender = asyncio.create_task(traffic.send_forever())
     sampler = asyncio.create_task(monitors.sample_status())
@@ -130,6 +131,9 @@ async def record_history(
             failures.append(f"change feed: it stopped at {reader.next_sequence}: {task}")
     if late_monitors.changes != monitors.changes:
         failures.append("change feed: it has other changes when it is read again")
+    if options.hot_share:
+        print("nodes of the largest table:", count := await cluster.count_largest_table_nodes())
+        failures += [] if count > 1 else ["coverage: no table grew; raise --rate or --hot-share"]
     changes = restored.changes + monitors.changes
     return History(calls, restored.records + records, changes, monitors.status_samples, failures)
 
@@ -193,6 +197,12 @@ def add_common_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--program", default="selex", help="the selex binary")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=float, default=200, help="requests per second")
+    parser.add_argument(
+        "--hot-share",
+        type=float,
+        default=0,
+        help="the extra share of requests on one portfolio, whose table must grow past one node",
+    )
 
 
 def add_local_arguments(parser: argparse.ArgumentParser) -> None:

@@ -17,7 +17,7 @@ PROGRAM = os.environ.get("SELEX", str(DEBUG_BUILD))
 
 def test_every_reply_equals_that_of_the_model(tmp_path: Path) -> None:
     cluster = Cluster(PROGRAM, tmp_path / "run")
-    options = Namespace(seed=1, rate=100)
+    options = Namespace(seed=1, rate=100, hot_share=0)
     history = check_history(cluster, options.seed, run_scenario(cluster, inject_no_fault, options))
     statuses = {outcome.get("status") for call in history.calls for outcome in call.outcomes}
     assert statuses >= {"applied", "insufficient_margin", "insufficient_position", "outside_band"}

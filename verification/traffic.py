@@ -18,7 +18,7 @@ from book import (
 from checker import Call, is_read
 from cluster import Cluster
 from model import PORTFOLIO_PARAMETERS, list_portfolio_names
-from operations import OperationGenerator
+from operations import TRADE_OPERATIONS, OperationGenerator
 from risk import Json
 from routes import Attempt, Routes, is_command_possible
 
@@ -38,14 +38,25 @@ ABANDONMENT_TIMEOUTS_S = (0.005, 0.02, 0.05, 0.3, 1.5)
 
 
 class Traffic:
-    def __init__(self, cluster: Cluster, seed: str, rate_per_s: float) -> None:
+    def __init__(
+        self, cluster: Cluster, seed: str, rate_per_s: float, hot_share: float = 0
+    ) -> None:
         self.cluster = cluster
         self.generator = random.Random(seed)
-        self.operations = OperationGenerator(self.generator)
+        self.operations = OperationGenerator(self.generator, hot_share)
         self.routes = Routes(cluster)
         self.rate_per_s = rate_per_s
         self.calls: list[Call] = []
         self.tasks: list[asyncio.Task[None]] = []
+
+    def add_earlier_calls(self, calls: list[Call]) -> None:
+        """Adds the calls from before a restore or an upgrade. New calls refer to their trades."""
+        self.calls += calls
+        self.operations.all_trades += [
+            call.operation
+            for call in calls
+            if call.sequence and call.operation.get("operation") in TRADE_OPERATIONS
+        ]
 
     async def send_forever(self) -> None:
         """Sends at Poisson times, whether or not replies arrive."""

@@ -309,3 +309,41 @@ fn run_operation(
     }
     Ok(StoreResult::Done(store.get_disk_space()?))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{File, read_dir};
+    use std::os::unix::fs::FileExt;
+
+    use selex_types::Object;
+
+    use super::*;
+
+    #[test]
+    fn verifying_write_does_not_reuse_the_damaged_page_of_an_outdated_copy() {
+        for verifies_stored_pages in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let store = ObjectStore::open(directory.path(), 1).unwrap();
+            let object = Object::from_bytes(vec![7; 1000].into()).unwrap();
+            let write_version = |version, verifies_stored_pages| {
+                let key = ObjectVersion { object: ObjectId(1), version };
+                let write = VersionWrite { key, object: object.clone(), verifies_stored_pages };
+                run_operation(&store, StoreOperation::Write(vec![write])).unwrap();
+                run_operation(&store, StoreOperation::Sync).unwrap();
+                key
+            };
+            write_version(Sequence(1), false);
+            let path = (read_dir(directory.path()).unwrap().map(|entry| entry.unwrap()))
+                .find(|entry| entry.file_name().to_string_lossy().contains("pages"))
+                .unwrap()
+                .path();
+            File::options().write(true).open(path).unwrap().write_all_at(&[0], 500).unwrap();
+            let key = write_version(Sequence(2), verifies_stored_pages);
+            let expected = match verifies_stored_pages {
+                true => Loaded::Found { version: key.version, object },
+                false => Loaded::Damaged,
+            };
+            assert_eq!(store.load_version(key).unwrap(), expected);
+        }
+    }
+}

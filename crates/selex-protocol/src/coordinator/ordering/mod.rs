@@ -182,3 +182,33 @@ impl OrderingHalf {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use selex_testing::IncrementService;
+    use selex_types::{Digest, LocalTime, Timestamp};
+
+    use super::*;
+    use crate::coordinator::exchange::{Progress, TrackingEvents};
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn block_counts_as_handled_only_once_the_tracking_half_reports_it() {
+        let context = create_context(1);
+        let now = Now { local: LocalTime(1 << 50), block: Timestamp(1 << 50) };
+        let service = Arc::new(IncrementService { object_bytes: 8 });
+        let mut half =
+            OrderingHalf::new(context.config, service, Some(context.state.base), now).unwrap();
+        for height in [Height(1), Height(2)] {
+            let time = Timestamp(now.block.0 + height.0);
+            let block = Block { height, time, digest: Digest::ZERO, payload: Bytes::new() };
+            half.handle_input(now, OrderingInput::Block(block));
+        }
+        assert_eq!((half.get_position().height, half.get_tracked_height()), (Height(2), Height(0)));
+        let progress = Progress { height: Height(1), ..Progress::default() };
+        let events = TrackingEvents(vec![TrackingEvent::Progress(progress)]);
+        half.handle_input(now, OrderingInput::Tracking(events));
+        assert_eq!(half.get_tracked_height(), Height(1));
+    }
+}

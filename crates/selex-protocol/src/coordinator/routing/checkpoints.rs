@@ -166,3 +166,35 @@ impl TrackingHalf {
         self.queue_repairs();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use selex_testing::IncrementService;
+    use selex_types::{Now, Sequence, StoredHistory};
+
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn requests_that_finished_before_an_install_are_not_reported_after_it() {
+        let context = create_context(1);
+        let now = Now { local: context.now, block: context.block_clock };
+        let service = Arc::new(IncrementService { object_bytes: 8 });
+        let snapshot = context.config.create_empty_snapshot();
+        let job = Job::prepare_checkpoint(StableCheckpoint::from_genesis(snapshot), Sequence(0));
+        let Output::Prepared(PreparedCheckpoint { checkpoint, changes, .. }) = job.run().0 else {
+            panic!("expected a prepared checkpoint");
+        };
+        let (stable, history) = (Some(checkpoint.clone()), StoredHistory::default());
+        let mut half = TrackingHalf::new(context.config, service, stable, history, now);
+        half.outbox.progress.finished.push(Sequence(1));
+        half.install_checkpoint(checkpoint, changes, Vec::new());
+        let events = half.drain_actions().into_iter().find_map(|action| match action {
+            Action::SendToOrdering(events) => Some(events.0),
+            _ => None,
+        });
+        assert!(matches!(events.as_deref(), Some([TrackingEvent::Installed(..)])));
+    }
+}

@@ -230,8 +230,12 @@ def _check_serial_execution(
     ledger, attempts = Ledger(model), _find_unanswered_attempts(records, executed)
     repeated_rejections = set()
     for record in records:
-        if record.get("command", {}).get("command") == "set_logic_version":
-            model.market.logic_version = record["command"]["version"]
+        match record.get("command", {}).get("command"):
+            case "set_logic_version":
+                model.market.logic_version = record["command"]["version"]
+            case "update_client":
+                # Only upgrade.py sends this, and no trade of the new release can precede it.
+                model.upgrade_release()
         call = executed.get(record["sequence"])
         for retry in attempts.get(record["sequence"], []):
             if model.is_rejected(retry.operation, retry.client, record["time_us"]):

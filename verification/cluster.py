@@ -218,7 +218,11 @@ class Cluster:
         await self.run_command("export", "--output", output_directory)
         rows = csv.DictReader((output_directory / "retained_trades.csv").read_text().splitlines())
         nodes = {int(row["key"][:16], 16) for row in rows}
-        return max(Counter(node >> NODE_INDEX_BIT_COUNT for node in nodes if node >> 60 == TABLE_NODE_KIND).values())
+        return max(
+            Counter(
+                node >> NODE_INDEX_BIT_COUNT for node in nodes if node >> 60 == TABLE_NODE_KIND
+            ).values()
+        )
 
     async def replace_replica(self, replica: int) -> None:
         """Starts a new member in the slot. The old process keeps running, if it still does."""

@@ -106,6 +106,12 @@ class Model:
         model.settlement = replace(self.settlement, reported_amounts={}, previous_states={})
         return "code" in model.execute_operation(operation, client, time)
 
+    def upgrade_release(self) -> None:
+        """The trades of an earlier release follow the rules for imported ones."""
+        for portfolio in self.portfolios.values():
+            for trade in portfolio.trades.values():
+                trade.kind = "imported"
+
     def _load_portfolio(self, name: str) -> Portfolio:
         portfolio = self.portfolios.get(name)
         if not portfolio or not (self.is_house or portfolio.owner == FIRM_IDS[self.client]):

@@ -40,8 +40,8 @@ def append_change(history: History, model: Model, operation: Json, reply: Json) 
 @cache
 def generate_history() -> History:
     model, operations, history = Model(SEED), OperationGenerator(random.Random(SEED)), History()
-    for _ in range(500):
-        client, operation = operations.generate_operation()
+
+    def append_call(client: str, operation: Json) -> None:
         sequence = append_record(history, operation)
         reply = model.execute_operation(operation, client, sequence * REQUEST_INTERVAL_US)
         append_change(history, model, operation, reply)
@@ -50,6 +50,12 @@ def generate_history() -> History:
         history.calls.append(
             Call("python", client, operation, sequence, sequence + 0.5, 1, outcomes)
         )
+
+    for _ in range(500):
+        append_call(*operations.generate_operation())
+    # A real run ends with a read of every portfolio.
+    portfolio = find_applied_trade(history).operation["portfolio"]
+    append_call(HOUSE, {"operation": "get_margin", "portfolio": portfolio})
     return history
 
 

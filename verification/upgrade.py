@@ -52,9 +52,9 @@ class CommonOperationGenerator(OperationGenerator):
 class GatewayTraffic(Traffic):
     """Only the gateway's interface is the same for both releases."""
 
-    def __init__(self, cluster: Cluster, seed: str, rate_per_s: float) -> None:
+    def __init__(self, cluster: Cluster, seed: str, rate_per_s: float, hot_share: float) -> None:
         super().__init__(cluster, seed, rate_per_s)
-        self.operations = CommonOperationGenerator(self.generator)
+        self.operations = CommonOperationGenerator(self.generator, hot_share)
 
     def _choose_route(self, client: str, operation: Json) -> str:
         return "http"
@@ -75,7 +75,7 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     cluster.restart_gateway()
     cluster.start_archiver()
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
-    traffic = GatewayTraffic(cluster, f"{options.seed} old", options.rate)
+    traffic = GatewayTraffic(cluster, f"{options.seed} old", options.rate, options.hot_share)
     sender = asyncio.create_task(traffic.send_forever())
     await asyncio.sleep(generator.uniform(2, 4))
 

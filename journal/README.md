@@ -9,6 +9,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 |---|---|
 | [agreement-engine](agreement-engine.md) | Running Simplex as a synchronous state machine, without the library's runtime |
 | [agreement-leaders](agreement-leaders.md) | Replacing and skipping silent, slow and demoted leaders |
+| [exit-after-a-pause](exit-after-a-pause.md) | A feedback in the peers' lag limit that ended a resumed replica |
 | [agreement-latency](agreement-latency.md) | Checking a block on arrival, sockets on agreement's thread, and why votes are not batched |
 | [agreement-tests](agreement-tests.md) | Testing agreement on a simulated clock |
 | [block-pacing](block-pacing.md) | The block interval, pinning and memory as a replica's overhead |
@@ -21,11 +22,14 @@ the code at the time of its decision, and a later entry may replace it. [The man
 |---|---|
 | [admission](admission.md) | Admission under overload, and fairness between clients |
 | [admission-two-controllers](admission-two-controllers.md) | Admission with a window and a cost, hot objects, and refusals |
+| [flooding-clients](flooding-clients.md) | Bursts, floods with a high weight, and single long waits under overload |
 | [deadlines](deadlines.md) | Signed deadlines, and sessions without the client's clock |
+| [evicted-sessions](evicted-sessions.md) | Proving that a request in an evicted session was never ordered |
 | [client-retries](client-retries.md) | When the client polls and retries |
 | [client-overload](client-overload.md) | One poll rule, the retry budget, and why an overloaded client accepted nothing |
 | [idempotency-keys](idempotency-keys.md) | Where the evidence for idempotency keys and trade identifiers is stored |
 | [one-outcome-per-key](one-outcome-per-key.md) | One outcome per key for rejections, aborts, quoted keys and other notations |
+| [growing-tables](growing-tables.md) | Tables of idempotency keys and trade identifiers that grow with their contents |
 | [gateway-idempotency](gateway-idempotency.md) | The gateway's idempotency keys across restarts |
 | [client-overhead](client-overhead.md) | The latency that the gateway and blocking Python calls add |
 | [feed-positions](feed-positions.md) | Why a feed's position names its cluster, and how it advances without changes |
@@ -42,10 +46,12 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [hedging](hedging.md) | Hedging, and suspicion per worker |
 | [slowest-executor](slowest-executor.md) | Backup tasks for a silent worker, and earlier hedges |
 | [suspicion](suspicion.md) | Keeping lateness from causing more lateness |
+| [redundant-work-under-overload](redundant-work-under-overload.md) | How substitutes and repeated signature checks amplified an overload, and their limits |
 | [probing-demoted-replicas](probing-demoted-replicas.md) | Keeping a replica demoted while it lies |
 | [fault-latency](fault-latency.md) | Latency while replicas are faulty |
 | [worker](worker.md) | The worker's CPU budget and design |
 | [worker-cpu-time](worker-cpu-time.md) | The roofline of a load, a fetch and a hand-off, and where one machine's cores go |
+| [one-machine-profile](one-machine-profile.md) | Where a replica's three cores go; pinned execution threads, the block interval and prefetched quotes |
 | [wide-reads](wide-reads.md) | The cost of moving object bytes between workers |
 | [page-faults](page-faults.md) | First touches of memory that stalled requests |
 | [poison-requests](poison-requests.md) | Requests that crash or hang the service |
@@ -59,14 +65,18 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [coordinator-components](coordinator-components.md) | Splitting the coordinator into components with private state |
 | [coordinator-throughput](coordinator-throughput.md) | The coordinator's time per request |
 | [two-halves](two-halves.md) | Ordering and tracking on separate threads, and the experiments on the rig |
+| [coordinator-overload](coordinator-overload.md) | Why overload lowered the accepted rate, and the client's congestion window |
 | [embedded-thread-layout](embedded-thread-layout.md) | An inconclusive comparison of thread layouts for short requests on one machine |
 | [high-request-rates](high-request-rates.md) | Many short requests on few cores |
+| [short-requests](short-requests.md) | The CPU budget of `many_objects`, and experiments with scheduling and signatures |
 | [replica-threads](replica-threads.md) | The threads of a coordinator's process |
 | [transport](transport.md) | Connections, framing and batching |
 | [write-pacing](write-pacing.md) | Pacing the writes of busy connections, and rare heartbeats on idle ones |
+| [slow-links](slow-links.md) | Why a restart behind slow links queued repeated responses |
 | [connection-limits](connection-limits.md) | Floods of connections and of agreement messages |
 | [local-ports](local-ports.md) | Choosing the ports of local clusters |
 | [status](status.md) | What "serving" means |
+| [status-under-overload](status-under-overload.md) | How waits, refusals and the age of prices are measured, and alerts with a liar |
 | [health-after-a-start](health-after-a-start.md) | Proving that a checkpoint is from after a replica's start |
 
 ## Stored data
@@ -91,6 +101,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 |---|---|
 | [margin-service](margin-service.md) | The layout of a portfolio, and the simulated cost |
 | [margin-rules](margin-rules.md) | Profit and loss, units and trade identifiers |
+| [trade-tables](trade-tables.md) | Trade identifiers in the growing table, their migration, and the time of `close_out` |
 | [balanced-book](balanced-book.md) | One rule for the book, what a lot records of its counterparty, and refused amendments |
 | [settlement](settlement.md) | Settling the book at one position in the order |
 | [largest-market](largest-market.md) | Why a shared object may have 24 MiB |
@@ -106,6 +117,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [planted-bugs](planted-bugs.md) | Whether the tests find planted bugs |
 | [checker](checker.md) | Checking a recorded history in parallel |
 | [load-generator](load-generator.md) | The load generator and the benchmark's method |
+| [trading-day-benchmark](trading-day-benchmark.md) | Keys in the benchmark and the checker, the soak's seed, and the profile of `trading_day` |
 | [baseline](baseline.md) | The baseline commit and its figures |
 | [fault-runs](fault-runs.md) | Soak, power loss and fault timings |
 | [scaling](scaling.md) | Runs on many machines |

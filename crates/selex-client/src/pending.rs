@@ -32,8 +32,8 @@ pub(crate) struct Pending<S> {
     pub refusing: ReplicaSet,
     /// Those of them that are overloaded.
     pub overloaded: ReplicaSet,
-    /// Whether a replica has asked for a newer acknowledgement since the last retry.
-    pub is_over_quota: bool,
+    /// Replicas that have asked for a newer acknowledgement since the last retry.
+    pub over_quota: ReplicaSet,
     /// Replicas that have refused because of overload, the quota or catch-up, at any time.
     busy: ReplicaSet,
     unauthorized: ReplicaSet,
@@ -79,7 +79,7 @@ impl<S: ResultSender> Pending<S> {
             first_answer_at: None,
             refusing: ReplicaSet::EMPTY,
             overloaded: ReplicaSet::EMPTY,
-            is_over_quota: false,
+            over_quota: ReplicaSet::EMPTY,
             busy: ReplicaSet::EMPTY,
             unauthorized: ReplicaSet::EMPTY,
             unsupported: ReplicaSet::EMPTY,
@@ -166,7 +166,7 @@ impl<S: ResultSender> Pending<S> {
             Refusal::UnknownRequest => {}
             Refusal::Unauthorized => drop(self.unauthorized.insert(replica)),
             Refusal::Overloaded | Refusal::Throttled => drop(self.overloaded.insert(replica)),
-            Refusal::ReplyQuotaExceeded => self.is_over_quota = true,
+            Refusal::ReplyQuotaExceeded => drop(self.over_quota.insert(replica)),
             Refusal::UnsupportedLogicVersion => drop(self.unsupported.insert(replica)),
             Refusal::ArchiverBehind => drop(self.awaiting_archiver.insert(replica)),
             Refusal::NotReady => {}
@@ -191,7 +191,7 @@ impl<S: ResultSender> Pending<S> {
         self.retried_at = Some(now);
         self.resubmitted = ReplicaSet::EMPTY;
         self.overloaded = ReplicaSet::EMPTY;
-        self.is_over_quota = false;
+        self.over_quota = ReplicaSet::EMPTY;
         std::mem::take(&mut self.refusing)
     }
 

@@ -133,10 +133,16 @@ impl PreparedRequest {
     /// that exceeds the reply quota would be refused until its attempts expire.
     pub(crate) fn update_acknowledgement(&self, time: Timestamp) {
         if let (Some(contents), Some(attempt)) = (&self.0.contents, &mut *self.0.attempt.lock())
-            && attempt.acknowledged < contents.session.get_acknowledged()
+            && self.can_acknowledge_more(attempt)
         {
             *attempt = contents.sign_attempt(attempt.deadline, time);
         }
+    }
+
+    /// Returns whether a new attempt would acknowledge more replies than `attempt`.
+    pub(crate) fn can_acknowledge_more(&self, attempt: &Attempt) -> bool {
+        let contents = self.0.contents.as_ref();
+        contents.is_some_and(|contents| attempt.acknowledged < contents.session.get_acknowledged())
     }
 
     pub(crate) fn get_encoded_attempt(&self) -> Option<Attempt> {

@@ -84,7 +84,7 @@ impl<S: ResultSender> Tracker<S> {
             if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
                 pending.request.sign_attempt(time, order_by - now);
             }
-            if pending.is_over_quota {
+            if !pending.over_quota.is_empty() {
                 pending.request.update_acknowledgement(time);
             }
         }

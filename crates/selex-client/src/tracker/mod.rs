@@ -10,6 +10,7 @@
 //! | `UnknownRequest` | submit to that replica at once, the first time |
 //! | `Overloaded` from f + 1 | halve the identity's congestion window |
 //! | `Overloaded` or `Throttled` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
+//! | `ReplyQuotaExceeded` from f + 1 | send the session's requests in the order of their numbers |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 //!
@@ -18,6 +19,7 @@
 mod attempts;
 mod budget;
 mod congestion;
+mod quota;
 mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -25,8 +27,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_types::{
-    Answer, ClientMessage, Digest, Quorums, Refusal, ReplicaId, ReplicaSet, ServerMessage,
-    Timestamp, encode,
+    Answer, ClientMessage, Digest, Quorums, Refusal, ReplicaId, ReplicaSet, RequestId,
+    ServerMessage, Timestamp, encode,
 };
 
 use self::budget::RetryBudget;
@@ -81,6 +83,8 @@ pub struct Tracker<S> {
     /// These polls are useless after their calls' timeouts, so they do not wait behind `repeats`.
     expiry_poll_budget: RetryBudget,
     congestion: Congestion<S>,
+    /// The requests that wait for the reply quota. Only the oldest of a session retries by itself.
+    quota_queue: BTreeSet<(RequestId, Digest)>,
     connected: ReplicaSet,
     /// When each replica last refused a request as overloaded.
     overloaded_at: Vec<Option<Instant>>,
@@ -106,6 +110,7 @@ impl<S: ResultSender> Tracker<S> {
             retry_budget: RetryBudget::new(now),
             expiry_poll_budget: RetryBudget::new(now),
             congestion: Congestion::default(),
+            quota_queue: BTreeSet::new(),
             connected: ReplicaSet::EMPTY,
             overloaded_at: vec![None; quorums.replica_count],
             connection_error: String::new(),
@@ -162,12 +167,17 @@ impl<S: ResultSender> Tracker<S> {
         };
         let expires_at = attempts::get_expiry_time(&attempt, time, now);
         let mut added_flow = None;
+        let is_deferred = !request.was_sent() && self.try_defer_attempt(&attempt);
         let pending = self.pending.entry(attempt.digest).or_insert_with(|| {
-            self.outbox
-                .push((self.connected, attempt.encode_submission(request.record_submission(now))));
             let poll_due_at = now + MIN_SILENCE_DELAY;
             added_flow = request.get_flow();
-            Box::new(Pending::new(request, attempt.clone(), expires_at, now, poll_due_at))
+            let mut pending =
+                Box::new(Pending::new(request, attempt.clone(), expires_at, now, poll_due_at));
+            match is_deferred {
+                true => pending.refusing = self.quorums.all(),
+                false => self.outbox.push((self.connected, pending.encode_submission(now))),
+            }
+            pending
         });
         if pending.adopt_attempt(attempt, expires_at) {
             self.outbox.push((self.connected, pending.encode_submission(now)));
@@ -265,7 +275,9 @@ impl<S: ResultSender> Tracker<S> {
         self.statistics.answered_count += 1;
         self.statistics.polled_count += u64::from(pending.last_polled_at > pending.submitted_at);
         self.statistics.wrong_answer_count += wrong_senders.len() as u64;
+        let id = pending.attempt.id;
         pending.notify_waiters(result);
+        self.send_deferred_requests(id, digest, now);
     }
 
     fn handle_refusal(
@@ -285,6 +297,8 @@ impl<S: ResultSender> Tracker<S> {
         let is_refused = reason == Refusal::Overloaded
             && pending.record_congestion(replica) >= self.quorums.weak();
         let refused_flow = pending.flow.take_if(|_| is_refused);
+        let is_over_quota = reason == Refusal::ReplyQuotaExceeded
+            && pending.over_quota.len() >= self.quorums.weak();
         let is_shed = matches!(reason, Refusal::Overloaded | Refusal::Throttled);
         // The other replicas may have queued the request, so it is likely to be ordered anyway.
         let min_delay = if is_shed { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY };
@@ -293,6 +307,8 @@ impl<S: ResultSender> Tracker<S> {
         self.record_overload(refused_flow, now);
         if is_shed {
             self.handle_overload(replica, digest, now);
+        } else if is_over_quota {
+            self.handle_quota_refusal(digest, now);
         }
     }
 
@@ -315,6 +331,7 @@ impl<S: ResultSender> Tracker<S> {
         modify(self, &mut pending);
         if pending.waiters.is_empty() {
             self.record_abandonment(&pending, now);
+            self.send_deferred_requests(pending.attempt.id, digest, now);
         } else {
             update_timer(&mut self.timers, &mut pending, self.quorums);
             self.pending.insert(digest, pending);

@@ -204,7 +204,9 @@ fn lost_replies_are_all_polled_once_the_queue_has_drained() {
     }
     for _ in 0..2000 {
         for message in fixture.advance_clock(1) {
-            let ClientMessage::Poll { request_digest, .. } = message else { continue };
+            let ClientMessage::Poll { request_digest, .. } = message else {
+                continue;
+            };
             (0..2).for_each(|replica| fixture.deliver_answer(replica, request_digest, 1));
         }
     }
@@ -303,4 +305,55 @@ fn queued_calls_are_sent_or_ended_although_no_request_is_answered() {
     assert!(matches!(fixture.take_error(4), Some(CallError::Overloaded { .. })));
     fixture.advance_clock(1000);
     assert_eq!(queued.each_ref().map(PreparedRequest::was_sent), [true, true, false, true]);
+}
+
+#[test]
+fn backlog_far_beyond_the_reply_quota_drains_after_an_overload() {
+    const QUOTA_REPLY_COUNT: usize = 100;
+    let mut fixture = Fixture::new();
+    let mut held_requests = BTreeMap::new();
+    for _ in 0..10 * QUOTA_REPLY_COUNT {
+        let request = fixture.identity.prepare_request(Bytes::new());
+        let digest = fixture.send_request(&request, Duration::MAX);
+        fixture.deliver_refusals(0..4, digest, Refusal::Throttled);
+        held_requests.insert(digest, request);
+    }
+    let mut retained_numbers = BTreeSet::new();
+    let mut acknowledged = selex_types::RequestNumber(0);
+    fixture.tracker.outbox.clear();
+    for _ in 0..1000 {
+        let frames = std::mem::take(&mut fixture.tracker.outbox);
+        fixture.advance_clock(10);
+        for (_, frame) in frames.into_iter().chain(std::mem::take(&mut fixture.tracker.outbox)) {
+            let ClientMessage::Submit(request, _) = decode(&frame).unwrap() else { continue };
+            let (digest, number) = (request.compute_digest(), request.body.id.number);
+            acknowledged = acknowledged.max(request.body.acknowledged);
+            retained_numbers = retained_numbers.split_off(&acknowledged);
+            if number == acknowledged || retained_numbers.len() < QUOTA_REPLY_COUNT {
+                retained_numbers.insert(number);
+                (0..2).for_each(|replica| fixture.deliver_answer(replica, digest, 1));
+                held_requests.remove(&digest);
+            } else {
+                fixture.deliver_refusals(0..4, digest, Refusal::ReplyQuotaExceeded);
+            }
+        }
+    }
+    assert_eq!(held_requests.len(), 0);
+}
+
+#[test]
+fn weak_quorum_of_quota_refusals_defers_later_requests_until_the_refused_one_ends() {
+    for (refusal_count, is_deferred) in [(1, false), (2, true)] {
+        let mut fixture = Fixture::new();
+        let (earlier, later) = (fixture.submit_request(), fixture.submit_request());
+        fixture.deliver_refusals(0..refusal_count, earlier, Refusal::ReplyQuotaExceeded);
+        fixture.deliver_refusals(0..4, later, Refusal::NotReady);
+        let new_request = fixture.start_call(10 * SECOND);
+        fixture.advance_clock(2000);
+        assert_eq!(!new_request.was_sent(), is_deferred);
+        assert_eq!(fixture.tracker.pending[&later].retried_at.is_none(), is_deferred);
+        fixture.receivers[0].close();
+        fixture.advance_clock(2000);
+        assert!(fixture.tracker.pending[&later].retried_at.is_some() && new_request.was_sent());
+    }
 }

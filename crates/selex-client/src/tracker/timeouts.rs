@@ -66,7 +66,9 @@ impl<S: ResultSender> Tracker<S> {
 
     fn send_due_messages(&mut self, pending: &mut Pending<S>, now: Instant) {
         let digest = pending.attempt.digest;
-        if pending.retry_due_at.take_if(|due_at| *due_at <= now).is_some() {
+        if pending.retry_due_at.take_if(|due_at| *due_at <= now).is_some()
+            && !self.try_defer_attempt(&pending.attempt)
+        {
             // The first retry is not queued, so one identity's backlog barely delays the others.
             if pending.retried_at.is_none() {
                 self.send_retry(pending, now);
@@ -96,6 +98,7 @@ impl<S: ResultSender> Tracker<S> {
         self.end_timed_out_calls(pending, now);
         match repeat {
             _ if pending.waiters.is_empty() => return,
+            Repeat::Retry if self.try_defer_attempt(&pending.attempt) => return,
             Repeat::Retry => self.send_retry(pending, now),
             // An answer has scheduled another poll since.
             Repeat::Poll if pending.poll_due_at.is_some() => return,
@@ -105,7 +108,7 @@ impl<S: ResultSender> Tracker<S> {
         self.retry_budget.try_take_token(now);
     }
 
-    fn send_retry(&mut self, pending: &mut Pending<S>, now: Instant) {
+    pub(super) fn send_retry(&mut self, pending: &mut Pending<S>, now: Instant) {
         self.statistics.retry_count += 1;
         let is_extended = self.renew_attempt(pending, now);
         let refusing = pending.start_retry(now);

@@ -1,0 +1,53 @@
+//! Sends requests in the order of their numbers, for a session that has reached the reply quota.
+//!
+//! A reply is acknowledged only with all earlier ones. Any other order would fill the quota
+//! with replies to later requests, and leave only the oldest request, which is exempt, to proceed.
+
+use std::time::Instant;
+
+use selex_types::{Digest, RequestId, RequestNumber};
+
+use super::{MIN_RETRY_DELAY, Tracker};
+use crate::ResultSender;
+use crate::identity::Attempt;
+
+impl<S: ResultSender> Tracker<S> {
+    /// Makes the session's later requests wait, since f + 1 replicas have refused
+    /// this one for the quota.
+    pub(super) fn handle_quota_refusal(&mut self, digest: Digest, now: Instant) {
+        self.modify_request(digest, now, |this, pending| {
+            this.quota_queue.insert((pending.attempt.id, digest));
+            if pending.request.can_acknowledge_more(&pending.attempt) {
+                pending.retry_due_at = pending.retry_due_at.min(Some(now + MIN_RETRY_DELAY));
+            }
+        });
+    }
+
+    /// Queues a first submission or a due retry if an earlier request of its session is queued, and returns whether it did.
+    pub(super) fn try_defer_attempt(&mut self, attempt: &Attempt) -> bool {
+        let entry = (attempt.id, attempt.digest);
+        let is_deferred = self.find_oldest_queued(entry.0).is_some_and(|oldest| oldest < entry);
+        if is_deferred {
+            self.quota_queue.insert(entry);
+        }
+        is_deferred
+    }
+
+    /// Sends the two oldest queued requests of the session in which a request has ended. The number
+    /// in flight thus doubles with each round trip, until it reaches the free quota.
+    pub(super) fn send_deferred_requests(&mut self, id: RequestId, digest: Digest, now: Instant) {
+        self.quota_queue.remove(&(id, digest));
+        for _ in 0..2 {
+            let Some(entry) = self.find_oldest_queued(id) else { return };
+            self.quota_queue.remove(&entry);
+            self.modify_request(entry.1, now, |this, pending| this.send_retry(pending, now));
+        }
+    }
+
+    /// Searches the session of `id`.
+    fn find_oldest_queued(&self, id: RequestId) -> Option<(RequestId, Digest)> {
+        let start = (RequestId { number: RequestNumber(0), ..id }, Digest::ZERO);
+        let oldest = self.quota_queue.range(start..).next().copied();
+        oldest.filter(|(oldest, _)| (oldest.client, oldest.session) == (id.client, id.session))
+    }
+}

@@ -259,6 +259,10 @@ impl<S: ResultSender> Pending<S> {
                 self.request.expire_session();
                 Err(Uncertainty::SessionExpired.into())
             }
+            // The process that signed it may have sent its command again in a new session.
+            Answer::SessionClosed if self.request.is_restored() => {
+                Err(Uncertainty::SessionExpired.into())
+            }
             Answer::SessionClosed => {
                 self.request.renumber_request(now);
                 let timeouts = self.waiters.iter().map(|waiter| waiter.timeout);

@@ -357,3 +357,17 @@ fn weak_quorum_of_quota_refusals_defers_later_requests_until_the_refused_one_end
         assert!(fixture.tracker.pending[&later].retried_at.is_some() && new_request.was_sent());
     }
 }
+
+#[test]
+fn restored_request_of_a_closed_session_has_an_unknown_outcome() {
+    let mut fixture = Fixture::new();
+    let original = fixture.identity.prepare_request(Bytes::new());
+    original.sign_attempt(Timestamp(0), SECOND);
+    let restored = PreparedRequest::restore(original.get_attempt().unwrap());
+    let digest = fixture.send_request(&restored, SECOND);
+    for replica in [0, 1].map(ReplicaId) {
+        fixture.tracker.handle_answer(replica, digest, Answer::SessionClosed, fixture.now);
+    }
+    let error = fixture.take_error(0).unwrap();
+    assert!(matches!(error, CallError::OutcomeUnknown(_)), "{error}");
+}

@@ -54,7 +54,9 @@ class Run:
         header, template = text.split("[[phase]]")
         lines = template.splitlines()
         traffic = "\n".join(x for x in lines if not x.startswith(("duration_s", "rate", "load")))
-        tables = [f"[[phase]]\nduration_s = {p.duration_s}\nrate = {p.rate}{traffic}" for p in phases]
+        tables = [
+            f"[[phase]]\nduration_s = {p.duration_s}\nrate = {p.rate}{traffic}" for p in phases
+        ]
         workload = self.directory / "workload.toml"
         workload.write_text("\n".join([header, *tables]))
         self.phases = phases
@@ -102,7 +104,9 @@ class Run:
         print("phase            live/s  ordered/s  p50 ms  p99 ms  executed/s  cores  overloaded")
         for index, (phase, live) in enumerate(zip(self.phases, report["phases"], strict=True)):
             (start_s, before), (end_s, after) = self.samples[index : index + 2]
-            rates = {name: (after[name] - before.get(name, 0)) / (end_s - start_s) for name in after}
+            rates = {
+                name: (after[name] - before.get(name, 0)) / (end_s - start_s) for name in after
+            }
             print(
                 f"{phase.name:16}{live['accepted_per_s']:7.0f}"
                 f"{rates['selex_applied_sequence']:11.0f}{live['p50_ms']:8.1f}{live['p99_ms']:8.1f}"
@@ -156,15 +160,17 @@ def measure_sweep(run: Run) -> None:
         Phase("warm-up", 3, rate),
         Phase("live alone", 4, rate),
         Phase("transition", 2, rate),
-        Phase("live and sweep", 8, rate),
-        Phase("transition", 5, rate),
+        Phase("live and sweep", 6, rate),
+        Phase("transition", 7, rate),
         Phase("transition", 2, 2200),
         Phase("saturated", 4, 2200),
     ]
     run.start_load("peak", 8000, phases)
     for index in [0, 5]:
         run.wait_for_phases(index)
-        run.start_process(f"sweep-{index}.log", run.selex, run.arguments.kind, "--cluster", run.cluster)
+        run.start_process(
+            f"sweep-{index}.log", run.selex, run.arguments.kind, "--cluster", run.cluster
+        )
     run.print_report()
     for path in sorted(run.directory.glob("sweep-*.log")):
         print(*path.read_text().splitlines()[-1:])

@@ -6,6 +6,7 @@ Build first: cargo build --release --bin selex --example measure_watchers
 
 import argparse
 import json
+import re
 import resource
 import signal
 import statistics
@@ -37,7 +38,8 @@ class Run:
     def __init__(self, stack: ExitStack, arguments: argparse.Namespace) -> None:
         self.stack, self.arguments = stack, arguments
         self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        self.selex = arguments.selex
+        self.selex, self.cluster = arguments.selex, self.directory / "cluster"
+        self.report_path = self.directory / "report.json"
         self.samples: list[tuple[float, dict[str, float]]] = []
 
     def start_process(self, name: str, *command: object) -> subprocess.Popen[bytes]:
@@ -58,18 +60,23 @@ class Run:
             f"[[phase]]\nduration_s = {p.duration_s}\nrate = {p.rate}{traffic}" for p in phases
         ]
         workload = self.directory / "workload.toml"
+        header = re.sub("portfolio_count.*", f"portfolio_count = {portfolio_count}", header)
+        header = re.sub("seed.*", f"seed = {self.arguments.seed}", header)
         workload.write_text("\n".join([header, *tables]))
-        self.phases = phases
+        flags = ["--cluster", str(self.cluster), "--workload", str(workload)]
+        subprocess.check_output(
+            [self.selex, "init", *flags, f"--replicas={self.arguments.replicas}"]
+        )
+        self.phases, self.bench_command = phases, [self.selex, "bench", *flags]
+        # A numbered generator leaves the report and the check to a merge.
+        generator_flags = ["--generator=0/1", f"--start-at={int(time.time()) + 6}"]
         self.bench = self.start_process(
             "bench.log",
-            *(self.selex, "bench", "--workload", workload, "--seed", self.arguments.seed),
-            *("--set", f"state.portfolio_count={portfolio_count}", "--shard", "0/64"),
-            *("--replicas", self.arguments.replicas, "--work-directory", self.directory),
-            *("--report", self.directory / "report.json", *["--no-pin"] * self.arguments.no_pin),
+            *(*self.bench_command, "--report", self.report_path),
+            *(generator_flags if self.arguments.skip_check else []),
         )
         while self.bench.poll() is None:
-            with suppress(StopIteration, OSError, KeyError):
-                self.cluster = next(self.directory.glob("*/cluster"))
+            with suppress(OSError, KeyError):
                 if self.fetch_metrics()["selex_applied_sequence"] > 0:
                     self.samples.append((time.monotonic(), self.fetch_metrics()))
                     return
@@ -96,11 +103,13 @@ class Run:
             time.sleep(max(0, self.samples[0][0] + end_s - 0.2 - time.monotonic()))
             self.samples.append((time.monotonic(), self.fetch_metrics()))
 
-    def print_report(self) -> Any:
-        """Returns the report of `selex bench`."""
+    def print_report(self) -> None:
         self.wait_for_phases(len(self.phases))
         self.bench.wait()
-        report = json.loads((self.directory / "report.json").read_text())
+        if self.arguments.skip_check:
+            flags = [f"--merge={self.report_path.with_suffix('.history')}", "--skip-check"]
+            subprocess.check_output([*self.bench_command, *flags, "--report", self.report_path])
+        report = json.loads(self.report_path.read_text())
         print("phase            live/s  ordered/s  p50 ms  p99 ms  executed/s  cores  overloaded")
         for index, (phase, live) in enumerate(zip(self.phases, report["phases"], strict=True)):
             (start_s, before), (end_s, after) = self.samples[index : index + 2]
@@ -116,7 +125,8 @@ class Run:
         print("p99 ms by second:", *(round(second["p99_ms"]) for second in report["seconds"]))
         print("peak RSS MiB:", max(second["rss_bytes_max"] for second in report["seconds"]) >> 20)
         print("unanswered:", report["unanswered_count"], *report["errors"], flush=True)
-        return report
+        if not self.arguments.skip_check:
+            print("violations:", report["check"]["violation_count"])
 
 
 def measure_watchers(run: Run) -> None:
@@ -126,8 +136,7 @@ def measure_watchers(run: Run) -> None:
     hosts = {
         f"watchers-{index}.json": run.start_process(
             f"watchers-{index}.json",
-            # They stand for other machines, so they leave the cores to the replicas.
-            *("chrt", "--idle", 0, WATCHER_PROGRAM, run.cluster),
+            *(WATCHER_PROGRAM, run.cluster),
             *("--source-address", f"127.0.0.{index + 2}"),
             *("--first-firm", index * WATCHERS_PER_HOST, "--firm-count", WATCHERS_PER_HOST),
             *("--first-pause-s", 6, "--last-pause-s", 6 + arguments.spread_s),
@@ -135,7 +144,7 @@ def measure_watchers(run: Run) -> None:
         )
         for index in range(HOST_COUNT)
     }
-    print("violations:", run.print_report()["check"]["violation_count"])
+    run.print_report()
     watchers: list[Any] = []
     for name, process in hosts.items():
         exit_code, output = process.wait(), (run.directory / name).read_text()
@@ -152,6 +161,7 @@ def measure_watchers(run: Run) -> None:
 
 def measure_sweep(run: Run) -> None:
     """The sweep is not in the load generator's history, so no reply is checked."""
+    run.arguments.skip_check = True
     rate = run.arguments.live_rate
     phases = [
         Phase("start", 2, 20),
@@ -182,7 +192,7 @@ def main() -> None:
     parser.add_argument("--selex", type=Path, default=ROOT / "target/release/selex")
     parser.add_argument("--replicas", type=int, default=10)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--no-pin", action="store_true", help="passed to `selex bench`")
+    parser.add_argument("--skip-check", action="store_true", help="check no reply")
     parser.add_argument("--lag-s", type=int, default=60, help="the longest pause of a watcher")
     parser.add_argument("--spread-s", type=int, default=0, help="the range of those pauses")
     parser.add_argument("--live-rate", type=int, default=900, help="requests/s beside a sweep")

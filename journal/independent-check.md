@@ -3,6 +3,56 @@
 Models that had written none of the product checked it as users, with the harness in `verification/` and `selex bench`. The newest
 results are first. From [Release 0.1](#release-01) on, this file is about that release.
 
+## Before release 0.3
+
+No run found a wrong answer or lost data. One found a livelock of a single client, and a review found a wrong final failure. `010036a` fixes both. The model that
+ran this check wrote those fixes. All runs used release builds on 10 cores of a shared machine, at load averages of up to 260, so they show no latency.
+
+| Runs on `010036a` | Requests | Result |
+|---|---|---|
+| 25 of the recorder: every fault scenario, rollbacks, wipes, absences, wrong clocks, a restore, and three upgrades from each release | 236,918 without `migration.py` | Passed |
+| Among them, 18 faults with `--hot-share 0.9`, during which one portfolio's table grew to 17 nodes | 43,988 | Passed |
+| `faults.toml` at 560 requests/s, which is 80% of the saturated rate | 53,096 | Passed |
+| The same at 1,000/s; and at 1,240/s with embedded workers and timeouts of 3 s | 94,580; 113,283 | Passed |
+| The same with short requests at 2,000/s, 80% of them on one portfolio | 184,725 | **68,746 were still open** at the limit of 300 s after the traffic |
+| That run again, with the same seed and limits and less other load | 188,054 | Passed, 210 s after the traffic |
+
+### One client's livelock
+
+After the faults of the run with a hot portfolio, an idle cluster answered its owner less than once a second, with 126,000 calls open. Other clients were served.
+The client had retried in random order, so replies to later requests filled its quota, and it could not acknowledge them. Only a session's oldest request is exempt, and that waited
+30 s in the queue of retries.
+
+The client now sends such a session's requests in order, two for each that ends. A unit test with 1,000 calls and a quota of 100 replies leaves 860 open after 10 s without that, and none with it.
+A first version ordered only retries. It finished 215 s after the traffic, but served the client little until the traffic ended, probably because new requests took the freed quota. Ordering the whole retry queue
+by age was not tried, since one identity would starve the others.
+
+Recovery still starts slowly, because the free quota is small at first. In the failed run it took 70 s to exceed 100 requests/s. That cluster also had too little CPU time: it accepted 460/s before any fault.
+
+### Requests that leave an evicted session
+
+The replicas' rule is sound: a retained or acknowledged number is always below `first_unused`. In a run with one liar of four, 1,200 new sessions evicted 20. Their 20 executed deposits
+stayed unknown, and their 20 unsent ones took effect once, each sent three times. But a saved attempt that another process restored got a final failure, although its command
+could have taken effect in a new session. Its outcome is now unknown.
+
+### Planted bugs
+
+| Part | Bug | Caught by |
+|---|---|---|
+| The two halves | Blocks of the replaced state are tracked after a state sync | 14 of the 60 random runs |
+| | Later blocks are not applied again after it | 2 scenarios |
+| | Requests that finished before it are reported after it | Only a new test |
+| | A block is acknowledged before the tracking half has it | Only a new test |
+| Outdated copies | A standby does not ask for stored pages to be verified | 16 scenarios |
+| | A full disk deletes claimed versions | 1 scenario |
+| | The real disk ignores the request to verify | Only a new test |
+
+The tests with real processes were not run against these bugs. The simulation does not use the code of the fourth and the last.
+
+One run of `upgrade.py` failed from a gap in the model, once the traffic amended trades of the earlier release. The documents treat those as imported, and now the model does too.
+
+Not checked: separate machines, power losses, large states, tables of more than two levels, and the end of retention.
+
 ## Power losses after the speed work
 
 No run found a wrong answer or lost data, and no process exited. Ten machines with four cores ran two clusters of `86f7516` side by side. One served the recorder at 150 requests/s.

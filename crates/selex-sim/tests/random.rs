@@ -31,3 +31,11 @@ fn seeds_are_safe_live_and_reproducible_over_the_production_agreement() {
     let summaries = [0, 1, 2, 3, 6, 9].map(run);
     assert_eq!(run(0), summaries[0]);
 }
+
+/// In each, a replica joins after an epoch that ended before its first checkpoint.
+#[test]
+fn new_member_fetches_the_certificates_before_an_epoch_without_one() {
+    for seed in [2_120_331, 2_158_242, 2_184_483] {
+        run_seed(seed);
+    }
+}

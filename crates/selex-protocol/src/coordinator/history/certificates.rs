@@ -35,6 +35,9 @@ pub(super) struct CertificateFetcher {
     absences: BTreeMap<u64, AbsenceDetector>,
     /// Epochs that ended before any checkpoint, or whose checkpoints an earlier release discarded.
     absent_epochs: BTreeSet<u64>,
+    /// The peers whose checkpoint of an epoch failed verification. They count as lacking it, since
+    /// after forced replacements no checkpoint of that epoch may have f + 1 trusted signers.
+    failed_sources: BTreeMap<u64, ReplicaSet>,
 }
 
 impl CertificateFetcher {
@@ -46,6 +49,7 @@ impl CertificateFetcher {
             verifying: ReplicaSet::EMPTY,
             absences: BTreeMap::new(),
             absent_epochs: BTreeSet::new(),
+            failed_sources: BTreeMap::new(),
         }
     }
 
@@ -66,10 +70,16 @@ impl CertificateFetcher {
         (index, inventories): (&HistoryIndex, &PeerInventories),
         now: LocalTime,
     ) {
-        let find_holders = |epoch| inventories.find_peers(|peer| peer.epochs.contains(&epoch));
+        let get_failed = |epoch| self.failed_sources.get(&epoch).copied().unwrap_or_default();
+        let find_holders = |epoch| {
+            inventories
+                .find_peers(|peer| peer.epochs.contains(&epoch))
+                .difference(get_failed(epoch))
+        };
         let required = self.find_required_epoch(index);
         if let Some(epoch) = required {
             let lacking = inventories.find_peers(|inventory| inventory.lacks_epoch(epoch));
+            let lacking = lacking.union(get_failed(epoch));
             if self.absences.entry(epoch).or_default().check_absence(self.quorums, lacking, now) {
                 self.absent_epochs.insert(epoch);
             }
@@ -123,6 +133,11 @@ impl CertificateFetcher {
         let is_valid = is_trusted && self.is_signed_in_own_epoch(&fetched.header);
         if is_valid {
             self.sources.record_success(fetched.sender, Duration::ZERO, now);
+            // Earlier epochs are now verified with a closer membership.
+            self.failed_sources.clear();
+        } else if !is_trusted {
+            let epoch = fetched.header.membership().epoch;
+            self.failed_sources.entry(epoch).or_default().insert(fetched.sender);
         }
         is_valid
     }
@@ -132,10 +147,19 @@ impl CertificateFetcher {
     }
 
     /// Iterates over the missing epochs that a stored one can verify, newest first.
+    ///
+    /// An absent epoch adds no distance. Its new member stayed demoted, so it and the next replacement
+    /// changed at most f members together, unless that was forced.
     fn iter_missing_epochs(&self, index: &HistoryIndex) -> impl Iterator<Item = u64> {
-        let max_distance = self.quorums.weak() as u64 - 1;
+        let max_distance = self.quorums.weak() - 1;
         let stored = index.iter_epochs().rev();
-        let verifiable = stored.flat_map(move |end| (end.saturating_sub(max_distance)..end).rev());
+        let verifiable = stored.flat_map(move |end| {
+            let epochs = (0..end).rev();
+            let mut present = epochs.clone().filter(|epoch| !self.absent_epochs.contains(epoch));
+            let first =
+                max_distance.checked_sub(1).map_or(end, |index| present.nth(index).unwrap_or(0));
+            epochs.take_while(move |&epoch| epoch >= first)
+        });
         verifiable.filter(|&epoch| !index.has_epoch(epoch))
     }
 }

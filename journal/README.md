@@ -127,6 +127,7 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [release-0.1-one-machine](release-0.1-one-machine.md) | Release 0.1's final figures on one machine, with and without faults |
 | [release-0.1-full-size](release-0.1-full-size.md) | Release 0.1's final figures on 170 machines |
 | [release-0.2-separate-machines](release-0.2-separate-machines.md) | Release 0.2's figures on the slice, the rig and the full size |
+| [release-0.3-separate-machines](release-0.3-separate-machines.md) | The final figures beside earlier code on the same machines |
 | [one-machine-figures](one-machine-figures.md) | The runs on one machine after the speed work, and release 0.2's figures |
 | [full-size-with-faults](full-size-with-faults.md) | 40,000 requests/s with three faulty replicas, a state sync that repeated, and what limits the latency |
 | [independent-check](independent-check.md) | A check of the promises by a model that wrote none of the product |

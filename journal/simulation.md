@@ -75,3 +75,15 @@ Agreement, the stores and the transport each have a `fuzzing` module with the pr
 seeded property test and a fuzz target call. The store's and the log's inputs also get a valid checksum, since otherwise
 almost none would reach a decoder. Each new target ran for 100 s with debug assertions, no sanitizer and a limit of 64 MB per
 allocation, and found nothing: `agreement` 15.8 million inputs, `framing` 1.5 million, `store` 200,000, `margin_csv` 11,852.
+
+## 100,000 seeds for release 0.3
+
+On `98a3480`, 3 of 100,000 seeds failed, and none of 400 with the production agreement. In each failure, a new member reported health without the certificate of
+epoch 1. By the logs of one run and the code, two replacements had followed each other before a checkpoint. A replica fetched only the epochs at most f before
+one that it had, so with f = 1 it stopped at the epoch without a certificate. An archiver that was away for that long needs the earlier ones.
+
+Such an epoch no longer counts toward the distance. After forced replacements, the earlier certificate may really be unverifiable. A peer whose certificate fails
+therefore counts as lacking it, or the new member would never become healthy. That second rule has no test of its own.
+
+The three seeds are now a test. On `f96c14d`, the 100,000 seeds from 3,000,000 pass. On that commit, the power-loss schedule of
+[the independent check](independent-check.md) also ran again: 7 cuts of all ten machines, 27,666 recorded and 104,128 benchmark requests, and no violation.

@@ -47,5 +47,7 @@ In the simulator, a sweep of reads or of writes gets over 80% of the spare capac
 | `deficits`, 2401 | 1,312 | 399 of 401 | 35/116, and 23/68 without the sweep |
 | `deficits`, 2403 | 1,086 | 113 of 166 | 76/180 |
 | `settle`, 2407 | 1,230 | 86 of 334 | 99/242 |
+| `deficits`, 5511, beside only a soak test | 1,397 | 334 of 506 | 69/119, and 28/59 without the sweep |
+| `settle`, 5511, the same | 1,403 | 230 of 511 | 66/115, and 33/97 without the sweep |
 
-Whether the contention explains the last row, or a sweep of writes does worse, is not known.
+In the two quietest runs, the last ones, a sweep still doubled the live median. So contention probably does not explain the whole miss.

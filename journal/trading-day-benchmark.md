@@ -41,3 +41,9 @@ Deleting the cluster and checking 380,000 requests took 6 to 8 s afterwards, and
 
 An 8-minute soak with four replicas and one wipe held 405 to 462 MB of memory from the second minute on. From then, disk use rose by 173 MB, of which
 134 MB were history, while the state grew by 34 MB.
+
+## The one-hour soak
+
+On `dd64523`, four replicas answered all 3,680,837 requests during 60 faults, and the check of every reply found no violation. From the second minute on, a replica's
+largest memory was 405 to 766 MB. Its disk without the history grew from 207 to 777 MB, while the state grew by 331 MB. The CPU time rose from 2.2 to 3.7 cores at
+a constant rate, probably because portfolios gain lots. I did not profile that.

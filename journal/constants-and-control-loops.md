@@ -60,3 +60,8 @@ So "two controllers" describes how a dedicated coordinator sizes its window and 
 Earlier experiments showed no gain from eight mechanisms, and all are deleted: the adaptive poll delays with their suspects, suspicion updates between ticks, paced log
 preallocation, `list_loading_workers`, the `disk-warm` thread, `WaitCorrection`, early retries, and gradual freeing of the request log.
 Preallocation still writes in chunks, without pauses.
+
+## The count for release 0.3
+
+The 23 above omits two later loops: the client's [congestion window](coordinator-overload.md), and the [limit on substitutes](redundant-work-under-overload.md)
+by a worker's measured queue. Neither replaced an earlier one. So the release has at least 25 control loops against 26, and 414 constants against 419.

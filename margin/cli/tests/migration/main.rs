@@ -4,6 +4,8 @@
 mod common;
 mod release_0_1;
 mod release_0_2;
+mod release_0_3;
+mod rounds;
 
 use std::fs::File;
 use std::process::Command;

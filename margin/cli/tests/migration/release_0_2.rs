@@ -1,151 +1,25 @@
-//! The data that `create_release_0_2.sh` wrote. The archive ends after round 2 of its operations, and
-//! only the agreement logs have round 3.
+//! The data that `create_release_0_2.sh` wrote.
 
-use selex_types::ReplicaId;
-use serde_json::Value;
-
-use crate::common::Workspace;
-use crate::{
-    assert_audit_counts, lock_addresses, read_old_reply, unpack_fixture, unpack_without_cluster,
-};
+use crate::rounds;
 
 const RELEASE: &str = "0.2";
 
-fn read_old_sequence(workspace: &Workspace, name: &str) -> u64 {
-    read_old_reply(workspace, name)["sequence"].as_u64().unwrap()
-}
-
-/// A later release may add fields to a reply.
-#[track_caller]
-fn assert_has_fields(actual: &Value, expected: &Value, path: &str) {
-    match expected {
-        Value::Object(fields) => fields.iter().for_each(|(name, expected)| {
-            assert_has_fields(&actual[name], expected, &format!("{path}.{name}"));
-        }),
-        Value::Array(items) => {
-            assert_eq!(actual.as_array().map(Vec::len), Some(items.len()), "{path}: {actual}");
-            for (index, expected) in items.iter().enumerate() {
-                assert_has_fields(&actual[index], expected, &format!("{path}[{index}]"));
-            }
-        }
-        _ => assert_eq!(actual, expected, "{path}"),
-    }
-}
-
-/// Compares the portfolios of `round`, which must be the last one. Reservations are left out, since
-/// they expire.
-fn assert_same_portfolios(workspace: &Workspace, round: u32) {
-    // The release removed a cancelled trade's identifier from its lot, so only a table has it.
-    for round in 1..=round {
-        let reply = workspace.call_operation(&format!("get_trade B{round} --trade-id T-5"));
-        let expected = read_old_reply(workspace, &format!("trade_{round}"));
-        assert_has_fields(&reply["trade"], &expected["trade"], "trade");
-    }
-    for portfolio in ["A", "B", "C", "D", "E"] {
-        let expected = read_old_reply(workspace, &format!("positions_{portfolio}_{round}"));
-        let actual = workspace.call_operation(&format!("get_positions {portfolio}{round}"));
-        for field in ["owner", "lots"] {
-            assert_has_fields(&actual[field], &expected[field], &format!("{portfolio}.{field}"));
-        }
-        let expected = &read_old_reply(workspace, &format!("margin_{portfolio}_{round}"))["margin"];
-        let actual = &workspace.call_operation(&format!("get_margin {portfolio}{round}"))["margin"];
-        for field in ["collateral", "unrealized_profit", "pending_credit", "requirement"] {
-            assert_eq!(actual[field], expected[field], "{portfolio}.{field}");
-        }
-    }
-}
-
-/// Repeats the keyed requests and a trade of `round`, and expects their first outcomes.
-fn assert_repeats_have_no_effect(workspace: &Workspace, round: u32) {
-    let call_with_key = |key: &str, arguments: &str| {
-        let command = format!("call --json --timeout 60 --idempotency-key {key}-{round}");
-        workspace.create_command(&format!("{command} {arguments}")).output().unwrap()
-    };
-    for (key, arguments) in [
-        ("prices", format!("update_prices ES=60{round}0")),
-        ("deposit", format!("adjust_collateral A{round} --amount 500.00")),
-        ("rejection", format!("--as GSI adjust_collateral A{round} --amount -2000000.00")),
-        ("opening", format!("--as NTC open_portfolio E{round}")),
-    ] {
-        let output = call_with_key(key, &arguments);
-        let actual =
-            serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
-        assert_has_fields(
-            &actual,
-            &read_old_reply(workspace, &format!("keyed_{key}_{round}")),
-            key,
-        );
-    }
-    let other_payload = format!("adjust_collateral A{round} --amount 501.00");
-    assert!(!call_with_key("deposit", &other_payload).status.success());
-    let terms = "--trade-id T-5 --instrument ES --quantity 1 --price 9000";
-    let output = call_with_key("new", &format!("clear_trade B{round} C{round} {terms}"));
-    assert!(String::from_utf8_lossy(&output.stdout).contains("cancelled_trade"), "{output:?}");
-}
-
 #[test]
 fn stopped_cluster_continues_with_everything_that_it_accepted_and_exports_it() {
-    let (workspace, _lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
-    let output = workspace.run_command("migrate");
-    let checkpoint = format!("at sequence {}\n", read_old_sequence(&workspace, "first_3"));
-    assert_eq!(output.matches(&checkpoint).count(), 4, "{output}");
-
-    let mut cluster = workspace.start_cluster();
-    let last_sequence = read_old_sequence(&workspace, "positions_E_3");
-    assert_eq!(workspace.call_operation("get_market")["sequence"], last_sequence + 1);
-    (1..=3).for_each(|round| assert_repeats_have_no_effect(&workspace, round));
-    assert_same_portfolios(&workspace, 3);
-    workspace.assert_error("call --key-file firm-500.key open_portfolio 9", "unauthorized");
-    workspace.wait_until_healthy();
-
-    // The old history stores serve what an archive lacks, so both continue across the upgrade.
-    let sequence = workspace.call_operation("get_market")["sequence"].as_u64().unwrap();
-    for archive in ["first-archive", "archive"] {
-        workspace.run_command(&format!("archive --output {archive} --until-sequence {sequence}"));
-        let output = workspace.run_command(&format!("audit --archive {archive} --backup backup"));
-        assert!(output.contains(&format!("Verified {} requests", sequence - 1)), "{output}");
-    }
-
-    cluster.kill(ReplicaId(0)).unwrap();
-    workspace.run_command("export --output new-export");
-    drop(cluster);
-    let cluster = workspace.start_cluster();
-    assert_same_portfolios(&workspace, 3);
-    drop(cluster);
-
-    std::fs::rename(workspace.get_path("cluster"), workspace.get_path("old")).unwrap();
-    workspace.run_command("init --import new-export --replicas 4");
-    let _cluster = workspace.start_cluster();
-    assert_same_portfolios(&workspace, 3);
+    rounds::check_stopped_cluster(RELEASE);
 }
 
 #[test]
 fn archive_is_audited_and_executed_again() {
-    let workspace = unpack_fixture(RELEASE);
-    assert_audit_counts(&workspace, 90, 86);
-    let history = workspace.run_command("history --archive archive");
-    assert_eq!(
-        history.lines().filter(|line| line.contains("\"operation\":")).count(),
-        86,
-        "{history}"
-    );
+    rounds::check_archive(RELEASE, 90, 86, 86);
 }
 
 #[test]
 fn backup_is_restored_alone_and_with_the_archive() {
-    for source in ["--backup last-backup", "--backup backup --archive archive"] {
-        let workspace = unpack_without_cluster(RELEASE);
-        workspace.run_command(&format!("restore {source} --source-cluster old --replicas 4"));
-        let _cluster = workspace.start_cluster();
-        assert_repeats_have_no_effect(&workspace, 2);
-        assert_same_portfolios(&workspace, 2);
-    }
+    rounds::check_backups(RELEASE);
 }
 
 #[test]
 fn export_is_imported_under_its_margin_model() {
-    let workspace = unpack_without_cluster(RELEASE);
-    workspace.run_command("init --import export --replicas 4");
-    let _cluster = workspace.start_cluster();
-    assert_same_portfolios(&workspace, 2);
+    rounds::check_export(RELEASE);
 }

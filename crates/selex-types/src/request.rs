@@ -113,6 +113,7 @@ impl RequestBody {
 /// These precede [`RequestBody::terms`], where [`Revision::R0`] has the tag of its [`Command`].
 const R1_TAG: u8 = 0xFF;
 const R2_TAG: u8 = 0xFE;
+const R3_TAG: u8 = 0xFD;
 
 impl BorshSerialize for RequestBody {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -121,6 +122,7 @@ impl BorshSerialize for RequestBody {
             let tag = match revision {
                 Revision::R0 | Revision::R1 => R1_TAG,
                 Revision::R2 => R2_TAG,
+                Revision::R3 => R3_TAG,
             };
             (tag, deadline, options).serialize(writer)?;
         }
@@ -132,8 +134,12 @@ impl BorshDeserialize for RequestBody {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, key, acknowledged, tag) = BorshDeserialize::deserialize_reader(reader)?;
         let (terms, command) = match tag {
-            R1_TAG | R2_TAG => {
-                let revision = if tag == R1_TAG { Revision::R1 } else { Revision::R2 };
+            R1_TAG | R2_TAG | R3_TAG => {
+                let revision = match tag {
+                    R1_TAG => Revision::R1,
+                    R2_TAG => Revision::R2,
+                    _ => Revision::R3,
+                };
                 let (deadline, options, command) = BorshDeserialize::deserialize_reader(reader)?;
                 (Some(RequestTerms { revision, deadline, options }), command)
             }

@@ -13,11 +13,13 @@ pub enum Revision {
     R1,
     /// Retention counts in running time.
     R2,
+    /// Release 0.4.
+    R3,
 }
 
 impl Revision {
-    pub const CURRENT: Self = Self::R2;
-    pub const ALL: [Self; 3] = [Self::R0, Self::R1, Self::R2];
+    pub const CURRENT: Self = Self::R3;
+    pub const ALL: [Self; 4] = [Self::R0, Self::R1, Self::R2, Self::R3];
 
     /// Returns the format version of a replicated state whose newest request has this revision.
     pub const fn get_state_version(self) -> u16 {

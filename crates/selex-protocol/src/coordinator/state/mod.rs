@@ -188,9 +188,9 @@ impl ReplicatedState {
         if revision <= rules.revision {
             return;
         }
-        rules.revision = revision;
+        let previous_revision = std::mem::replace(&mut rules.revision, revision);
         rules.logic_version = rules.logic_version.max(LogicVersion::INITIAL);
-        if revision >= Revision::R2 {
+        if previous_revision < Revision::R2 && revision >= Revision::R2 {
             // Stored expiry times are block times. The present one already includes the stop for
             // the upgrade, and any error of the system clocks at the start after it.
             let sessions = self.registry.iter().flat_map(|(_, record)| record.sessions.iter());

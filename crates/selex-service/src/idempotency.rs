@@ -59,6 +59,8 @@ struct KeySlots {
     primary: Slot,
     /// Replaces `primary` while the scope is absent, so that absent objects get no tables.
     fallback: Option<Slot>,
+    /// The `primary` and the `fallback` of [`IdempotencyKey::get_scoped_alias`].
+    alias_slots: [Option<Slot>; 2],
 }
 
 impl KeySlots {
@@ -67,7 +69,7 @@ impl KeySlots {
         let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
         if is_shared_write || revision < Revision::R2 {
             let primary = get_sharded_slot(client, key, is_shared_write);
-            return Self { client, key, revision, primary, fallback: None };
+            return Self { client, key, revision, primary, fallback: None, alias_slots: [None; 2] };
         }
         let (scope, identity) = (find_scope(plan), &key.0.0[..IdempotencyKey::IDENTITY_BYTES]);
         let digest = Digest::of_value("selex scoped key", &(client, scope, identity));
@@ -76,7 +78,10 @@ impl KeySlots {
             ObjectId::client_table(client, scope.unwrap_or(ObjectId::shared(0)), digest);
         let primary =
             create_slot(scope.map_or(client_table, |scope| ObjectId::table(scope, digest)));
-        Self { client, key, revision, primary, fallback: scope.map(|_| create_slot(client_table)) }
+        let fallback = scope.map(|_| create_slot(client_table));
+        let alias = key.get_scoped_alias().map(|alias| Self::new(plan, client, alias, revision));
+        let alias_slots = alias.map_or([None; 2], |slots| [Some(slots.primary), slots.fallback]);
+        Self { client, key, revision, primary, fallback, alias_slots }
     }
 
     /// Iterates over the slots in which an earlier use may be, in the order of their precedence.
@@ -88,8 +93,9 @@ impl KeySlots {
                     .map(|is_shared| get_sharded_slot(self.client, key, is_shared))
             })
         };
-        // `Revision::R1` may have executed a request for the alias and one for the key.
-        iter_sharded_slots(self.key.get_alias())
+        // An earlier release may have executed a request for the alias and one for the key.
+        (self.alias_slots.into_iter().flatten())
+            .chain(iter_sharded_slots(self.key.get_alias()))
             .chain(self.iter_writable_slots())
             .chain(iter_sharded_slots(Some(self.key)))
     }

@@ -256,3 +256,34 @@ fn key_of_the_previous_revision_lasts_until_its_expiry_and_its_table_is_not_writ
     );
     assert_eq!(server.objects[&table], contents);
 }
+
+#[test]
+fn key_is_the_same_after_its_transfer_in_an_http_header() {
+    let mut server = Server::new(ObjectId(1), 1);
+    let pairs =
+        [["a  ", "a"], ["b", "\tb"], ["\" c \"", "c"], ["Ã©1", "é1"], ["Ã\u{83}Â©2", "Ã©2"]];
+    for (number, [first, second]) in (1..).zip(pairs) {
+        let reply = server.call(IdempotencyKey::from_text(first).0, b"a").unwrap();
+        let repeated = Failure::Repeated { sequence: Sequence(2 * number - 1), reply };
+        assert_eq!(server.call(IdempotencyKey::from_text(second).0, b"a"), Err(repeated));
+    }
+}
+
+#[test]
+fn key_that_release_0_3_stored_with_its_padding_keeps_its_result() {
+    let texts = [["a", "a"], ["a ", "a "], ["b ", "\"b \""], ["Ã©", "Ã©"], [" ", " "]];
+    for revision in [Revision::R1, Revision::R2] {
+        for object in [ObjectId(1), ObjectId::shared(1)] {
+            let mut server = Server::new(object, 1);
+            server.context.revision = revision;
+            let replies = texts.map(|[stored, _]| {
+                server.call(Digest::of_value("selex idempotency key", &stored), b"a").unwrap()
+            });
+            server.context.revision = Revision::CURRENT;
+            for (number, ([_, text], reply)) in (1..).zip(texts.into_iter().zip(replies)) {
+                let repeated = Failure::Repeated { sequence: Sequence(number), reply };
+                assert_eq!(server.call(IdempotencyKey::from_text(text).0, b"a"), Err(repeated));
+            }
+        }
+    }
+}

@@ -129,7 +129,8 @@ fn manifest_of_an_unknown_version_or_without_a_logic_version_is_refused() {
     let offset = bytes.windows(4).position(|window| window == [0x77; 4]).unwrap();
     let unversioned = [&bytes[..offset], &[0; 4], &bytes[offset + 4..]].concat();
     let newer = [&(STATE_VERSION + 1).to_le_bytes(), &bytes[2..]].concat();
-    for (bytes, expected) in [(unversioned, "no logic version"), (newer, "format version 5")] {
+    let newer_version = format!("format version {}", STATE_VERSION + 1);
+    for (bytes, expected) in [(unversioned, "no logic version"), (newer, &newer_version)] {
         assert!(decode::<Manifest>(&bytes).unwrap_err().cause.contains(expected));
     }
 }

@@ -1,12 +1,14 @@
 //! Every command of a replicated service's program. The service's author implements
 //! [`Application`], and calls [`run_program`] from `main`.
 
+#[macro_use]
+pub mod output;
+
 mod allocator;
 mod application;
 mod commands;
 pub mod connection;
 mod logging;
-pub mod output;
 mod pipe;
 pub mod progress;
 pub mod runtime;

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::io::{self, IsTerminal, Write};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
@@ -30,6 +30,7 @@ const DROP_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 static DROPPED_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
+static QUEUE: OnceLock<Arc<Queue>> = OnceLock::new();
 
 #[derive(clap::Args)]
 pub struct LogArguments {
@@ -71,6 +72,7 @@ impl Log {
     pub fn start(arguments: &LogArguments) -> Self {
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
         let (queue, format) = (Arc::new(Queue::new(sender)), arguments.log_format);
+        QUEUE.get_or_init(|| queue.clone());
         let output = fmt::layer().with_writer(queue.clone());
         let output = match format {
             Format::Text => output.with_ansi(io::stderr().is_terminal()).boxed(),
@@ -107,6 +109,13 @@ impl Drop for Log {
         let (sender, written) = mpsc::sync_channel(0);
         drop(self.queue.sender.try_send(Entry::Flush(sender)));
         let _ = written.recv_timeout(FLUSH_TIMEOUT);
+    }
+}
+
+/// Prints a warning through the log's queue, for a command that must not wait for its reader.
+pub fn queue_warning(message: impl std::fmt::Display) {
+    if let Some(queue) = QUEUE.get() {
+        queue.push_line(escape_invisible_characters(format!("warning: {message}\n")).into_bytes());
     }
 }
 

@@ -1,11 +1,30 @@
-//! Standard output of the commands whose results are piped to other programs.
+//! Standard output and standard error, which may be closed or full.
 
 use std::fmt::Display;
 use std::io::{ErrorKind, Write, stdout};
 
 use anyhow::Context;
 
-/// Unlike `println!`, it never panics. A reader that has exited, such as `head`, is no error.
+/// Replaces the standard macro, which panics if the write fails. It prints a message that the
+/// command can do without. A result needs [`print_line`].
+#[macro_export]
+macro_rules! println {
+    ($($arguments:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stdout(), $($arguments)*);
+    }};
+}
+
+/// Replaces the standard macro, which panics if the write fails.
+#[macro_export]
+macro_rules! eprintln {
+    ($($arguments:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stderr(), $($arguments)*);
+    }};
+}
+
+/// Prints a command's result, or fails. A reader that has exited, such as `head`, is no error.
 /// It applies [`escape_invisible_characters`].
 pub fn print_line(line: impl Display) -> anyhow::Result<()> {
     match writeln!(stdout(), "{}", escape_invisible_characters(line.to_string())) {

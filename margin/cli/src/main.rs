@@ -1,5 +1,9 @@
 //! The `selex` command: the engine's commands for the margin service, and those particular to it.
 
+// For its `println!` and `eprintln!`, which do not panic.
+#[macro_use]
+extern crate selex_cli;
+
 mod api;
 mod call;
 mod export;

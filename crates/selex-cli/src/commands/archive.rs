@@ -7,6 +7,7 @@ use selex_operations::{Archive, Archiver, ArchiverMonitor, OperationError};
 use selex_types::Sequence;
 
 use crate::connection::AdministratorArguments;
+use crate::logging::queue_warning;
 use crate::runtime::{block_on, block_on_until_signal};
 
 /// Replicas certify about one checkpoint a second.
@@ -95,7 +96,7 @@ async fn follow_history(
                 error @ (OperationError::HistoryUnavailable { .. }
                 | OperationError::CertificateUnavailable { .. }),
             ) => {
-                eprintln!("warning: {error}; trying again");
+                queue_warning(format_args!("{error}; trying again"));
             }
             Err(error) => return Err(error.into()),
         }

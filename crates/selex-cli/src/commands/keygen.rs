@@ -23,6 +23,5 @@ pub fn run_command(Arguments { path, client }: Arguments) -> anyhow::Result<()> 
         Some(client) => ClientKey { client, key }.save(&path)?,
         None => save_secret_key(&path, &key)?,
     }
-    println!("{public_key}");
-    Ok(())
+    crate::output::print_line(public_key)
 }

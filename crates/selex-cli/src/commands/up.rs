@@ -1,5 +1,6 @@
 //! `selex up`: runs all of a cluster's processes on this machine.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -8,9 +9,12 @@ use selex_replica::{LocalCluster, LocalClusterOptions};
 
 use crate::Application;
 use crate::connection::ClusterArgument;
+use crate::logging::queue_warning;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READINESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// Requests from before the start may each crash a process a few times until they are aborted.
+const MAX_EARLY_CRASH_COUNT: u32 = 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,8 +25,8 @@ pub struct Arguments {
     enable_fault_injection: bool,
 }
 
-/// A process that ends during the start fails the command. One that ends later is a fault that the
-/// cluster may tolerate, so it is only reported.
+/// A process that crashes is restarted. One that ends otherwise fails the command during the start.
+/// Later that is a fault that the cluster may tolerate, so it is only reported.
 pub fn run_command<A: Application>(
     Arguments { cluster, enable_fault_injection }: Arguments,
 ) -> anyhow::Result<()> {
@@ -35,17 +39,23 @@ pub fn run_command<A: Application>(
         cluster.list_running_processes().len()
     );
     let (mut is_ready, mut warned_at) = (false, Instant::now());
+    let mut early_crash_counts = BTreeMap::new();
     while check_interrupt().is_ok() {
-        if is_ready {
-            for process in cluster.restart_crashed_processes()? {
-                eprintln!(
-                    "warning: {process} crashed and was restarted; its log names the request"
-                );
-            }
+        for process in cluster.restart_crashed_processes()? {
+            let crash_count = early_crash_counts.entry(process).or_insert(0);
+            *crash_count += u32::from(!is_ready);
+            ensure!(
+                *crash_count <= MAX_EARLY_CRASH_COUNT,
+                "{process} crashed {crash_count} times before the cluster was ready; see {}",
+                cluster.get_log_path(process).display()
+            );
+            queue_warning(format_args!(
+                "{process} crashed and was restarted; its log names the request"
+            ));
         }
-        if let Err(error) = cluster.check_processes() {
+        if let Err(error) = cluster.check_uncrashed_processes() {
             ensure!(is_ready && !cluster.list_running_processes().is_empty(), error);
-            eprintln!("warning: {error:#}");
+            queue_warning(format_args!("{error:#}"));
         }
         match (!is_ready).then(|| cluster.check_readiness()) {
             Some(Ok(())) => {
@@ -56,7 +66,7 @@ pub fn run_command<A: Application>(
             }
             Some(Err(reason)) if warned_at.elapsed() > READINESS_WARNING_INTERVAL => {
                 warned_at = Instant::now();
-                eprintln!("warning: {reason:#}");
+                queue_warning(format_args!("{reason:#}"));
             }
             _ => {}
         }

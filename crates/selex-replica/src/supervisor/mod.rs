@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -166,9 +166,20 @@ impl LocalCluster {
     /// Fails, with its error and the end of its log, for one process that ended without being
     /// killed. That process then counts as killed.
     pub fn check_processes(&mut self) -> anyhow::Result<()> {
+        self.check_exits(|_| true)
+    }
+
+    /// Like [`Self::check_processes`], but leaves crashed ones to [`Self::restart_crashed_processes`].
+    pub fn check_uncrashed_processes(&mut self) -> anyhow::Result<()> {
+        self.check_exits(|exit_status| !is_crash(exit_status))
+    }
+
+    fn check_exits(&mut self, is_selected: fn(ExitStatus) -> bool) -> anyhow::Result<()> {
         for process in self.list_running_processes() {
             let child = self.children.get_mut(&process).and_then(Option::as_mut);
-            if let Some(exit_status) = child.map(Child::try_wait).transpose()?.flatten() {
+            if let Some(exit_status) = child.map(Child::try_wait).transpose()?.flatten()
+                && is_selected(exit_status)
+            {
                 self.children.insert(process, None);
                 let path = self.get_log_path(process);
                 let tail = log_tail::read_log_tail(&path).unwrap_or_default();
@@ -185,13 +196,11 @@ impl LocalCluster {
     }
 
     /// Starts again each process that a crash or hang of its service has ended, and returns them.
-    /// The process has recorded the request, so it does not end for that one again.
     pub fn restart_crashed_processes(&mut self) -> anyhow::Result<Vec<ProcessId>> {
         let mut crashed = Vec::new();
         for (&process, child) in &mut self.children {
             let exit_status = child.as_mut().map(Child::try_wait).transpose()?.flatten();
-            let signal = exit_status.and_then(|exit_status| exit_status.signal());
-            if signal.is_some_and(|signal| FATAL_SIGNALS.contains(&signal)) {
+            if exit_status.is_some_and(is_crash) {
                 *child = None;
                 crashed.push(process);
             }
@@ -303,6 +312,10 @@ impl Drop for LocalCluster {
         self.children.values_mut().flatten().for_each(|child| drop(child.kill()));
         self.children.values_mut().flatten().for_each(|child| drop(child.wait()));
     }
+}
+
+fn is_crash(exit_status: ExitStatus) -> bool {
+    exit_status.signal().is_some_and(|signal| FATAL_SIGNALS.contains(&signal))
 }
 
 /// Returns whether a membership change has given the slot to a key that `directory` lacks.

@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use selex_transport::{Endpoint, Limits, Purpose};
 
 use crate::common::deposits::Deposits;
@@ -42,6 +43,59 @@ fn closed_blocked_or_full_log_stops_no_replica() {
         (0..700).for_each(|_| drop(TcpStream::connect(&member.client_address).unwrap()));
     }
     Deposits::start(&workspace).finish();
+    workspace.wait_until_healthy();
+}
+
+fn create_command_with_full_output(workspace: &Workspace, arguments: &str) -> Command {
+    let open_device = || File::options().write(true).open("/dev/full").unwrap();
+    let mut command = workspace.create_command(arguments);
+    command.stdout(open_device()).stderr(open_device());
+    command
+}
+
+fn list_children(parent: &ChildGuard) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", parent.0.id())).unwrap();
+    let lists = threads.flat_map(|thread| fs::read_to_string(thread?.path().join("children")));
+    let list: String = lists.collect();
+    list.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().unwrap())).collect()
+}
+
+#[test]
+fn full_output_ends_no_command() {
+    let workspace = Workspace::new();
+    let run_command = |arguments| {
+        let status = create_command_with_full_output(&workspace, arguments).status().unwrap();
+        assert!(status.success(), "{arguments}: {status}");
+    };
+    run_command("init --replicas 4");
+    let mut up = ChildGuard(create_command_with_full_output(&workspace, "up").spawn().unwrap());
+    workspace.wait_until_healthy();
+    kill_process(list_children(&up)[0], Signal::KILL).unwrap();
+    workspace.call_operation("get_margin 0");
+    run_command("archive --output archive --until-sequence 1");
+    run_command("export --output export");
+    assert!(up.0.try_wait().unwrap().is_none());
+}
+
+#[test]
+fn up_restarts_processes_that_crash_together_or_before_the_cluster_is_ready() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut up = ChildGuard(create_command_with_full_output(&workspace, "up").spawn().unwrap());
+    let mut crashed = Vec::new();
+    for round in 0..16 {
+        wait_until("four new processes", || {
+            assert!(up.0.try_wait().unwrap().is_none(), "`up` has ended in round {round}");
+            list_children(&up).iter().filter(|&pid| !crashed.contains(pid)).count() == 4
+        });
+        if round == 2 {
+            workspace.wait_until_healthy();
+        }
+        crashed = list_children(&up);
+        for &pid in &crashed {
+            std::thread::sleep(std::time::Duration::from_millis(13));
+            kill_process(pid, Signal::ABORT).unwrap();
+        }
+    }
     workspace.wait_until_healthy();
 }
 

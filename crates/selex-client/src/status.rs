@@ -158,7 +158,7 @@ impl ClusterStatus {
         let recoveries: Vec<_> = (quorums.all().iter().zip(&results))
             .filter_map(|(id, result)| Some((id, result.as_ref().ok()?.recovery)))
             .collect();
-        let unrecovered = find_unrecovered_replicas(quorums, &recoveries);
+        let unrecovered = find_unrecovered_replicas(&recoveries);
         let reports =
             Reports { statuses: results.iter().flatten().collect(), quorums, unrecovered };
         let replicas: Vec<_> = quorums

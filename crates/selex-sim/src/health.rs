@@ -53,17 +53,19 @@ impl Cluster {
         self.run_until(TIMEOUT, Self::check_health)
     }
 
-    /// Stops counting lost disks as faults if status shows no faulty replica but Byzantine ones. Like
-    /// an operator, it does not use the times of the losses.
+    /// Stops counting a lost disk as a fault once status shows its replica as healthy, whatever it shows
+    /// of the others. Like an operator, it does not use the times of the losses. Succeeds if only
+    /// Byzantine replicas are shown as faulty.
     pub fn check_health(&mut self) -> Result<(), String> {
         let mut reports = self.get_cluster_status().replicas;
         reports.retain(|report| !self.get_node(report.replica).is_byzantine);
-        if let Some(report) = reports.iter().find(|report| report.state.is_faulty()) {
-            return Err(format!("replica {} is {}", report.replica, report.describe_state()));
+        for report in reports.extract_if(.., |report| !report.state.is_faulty()) {
+            self.get_node_mut(report.replica).has_lost_disk = false;
         }
-        reports.iter().for_each(|report| self.get_node_mut(report.replica).has_lost_disk = false);
         self.check_durability();
-        Ok(())
+        reports.first().map_or(Ok(()), |report| {
+            Err(format!("replica {} is {}", report.replica, report.describe_state()))
+        })
     }
 
     pub(crate) fn create_start(&self) -> Start {

@@ -10,7 +10,7 @@ use selex_types::{ClientId, DiskSpace, NoResultCause, ReplicaId, ReplicaSet};
 
 use crate::byzantine::{
     Censor, EmptyClaims, FalseClaims, FalseHeights, FalseMissing, FalseNoResult, FalseReports,
-    HostileProposer, Mutation, Traffic, Withhold,
+    HostileProposer, Mutation, SplitClaims, Traffic, Withhold,
 };
 use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed, OutdatedCopyFault};
 
@@ -197,7 +197,7 @@ impl Cluster {
     fn inject_behavior(&mut self) {
         let replica = self.draw_replica_within_budget();
         let (replicas, correct) = (self.draw_replica_set(), Faults::default());
-        match self.random.random_range(0..15) {
+        match self.random.random_range(0..16) {
             0 | 1 => self.add_behavior(replica, Faults { wrong_result: true, ..correct }),
             2 => self.add_behavior(replica, Faults { wrong_object: true, ..correct }),
             3 => self.add_behavior(replica, Faults { withhold: true, ..correct }),
@@ -224,6 +224,7 @@ impl Cluster {
                 self.add_behavior(replica, Withhold { traffic, recipients: replicas, delay });
             }
             13 => self.add_behavior(replica, EmptyClaims),
+            14 => self.add_behavior(replica, SplitClaims),
             _ => self.add_twin(replica, replicas),
         }
         tracing::info!(%replica, behaviors = ?self.get_node(replica).behaviors, "made Byzantine");

@@ -5,9 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Certificate, CheckpointHeader, CheckpointVote, ClientId, Digest, Height, HistoryChunk,
-    HistoryInventory, Manifest, Membership, NoResultCause, ObjectVersion, Outcome, Report,
-    Sequence, Signed, WorkerId, WorkerInfo,
+    BucketSet, Certificate, CheckpointHeader, CheckpointVote, ClientId, Digest, Height,
+    HistoryChunk, HistoryInventory, Manifest, Membership, NoResultCause, ObjectVersion, Outcome,
+    Report, Sequence, Signed, WorkerId, WorkerInfo,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,6 +55,12 @@ pub enum PeerMessage {
         applied_sequence: Sequence,
         versions: Vec<ObjectVersion>,
     },
+    /// The buckets of an overdue checkpoint that lack f + 1 holders among the votes that the sender
+    /// has. It replaces the sender's previous list.
+    MissingHolders {
+        height: Height,
+        buckets: BucketSet,
+    },
 }
 
 /// A replica's unverified claim about its progress.
@@ -62,6 +68,9 @@ pub enum PeerMessage {
 pub struct Heartbeat {
     pub applied_height: Height,
     pub stable_height: Height,
+    /// The last request of a stable checkpoint in which every replica has claimed all of its own
+    /// buckets. No version up to it depends on a substitute.
+    pub maintained_sequence: Sequence,
     pub is_ready: bool,
     /// The mean cost of the tasks inside the sender's workers, over about the last second.
     pub load_us: u32,

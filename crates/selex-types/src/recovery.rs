@@ -1,13 +1,13 @@
 //! Whether a replica has recovered from its latest start, after which a disk may be old or empty.
 //!
 //! Such a replica may have claimed versions that it no longer has, as a maintainer or as a substitute.
-//! All those claims are for checkpoints before its start height. So they no longer matter once every
-//! maintainer that does not count as faulty is complete in a checkpoint at or after that height.
+//! All those claims are for checkpoints before its start height. So they no longer matter once each
+//! bucket is complete in a checkpoint at or after that height, on the replica itself or on f + 1 others.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Height, Quorums, ReplicaId, ReplicaSet};
+use crate::{Digest, Height, ReplicaId, ReplicaSet};
 
 /// An unpredictable value that a replica generates at a start. A block that has it is newer than that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,7 +31,8 @@ pub struct RecoveryStatus {
     /// a damaged object. `None` until the replica has applied one.
     pub start_height: Option<Height>,
     /// A stable checkpoint through which the replica has all its objects, the history and the
-    /// certificates on disk. `None` while it lacks any.
+    /// certificates on disk. `None` while it lacks any, or a copy that it may have lost as a substitute
+    /// is not known to exist again.
     pub complete_height: Option<Height>,
 }
 
@@ -42,27 +43,11 @@ impl RecoveryStatus {
     }
 }
 
-/// Returns the replicas of `reports` that are not complete after their own start, or after the start
-/// of another replica that counts as recovered.
-///
-/// A start counts as recovered only once f + 1 replicas are complete after it. So f false reports can
-/// require of others no checkpoint in which no correct replica is complete.
-pub fn find_unrecovered_replicas(
-    quorums: Quorums,
-    reports: &[(ReplicaId, RecoveryStatus)],
-) -> ReplicaSet {
-    let mut complete_heights: Vec<_> =
-        reports.iter().filter_map(|(_, report)| report.complete_height).collect();
-    complete_heights.sort_unstable();
-    let confirmed_height = complete_heights.into_iter().nth_back(quorums.max_faults());
-    let is_confirmed =
-        |report: &RecoveryStatus| report.is_complete() && report.start_height <= confirmed_height;
-    let confirmed = reports.iter().filter(|(_, report)| is_confirmed(report));
-    let required_height = confirmed.filter_map(|(_, report)| report.start_height).max();
-    (reports.iter())
-        .filter(|(_, report)| !is_confirmed(report) || report.complete_height < required_height)
-        .map(|&(replica, _)| replica)
-        .collect()
+/// Returns the replicas of `reports` that are not complete after their own start. No report affects
+/// another replica, since f of them may be false.
+pub fn find_unrecovered_replicas(reports: &[(ReplicaId, RecoveryStatus)]) -> ReplicaSet {
+    let unrecovered = reports.iter().filter(|(_, report)| !report.is_complete());
+    unrecovered.map(|&(replica, _)| replica).collect()
 }
 
 #[cfg(test)]
@@ -77,7 +62,7 @@ mod tests {
             complete_height: to_height(complete),
         });
         let reports: Vec<_> = (0..).map(ReplicaId).zip(reports).collect();
-        let unrecovered = find_unrecovered_replicas(Quorums { replica_count: 4 }, &reports);
+        let unrecovered = find_unrecovered_replicas(&reports);
         unrecovered.iter().map(|replica| replica.0).collect()
     }
 
@@ -90,14 +75,9 @@ mod tests {
     }
 
     #[test]
-    fn lagging_replica_must_be_complete_after_the_start_of_a_recovered_one() {
-        assert_eq!(list_unrecovered([(1, 49), (1, 90), (1, 90), (50, 90)]), [0]);
-    }
-
-    #[test]
     fn extreme_heights_of_one_replica_affect_no_other() {
-        for report in [(u64::MAX, u64::MAX), (1, 1)] {
-            assert_eq!(list_unrecovered([(9, 80), (9, 90), (9, 90), report]), [3]);
+        for report in [(u64::MAX, u64::MAX), (1, 1), (90, u64::MAX)] {
+            assert_eq!(list_unrecovered([(9, 80), (9, 80), (9, 90), report]), [0; 0]);
         }
     }
 }

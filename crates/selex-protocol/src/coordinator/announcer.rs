@@ -47,6 +47,7 @@ impl Announcer {
             let heartbeat = Heartbeat {
                 applied_height: context.state.position.height,
                 stable_height: context.state.base.position().height,
+                maintained_sequence: context.maintained_sequence,
                 is_ready: context.is_ready() && context.workers.has_owners(),
                 load_us,
                 recovery,

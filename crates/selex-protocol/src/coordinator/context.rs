@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use selex_types::{
     BucketId, ControlState, LocalTime, LogicVersion, Now, Placement, Position, PublicKey, Quorums,
-    ReplicaSet, Snapshot, Timestamp,
+    ReplicaSet, Sequence, Snapshot, Timestamp,
 };
 
 use super::CoordinatorConfig;
@@ -56,6 +56,8 @@ pub(crate) struct Context {
     /// The work that no stable checkpoint covers, where 1 is its limit. It is the only way in which
     /// disks slow down admission.
     pub checkpoint_backlog: f64,
+    /// See [`selex_types::Heartbeat::maintained_sequence`].
+    pub maintained_sequence: Sequence,
 }
 
 impl Context {
@@ -82,6 +84,7 @@ impl Context {
             workers: Workers::default(),
             suspicion: Suspicion::default(),
             checkpoint_backlog: 0.0,
+            maintained_sequence: Sequence(0),
         }
     }
 

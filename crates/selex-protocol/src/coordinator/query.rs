@@ -68,13 +68,13 @@ impl TrackingHalf {
     }
 
     pub(super) fn get_recovery_status(&self) -> RecoveryStatus {
+        let start_height = self.recovery.get_start_height();
         let complete = self.replicator.find_complete_position().filter(|position| {
-            self.history.is_complete() && position.sequence <= self.history.get_synced_sequence()
+            self.replicator.is_redundancy_confirmed(start_height)
+                && self.history.is_complete()
+                && position.sequence <= self.history.get_synced_sequence()
         });
-        RecoveryStatus {
-            start_height: self.recovery.get_start_height(),
-            complete_height: complete.map(|position| position.height),
-        }
+        RecoveryStatus { start_height, complete_height: complete.map(|position| position.height) }
     }
 
     /// Returns this replica's report on itself.
@@ -109,7 +109,8 @@ impl TrackingHalf {
             checkpoint_backlog_percent: (100.0 * self.context.checkpoint_backlog) as u32,
             demoted: demoted.collect(),
             suspected: self.context.suspicion.suspected,
-            incomplete_bucket_count: self.replicator.count_incomplete_buckets() as u32,
+            incomplete_bucket_count: self.replicator.count_incomplete_buckets(self.context.now)
+                as u32,
             recovery,
             repairing: self.replicator.get_repairing().union(unrecovered),
             stored_request_count: self.tracker.get_log().len() as u64,

@@ -8,6 +8,7 @@ mod false_statements;
 mod injected;
 mod mutation;
 mod proposer;
+mod split_claims;
 mod withhold;
 
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub use self::false_reports::FalseReports;
 pub use self::false_statements::{FalseMissing, FalseNoResult};
 pub use self::mutation::Mutation;
 pub use self::proposer::{Censor, FixedProposal, ForcedProposal, HostileProposer};
+pub use self::split_claims::SplitClaims;
 pub use self::withhold::{Traffic, Withhold};
 use crate::Cluster;
 use crate::genesis::CLUSTER;

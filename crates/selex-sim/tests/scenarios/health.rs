@@ -1,9 +1,9 @@
 //! Disks that are lost as soon as status shows every replica as healthy.
 
-use selex_client::ReplicaState;
+use selex_client::{ClusterStatus, ReplicaState};
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{AgreementKind, Operation};
-use selex_types::{Heartbeat, PeerMessage};
+use selex_types::{Heartbeat, Height, PeerMessage, RecoveryStatus};
 
 use crate::*;
 
@@ -91,4 +91,62 @@ fn restarted_replica_is_ready_but_not_healthy_until_a_new_checkpoint_is_stable()
     }
     cluster.set_history_stalled(false);
     assert!(cluster.wait_until_healthy() < 3 * SECOND);
+}
+
+#[test]
+fn substitute_that_lost_its_disk_is_healthy_only_once_its_copies_exist_again() {
+    let cases = [(1, 1, DataLoss::Rollback), (1, 0, DataLoss::Wipe), (3, 3, DataLoss::Rollback)];
+    for (max_faults, max_standby_count, loss) in cases {
+        let options = Options { max_standby_count, ..Options::new(max_faults) };
+        let mut cluster = Cluster::start(options);
+        cluster.wait_until_healthy();
+        cluster.get_replicas().iter().for_each(|replica| cluster.back_up(replica));
+        let paused = get_ranked(&cluster, 1..max_faults + 1);
+        paused.iter().for_each(|replica| cluster.pause_replica(replica));
+        // The substitutes can then repair their own buckets without the paused replicas.
+        for object in (0..40).map(ObjectId) {
+            cluster.call_operation(CLIENT, Operation::write(object)).unwrap();
+        }
+        cluster.wait_for_checkpoint();
+        // The peers prune the blocks, so that an old disk does not execute them again.
+        cluster.run_for(12 * SECOND);
+        let substitutes = get_ranked(&cluster, max_faults + 1..2 * max_faults + 1);
+        restart_replicas(&mut cluster, substitutes, loss);
+        cluster.run_until(30 * SECOND, |cluster| {
+            let result = cluster.check_health();
+            if cluster.get_faulty().is_empty() { Ok(()) } else { result }
+        });
+        let maintainer = get_ranked(&cluster, 0..1);
+        restart_replicas(&mut cluster, maintainer, DataLoss::Wipe);
+        paused.iter().for_each(|replica| cluster.resume_replica(replica));
+        cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+        cluster.wait_until_settled();
+    }
+}
+
+#[test]
+fn restart_among_complete_maintainers_copies_nothing() {
+    let mut cluster = Cluster::start(Options { max_standby_count: 0, ..Options::new(2) });
+    cluster.wait_until_healthy();
+    restart_replicas(&mut cluster, ReplicaSet::single(ReplicaId(0)), DataLoss::None);
+    cluster.wait_until_healthy();
+    cut_power(&mut cluster);
+    cluster.wait_until_healthy();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.take_fetches(), []);
+}
+
+#[test]
+fn false_start_height_changes_the_state_of_no_other_replica() {
+    let cluster = start_cluster_with_old_backups(Options::new(1));
+    let reports = cluster.get_cluster_status().replicas.into_iter();
+    let mut statuses: Vec<_> = reports.map(|report| report.status.unwrap()).collect();
+    // Replica 0 is one checkpoint ahead of the other correct ones.
+    let next_height = Some(statuses[0].applied_height.next());
+    statuses[0].recovery.complete_height = next_height;
+    statuses[3].recovery =
+        RecoveryStatus { start_height: next_height, complete_height: Some(Height(u64::MAX)) };
+    let status = ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect());
+    let states: Vec<_> = status.replicas[..3].iter().map(|report| report.state).collect();
+    assert_eq!(states, [ReplicaState::Healthy; 3]);
 }

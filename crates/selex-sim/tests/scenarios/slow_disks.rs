@@ -1,7 +1,7 @@
 //! Stable checkpoints that lag behind certified ones: slow disks and links, and missing claims.
 
 use selex_protocol::Tuning;
-use selex_sim::byzantine::{EmptyClaims, FalseClaims};
+use selex_sim::byzantine::{EmptyClaims, FalseClaims, SplitClaims};
 use selex_sim::{DiskSpeed, Hardware, Load, Operation, RequestHandle};
 use selex_types::Sequence;
 
@@ -156,6 +156,30 @@ fn empty_claims_of_a_maintainer_and_its_first_substitutes_do_not_stop_checkpoint
         wait_until_stable_on(&mut cluster, ranking[1]);
         // Each step adds one substitute, and never all replicas.
         assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 0..7));
+    }
+}
+
+#[test]
+fn claims_that_differ_by_recipient_do_not_stop_checkpoints() {
+    for (options, liar_ranks) in [
+        (Options::new(1), &[0][..]),
+        (Options::new(3), &[0]),
+        (Options::new(3), &[0, 1, 2]),
+        (create_options(3), &[0, 1, 2]),
+        (create_options(3), &[0, 4, 5]),
+    ] {
+        let mut cluster = Cluster::start(Options { bucket_count: 41, ..options });
+        let ranking = cluster.rank_replicas(OBJECT);
+        liar_ranks.iter().for_each(|&rank| cluster.add_behavior(ranking[rank], SplitClaims));
+        for _ in 0..2 {
+            for object in (0..40).map(ObjectId) {
+                cluster.submit_operation(CLIENT, Operation::write(object));
+            }
+            cluster.wait_for_all_answers();
+            for replica in cluster.get_replicas().difference(cluster.get_faulty()).iter() {
+                wait_until_stable_on(&mut cluster, replica);
+            }
+        }
     }
 }
 

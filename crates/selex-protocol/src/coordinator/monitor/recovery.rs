@@ -100,7 +100,7 @@ pub(crate) fn list_unrecovered_replicas(
     let peers = context.get_peer_ids().iter();
     let reports = peers.map(|peer| (peer, context.peers.get_heartbeat(peer).recovery));
     let reports: Vec<_> = reports.chain([(context.config.replica, own_status)]).collect();
-    find_unrecovered_replicas(context.quorums, &reports)
+    find_unrecovered_replicas(&reports)
 }
 
 #[cfg(test)]

@@ -110,7 +110,10 @@ impl Replicator {
             (entry, stored.map_or(Vec::new(), |stored| stored.tally.get_producers().to_vec()))
         };
         let entries: Vec<_> = match span.after {
-            Some(after) => snapshot.iter_changes(bucket, after).map(add_producers).collect(),
+            Some(after) => (snapshot.iter_changes(bucket, after))
+                .filter(|entry| entry.version <= span.through)
+                .map(add_producers)
+                .collect(),
             None => snapshot.iter_bucket(bucket).map(add_producers).collect(),
         };
         let entry_count = entries.len();

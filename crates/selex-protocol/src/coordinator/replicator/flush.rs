@@ -5,11 +5,16 @@
 //! replaces a demoted maintainer at once. Any other substitute may copy whole objects, and starts only
 //! when its own writes are done and the missing claims are seconds overdue. Slow disks therefore get
 //! less to write, never more.
+//!
+//! A faulty voter can send each replica other claims. So replicas tell each other which buckets of an
+//! overdue checkpoint lack holders, and a substitute acts on any replica's list.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, BucketSet, Height, LocalTime, PersistPriority, ReplicaSet, WorkerCommand,
+    BucketId, BucketSet, Height, LocalTime, PeerMessage, PersistPriority, ReplicaId, ReplicaSet,
+    WorkerCommand,
 };
 
 use super::Replicator;
@@ -19,6 +24,8 @@ use crate::coordinator::{Context, Outbox, RequestLog};
 
 /// A vote goes out with the buckets written so far once it has waited this long for the rest.
 const PARTIAL_VOTE_DELAY: Duration = Duration::from_millis(250);
+/// Shorter than a substitution delay, so that substitutes act on current lists.
+const MISSING_HOLDERS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// This replica's writes for one pending checkpoint.
 pub(super) struct Flush {
@@ -34,6 +41,9 @@ pub(super) struct Flush {
     /// `None` if substitutes leave this checkpoint to a later one.
     substitution_delay: Option<Duration>,
     substitution_count: usize,
+    /// Each peer's latest [`PeerMessage::MissingHolders`].
+    missing_holders: BTreeMap<ReplicaId, BucketSet>,
+    missing_holders_sent_at: LocalTime,
     /// When the latest batch of jobs started, and when its latest job ended.
     writing_since: LocalTime,
     written_at: LocalTime,
@@ -43,6 +53,27 @@ impl Flush {
     fn is_substitution_due(&self, now: LocalTime) -> bool {
         let is_due = |delay: Duration| now > self.written_at + delay;
         self.open.is_empty() && self.substitution_delay.is_some_and(is_due)
+    }
+
+    fn report_missing_holders(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        checkpoint: &PendingCheckpoint,
+    ) {
+        if self.substitution_count == 0
+            || context.now < self.missing_holders_sent_at + MISSING_HOLDERS_INTERVAL
+        {
+            return;
+        }
+        self.missing_holders_sent_at = context.now;
+        let (height, mut buckets) = (checkpoint.get_height(), BucketSet::default());
+        for bucket in context.state.placement.iter_buckets() {
+            if checkpoint.get_change_holders(bucket).len() < context.quorums.weak() {
+                buckets.insert(bucket);
+            }
+        }
+        outbox.broadcast(PeerMessage::MissingHolders { height, buckets }, false);
     }
 }
 
@@ -74,6 +105,8 @@ impl Replicator {
             voted_at: now,
             substitution_delay,
             substitution_count: 0,
+            missing_holders: BTreeMap::new(),
+            missing_holders_sent_at: now,
             writing_since: now,
             written_at: now,
         };
@@ -105,6 +138,9 @@ impl Replicator {
                 self.substitute_holders(context, checkpoint);
                 self.send_due_jobs(context, outbox, log);
             }
+            if let Some(flush) = self.flushes.get_mut(&checkpoint.get_height()) {
+                flush.report_missing_holders(context, outbox, checkpoint);
+            }
         }
         let due = self.flushes.iter_mut().filter(|(_, flush)| {
             let has_waited = context.now > flush.voted_at + PARTIAL_VOTE_DELAY;
@@ -116,6 +152,13 @@ impl Replicator {
             (height, flush.claims.clone())
         };
         due.map(take_claims).collect()
+    }
+
+    /// Records the `buckets` of the checkpoint at `height` for which `peer` has too few holders.
+    pub fn record_missing_holders(&mut self, peer: ReplicaId, height: Height, buckets: BucketSet) {
+        if let Some(flush) = self.flushes.get_mut(&height) {
+            flush.missing_holders.insert(peer, buckets);
+        }
     }
 
     fn record_closed_job(
@@ -155,9 +198,14 @@ impl Replicator {
         let spare_count = flush.substitution_count;
         flush.substitution_count += 1;
         let (voters, placement) = (checkpoint.get_voters(), &context.state.placement);
+        let reports: Vec<_> = flush.missing_holders.values().cloned().collect();
         let is_substitute = |bucket| {
             let holders = checkpoint.get_change_holders(bucket);
-            let missing_count = context.quorums.weak().saturating_sub(holders.len());
+            // Of 2f + 1 holders, f + 1 send their claims to every replica.
+            let is_reported = holders.len() < context.quorums.strong()
+                && reports.iter().any(|buckets| buckets.contains(bucket));
+            let missing_count =
+                context.quorums.weak().saturating_sub(holders.len()).max(is_reported.into());
             let maintainers = placement.get_maintainers(bucket, ReplicaSet::EMPTY);
             let candidates = voters.difference(holders).difference(maintainers);
             missing_count > 0

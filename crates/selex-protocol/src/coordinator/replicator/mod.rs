@@ -6,6 +6,7 @@
 //! | `dispatch` | sends persist jobs to the workers, spread over time |
 //! | `standby` | fills in outdated copies, and deletes them on a full disk |
 //! | `repair` | fetches what is missing of the stable checkpoint, and releases buckets |
+//! | `redundancy` | after a start, restores the copies that it may have lost as a substitute |
 //! | `retention` | deletes what no checkpoint or lease needs |
 //! | `scrubbing` | when the stored objects were last verified |
 //! | `inventory` | what is known to be on disk |
@@ -13,6 +14,7 @@
 mod dispatch;
 mod flush;
 mod inventory;
+mod redundancy;
 mod repair;
 mod retention;
 mod scrubbing;
@@ -33,6 +35,7 @@ pub(super) struct Replicator {
     inventory: Inventory,
     outdated_copies: standby::OutdatedCopies,
     retention: retention::Retention,
+    redundancy: Option<redundancy::RedundancyCheck>,
     /// The buckets of each replica while none is demoted.
     maintained: Vec<BucketSet>,
     /// Replicas that have been demoted for so long that their substitutes keep their buckets.
@@ -69,6 +72,7 @@ impl Replicator {
             ),
             outdated_copies: standby::OutdatedCopies::default(),
             retention: retention::Retention::new(stable.clone()),
+            redundancy: None,
             maintained,
             absent: ReplicaSet::EMPTY,
             flushes: BTreeMap::new(),
@@ -138,6 +142,9 @@ impl Replicator {
     pub fn finish_job(&mut self, now: LocalTime, worker: WorkerId, id: PersistJobId) {
         self.sent_jobs.remove(&id);
         self.outdated_copies.finish_job(now, worker, id);
+        if let Some(check) = self.redundancy.as_mut().filter(|_| self.inventory.is_open(id)) {
+            check.finish_job(id);
+        }
         self.inventory.finish_job(id);
     }
 

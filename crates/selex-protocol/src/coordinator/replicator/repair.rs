@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selex_types::{BucketId, PersistPriority, Position, ReplicaSet, WorkerCommand};
+use selex_types::{BucketId, LocalTime, PersistPriority, Position, ReplicaSet, WorkerCommand};
 
 use super::Replicator;
 use super::dispatch::OpenJob;
@@ -27,9 +27,11 @@ impl Replicator {
             })
             .collect();
         let buckets = context.state.placement.iter_buckets();
-        self.repair_queue = buckets
-            .filter(|&bucket| self.is_incomplete(bucket) && self.is_kept(context, bucket))
-            .collect();
+        let incomplete =
+            buckets.filter(|&bucket| self.is_incomplete(bucket) && self.is_kept(context, bucket));
+        // These come last, since other replicas may complete them meanwhile.
+        let unconfirmed = self.iter_unconfirmed_buckets(context.now);
+        self.repair_queue = incomplete.chain(unconfirmed).collect();
     }
 
     pub fn start_repairs(&mut self, context: &Context, outbox: &mut Outbox) {
@@ -54,10 +56,19 @@ impl Replicator {
             self.last_repair_at = context.now;
             let owner = context.workers.get_owner(bucket).expect("the buckets have owners");
             let after = self.inventory.get_complete_through(bucket);
-            let span = Span { after, through: position.sequence };
+            let span = match &self.redundancy {
+                Some(check) if !self.is_kept(context, bucket) => {
+                    check.find_unconfirmed_span(context, bucket)
+                }
+                _ => Some(Span { after, through: position.sequence }),
+            };
+            let Some(span) = span else { continue };
             let job =
                 Job { bucket, span, priority: PersistPriority::Repair, height: position.height };
             let id = self.inventory.open_job(job, owner);
+            if let Some(check) = &mut self.redundancy {
+                check.record_repair(id, bucket);
+            }
             self.send_job(context, outbox, OpenJob { id, owner, job }, &context.state.base, None);
         }
         if context.has_state && self.repair_queue.is_empty() {
@@ -82,14 +93,16 @@ impl Replicator {
         }
     }
 
-    pub fn count_incomplete_buckets(&self) -> usize {
+    /// Returns how many buckets this replica has to repair before it has recovered.
+    pub fn count_incomplete_buckets(&self, now: LocalTime) -> usize {
         self.inventory.count_incomplete_buckets(self.retention.get_complete_position().sequence)
+            + self.iter_unconfirmed_buckets(now).count()
     }
 
     /// Returns a stable checkpoint through which all of this replica's buckets are on disk, if any.
     pub fn find_complete_position(&self) -> Option<Position> {
-        let is_complete = self.count_incomplete_buckets() == 0;
-        is_complete.then_some(self.retention.get_complete_position())
+        let position = self.retention.get_complete_position();
+        (self.inventory.count_incomplete_buckets(position.sequence) == 0).then_some(position)
     }
 
     /// Draws conclusions from all votes on a stable checkpoint, once the next one is stable too.

@@ -117,6 +117,8 @@ impl TrackingHalf {
             superseded.first().filter(|first| first.get_height() == previous.certificate.height)
         {
             replicator.review_holders(context, outbox, votes);
+            context.maintained_sequence = replicator.compute_maintained_sequence(context, votes);
+            replicator.confirm_redundancy(context, votes, self.recovery.get_start_height());
         }
         outbox.push(Action::RunJob(Job::drop_value(superseded)));
         tracker.discard_through(context, outbox, position.sequence);

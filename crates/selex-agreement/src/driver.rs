@@ -10,7 +10,7 @@ use selex_types::{Activity, ActivityRecorder, WallTime};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::log::{Disk, FileDisk};
+use crate::log::{Disk, FileDisk, LogScrubber};
 use crate::mailbox::Mailbox;
 use crate::node::{Action, Node};
 use crate::{Application, Config, Error, Handle, Network, Status, Verdict};
@@ -19,6 +19,7 @@ use crate::{Application, Config, Error, Handle, Network, Status, Verdict};
 pub struct Agreement {
     node: Node,
     disk: Box<dyn Disk>,
+    log_scrubber: LogScrubber,
     read_wall_clock: Box<dyn Fn() -> WallTime + Send>,
     mailbox: Arc<Mailbox>,
     status: watch::Sender<Status>,
@@ -43,7 +44,10 @@ impl Agreement {
     /// Opens and replays the log. It blocks on the disk.
     pub fn open(config: Config) -> Result<Self, Error> {
         let disk = FileDisk::open(&config.directory)?;
-        Self::recover(config, Box::new(disk), rand::random(), Box::new(WallTime::now))
+        let log_scrubber = disk.get_scrubber();
+        let agreement =
+            Self::recover(config, Box::new(disk), rand::random(), Box::new(WallTime::now))?;
+        Ok(Self { log_scrubber, ..agreement })
     }
 
     pub(crate) fn recover(
@@ -57,11 +61,16 @@ impl Agreement {
         Ok(Self {
             node,
             disk,
+            log_scrubber: LogScrubber::default(),
             read_wall_clock,
             mailbox: Arc::default(),
             status,
             activities: ActivityRecorder::default(),
         })
+    }
+
+    pub fn get_log_scrubber(&self) -> LogScrubber {
+        self.log_scrubber.clone()
     }
 
     pub fn get_handle(&self) -> Handle {

@@ -56,6 +56,7 @@ pub enum Command {
     SetBlockInterval(Duration),
     SetAvoidedLeaders(ReplicaSet),
     SetEquivocating(bool),
+    StartLogSegment,
 }
 
 impl Handle {
@@ -117,6 +118,11 @@ impl Handle {
     /// Fault injection: sends conflicting proposals and votes to different peers.
     pub fn set_equivocating(&self, is_equivocating: bool) {
         self.mailbox.push_command(Command::SetEquivocating(is_equivocating));
+    }
+
+    /// Writes the vote state to a new segment of the log, after damage to an earlier one.
+    pub fn start_log_segment(&self) {
+        self.mailbox.push_command(Command::StartLogSegment);
     }
 
     /// Ends the agreement task.

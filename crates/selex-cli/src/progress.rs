@@ -14,6 +14,11 @@ impl Progress {
         Self(bar.with_message(unit).with_finish(ProgressFinish::AndClear))
     }
 
+    /// Hides the bar while `write_output` runs.
+    pub fn suspend_bar<T>(&self, write_output: impl FnOnce() -> T) -> T {
+        self.0.suspend(write_output)
+    }
+
     pub fn set_counts(&self, done_count: u64, total_count: u64) {
         self.0.set_length(total_count);
         self.0.set_position(done_count);

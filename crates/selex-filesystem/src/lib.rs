@@ -1,9 +1,14 @@
 //! The file operations that every log and store needs to survive a crash.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
-use std::io;
+mod direct;
+
+use std::fs::{DirBuilder, File, Permissions, TryLockError};
+use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
+
+pub use direct::{DIRECT_ALIGNMENT, DeviceReader, get_aligned_slice, open_direct};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 /// Creates `path` and its missing ancestors, durably and private to this user, and locks `path` until
 /// the returned handle is dropped. A directory that exists keeps only its owner's and group's access.
@@ -32,11 +37,26 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-/// Returns contents that a power loss cannot remove. A killed process may have left data that is
-/// readable but not yet durable.
+/// Returns contents that a power loss cannot remove. See [`DeviceReader::open_synced`].
 pub fn read_durable_file(path: &Path) -> io::Result<Vec<u8>> {
-    File::open(path)?.sync_all()?;
-    fs::read(path)
+    let mut bytes = vec![0; path.metadata()?.len() as usize];
+    DeviceReader::open_synced(path)?.read_exact(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Fails unless `path` still names `file`. Writes and syncs of a removed file succeed, although no
+/// later process can read it.
+pub fn verify_file_path(file: &File, path: &Path) -> io::Result<()> {
+    // A query of the timestamps would make each following write update the inode.
+    let [expected, actual] = [
+        statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::INO),
+        statx(CWD, path, AtFlags::empty(), StatxFlags::INO),
+    ]
+    .map(|result| result.map(|inode| (inode.stx_dev_major, inode.stx_dev_minor, inode.stx_ino)));
+    if actual == Err(rustix::io::Errno::NOENT) || actual? != expected? {
+        return Err(io::Error::other("it was removed or replaced while this process was using it"));
+    }
+    Ok(())
 }
 
 /// Raises the process's soft limit on open files to its hard limit.
@@ -66,7 +86,7 @@ mod tests {
         drop(lock);
         let get_mode = || path.metadata().unwrap().permissions().mode() & 0o777;
         assert_eq!(get_mode(), 0o700);
-        fs::set_permissions(&path, Permissions::from_mode(0o755)).unwrap();
+        std::fs::set_permissions(&path, Permissions::from_mode(0o755)).unwrap();
         lock_directory(&path).unwrap();
         assert_eq!(get_mode(), 0o750);
     }

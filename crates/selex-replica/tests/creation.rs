@@ -4,11 +4,11 @@ use std::path::Path;
 
 use bytes::Bytes;
 use selex_config::ProcessId;
-use selex_replica::{ClusterBuilder, Topology};
+use selex_replica::{ClusterBuilder, StateLoader, Topology};
 use selex_store::{CheckpointStore, ObjectStore};
 use selex_types::{
-    ExecutionMode, Object, ObjectId, Parameters, PublicKey, ReplicaSet, Sequence, WorkerId,
-    WorkerInfo, find_bucket_owner,
+    ExecutionMode, Object, ObjectId, Parameters, PublicKey, ReplicaId, ReplicaSet, Sequence,
+    WorkerId, WorkerInfo, find_bucket_owner,
 };
 
 const OBJECT_COUNT: u64 = 200;
@@ -78,4 +78,27 @@ fn failed_creation_leaves_nothing() {
     let error = builder.finish(Sequence(0)).unwrap_err();
     assert_eq!(error.to_string(), "the initial state has object 7 twice");
     assert_eq!(parent.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn load_that_failed_to_write_its_checkpoint_can_be_repeated() {
+    let parent = tempfile::tempdir().unwrap();
+    let parameters = Parameters::new(ExecutionMode::Selective, OBJECT_COUNT, Bytes::new());
+    let topology = Topology { is_local: false, ..Topology::create_local(4, 0, None).unwrap() };
+    let builder = ClusterBuilder::create(&parent.path().join("cluster"), &topology, parameters);
+    let directory = builder.unwrap().finish(Sequence(0)).unwrap();
+    let workers = directory.load_genesis().unwrap().workers;
+    let processes = [ProcessId::coordinator(ReplicaId(0))];
+    let open_loader = || {
+        let loader = StateLoader::open(&directory, &workers, None, &processes, None)?;
+        let generate_object = |id: ObjectId| Ok(Object::from_bytes(id.to_string().into())?);
+        loader.generate_objects((0..OBJECT_COUNT).map(ObjectId), generate_object).map(|()| loader)
+    };
+    let loader = open_loader().unwrap();
+    let journal_path = directory.path().join("replica-0/data/checkpoints/0000000000.journal");
+    std::fs::write(journal_path, "torn").unwrap();
+    loader.finish(Sequence(0), []).unwrap_err();
+    open_loader().unwrap().finish(Sequence(0), []).unwrap();
+    let error = open_loader().err().unwrap().to_string();
+    assert!(error.contains("already has a checkpoint"), "{error}");
 }

@@ -11,11 +11,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::{
-    Certificate, Manifest, ObjectEntry, ObjectId, PartitionInfo, Snapshot, StableCheckpoint,
-    create_object_table, decode, iter_object_table, merge_object_tables,
+    Certificate, ClusterId, Manifest, ObjectEntry, ObjectId, PartitionInfo, Snapshot,
+    StableCheckpoint, create_object_table, decode, iter_object_table, merge_object_tables,
 };
 
-use crate::directory::Directory;
+use crate::directory::{Directory, LoadMarker};
 use crate::error::{FailStop, Result, StoreError};
 use crate::journal::Journal;
 
@@ -58,8 +58,10 @@ pub struct CheckpointStore {
 
 struct Writer {
     journal: Journal,
-    /// The snapshot that replaying the journal yields, if it is known.
-    saved: Option<Arc<Snapshot>>,
+    /// The checkpoint that replaying the journal yields, if it is known.
+    saved: Option<StableCheckpoint>,
+    /// The next save must not depend on the journal's frames.
+    needs_rewrite: bool,
     /// The next partition of the journal's rewrite.
     rewrite_cursor: usize,
 }
@@ -67,9 +69,35 @@ struct Writer {
 impl CheckpointStore {
     /// Opens and locks the store in `directory`, which is created if it is absent.
     pub fn open(directory: &Path) -> Result<Self> {
+        Self::from_directory(Directory::open(directory, FORMAT)?)
+    }
+
+    /// Like [`Self::open`], but discards what an unfinished load has written.
+    pub fn open_for_load(directory: &Path) -> Result<Self> {
         let directory = Directory::open(directory, FORMAT)?;
+        directory.discard_unfinished_load()?;
+        Self::from_directory(directory)
+    }
+
+    /// Marks the store, which must be empty, as being loaded.
+    pub fn begin_load(&self) -> Result<LoadMarker> {
+        LoadMarker::create(&self.directory)
+    }
+
+    /// Returns whether a release up to 0.3, which recorded no cluster, was the last to use the data.
+    pub fn has_unbound_data(&self) -> Result<bool> {
+        self.directory.has_unbound_data()
+    }
+
+    /// See [`crate::ObjectStore::bind_cluster`].
+    pub fn bind_cluster(&self, cluster: ClusterId) -> Result<()> {
+        self.directory.bind_cluster(cluster)?;
+        self.directory.remove_load_marker()
+    }
+
+    fn from_directory(directory: Arc<Directory>) -> Result<Self> {
         let journal = Journal::open(directory.clone())?;
-        let writer = Writer { journal, saved: None, rewrite_cursor: 0 };
+        let writer = Writer { journal, saved: None, needs_rewrite: false, rewrite_cursor: 0 };
         Ok(Self { directory, writer: Mutex::new(FailStop::new(writer)) })
     }
 
@@ -84,8 +112,9 @@ impl CheckpointStore {
             let skipped_count =
                 writer.journal.replay_frames(|payload| replay.apply_frame(payload))?;
             let result = replay.build_checkpoint(skipped_count);
-            let checkpoint = result.as_ref().ok().and_then(Option::as_ref);
-            writer.saved = checkpoint.map(|checkpoint| checkpoint.snapshot.clone());
+            writer.saved = result.clone().ok().flatten();
+            // A skipped frame may be readable at the next start, and would then precede the updates.
+            writer.needs_rewrite = skipped_count > 0;
             Ok(result)
         })?;
         let path = self.directory.path().into();
@@ -95,6 +124,28 @@ impl CheckpointStore {
     /// Replaces the stored checkpoint, atomically and durably.
     pub fn save(&self, checkpoint: &StableCheckpoint) -> Result<()> {
         self.writer.lock().apply_change(|writer| writer.save(checkpoint))
+    }
+
+    /// Verifies the files on the device, and rewrites damaged ones from memory. Returns whether it
+    /// found damage.
+    pub fn scrub_files(&self) -> Result<bool> {
+        let mut is_damaged = self.directory.scrub_markers()?;
+        let ranges = self.writer.lock().apply_change(|writer| Ok(writer.journal.list_ranges()))?;
+        for range in ranges {
+            if !range.verify_frames(&self.directory)? {
+                is_damaged |= self.writer.lock().apply_change(|writer| {
+                    writer.needs_rewrite |= writer.journal.confirm_damage(&range);
+                    let saved = writer.saved.clone().filter(|_| writer.needs_rewrite);
+                    saved.map_or(Ok(false), |saved| writer.save(&saved).map(|()| true))
+                })?;
+            }
+        }
+        Ok(is_damaged)
+    }
+
+    /// Fails if the store's directory was emptied, removed or replaced.
+    pub fn verify_directory(&self) -> Result<()> {
+        self.directory.verify_path()
     }
 
     /// Returns the bytes written since the store was opened.
@@ -107,8 +158,9 @@ impl Writer {
     fn save(&mut self, checkpoint: &StableCheckpoint) -> Result<()> {
         let snapshot = &checkpoint.snapshot;
         let partitions = snapshot.partitions();
-        let saved =
-            self.saved.take().filter(|saved| saved.bucket_count() == snapshot.bucket_count());
+        let needs_rewrite = std::mem::take(&mut self.needs_rewrite);
+        let saved = self.saved.take().filter(|_| !needs_rewrite).map(|saved| saved.snapshot);
+        let saved = saved.filter(|saved| saved.bucket_count() == snapshot.bucket_count());
         let (mut updates, mut rewrite_budget) = match saved {
             Some(saved) => {
                 let updates = compute_updates(&saved, snapshot);
@@ -133,7 +185,7 @@ impl Writer {
         let manifest = Manifest { partitions: Vec::new(), ..snapshot.manifest().clone() };
         let certificate = Certificate::clone(&checkpoint.certificate);
         self.journal.append_frame(&Frame { certificate, manifest, updates })?;
-        self.saved = Some(snapshot.clone());
+        self.saved = Some(checkpoint.clone());
         if self.rewrite_cursor == partitions.len() {
             self.rewrite_cursor = 0;
             self.journal.finish_rewrite()?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use rustix::io::Errno;
+use selex_types::ClusterId;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -18,6 +18,11 @@ pub enum StoreError {
          that wrote it, or empty the directory so that the replica recovers from its peers"
     )]
     UnsupportedFormat { path: PathBuf, expected: &'static str, actual: String },
+    #[error(
+        "{path} has data of the cluster {actual}, but cluster.toml is that of {expected}; use the \
+         data directory of this cluster, or empty this one"
+    )]
+    ForeignCluster { path: PathBuf, expected: ClusterId, actual: String },
     #[error("{path} already has objects; load initial state into an empty directory")]
     NotEmpty { path: PathBuf },
     #[error("the checkpoint in {path} is damaged: {cause}")]
@@ -42,12 +47,6 @@ impl<T> IoContext<T> for io::Result<T> {
             _ => StoreError::Io { action, path: path.into(), cause },
         })
     }
-}
-
-/// Returns whether a read failed because its bytes are missing or the device cannot read them.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// State that becomes inaccessible once a change to it fails. A repeated `fsync` may report

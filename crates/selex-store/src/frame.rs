@@ -2,18 +2,20 @@
 //!
 //! Each process appends to new files only, so a torn tail is never overwritten and needs no repair.
 
-use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::ops::Range;
 use std::path::Path;
 
 use borsh::BorshSerialize;
+use selex_filesystem::DeviceReader;
 
-use crate::directory::AppendFile;
+use crate::directory::{AppendFile, ReplayReader};
 use crate::error::{IoContext, Result};
 
 /// The payload's length (8 bytes), its CRC-32, and the CRC-32 of those two fields.
 pub(crate) const HEADER_BYTES: usize = 16;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
+const READ_BUFFER_BYTES: u64 = 1 << 20;
 
 /// A payload that is already encoded, and so gets no length prefix.
 pub(crate) struct EncodedPayload<'a>(pub &'a [u8]);
@@ -66,16 +68,20 @@ pub(crate) fn extract_payload(frame: &[u8]) -> Option<&[u8]> {
 }
 
 /// Passes the offset and the payload of each intact frame in the first `length` bytes of `path` to
-/// `handle_frame`. Returns how many frames were incomplete or damaged.
+/// `handle_frame`, as the device has it. Returns how many frames were incomplete or damaged.
 pub(crate) fn replay_file(
     path: &Path,
     length: u64,
     handle_frame: impl FnMut(u64, &[u8]),
 ) -> Result<usize> {
-    let file = File::open(path).add_context("open", path)?;
-    // A killed process may have left frames that are readable but not yet durable.
-    file.sync_data().add_context("sync", path)?;
+    let file = ReplayReader::open(path).add_context("sync", path)?;
     read_frames(file, length, handle_frame).add_context("read", path)
+}
+
+/// Returns whether the device has only intact frames in `range` of `path`.
+pub(crate) fn verify_frames(path: &Path, range: &Range<u64>) -> io::Result<bool> {
+    let file = DeviceReader::open(path, range.start)?;
+    Ok(read_frames(file, range.end - range.start, |_, _| {})? == 0)
 }
 
 pub(crate) fn encode_header(length: u64, checksum: u32) -> [u8; HEADER_BYTES] {
@@ -94,12 +100,12 @@ fn decode_header(header: [u8; HEADER_BYTES]) -> Option<(u64, u32)> {
 
 /// Skips a frame with a damaged payload, and stops at a damaged header or an incomplete frame.
 fn read_frames(
-    file: File,
+    file: impl Read,
     file_bytes: u64,
     mut handle_frame: impl FnMut(u64, &[u8]),
 ) -> io::Result<usize> {
     let mut remaining_bytes = file_bytes;
-    let mut reader = BufReader::new(file);
+    let mut reader = BufReader::with_capacity(file_bytes.min(READ_BUFFER_BYTES) as usize, file);
     let (mut header, mut payload) = ([0; HEADER_BYTES], Vec::new());
     let mut skipped_count = 0;
     while let Some(max_length) = remaining_bytes.checked_sub(HEADER_BYTES as u64) {

@@ -4,17 +4,20 @@
 //! retain. A closed segment gets an index file, so that opening the store does not read it.
 
 use std::fs::File;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use selex_filesystem::DeviceReader;
 use selex_types::{
-    HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten, StoredHistory, decode,
+    ClusterId, HistoryEntry, HistoryItem, HistoryLocation, HistoryWrite, HistoryWritten,
+    StoredHistory, decode,
 };
 
 use crate::directory::{AppendFile, Directory, WriteMode};
-use crate::error::{FailStop, IoContext, Result, is_damage};
+use crate::error::{FailStop, Result};
 use crate::fingerprints::FingerprintLog;
 use crate::frame::{HEADER_BYTES, append_frame, extract_payload, replay_file};
 
@@ -51,7 +54,11 @@ impl HistoryStore {
         let segments = directory.list_files(SEGMENT_EXTENSION)?;
         let mut entries = Vec::new();
         for &(number, length) in &segments {
-            let indexed = read_index(&directory, number);
+            let is_in_file = |entry: &HistoryEntry| {
+                u64::from(entry.location.offset) + u64::from(entry.location.byte_count) <= length
+            };
+            let indexed =
+                read_index(&directory, number).filter(|entries| entries.iter().all(is_in_file));
             entries.extend(indexed.map_or_else(|| rebuild_index(&directory, number, length), Ok)?);
         }
         // A power loss may have undone the removal of an index file, but not that of its segment.
@@ -78,16 +85,59 @@ impl HistoryStore {
         Ok(HistoryWritten { entries, free_bytes: self.directory.get_free_bytes()? })
     }
 
-    /// Returns the item at `location`, or `None` if it is damaged or has been removed.
+    pub fn has_data(&self) -> Result<bool> {
+        self.directory.has_data()
+    }
+
+    /// See [`crate::CheckpointStore::has_unbound_data`].
+    pub fn has_unbound_data(&self) -> Result<bool> {
+        self.directory.has_unbound_data()
+    }
+
+    /// Records that the store belongs to `cluster`. Fails if it has data of another cluster.
+    pub fn bind_cluster(&self, cluster: ClusterId) -> Result<()> {
+        self.directory.bind_cluster(cluster)
+    }
+
+    /// Fails if the store's directory was emptied, removed or replaced.
+    pub fn verify_directory(&self) -> Result<()> {
+        self.directory.verify_path()
+    }
+
+    /// Writes the store's damaged marker files again, and returns whether there was one.
+    pub fn scrub_markers(&self) -> Result<bool> {
+        self.directory.scrub_markers()
+    }
+
+    /// Returns the item at `location`, or `None` if it is damaged or has been removed. No later
+    /// [`Self::open`] lists such an item.
     pub fn read_item(&self, location: HistoryLocation) -> Result<Option<HistoryItem>> {
-        let path = self.directory.get_file_path(location.segment, SEGMENT_EXTENSION);
+        let offset = location.offset.into();
+        self.decode_item(location, |path, frame| File::open(path)?.read_exact_at(frame, offset))
+    }
+
+    /// Like [`Self::read_item`], but reads the device instead of the page cache.
+    pub fn scrub_item(&self, location: HistoryLocation) -> Result<Option<HistoryItem>> {
+        let offset = location.offset.into();
+        self.decode_item(location, |path, frame| {
+            DeviceReader::open(path, offset)?.read_exact(frame)
+        })
+    }
+
+    fn decode_item(
+        &self,
+        location: HistoryLocation,
+        read_frame: impl Fn(&Path, &mut [u8]) -> io::Result<()>,
+    ) -> Result<Option<HistoryItem>> {
         let mut frame = vec![0; location.byte_count as usize];
-        let file = File::open(&path);
-        match file.and_then(|file| file.read_exact_at(&mut frame, location.offset.into())) {
-            Ok(()) => Ok(extract_payload(&frame).and_then(|payload| decode(payload).ok())),
-            Err(error) if is_damage(&error) => Ok(None),
-            Err(error) => Err(error).add_context("read", &path),
+        let read_file = |path: &Path| read_frame(path, &mut frame);
+        let result =
+            self.directory.read_with_retries(location.segment, SEGMENT_EXTENSION, read_file)?;
+        let item = result.and_then(|()| decode(extract_payload(&frame)?).ok());
+        if item.is_none() {
+            self.writer.lock().apply_change(|writer| writer.remove_entry(location))?;
         }
+        Ok(item)
     }
 
     /// Returns the bytes written since the store was opened.
@@ -125,6 +175,22 @@ impl Writer {
         Ok(entries)
     }
 
+    /// Removes a damaged item from its segment's index. Otherwise the next start would list it, and
+    /// could prefer it to the copy that has replaced it.
+    fn remove_entry(&mut self, location: HistoryLocation) -> Result<()> {
+        let number = location.segment;
+        // This closes an active segment, since a replay would end at a damaged header.
+        let active = (self.active_segments.iter_mut())
+            .find_map(|active| active.take_if(|segment| segment.number == number));
+        let entries =
+            active.map(|segment| segment.entries).or_else(|| read_index(&self.directory, number));
+        let Some(mut entries) = entries else { return Ok(()) };
+        if entries.extract_if(.., |entry| entry.location == location).count() > 0 {
+            replace_index(&self.directory, number, &entries)?;
+        }
+        Ok(())
+    }
+
     fn create_segment(&mut self) -> Result<ActiveSegment> {
         let number = self.next_segment;
         self.next_segment += 1;
@@ -146,7 +212,7 @@ impl ActiveSegment {
         self.file.sync()?;
         // Few records are read again, and the page cache is better spent on objects.
         self.file.evict_cached_pages(self.file.get_length());
-        write_index(directory, self.number, &self.entries)
+        write_index(directory, self.number, &self.entries).map(drop)
     }
 }
 
@@ -162,17 +228,21 @@ fn create_entry(
 }
 
 /// The file needs no sync: if it is lost or torn, the next start rebuilds it.
-fn write_index(directory: &Arc<Directory>, number: u32, entries: &[HistoryEntry]) -> Result<()> {
+fn write_index(
+    directory: &Arc<Directory>,
+    number: u32,
+    entries: &[HistoryEntry],
+) -> Result<AppendFile> {
     let mut file = directory.create_file(number, INDEX_EXTENSION, WriteMode::Uncached)?;
-    append_frame(&mut file, &entries).map(drop)
+    append_frame(&mut file, &entries).map(|_| file)
 }
 
 fn read_index(directory: &Directory, number: u32) -> Option<Vec<HistoryEntry>> {
     let frame = std::fs::read(directory.get_file_path(number, INDEX_EXTENSION)).ok()?;
-    decode(extract_payload(&frame)?).ok()
+    decode(extract_payload(&frame)?).ok().filter(|entries: &Vec<_>| !entries.is_empty())
 }
 
-/// Reads a segment that was not closed, or whose index file is damaged.
+/// Reads a segment that was not closed, was truncated, or whose index file is damaged.
 fn rebuild_index(
     directory: &Arc<Directory>,
     number: u32,
@@ -186,12 +256,17 @@ fn rebuild_index(
     if entries.is_empty() {
         return remove_segment(directory, number).map(|()| entries);
     }
+    replace_index(directory, number, &entries).map(|()| entries)
+}
+
+/// The new file is synced, so that a power loss cannot bring back the previous one.
+fn replace_index(directory: &Arc<Directory>, number: u32, entries: &[HistoryEntry]) -> Result<()> {
     directory.remove_file(number, INDEX_EXTENSION)?;
     // The store must open on a full disk, since removing its segments is what frees space.
-    if let Err(error) = write_index(directory, number, &entries) {
+    if let Err(error) = write_index(directory, number, entries).and_then(|mut file| file.sync()) {
         tracing::warn!("{error}; the next start reads segment {number} again");
     }
-    Ok(entries)
+    Ok(())
 }
 
 fn remove_segment(directory: &Directory, number: u32) -> Result<()> {

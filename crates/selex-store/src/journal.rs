@@ -4,24 +4,62 @@
 //! begins in a new file: the owner adds a part of its live state to each frame, and once it has
 //! added all of it, the older files are removed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 
 use crate::directory::{AppendFile, Directory, WriteMode};
 use crate::error::Result;
-use crate::frame::{append_frame, replay_file};
+use crate::frame::{HEADER_BYTES, append_frame, replay_file, verify_frames};
 
 const EXTENSION: &str = "journal";
 /// The least growth that starts a rewrite, and the least that a frame adds to one.
 const MIN_REWRITE_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 256 << 10 };
 /// Bytes rewritten per byte of changes. It bounds the log's growth during a rewrite.
 const REWRITE_RATE: u64 = 2;
+/// A [`FrameRange`] of this length gets no further frames.
+const RANGE_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 512 << 10 };
+
+/// Consecutive frames that the next replay needs.
+#[derive(Clone, Debug)]
+pub(crate) struct FrameRange {
+    file_number: u32,
+    offsets: Range<u64>,
+}
+
+impl FrameRange {
+    pub fn get_byte_count(&self) -> u64 {
+        self.offsets.end - self.offsets.start
+    }
+
+    /// Returns whether the device has the frames. It may also be false after a rewrite.
+    pub fn verify_frames(&self, directory: &Directory) -> Result<bool> {
+        let is_intact = directory.read_with_retries(self.file_number, EXTENSION, |path| {
+            verify_frames(path, &self.offsets)
+        })?;
+        Ok(is_intact == Some(true))
+    }
+}
+
+fn record_frame(ranges: &mut Vec<FrameRange>, file_number: u32, offsets: Range<u64>) {
+    match ranges.last_mut() {
+        Some(last)
+            if (last.file_number, last.offsets.end) == (file_number, offsets.start)
+                && last.get_byte_count() < RANGE_BYTES =>
+        {
+            last.offsets.end = offsets.end
+        }
+        _ => ranges.push(FrameRange { file_number, offsets }),
+    }
+}
 
 pub(crate) struct Journal {
     directory: Arc<Directory>,
     /// The number and the length of each file, oldest first.
     files: Vec<(u32, u64)>,
+    /// The frames that were replayed or appended, oldest first.
+    ranges: Vec<FrameRange>,
     active_file: Option<AppendFile>,
     /// During a rewrite, how many of `files` it replaces.
     replaced_file_count: Option<usize>,
@@ -30,18 +68,48 @@ pub(crate) struct Journal {
 impl Journal {
     pub fn open(directory: Arc<Directory>) -> Result<Self> {
         let files = directory.list_files(EXTENSION)?;
-        Ok(Self { directory, files, active_file: None, replaced_file_count: None })
+        Ok(Self {
+            directory,
+            files,
+            ranges: Vec::new(),
+            active_file: None,
+            replaced_file_count: None,
+        })
     }
 
     /// Passes each intact frame to `handle_frame`, oldest first. Returns how many frames were
     /// incomplete or damaged.
-    pub fn replay_frames(&self, mut handle_frame: impl FnMut(&[u8])) -> Result<usize> {
+    pub fn replay_frames(&mut self, mut handle_frame: impl FnMut(&[u8])) -> Result<usize> {
+        self.ranges.clear();
         let mut skipped_count = 0;
         for &(number, length) in &self.files {
             let path = self.directory.get_file_path(number, EXTENSION);
-            skipped_count += replay_file(&path, length, |_, payload| handle_frame(payload))?;
+            skipped_count += replay_file(&path, length, |offset, payload| {
+                let end = offset + (HEADER_BYTES + payload.len()) as u64;
+                record_frame(&mut self.ranges, number, offset..end);
+                handle_frame(payload)
+            })?;
         }
         Ok(skipped_count)
+    }
+
+    pub fn list_ranges(&self) -> Vec<FrameRange> {
+        self.ranges.clone()
+    }
+
+    /// Returns whether `range`, whose verification failed, is still a part of the journal. The owner
+    /// must then rewrite the journal.
+    pub fn confirm_damage(&self, range: &FrameRange) -> bool {
+        let is_damaged = self.files.iter().any(|&(number, _)| number == range.file_number);
+        if is_damaged {
+            let path = self.directory.get_file_path(range.file_number, EXTENSION);
+            tracing::warn!("{} is damaged; rewriting the journal from memory", path.display());
+        }
+        is_damaged
+    }
+
+    pub fn is_rewriting(&self) -> bool {
+        self.replaced_file_count.is_some()
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -61,7 +129,8 @@ impl Journal {
         };
         let frame_bytes = append_frame(file, payload)?;
         file.sync()?;
-        let (_, length) = self.files.last_mut().expect("the active file is listed");
+        let (number, length) = self.files.last_mut().expect("the active file is listed");
+        record_frame(&mut self.ranges, *number, *length..*length + frame_bytes);
         *length += frame_bytes;
         Ok(())
     }
@@ -86,6 +155,9 @@ impl Journal {
     /// Removes the files from before the rewrite, all of whose frames have been appended.
     pub fn finish_rewrite(&mut self) -> Result<()> {
         let mut replaced = self.files.drain(..self.replaced_file_count.take().unwrap_or(0));
-        replaced.try_for_each(|(number, _)| self.directory.remove_file(number, EXTENSION))
+        replaced.try_for_each(|(number, _)| {
+            self.ranges.retain(|range| range.file_number != number);
+            self.directory.remove_file(number, EXTENSION)
+        })
     }
 }

@@ -18,6 +18,7 @@ mod objects;
 mod tests;
 
 pub use checkpoints::CheckpointStore;
+pub use directory::LoadMarker;
 pub use error::StoreError;
 pub use history::HistoryStore;
-pub use objects::{BulkLoader, Loaded, ObjectStore, StoreStatistics};
+pub use objects::{BulkLoader, JournalScrub, Loaded, ObjectStore, StoreStatistics};

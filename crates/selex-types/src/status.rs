@@ -94,8 +94,10 @@ pub struct ScrubStatus {
     /// Every object was read and verified after this block time. It is unknown until each worker has
     /// finished a pass since it started.
     pub verified_at: Option<Timestamp>,
-    /// The last [`crate::Query::Scrub`] that all workers have finished.
+    /// The last [`crate::Query::Scrub`] that the coordinator and all workers have finished.
     pub finished_request_number: u64,
+    /// Increases while a requested scrub makes progress.
+    pub progress_count: u64,
 }
 
 macro_rules! define_counters {
@@ -169,6 +171,8 @@ define_counters! {
         fetched_history_bytes,
         /// Parts of the history on disk that were found damaged.
         damaged_history_count,
+        /// Other files of the coordinator, such as the agreement log, that a scrub found damaged.
+        damaged_file_count,
         /// Bytes that the coordinator sent on all links.
         network_sent_bytes,
         /// Bytes written to the agreement log, the checkpoint store and the history.
@@ -189,6 +193,8 @@ define_counters! {
         disk_read_count,
         /// Stored object versions that were found damaged.
         damaged_object_count,
+        /// Damaged journal or marker files of the object store that the scrubber rewrote.
+        damaged_file_count,
         /// Messages from other workers that were malformed or unsolicited.
         rejected_fetch_message_count,
         /// Executions that slept for their declared cost, under `--sleeping-executions`.

@@ -295,6 +295,8 @@ pub enum WorkerEvent {
         duration_us: u64,
         request_number: u64,
     },
+    /// A requested scrub has made progress.
+    ScrubAdvanced,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

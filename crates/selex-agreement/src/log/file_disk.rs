@@ -1,19 +1,21 @@
 //! Segment files in a directory, written by a dedicated thread with `O_DIRECT | O_DSYNC`.
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use futures::future::BoxFuture;
 use rustix::fs::OFlags;
-use selex_filesystem::{lock_directory, read_durable_file, sync_directory};
+use selex_filesystem::{
+    get_aligned_slice, lock_directory, open_direct, read_durable_file, sync_directory,
+    verify_file_path,
+};
 use tokio::sync::oneshot;
 
-use super::format::ALIGNMENT;
-use super::{Disk, SEGMENT_BYTES, Segments, Write};
+use super::{Disk, LogScrubber, SEGMENT_BYTES, Segments, Write};
 use crate::Error;
 
 /// Preallocation writes this much at a time, so that it delays no vote for long.
@@ -23,6 +25,7 @@ type Job = (Write, oneshot::Sender<Result<(), Error>>);
 
 pub struct FileDisk {
     directory: PathBuf,
+    scrubber: LogScrubber,
     /// Present until the drop.
     writer: Option<(mpsc::Sender<Job>, JoinHandle<()>)>,
     /// Holds the directory's lock.
@@ -36,8 +39,14 @@ impl FileDisk {
             TryLockError::WouldBlock => Error::DirectoryLocked { path: directory.to_owned() },
             TryLockError::Error(cause) => describe_failure("open", directory)(cause),
         })?;
+        renumber_files(directory).map_err(describe_failure("list the segments in", directory))?;
         let (sender, jobs) = mpsc::channel::<Job>();
-        let mut writer = Writer { directory: directory.to_owned(), ..Writer::default() };
+        let scrubber = LogScrubber::default();
+        let mut writer = Writer {
+            directory: directory.to_owned(),
+            scrubber: scrubber.clone(),
+            ..Writer::default()
+        };
         let thread = thread::Builder::new()
             .name("agreement-log".to_owned())
             .spawn(move || {
@@ -47,8 +56,41 @@ impl FileDisk {
                 let _ = writer.finish_preallocation();
             })
             .map_err(describe_failure("start the thread of", directory))?;
-        Ok(Self { directory: directory.to_owned(), writer: Some((sender, thread)), _lock: lock })
+        Ok(Self {
+            directory: directory.to_owned(),
+            scrubber,
+            writer: Some((sender, thread)),
+            _lock: lock,
+        })
     }
+
+    pub fn get_scrubber(&self) -> LogScrubber {
+        self.scrubber.clone()
+    }
+}
+
+/// Closes the gaps that missing files have left in the numbering. The replay would stop at a gap,
+/// and a later start would take a segment after it for the newest. A file's number has no meaning.
+fn renumber_files(directory: &Path) -> io::Result<()> {
+    let parse_index = |path: PathBuf| {
+        let index = path.to_string_lossy().rsplit('-').next()?.parse().ok()?;
+        (path == get_file_path(directory, index)).then_some(index)
+    };
+    let mut indices = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        indices.extend(parse_index(entry?.path()));
+    }
+    indices.sort_unstable();
+    for (new_index, old_index) in indices.into_iter().enumerate().filter(|(new, old)| new != old) {
+        let [old, new] = [old_index, new_index].map(|index| get_file_path(directory, index));
+        tracing::warn!(
+            "a file of the log is missing; renaming {} to {}",
+            old.display(),
+            new.display()
+        );
+        fs::rename(old, new)?;
+    }
+    sync_directory(directory)
 }
 
 impl Segments for FileDisk {
@@ -56,7 +98,11 @@ impl Segments for FileDisk {
         let path = get_file_path(&self.directory, file_index);
         match read_durable_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some).map_err(describe_failure("read", &path)),
+            Err(error) => Err(describe_failure("read", &path)(error)),
+            Ok(bytes) => {
+                self.scrubber.record_replay(&path, &bytes);
+                Ok(Some(bytes))
+            }
         }
     }
 }
@@ -83,6 +129,7 @@ impl Drop for FileDisk {
 #[derive(Default)]
 struct Writer {
     directory: PathBuf,
+    scrubber: LogScrubber,
     /// The file of the latest write, and its index.
     current: Option<(usize, File)>,
     /// The files below this index exist, or are being preallocated.
@@ -104,8 +151,13 @@ impl Writer {
         };
         let aligned = get_aligned_slice(&mut self.buffer, write.bytes.len());
         aligned.copy_from_slice(&write.bytes);
+        if write.offset == 0 {
+            self.scrubber.remove_file(&path);
+        }
         file.write_all_at(aligned, write.offset as u64)
+            .and_then(|()| verify_file_path(&file, &path))
             .map_err(describe_failure("write", &path))?;
+        self.scrubber.record_write(&path, write);
         self.current = Some((write.file_index, file));
         Ok(())
     }
@@ -151,20 +203,8 @@ fn preallocate_file(path: &Path) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Opens a file for writing, with `O_DIRECT` if its file system supports that.
 fn open_file(path: &Path, flags: OFlags) -> io::Result<File> {
-    let open =
-        |flags: OFlags| OpenOptions::new().write(true).custom_flags(flags.bits() as i32).open(path);
-    match open(flags | OFlags::DIRECT) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => open(flags),
-        result => result,
-    }
-}
-
-fn get_aligned_slice(buffer: &mut Vec<u8>, length: usize) -> &mut [u8] {
-    buffer.resize(buffer.len().max(length + ALIGNMENT), 0);
-    let start = buffer.as_ptr().align_offset(ALIGNMENT);
-    &mut buffer[start..start + length]
+    open_direct(path, File::options().write(true), flags)
 }
 
 fn get_file_path(directory: &Path, file_index: usize) -> PathBuf {

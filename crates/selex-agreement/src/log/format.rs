@@ -87,6 +87,23 @@ pub fn decode_segment(bytes: &[u8]) -> Result<Option<(SegmentId, Vec<Record>)>, 
     Ok(Some((first.segment, records)))
 }
 
+/// Returns the segment of a batch from [`encode_batch`], without verifying it.
+pub fn get_segment_id(batch: &[u8]) -> SegmentId {
+    let header = BatchHeader::deserialize(&mut &batch[CHECKSUM_BYTES..]);
+    header.expect("the batch has a header").segment
+}
+
+/// Returns the length of the intact batches, or `None` if the first batch is not intact.
+pub fn measure_segment(bytes: &[u8]) -> Option<(SegmentId, usize)> {
+    let (first, _, mut length) = read_batch(bytes, 0)?;
+    while let Some((header, _, next_offset)) = read_batch(bytes, length)
+        && header.segment == first.segment
+    {
+        length = next_offset;
+    }
+    Some((first.segment, length))
+}
+
 /// Returns the header and the encoded records of an intact batch, and the offset of the next.
 fn read_batch(segment: &[u8], offset: usize) -> Option<(BatchHeader, &[u8], usize)> {
     let (checksum, covered) = segment.get(offset..)?.split_at_checked(CHECKSUM_BYTES)?;

@@ -1,6 +1,6 @@
 //! The group-commit log: the only file I/O of agreement.
 //!
-//! One write makes durable the new blocks and all changes of the [`Journal`]. The log is read only
+//! One write makes durable the new blocks and all changes of the [`Journal`]. The log is replayed
 //! at startup. It consists of preallocated segment files that are overwritten in place, so a write
 //! changes no file metadata. Each segment starts with a snapshot of the journal, and is reused once
 //! its blocks are pruned. A restart never appends to an existing segment, so a torn tail needs no
@@ -10,6 +10,7 @@ mod file_disk;
 pub mod format;
 mod journal;
 mod memory_files;
+mod scrubber;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ pub use self::format::EpochRecord;
 use self::format::{Record, SegmentId};
 pub use self::journal::Journal;
 pub use self::memory_files::MemoryFiles;
+pub use self::scrubber::LogScrubber;
 use crate::Error;
 use crate::block::BlockBody;
 
@@ -157,6 +159,12 @@ impl Log {
     pub fn request_write(&mut self) -> WriteNumber {
         self.required_write = self.started_write + 1;
         self.required_write
+    }
+
+    /// Requests a write that starts a segment, so that the journal depends on no earlier write.
+    pub fn request_segment(&mut self) {
+        self.offset = None;
+        self.request_write();
     }
 
     pub fn get_durable_write(&self) -> WriteNumber {

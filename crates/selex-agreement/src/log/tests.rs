@@ -144,3 +144,53 @@ async fn failed_write_names_the_file() {
     let error = disk.write(append_view(&mut log, 1, 10)).await.unwrap_err();
     assert!(error.to_string().contains("segment-0"), "{error}");
 }
+
+#[tokio::test]
+async fn writes_after_a_start_without_the_first_file_survive_the_next_start() {
+    let directory = tempfile::tempdir().unwrap();
+    for height in 1..=3 {
+        if height == 3 {
+            fs::remove_file(directory.path().join("segment-0")).unwrap();
+        }
+        let mut disk = FileDisk::open(directory.path()).unwrap();
+        let (mut log, _) = recover_log(&mut disk, 0);
+        write_view(&mut log, &mut disk, height, 10).await;
+    }
+    let (log, heights) = recover_log(&mut FileDisk::open(directory.path()).unwrap(), 0);
+    assert_eq!(heights, [2, 3]);
+    assert_journal(&log, 3);
+}
+
+#[tokio::test]
+async fn write_to_a_removed_file_fails() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = FileDisk::open(directory.path()).unwrap();
+    let (mut log, _) = recover_log(&mut disk, 0);
+    write_view(&mut log, &mut disk, 1, 10).await;
+    fs::remove_file(directory.path().join("segment-0")).unwrap();
+    let error = disk.write(append_view(&mut log, 2, 10)).await.unwrap_err();
+    assert!(error.to_string().contains("segment-0"), "{error}");
+}
+
+#[tokio::test]
+async fn scrub_finds_a_damaged_batch_and_the_next_segment_has_the_journal() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut disk = FileDisk::open(directory.path()).unwrap();
+    let (mut log, _) = recover_log(&mut disk, 0);
+    for height in 1..=3 {
+        write_view(&mut log, &mut disk, height, 1000).await;
+    }
+    let (scrubber, path) = (disk.get_scrubber(), directory.path().join("segment-0"));
+    assert!(scrubber.list_files().contains(&path) && !scrubber.scrub_file(&path));
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[4096 + 500] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert!(scrubber.scrub_file(&path));
+    log.request_segment();
+    write_view(&mut log, &mut disk, 4, 10).await;
+    assert!(!scrubber.list_files().iter().any(|path| scrubber.scrub_file(path)));
+    drop(disk);
+    let (log, heights) = recover_log(&mut FileDisk::open(directory.path()).unwrap(), 0);
+    assert_eq!(heights, [1, 4]);
+    assert_journal(&log, 4);
+}

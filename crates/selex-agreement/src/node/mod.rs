@@ -157,6 +157,7 @@ impl Node {
             Command::SetBlockInterval(interval) => self.pacemaker.set_block_interval(interval),
             Command::SetAvoidedLeaders(replicas) => self.pacemaker.suspicion.set_avoided(replicas),
             Command::SetEquivocating(is_on) => self.equivocator = is_on.then(Equivocator::default),
+            Command::StartLogSegment => self.log.request_segment(),
         }
         Ok(())
     }

@@ -71,7 +71,7 @@ pub enum Command<A: Application> {
     Migrate(crate::connection::ClusterArgument),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
-    /// Verify every stored object on the replicas now, and wait until the damage is repaired
+    /// Verify all stored data on the replicas now, and wait until the damage is repaired
     Scrub(scrub::Arguments),
     /// Write one verified checkpoint of a running cluster to a directory
     Backup(CheckpointArguments),

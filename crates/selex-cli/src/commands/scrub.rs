@@ -1,10 +1,13 @@
-//! `selex scrub`: verifies every stored object, and waits until the replica has recovered.
+//! `selex scrub`: verifies all stored data, and waits until the replica has recovered.
 
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use selex_client::Client;
-use selex_types::{LocalTime, Query, QueryResponse, ReplicaId, ReplicaStatus};
+use selex_types::{LocalTime, Query, QueryResponse, ReplicaId, ReplicaSet, ReplicaStatus};
+use tokio::time::{Instant, timeout_at};
 
 use crate::connection::AdministratorArguments;
 use crate::output::print_line;
@@ -13,6 +16,8 @@ use crate::runtime::block_on;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The last f replicas get this many times as long as the others took, or as `--timeout`.
+const STRAGGLER_TIMEOUT_FACTOR: u32 = 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,35 +31,25 @@ pub struct Arguments {
 pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let (client, timeout) = (administrator.create_client()?, administrator.get_timeout());
-        let all = client.watch_membership().borrow().quorums().all();
+        let quorums = client.watch_membership().borrow().quorums();
+        let all = quorums.all();
         if let Some(index) = indexes.iter().find(|&&index| usize::from(index) >= all.len()) {
             bail!("--replica is {index}; the cluster has replicas 0 to {}", all.len() - 1);
         }
-        let replicas: Vec<_> = all
+        let replicas: ReplicaSet = all
             .iter()
             .filter(|replica| indexes.is_empty() || indexes.contains(&replica.0))
             .collect();
-        let (progress, finished_count) = (Progress::new("replicas"), std::cell::Cell::new(0));
-        let results = futures::future::join_all(replicas.iter().map(async |&replica| {
-            let result = scrub_replica(&client, replica, timeout).await;
-            finished_count.set(finished_count.get() + 1);
-            progress.set_counts(finished_count.get(), replicas.len() as u64);
-            result
-        }))
-        .await;
-        drop(progress);
-        for (replica, result) in replicas.iter().zip(&results) {
-            match result {
-                Ok(0) => print_line(format_args!("replica {replica}: verified"))?,
-                Ok(count) => print_line(format_args!(
-                    "replica {replica}: verified; damaged objects repaired: {count}"
-                ))?,
-                Err(error) => {
-                    print_line(format_args!("replica {replica}: not verified: {error:#}"))?
-                }
-            }
-        }
-        let failed_count = results.iter().filter(|result| result.is_err()).count();
+        let (progress, mut finished_count, mut failed_count) = (Progress::new("replicas"), 0, 0);
+        let print_result = |replica, result: anyhow::Result<String>| {
+            finished_count += 1;
+            failed_count += usize::from(result.is_err());
+            progress.set_counts(finished_count, replicas.len() as u64);
+            let text = result.unwrap_or_else(|error| format!("not verified: {error:#}"));
+            progress.suspend_bar(|| print_line(format_args!("replica {replica}: {text}")))
+        };
+        let start_scrub = |replica| scrub_replica(&client, replica, timeout);
+        run_scrubs(replicas, quorums.max_faults(), timeout, start_scrub, print_result).await?;
         ensure!(
             failed_count == 0,
             "{failed_count} of {} replicas are not verified",
@@ -64,12 +59,46 @@ pub fn run_command(Arguments { administrator, replica: indexes }: Arguments) -> 
     })
 }
 
-/// Returns the number of damaged objects. Fails if the recovery makes no progress for `timeout`.
+/// Passes each replica's result to `handle_result` as it arrives. Faulty replicas can report progress
+/// without end, so the last `max_fault_count` get a deadline once a correct one has finished.
+async fn run_scrubs<Scrub: Future<Output = anyhow::Result<String>>>(
+    replicas: ReplicaSet,
+    max_fault_count: usize,
+    timeout: Duration,
+    start_scrub: impl Fn(ReplicaId) -> Scrub,
+    mut handle_result: impl FnMut(ReplicaId, anyhow::Result<String>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut scrubs: FuturesUnordered<_> =
+        replicas.iter().map(async |replica| (replica, start_scrub(replica).await)).collect();
+    let (started_at, mut pending, mut deadline) = (Instant::now(), replicas, None);
+    while let Some((replica, result)) = match deadline {
+        Some(deadline) => timeout_at(deadline, scrubs.next()).await.ok().flatten(),
+        None => scrubs.next().await,
+    } {
+        pending.remove(replica);
+        handle_result(replica, result)?;
+        if pending.len() <= max_fault_count && replicas.len() - pending.len() > max_fault_count {
+            deadline.get_or_insert(
+                started_at + started_at.elapsed().max(timeout) * STRAGGLER_TIMEOUT_FACTOR,
+            );
+        }
+    }
+    pending.iter().try_for_each(|replica| {
+        let error = anyhow!(
+            "it has not finished in {:.0?}, unlike the others; `--replica {replica}` waits for as \
+             long as it reports progress",
+            started_at.elapsed()
+        );
+        handle_result(replica, Err(error))
+    })
+}
+
+/// Returns the text of a success. Fails if the scrub or the recovery makes no progress for `timeout`.
 async fn scrub_replica(
     client: &Client,
     replica: ReplicaId,
     timeout: Duration,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<String> {
     let initial = client.get_replica_status(replica, QUERY_TIMEOUT).await?;
     let request_number = match client.query_replica(replica, Query::Scrub, QUERY_TIMEOUT).await? {
         QueryResponse::ScrubStarted { request_number } => request_number,
@@ -90,16 +119,16 @@ async fn scrub_replica(
         );
         let is_scrubbed = status.scrub.finished_request_number >= request_number;
         if is_scrubbed && status.recovery.is_complete() {
-            let counts =
-                [&status, &initial].map(|status| status.worker_counters.damaged_object_count);
-            return Ok(counts[0].saturating_sub(counts[1]));
+            return Ok(describe_repairs(&initial, &status));
         }
         let bucket_count = status.incomplete_bucket_count;
-        let progress = (bucket_count, status.counters.fetched_history_bytes, status.recovery);
-        if last_progress.replace(progress) != Some(progress) || !is_scrubbed {
+        let fetched_bytes = status.counters.fetched_history_bytes;
+        let progress = (status.scrub.progress_count, bucket_count, fetched_bytes, status.recovery);
+        if last_progress.replace(progress) != Some(progress) {
             progressed_at = LocalTime::now();
         }
         if LocalTime::now() >= progressed_at + timeout {
+            ensure!(is_scrubbed, "its scrub has made no progress for {timeout:?}");
             ensure!(
                 bucket_count == 0,
                 "{bucket_count} buckets have objects that no peer has delivered for {timeout:?}"
@@ -110,5 +139,48 @@ async fn scrub_replica(
             );
             bail!("no checkpoint has become stable for {timeout:?}; run `selex status`");
         }
+    }
+}
+
+fn describe_repairs(initial: &ReplicaStatus, latest: &ReplicaStatus) -> String {
+    let [before, after] =
+        [initial, latest].map(|ReplicaStatus { counters, worker_counters, .. }| {
+            [
+                ("objects", worker_counters.damaged_object_count),
+                ("parts of the history", counters.damaged_history_count),
+                (
+                    "files",
+                    counters.damaged_file_count.saturating_add(worker_counters.damaged_file_count),
+                ),
+            ]
+        });
+    let mut text = String::from("verified");
+    for ((name, initial_count), (_, count)) in before.into_iter().zip(after) {
+        if count > initial_count {
+            text += &format!("; damaged {name} repaired: {}", count - initial_count);
+        }
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn replica_that_never_finishes_fails_after_the_results_of_the_others() {
+        let start_scrub = async |replica| match replica {
+            ReplicaId(0) => std::future::pending().await,
+            _ => Ok(String::new()),
+        };
+        let mut results = Vec::new();
+        let record_result = |replica: ReplicaId, result: anyhow::Result<String>| {
+            results.push((replica.0, result.is_ok()));
+            Ok(())
+        };
+        let (replicas, timeout) = ((0..4).map(ReplicaId).collect(), Duration::from_millis(1));
+        let scrubs = run_scrubs(replicas, 1, timeout, start_scrub, record_result);
+        tokio::time::timeout(Duration::from_secs(60), scrubs).await.unwrap().unwrap();
+        assert_eq!(results, [(1, true), (2, true), (3, true), (0, false)]);
     }
 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use selex_types::{
-    ClusterId, ControlState, Height, HistoryWrite, HistoryWritten, Membership, Parameters,
-    PeerMessage, Position, PublicKey, ReplicaId, ReplicaSet, SecretKey, Sequence, ServerMessage,
-    Snapshot, StableCheckpoint, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
+    ClusterId, ControlState, Height, HistoryEntry, HistoryWrite, HistoryWritten, Membership,
+    Parameters, PeerMessage, Position, PublicKey, ReplicaId, ReplicaSet, SecretKey, Sequence,
+    ServerMessage, Snapshot, StableCheckpoint, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
 };
 
 use super::{
@@ -77,6 +77,28 @@ pub enum Input {
     CheckpointSaved(Height),
     HistoryWritten(HistoryWritten),
     HistoryRead(Box<HistoryReadOutput>),
+    Scrub(ScrubEvent),
+}
+
+/// A request to verify the coordinator's checkpoint store, agreement log and history on the device.
+#[derive(Debug)]
+pub struct ScrubRequest {
+    pub request_number: u64,
+    pub history_entries: Vec<HistoryEntry>,
+}
+
+/// A result of [`Action::ScrubStores`].
+#[derive(Debug)]
+pub enum ScrubEvent {
+    Advanced,
+    /// A damaged file has been rewritten from memory.
+    FileRepaired,
+    /// The agreement log has lost blocks, and continues in a new segment.
+    LogDamaged,
+    HistoryDamaged(HistoryEntry),
+    Finished {
+        request_number: u64,
+    },
 }
 
 #[derive(Debug)]
@@ -108,6 +130,8 @@ pub enum Action {
     WriteHistory(HistoryWrite),
     /// Run the read off the protocol thread, then give [`Input::HistoryRead`].
     ReadHistory(HistoryRead),
+    /// Run the scrub off the protocol thread in place of an earlier one, and give [`Input::Scrub`].
+    ScrubStores(ScrubRequest),
     /// The replica's own results contradict certified ones. Stop the process with this message; a
     /// restart discards everything after the stable checkpoint.
     Halt(String),

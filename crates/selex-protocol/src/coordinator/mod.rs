@@ -176,6 +176,7 @@ impl TrackingHalf {
             Input::JobFinished(output) => self.handle_job_output(output),
             Input::HistoryWritten(written) => self.handle_history_written(written),
             Input::HistoryRead(output) => self.history.handle_read(outbox, *output, context.now),
+            Input::Scrub(event) => self.handle_scrub_event(event),
             Input::CheckpointSaved(_) => self.handle_checkpoint_saved(),
         }
         self.route_events();
@@ -208,6 +209,7 @@ impl TrackingHalf {
         self.assign_buckets_if_due();
         self.update_monitors();
         let (recovery, nonce) = (self.get_recovery_status(), self.recovery.get_unordered_nonce());
+        self.scrubs.handle_tick(&self.context, recovery.is_complete());
         let load_us = self.tracker.get_mean_load_us();
         self.announcer.send_announcements(
             &self.context,

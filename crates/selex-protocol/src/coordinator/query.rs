@@ -34,7 +34,11 @@ impl TrackingHalf {
             },
             Query::Clock => QueryResponse::Clock(self.context.block_clock),
             Query::Scrub => QueryResponse::ScrubStarted {
-                request_number: self.scrubs.request_scrub(&self.context, &mut self.outbox),
+                request_number: self.scrubs.request_scrub(
+                    &self.context,
+                    &mut self.outbox,
+                    self.history.list_entries(),
+                ),
             },
             Query::Workers => QueryResponse::Workers(self.context.workers.list_infos()),
             Query::History { first } => {

@@ -11,7 +11,9 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use selex_agreement::{Agreement, Application, Config, Handle, Status, Timeouts, Verdict};
+use selex_agreement::{
+    Agreement, Application, Config, Handle, LogScrubber, Status, Timeouts, Verdict,
+};
 use selex_protocol::coordinator::{AgreementCommand, BlockVerdict, DecodedBlock, OrderingInput};
 use selex_types::{Block, Height, LocalTime, Membership, Now, Position, Timestamp, WallTime};
 use tokio::sync::oneshot;
@@ -23,10 +25,14 @@ use crate::threads;
 
 /// Empty until agreement has started.
 #[derive(Clone, Default)]
-pub(super) struct HandleSlot(Arc<OnceLock<Handle>>);
+pub(super) struct HandleSlot(Arc<OnceLock<(Handle, LogScrubber)>>);
 
 impl HandleSlot {
     pub fn get(&self) -> Option<&Handle> {
+        self.0.get().map(|(handle, _)| handle)
+    }
+
+    pub fn get_with_log_scrubber(&self) -> Option<&(Handle, LogScrubber)> {
         self.0.get()
     }
 
@@ -101,7 +107,7 @@ impl AgreementLink {
             timeouts: Timeouts::default(),
         })?;
         threads::pin_thread();
-        self.slot.0.get_or_init(|| agreement.get_handle());
+        self.slot.0.get_or_init(|| (agreement.get_handle(), agreement.get_log_scrubber()));
         let task = agreement.run(self.peers.clone(), DriverApplication(self.events.clone()));
         let run_agreement = async {
             task.await?;

@@ -15,12 +15,12 @@ mod ordering;
 mod outputs;
 mod peers;
 mod rounds;
+mod scrubber;
+mod stores;
 mod tracking;
 mod verifier;
 mod workers;
 
-use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -30,12 +30,11 @@ use selex_protocol::coordinator::{
     CoordinatorConfig, HistoryRetention, OrderingHalf, TrackingHalf,
 };
 use selex_service::ServiceFactory;
-use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::{Endpoint, Listener};
-use selex_types::{Activity, ActivityRecorder, StableCheckpoint};
+use selex_types::{Activity, ActivityRecorder};
 
 use crate::ReplicaArguments;
-use crate::layout::{AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY};
+use crate::layout::AGREEMENT_DIRECTORY;
 use crate::listening::select_listen_address;
 use crate::monitoring::MonitoringServer;
 use crate::process::{CriticalTasks, Process, run_on_threads, spawn_critical_task};
@@ -45,6 +44,8 @@ use client_table::ClientTable;
 use ordering::OrderingDriver;
 use outputs::Outputs;
 use rounds::run_rounds;
+use scrubber::StoreScrubber;
+use stores::CoordinatorStores;
 use tracking::TrackingDriver;
 use verifier::Verifier;
 
@@ -92,8 +93,8 @@ async fn start_drivers(
     let endpoint = Endpoint::new(cluster.id, Some(&process.key));
     let listeners = Listeners::bind(&endpoint, &cluster, &settings, process.id).await?;
     let data_directory = process.directory.resolve_path(process.id, &settings.data_directory);
-    let (store, stable) = open_checkpoint_store(&data_directory, &cluster)?;
-    let (history_store, history) = HistoryStore::open(&data_directory.join(HISTORY_DIRECTORY))?;
+    let CoordinatorStores { checkpoint_store, stable, history_store, history } =
+        CoordinatorStores::open(&data_directory, &cluster)?;
     let position = stable.as_ref().map(|stable| stable.snapshot.position());
     let checkpoint_height = position.map(|position| position.height.0);
     tracing::info!(%replica, thread_count, checkpoint_height, "starting");
@@ -123,6 +124,15 @@ async fn start_drivers(
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
     tasks.spawn(peers::accept_connections(listeners.peer, peers.mesh.clone(), acceptor));
     tasks.spawn(clients::accept_connections(listeners.client, service, events.clone()));
+    let (scrub_requests, requests) = crossbeam_channel::unbounded();
+    let scrubber = StoreScrubber {
+        checkpoint_store: checkpoint_store.clone(),
+        history_store: history_store.clone(),
+        agreement: agreement.slot.clone(),
+        requests,
+        events: events.clone(),
+    };
+    tasks.spawn_blocking(|| scrubber.serve_requests());
     let verifier = Verifier::new(cluster.id, thread_count)?;
     let (slot, clients) = (agreement.slot.clone(), ClientTable::new(peers.clone()));
     let driver =
@@ -147,8 +157,9 @@ async fn start_drivers(
         ordering: ordering_sender,
         process,
         endpoint,
-        store,
-        history_store: Arc::new(history_store),
+        store: checkpoint_store,
+        history_store,
+        scrub_requests,
         step_recorders,
     };
     let driver = TrackingDriver::new(tracking, tracking_inbox, outputs);
@@ -216,31 +227,4 @@ impl Listeners {
             .await?,
         })
     }
-}
-
-/// A damaged checkpoint counts as none: the replica recovers from its peers.
-fn open_checkpoint_store(
-    data_directory: &Path,
-    cluster: &ClusterConfig,
-) -> anyhow::Result<(Arc<CheckpointStore>, Option<StableCheckpoint>)> {
-    let store = CheckpointStore::open(&data_directory.join(CHECKPOINT_DIRECTORY))?;
-    let stable = match store.load() {
-        Err(error @ StoreError::DamagedCheckpoint { .. }) => {
-            tracing::warn!("{error}; fetching a checkpoint from peers");
-            None
-        }
-        result => result?,
-    };
-    if let Some(stable) = &stable {
-        let control = stable.snapshot.control();
-        let is_same_epoch = control.membership.epoch == cluster.membership.epoch;
-        ensure!(
-            control.parameters == cluster.parameters
-                && (!is_same_epoch || control.membership == cluster.membership),
-            "the parameters or members in cluster.toml differ from those of the checkpoint in {}; \
-             restore the file, or use the data directory of this cluster",
-            data_directory.display()
-        );
-    }
-    Ok((Arc::new(store), stable))
 }

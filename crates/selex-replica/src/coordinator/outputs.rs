@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use selex_protocol::coordinator::{Action, Input, TrackingEvents};
+use selex_protocol::coordinator::{Action, Input, ScrubRequest, TrackingEvents};
 use selex_store::{CheckpointStore, HistoryStore, StoreError};
 use selex_transport::Endpoint;
 use selex_types::{
@@ -28,6 +28,7 @@ pub(super) struct Outputs {
     pub endpoint: Endpoint,
     pub store: Arc<CheckpointStore>,
     pub history_store: Arc<HistoryStore>,
+    pub scrub_requests: crossbeam_channel::Sender<ScrubRequest>,
     /// One for each half, so that their threads do not contend for a lock.
     pub step_recorders: [ActivityRecorder; 2],
 }
@@ -75,6 +76,7 @@ impl Outputs {
             Action::ReadHistory(read) => self.use_history_store(|store| {
                 read.run(|location| store.read_item(location)).map(Input::HistoryRead)
             }),
+            Action::ScrubStores(request) => drop(self.scrub_requests.send(request)),
             Action::Halt(reason) => anyhow::bail!(reason),
         }
         Ok(())

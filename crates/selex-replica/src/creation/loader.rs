@@ -7,23 +7,28 @@ use std::sync::Mutex;
 use anyhow::{Context, ensure};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use selex_config::{ClusterDirectory, EMBEDDED_WORKER, InitialWorker, ProcessId};
-use selex_store::{BulkLoader, CheckpointStore};
+use selex_store::{BulkLoader, CheckpointStore, HistoryStore, LoadMarker};
 use selex_types::{
     BucketId, ClientId, ClientRecord, ControlState, Digest, Object, ObjectEntry, ObjectId,
     Placement, PublicKey, ReplicaSet, Rules, Sequence, Snapshot, StableCheckpoint, WorkerAddress,
     WorkerInfo, find_bucket_owner, get_bucket,
 };
 
-use crate::layout::{CHECKPOINT_DIRECTORY, OBJECT_DIRECTORY};
+use super::staging::is_absent_or_empty;
+use crate::layout::{
+    AGREEMENT_DIRECTORY, CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY, OBJECT_DIRECTORY,
+};
 
 /// Loads the initial state of some processes of a cluster. A store that has state is never
-/// overwritten, and one whose load did not finish remains empty.
+/// overwritten, unless its load did not finish and no process has started on it.
 pub struct StateLoader {
     control: ControlState,
     object_stores: Vec<BulkLoader>,
     /// For each bucket, the indexes of its owners in `object_stores`.
     bucket_stores: Vec<Vec<usize>>,
     checkpoint_stores: Vec<CheckpointStore>,
+    /// In the order in which the stores were opened.
+    markers: Vec<LoadMarker>,
     entries: Mutex<Vec<ObjectEntry>>,
 }
 
@@ -54,12 +59,15 @@ impl StateLoader {
         }
         let placement = control.create_placement();
         let (mut object_stores, mut checkpoint_stores) = (Vec::new(), Vec::new());
-        let mut store_indexes = BTreeMap::new();
+        let (mut store_indexes, mut markers) = (BTreeMap::new(), Vec::new());
         for &process in processes {
             let [coordinator_path, worker_path] =
                 find_data_directories(directory, process, data_directory)?;
             if let Some(path) = coordinator_path {
-                checkpoint_stores.push(open_empty_store(&path.join(CHECKPOINT_DIRECTORY))?);
+                let store = open_empty_store(&path)?;
+                store.bind_cluster(cluster.id)?;
+                markers.push(store.begin_load()?);
+                checkpoint_stores.push(store);
             }
             if let Some(path) = worker_path {
                 let worker = process.worker.unwrap_or(EMBEDDED_WORKER);
@@ -67,6 +75,7 @@ impl StateLoader {
                 store_indexes.insert(address, object_stores.len());
                 let store =
                     BulkLoader::create(&path.join(OBJECT_DIRECTORY), placement.bucket_count())?;
+                markers.push(store.begin_load(cluster.id)?);
                 object_stores.push(
                     store.with_optional_buckets(placement.iter_standby_buckets(process.replica)),
                 );
@@ -74,7 +83,7 @@ impl StateLoader {
         }
         let bucket_stores = assign_buckets(&placement, workers, &store_indexes);
         let entries = Mutex::default();
-        Ok(Self { control, object_stores, bucket_stores, checkpoint_stores, entries })
+        Ok(Self { control, object_stores, bucket_stores, checkpoint_stores, markers, entries })
     }
 
     /// Replaces the rules of a new cluster by those of the state that is restored, except for the
@@ -136,13 +145,19 @@ impl StateLoader {
             anyhow::bail!("the initial state has object {} twice", pair[0].object);
         }
         self.object_stores.into_iter().par_bridge().try_for_each(BulkLoader::finish)?;
-        if self.checkpoint_stores.is_empty() {
-            return Ok(None);
+        let mut root = None;
+        if !self.checkpoint_stores.is_empty() {
+            let snapshot = Snapshot::create_genesis(self.control, sequence, clients, entries);
+            let genesis = StableCheckpoint::from_genesis(snapshot);
+            self.checkpoint_stores
+                .iter()
+                .par_bridge()
+                .try_for_each(|store| store.save(&genesis))?;
+            root = Some(genesis.snapshot.root());
         }
-        let snapshot = Snapshot::create_genesis(self.control, sequence, clients, entries);
-        let genesis = StableCheckpoint::from_genesis(snapshot);
-        self.checkpoint_stores.iter().par_bridge().try_for_each(|store| store.save(&genesis))?;
-        Ok(Some(genesis.snapshot.root()))
+        // The first removal commits all: a further load stops at that store, and discards no other.
+        self.markers.into_iter().try_for_each(LoadMarker::commit_load)?;
+        Ok(root)
     }
 }
 
@@ -167,10 +182,22 @@ pub(crate) fn find_data_directories(
     Ok(paths.map(|path| path.map(resolve_path)))
 }
 
-fn open_empty_store(path: &Path) -> anyhow::Result<CheckpointStore> {
-    let store = CheckpointStore::open(path)?;
+/// Opens the checkpoint store of a coordinator, if none of its stores in `data_directory` has state.
+fn open_empty_store(data_directory: &Path) -> anyhow::Result<CheckpointStore> {
+    let advice = format!(
+        "which is never overwritten; if it is no longer needed, empty {}",
+        data_directory.display()
+    );
+    let [checkpoint_path, history_path, log_path] =
+        [CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY, AGREEMENT_DIRECTORY]
+            .map(|name| data_directory.join(name));
+    let store = CheckpointStore::open_for_load(&checkpoint_path)?;
     let is_empty = store.load().context("the coordinator already has state")?.is_none();
-    ensure!(is_empty, "{} already has a checkpoint, which is never overwritten", path.display());
+    ensure!(is_empty, "{} already has a checkpoint, {advice}", checkpoint_path.display());
+    let is_empty = !history_path.exists() || !HistoryStore::open(&history_path)?.0.has_data()?;
+    ensure!(is_empty, "{} already has a history, {advice}", history_path.display());
+    let is_empty = is_absent_or_empty(&log_path);
+    ensure!(is_empty, "{} already has an agreement log, {advice}", log_path.display());
     Ok(store)
 }
 

@@ -71,6 +71,6 @@ impl Drop for StagingDirectory {
     }
 }
 
-fn is_absent_or_empty(path: &Path) -> bool {
+pub(super) fn is_absent_or_empty(path: &Path) -> bool {
     !path.exists() || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none())
 }

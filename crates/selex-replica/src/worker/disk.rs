@@ -15,7 +15,7 @@ use selex_faults::{FaultSwitch, SLOW_DISK_BYTES_PER_SECOND, SLOW_DISK_SYNC_DELAY
 use selex_protocol::worker::{
     Input, LoadId, LoadPurpose, LoadResult, Presence, StoreOperation, StoreResult, VersionWrite,
 };
-use selex_store::{Loaded, ObjectStore, StoreError};
+use selex_store::{JournalScrub, Loaded, ObjectStore, StoreError};
 use selex_types::{LocalTime, ObjectEntry, ObjectId, ObjectVersion, Sequence, WorkerEvent};
 use tokio::sync::mpsc;
 
@@ -28,11 +28,10 @@ type Job = Box<dyn FnOnce(&ObjectStore) + Send>;
 
 enum Completion {
     Input(Input),
-    Scrubbed(ScrubPass, Vec<ObjectId>),
+    Scrubbed { pass: ScrubPass, damaged_objects: Vec<ObjectId>, has_damaged_file: bool },
 }
 
-/// One pass of the scrubber through all stored versions.
-#[derive(Clone, Copy)]
+/// One pass of the scrubber through all stored versions, and then the journal.
 struct ScrubPass {
     started_at: LocalTime,
     /// The last request before the pass started.
@@ -40,6 +39,22 @@ struct ScrubPass {
     /// Each step follows the previous one at once.
     is_requested: bool,
     cursor: Option<ObjectId>,
+    /// Present once all versions are verified.
+    journal: Option<JournalScrub>,
+}
+
+impl ScrubPass {
+    fn run_step(mut self, store: &ObjectStore) -> Result<Completion, StoreError> {
+        let (mut damaged_objects, mut has_damaged_file) = (Vec::new(), false);
+        if self.journal.is_none() {
+            damaged_objects = store.scrub_versions(&mut self.cursor, SCRUB_STEP_BYTES)?;
+        }
+        if self.cursor.is_none() {
+            has_damaged_file =
+                store.scrub_journal(self.journal.get_or_insert_default(), SCRUB_STEP_BYTES)?;
+        }
+        Ok(Completion::Scrubbed { pass: self, damaged_objects, has_damaged_file })
+    }
 }
 
 #[derive(Clone)]
@@ -93,6 +108,8 @@ impl DiskThreads {
             scrub_pass: None,
             scrub_request_number: 0,
             scrub_event: None,
+            has_scrub_advanced: false,
+            damaged_file_count: 0,
         }
     }
 }
@@ -109,6 +126,9 @@ pub struct DiskClient {
     scrub_pass: Option<ScrubPass>,
     scrub_request_number: u64,
     scrub_event: Option<WorkerEvent>,
+    /// A step of a requested pass has ended since the last report.
+    has_scrub_advanced: bool,
+    damaged_file_count: u64,
 }
 
 impl DiskClient {
@@ -165,11 +185,8 @@ impl DiskClient {
         if std::mem::replace(&mut self.is_scrubbing, true) {
             return;
         }
-        let mut pass = self.scrub_pass.take().unwrap_or_else(|| self.create_scrub_pass(false));
-        self.submit_job(&self.threads.background_loads, move |store| {
-            let damaged_objects = store.scrub_versions(&mut pass.cursor, SCRUB_STEP_BYTES)?;
-            Ok(Completion::Scrubbed(pass, damaged_objects))
-        });
+        let pass = self.scrub_pass.take().unwrap_or_else(|| self.create_scrub_pass(false));
+        self.submit_job(&self.threads.background_loads, |store| pass.run_step(store));
     }
 
     /// Starts a new pass, which runs as fast as the other loads allow.
@@ -179,9 +196,17 @@ impl DiskClient {
         self.start_scrub_step();
     }
 
-    /// Returns the report of the last complete pass, once.
-    pub fn take_scrub_event(&mut self) -> Option<WorkerEvent> {
-        self.scrub_event.take()
+    /// Returns the reports of a requested pass's progress and of the last complete pass, once.
+    pub fn take_scrub_events(&mut self) -> impl Iterator<Item = WorkerEvent> {
+        let has_advanced = std::mem::take(&mut self.has_scrub_advanced);
+        has_advanced
+            .then_some(WorkerEvent::ScrubAdvanced)
+            .into_iter()
+            .chain(self.scrub_event.take())
+    }
+
+    pub fn get_damaged_file_count(&self) -> u64 {
+        self.damaged_file_count
     }
 
     fn create_scrub_pass(&self, is_requested: bool) -> ScrubPass {
@@ -190,19 +215,21 @@ impl DiskClient {
             request_number: self.scrub_request_number,
             is_requested,
             cursor: None,
+            journal: None,
         }
     }
 
     fn finish_scrub_step(&mut self, pass: ScrubPass) {
         self.is_scrubbing = false;
-        if pass.cursor.is_some() {
+        self.has_scrub_advanced |= pass.is_requested;
+        if !pass.journal.as_ref().is_some_and(JournalScrub::is_finished) {
             self.scrub_pass.get_or_insert(pass);
         } else {
             let duration_us = LocalTime::now().duration_since(pass.started_at).as_micros() as u64;
             self.scrub_event =
                 Some(WorkerEvent::Scrubbed { duration_us, request_number: pass.request_number });
         }
-        if self.scrub_pass.is_some_and(|next| next.is_requested) {
+        if self.scrub_pass.as_ref().is_some_and(|next| next.is_requested) {
             self.start_scrub_step();
         }
     }
@@ -221,7 +248,8 @@ impl DiskClient {
         while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
             match completion? {
                 Completion::Input(input) => inputs.push(input),
-                Completion::Scrubbed(pass, damaged_objects) => {
+                Completion::Scrubbed { pass, damaged_objects, has_damaged_file } => {
+                    self.damaged_file_count += u64::from(has_damaged_file);
                     self.finish_scrub_step(pass);
                     inputs.extend(damaged_objects.into_iter().map(Input::Damaged));
                 }
@@ -281,6 +309,7 @@ fn run_operation(
 ) -> Result<StoreResult, StoreError> {
     match operation {
         StoreOperation::CheckPresence(entries) => {
+            store.confirm_versions(&entries);
             let keys: Vec<ObjectVersion> = entries.iter().map(ObjectEntry::key).collect();
             let stored = store.get_digests(&keys).into_iter().zip(entries);
             let presence = stored.map(|(digest, entry)| match digest == Some(entry.digest) {

@@ -76,7 +76,10 @@ impl WorkerDriver {
         let listener = Listener::bind(&endpoint, &listen_address).await?;
         let bucket_count = cluster.parameters.bucket_count;
         let crash_log_path = store_directory.with_file_name(CRASH_LOG_FILE);
-        let open_store = move || ObjectStore::open(&store_directory, bucket_count);
+        let open_store = move || {
+            let store = ObjectStore::open(&store_directory, bucket_count)?;
+            store.bind_cluster(cluster.id).map(|()| store)
+        };
         let store = tokio::task::spawn_blocking(open_store).await??;
         let thread_count = match settings.execution_thread_count {
             Some(thread_count) => thread_count,

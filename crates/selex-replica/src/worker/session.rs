@@ -88,7 +88,7 @@ impl<'a> Session<'a> {
             events.push(WorkerEvent::StepDurations(std::mem::take(&mut self.step_durations)));
             events.push(self.create_counters_event());
             // After the counters, so that they include the damage that the pass found.
-            events.extend(self.disk.take_scrub_event());
+            events.extend(self.disk.take_scrub_events());
         }
         if !events.is_empty() {
             self.coordinator.send_events(events);
@@ -189,6 +189,7 @@ impl<'a> Session<'a> {
         counters.rejected_fetch_message_count =
             self.inbound.rejected_count + self.outbound.rejected_count;
         counters.disk_written_bytes = self.disk.get_written_bytes();
+        counters.damaged_file_count = self.disk.get_damaged_file_count();
         counters.sleeping_execution_count = self.executor.sleeping_execution_count;
         WorkerEvent::Counters(counters)
     }

@@ -176,6 +176,7 @@ impl Cluster {
             }
             Action::WriteHistory(write) => self.start_history_write(node, write),
             Action::ReadHistory(read) => self.read_history(node, read),
+            Action::ScrubStores(_) => unreachable!("no simulated client requests a scrub"),
             Action::SaveCheckpoint(checkpoint) => self.start_save(node, checkpoint),
             Action::Halt(_) if self.is_replaced(node) => self.nodes[node].process = None,
             Action::Halt(message) => panic!("node {node} halted: {message}"),

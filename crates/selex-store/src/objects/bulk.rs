@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use selex_types::{BucketId, DiskSpace, Object, ObjectVersion, Sequence, get_bucket};
+use selex_types::{BucketId, ClusterId, DiskSpace, Object, ObjectVersion, Sequence, get_bucket};
 
 use super::ObjectStore;
 use super::compaction::MAX_STEP_BYTES;
 use super::writer::{Writer, describe_version};
-use crate::directory::WriteMode;
+use crate::directory::{Directory, LoadMarker, WriteMode};
 use crate::error::{Result, StoreError};
 
 /// Fills an empty object store with large sequential writes. Its memory grows only by the index.
@@ -22,8 +22,11 @@ pub struct BulkLoader {
 }
 
 impl BulkLoader {
+    /// Discards what an unfinished load has written. Fails if the store has other versions.
     pub fn create(directory: &Path, bucket_count: u16) -> Result<Self> {
-        let store = ObjectStore::open(directory, bucket_count)?;
+        let locked = Directory::open(directory, super::FORMAT)?;
+        locked.discard_unfinished_load()?;
+        let store = ObjectStore::from_directory(locked, bucket_count)?;
         if store.get_statistics().object_count > 0 {
             return Err(StoreError::NotEmpty { path: directory.into() });
         }
@@ -33,6 +36,12 @@ impl BulkLoader {
         })?;
         let (optional_buckets, omits_optional_buckets) = Default::default();
         Ok(Self { store, bucket_count, optional_buckets, omits_optional_buckets })
+    }
+
+    /// Marks the store as being loaded for `cluster`. Call it before adding versions.
+    pub fn begin_load(&self, cluster: ClusterId) -> Result<LoadMarker> {
+        self.store.bind_cluster(cluster)?;
+        LoadMarker::create(&self.store.shared.directory)
     }
 
     /// Sets the buckets whose versions are all left out if the disk space becomes critical.

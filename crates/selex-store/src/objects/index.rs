@@ -22,6 +22,10 @@ pub(super) struct Index {
     multi_version_objects: BTreeSet<ObjectId>,
     segments: BTreeMap<SegmentId, SegmentUsage>,
     record_bytes: u64,
+    /// The newest version that the store had when it was bound to its cluster. The versions up to it
+    /// may be another cluster's, so each supersedes older ones only once it is in `confirmed_keys`.
+    adopted_sequence: Sequence,
+    confirmed_keys: BTreeSet<ObjectVersion>,
 }
 
 impl Index {
@@ -39,6 +43,8 @@ impl Index {
             multi_version_objects: BTreeSet::new(),
             segments,
             record_bytes: 0,
+            adopted_sequence: Sequence(0),
+            confirmed_keys: BTreeSet::new(),
         };
         let objects = objects.into_iter().filter(|(_, versions)| !versions.is_empty());
         let entries = objects.map(|(object, versions)| {
@@ -95,12 +101,27 @@ impl Index {
     /// Lists the newest version up to `sequence` of each object that also has an older one.
     pub fn list_superseding_versions(&self, sequence: Sequence) -> Vec<ObjectVersion> {
         let find_newest = |&object: &ObjectId| {
-            let newest = self.get_versions(object)[1..]
-                .iter()
-                .rfind(|stored| stored.sequence <= sequence)?;
-            Some(ObjectVersion { object, version: newest.sequence })
+            let newer = self.get_versions(object)[1..].iter();
+            let mut keys = newer.map(|stored| ObjectVersion { object, version: stored.sequence });
+            keys.rfind(|key| key.version <= sequence && self.is_confirmed(*key))
         };
         self.multi_version_objects.iter().filter_map(find_newest).collect()
+    }
+
+    pub fn set_adopted_sequence(&mut self, sequence: Sequence) {
+        self.adopted_sequence = sequence;
+    }
+
+    /// Returns whether the stored version `key` is known to be one of this cluster.
+    pub fn is_confirmed(&self, key: ObjectVersion) -> bool {
+        key.version > self.adopted_sequence || self.confirmed_keys.contains(&key)
+    }
+
+    /// Records that the stored version `key` is one of this cluster, if it has any to supersede.
+    pub fn confirm_version(&mut self, key: ObjectVersion) {
+        if !self.is_confirmed(key) && self.multi_version_objects.contains(&key.object) {
+            self.confirmed_keys.insert(key);
+        }
     }
 
     pub fn list_bucket(&self, bucket: BucketId) -> Vec<ObjectId> {
@@ -132,6 +153,7 @@ impl Index {
         let mut freed_bytes = None;
         while let Some(position) = versions.iter().position(&predicate) {
             let version = versions.remove(position);
+            self.confirmed_keys.remove(&ObjectVersion { object, version: version.sequence });
             self.record_bytes -= version.estimate_record_bytes();
             let freed_bytes = freed_bytes.get_or_insert(0);
             for Extent { segment, length, .. } in version.iter_exclusive_extents(versions) {

@@ -8,6 +8,7 @@ mod compaction;
 mod index;
 mod pacing;
 mod recovery;
+mod scrubbing;
 mod segments;
 mod version;
 mod writer;
@@ -17,27 +18,29 @@ use std::sync::Arc;
 
 pub use bulk::BulkLoader;
 use parking_lot::{Mutex, RwLock};
+pub use scrubbing::JournalScrub;
 use selex_types::limits::PAGE_BYTES;
 use selex_types::{
-    BucketId, Digest, DiskSpace, Object, ObjectId, ObjectPatch, ObjectVersion, Page, Sequence,
+    BucketId, ClusterId, Digest, DiskSpace, Object, ObjectEntry, ObjectId, ObjectPatch,
+    ObjectVersion, Page, Sequence,
 };
 
 use self::compaction::MAX_STEP_BYTES;
 use self::index::Index;
-use self::segments::SegmentReader;
+use self::segments::{Extent, SegmentReader};
 use self::version::StoredVersion;
 use self::writer::{NewVersion, Writer, describe_version};
 use crate::directory::Directory;
 use crate::error::{FailStop, Result};
 use crate::journal::Journal;
 
-/// The least that a version counts for against a scrub's budget: about the cost of one random read.
-const MIN_SCRUB_BYTES: u64 = 16 << 10;
 /// The reserve of free space is this plus the live bytes divided by `RESERVE_DIVISOR`. It takes the
 /// writes until compaction has freed the space of the outdated copies.
 const MIN_RESERVE_BYTES: u64 = 4 * MAX_STEP_BYTES;
 const RESERVE_DIVISOR: u64 = 16;
 const FORMAT: &str = "selex objects 1";
+/// The marker with the newest version that the store had before it was bound to a cluster.
+const ADOPTED_FILE_NAME: &str = "ADOPTED";
 
 /// The result of [`ObjectStore::load_version`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,7 +51,8 @@ pub enum Loaded {
         object: Object,
     },
     Absent,
-    /// The version was damaged. It has been removed, with every version that shared the damage.
+    /// The version was damaged. It has been removed, with every version that shared the damage,
+    /// unless a further read was intact.
     Damaged,
 }
 
@@ -80,22 +84,68 @@ impl ObjectStore {
     /// Opens and locks the store in `directory`, which is created if it is absent. Every version
     /// that it has on return is durable. Deletions since the last sync may have been undone.
     pub fn open(directory: &Path, bucket_count: u16) -> Result<Self> {
-        let directory = Directory::open(directory, FORMAT)?;
-        let journal = Journal::open(directory.clone())?;
-        let (index, next_segment) = recovery::recover_index(&directory, &journal, bucket_count)?;
+        Self::from_directory(Directory::open(directory, FORMAT)?, bucket_count)
+    }
+
+    fn from_directory(directory: Arc<Directory>, bucket_count: u16) -> Result<Self> {
+        let mut journal = Journal::open(directory.clone())?;
+        let (index, next_segment) =
+            recovery::recover_index(&directory, &mut journal, bucket_count)?;
         let reader = SegmentReader::new(directory.clone());
         let shared = Arc::new(Shared { directory, index: RwLock::new(index), reader });
         let writer = Mutex::new(FailStop::new(Writer::new(shared.clone(), journal, next_segment)));
         Ok(Self { shared, writer })
     }
 
+    /// Records that the store belongs to `cluster`, and fails if it has data of another one. No later
+    /// load discards the data that it has now.
+    ///
+    /// Releases up to 0.3 recorded no cluster, and a restored cluster reuses sequence numbers. So a
+    /// version that they wrote supersedes none until it is written or confirmed again.
+    pub fn bind_cluster(&self, cluster: ClusterId) -> Result<()> {
+        let (directory, mut index) = (&self.shared.directory, self.shared.index.write());
+        if directory.has_unbound_data()? {
+            let versions = index.iter_after(None).flat_map(|(_, versions)| versions);
+            let newest = versions.map(|stored| stored.sequence.0).max().unwrap_or(0);
+            directory.write_marker(ADOPTED_FILE_NAME, &newest.to_string())?;
+        }
+        if let Some(text) = directory.read_marker(ADOPTED_FILE_NAME)? {
+            index.set_adopted_sequence(Sequence(text.parse().unwrap_or(u64::MAX)));
+        }
+        directory.bind_cluster(cluster)?;
+        directory.remove_load_marker()
+    }
+
+    /// Records that `entries` are versions of this cluster. See [`Self::bind_cluster`].
+    pub fn confirm_versions(&self, entries: &[ObjectEntry]) {
+        let index = self.shared.index.read();
+        let is_superseding = |entry: &&ObjectEntry| {
+            let mut newer = index.get_versions(entry.object).iter().skip(1);
+            newer.any(|stored| {
+                (stored.sequence, stored.digest) == (entry.key().version, entry.digest)
+            })
+        };
+        let unconfirmed = entries.iter().filter(|entry| !index.is_confirmed(entry.key()));
+        let keys = Vec::from_iter(unconfirmed.filter(is_superseding).map(ObjectEntry::key));
+        drop(index);
+        keys.into_iter().for_each(|key| self.shared.index.write().confirm_version(key));
+    }
+
     /// Returns the newest stored version of the object that is not newer than `at_most`.
     pub fn load_version(&self, at_most: ObjectVersion) -> Result<Loaded> {
+        self.read_version(at_most, SegmentReader::read_pages)
+    }
+
+    fn read_version(
+        &self,
+        at_most: ObjectVersion,
+        read_pages: impl Fn(&SegmentReader, &[Extent]) -> Result<Vec<Vec<u8>>>,
+    ) -> Result<Loaded> {
         loop {
             let Some(stored) = self.shared.index.read().find_version(at_most).cloned() else {
                 return Ok(Loaded::Absent);
             };
-            let contents = self.shared.reader.read_pages(&stored.list_extents())?;
+            let contents = read_pages(&self.shared.reader, &stored.list_extents())?;
             let damaged_indexes = match verify_contents(&stored, contents) {
                 Ok(loaded) => return Ok(loaded),
                 Err(damaged_indexes) => damaged_indexes,
@@ -210,35 +260,6 @@ impl ObjectStore {
         })
     }
 
-    /// Verifies about `byte_budget` more bytes of a pass through all versions, and returns the
-    /// objects of which it removed a damaged version. `cursor` is the last verified object: `None`
-    /// before the pass, and again after it.
-    pub fn scrub_versions(
-        &self,
-        cursor: &mut Option<ObjectId>,
-        mut byte_budget: u64,
-    ) -> Result<Vec<ObjectId>> {
-        let mut damaged_objects = Vec::new();
-        while byte_budget > 0 {
-            let index = self.shared.index.read();
-            let next =
-                index.iter_after(*cursor).next().map(|(id, versions)| (id, versions.to_vec()));
-            drop(index);
-            *cursor = next.as_ref().map(|&(object, _)| object);
-            let Some((object, versions)) = next else { break };
-            for stored in versions {
-                let loaded =
-                    self.load_version(ObjectVersion { object, version: stored.sequence })?;
-                damaged_objects.extend((loaded == Loaded::Damaged).then_some(object));
-                let page_bytes = stored.pages.iter().map(|page| u64::from(page.extent.length));
-                byte_budget =
-                    byte_budget.saturating_sub(page_bytes.sum::<u64>().max(MIN_SCRUB_BYTES));
-            }
-        }
-        damaged_objects.dedup();
-        Ok(damaged_objects)
-    }
-
     pub fn get_statistics(&self) -> StoreStatistics {
         let index = self.shared.index.read();
         let usage = index.sum_usage();
@@ -265,6 +286,9 @@ impl ObjectStore {
 
     /// Removes `stored` and the versions that share one of its damaged pages. Returns false if
     /// `stored` was moved or deleted during the read, which may have failed for that reason alone.
+    ///
+    /// A version that a further read returns intact, as from the page cache, is written again: that
+    /// may be the last copy.
     fn remove_damage(
         &self,
         object: ObjectId,
@@ -272,14 +296,24 @@ impl ObjectStore {
         damaged_indexes: &[usize],
     ) -> Result<bool> {
         self.apply_change(|writer| {
-            if !self.shared.index.read().get_versions(object).contains(stored) {
+            let mut versions = self.shared.index.read().get_versions(object).to_vec();
+            if !versions.contains(stored) {
                 return Ok(false);
             }
-            writer.remove_versions(object, |other| {
+            versions.retain(|other| {
                 let is_shared =
                     |&index: &usize| other.has_extent(index, stored.pages[index].extent);
                 other == stored || damaged_indexes.iter().any(is_shared)
             });
+            writer.remove_versions(object, |other| versions.contains(other));
+            for removed in &versions {
+                let contents = self.shared.reader.read_pages(&removed.list_extents())?;
+                if let Ok(Loaded::Found { version, object: intact }) =
+                    verify_contents(removed, contents)
+                {
+                    writer.restore_version(ObjectVersion { object, version }, &intact)?;
+                }
+            }
             // Otherwise a restart would report the damaged version as present again.
             writer.sync()?;
             Ok(true)

@@ -15,7 +15,7 @@ use crate::journal::Journal;
 /// If later records were lost, it may refer to a removed segment; such versions are left out.
 pub(super) fn recover_index(
     directory: &Directory,
-    journal: &Journal,
+    journal: &mut Journal,
     bucket_count: u16,
 ) -> Result<(Index, SegmentId)> {
     let mut objects = HashMap::new();

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSliceMut, Read};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Instant;
@@ -11,11 +11,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, preadv2};
+use selex_filesystem::DeviceReader;
 use selex_types::limits::PAGE_BYTES;
 
 use super::pacing::WritePacer;
 use crate::directory::{AppendFile, Directory, WriteMode};
-use crate::error::{IoContext, Result, is_damage};
+use crate::error::{IoContext, Result};
 
 pub(super) const EXTENSION: &str = "pages";
 pub(super) const SEGMENT_BYTES: u32 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
@@ -185,14 +186,36 @@ impl SegmentReader {
 
     /// Returns the bytes at `extent`, or `None` if they are missing or the device cannot read them.
     pub fn read_page(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
-        let mut bytes = vec![0; extent.length.into()];
-        let file = self.open_segment(extent.segment);
-        match file.and_then(|file| file.read_exact_at(&mut bytes, extent.offset.into())) {
-            Ok(()) => Ok(Some(bytes)),
-            Err(error) if is_damage(&error) => Ok(None),
-            Err(error) => Err(error)
-                .add_context("read", &self.directory.get_file_path(extent.segment, EXTENSION)),
+        self.directory.read_with_retries(extent.segment, EXTENSION, |_| {
+            let mut bytes = vec![0; extent.length.into()];
+            self.open_segment(extent.segment)?.read_exact_at(&mut bytes, extent.offset.into())?;
+            Ok(bytes)
+        })
+    }
+
+    /// Like [`Self::read_pages`], but returns what a process would read after a reboot: it opens each
+    /// file by its path, and bypasses the page cache.
+    pub fn read_device_pages(&self, extents: &[Extent]) -> Result<Vec<Vec<u8>>> {
+        let read_range = |first: Extent, last: Extent| {
+            self.directory.read_with_retries(first.segment, EXTENSION, |path| {
+                let mut bytes = vec![0; (last.get_end() - u64::from(first.offset)) as usize];
+                DeviceReader::open(path, first.offset.into())?.read_exact(&mut bytes)?;
+                Ok(bytes)
+            })
+        };
+        let mut pages = vec![Vec::new(); extents.len()];
+        for run in sort_extents(extents).chunk_by(are_neighbors) {
+            let first = run[0].1;
+            let run_bytes = read_range(first, run[run.len() - 1].1)?;
+            for &(index, extent) in run {
+                let start = (extent.offset - first.offset) as usize;
+                pages[index] = match &run_bytes {
+                    Some(bytes) => bytes[start..][..extent.length.into()].to_vec(),
+                    None => read_range(extent, extent)?.unwrap_or_default(),
+                };
+            }
         }
+        Ok(pages)
     }
 
     pub fn remove_segment(&self, segment: SegmentId) -> Result<()> {

@@ -16,7 +16,7 @@ use super::version::{StoredPage, StoredVersion, encode_record};
 use crate::directory::WriteMode;
 use crate::error::Result;
 use crate::frame::EncodedPayload;
-use crate::journal::Journal;
+use crate::journal::{FrameRange, Journal};
 
 /// Bounds the memory for one frame, and the records that one damaged frame loses.
 const MAX_FRAME_BYTES: usize = 8 << 20;
@@ -75,14 +75,23 @@ impl Writer {
         &mut self,
         new: NewVersion<impl Iterator<Item = NewPage<'a>>>,
     ) -> Result<bool> {
-        let object = new.key.object;
+        let key @ ObjectVersion { object, .. } = new.key;
         let Some(version) = self.append_pages(new)? else { return Ok(false) };
         if !self.shared.index.read().get_versions(object).contains(&version) {
             self.segments.flush()?;
             self.insert_version(object, version);
         }
+        self.shared.index.write().confirm_version(key);
         self.segments.pace_writes()?;
         Ok(true)
+    }
+
+    /// Writes a version again that was removed for damage, without confirming it.
+    pub fn restore_version(&mut self, key: ObjectVersion, object: &Object) -> Result<()> {
+        let version = self.append_pages(describe_version(key, object))?;
+        self.segments.flush()?;
+        self.insert_version(key.object, version.expect("the object has all its pages"));
+        Ok(())
     }
 
     /// Appends the pages that no stored version has. Returns `None` if one of them has no bytes.
@@ -219,7 +228,7 @@ impl Writer {
     pub fn sync(&mut self) -> Result<()> {
         self.segments.sync()?;
         if !self.changed_objects.is_empty() {
-            self.append_records()?;
+            self.append_records(0)?;
         }
         self.remove_unused_segments()
     }
@@ -231,8 +240,28 @@ impl Writer {
         unused.into_iter().try_for_each(|segment| self.shared.reader.remove_segment(segment))
     }
 
-    /// Appends the records of the changed objects, and the next part of a rewrite.
-    fn append_records(&mut self) -> Result<()> {
+    pub fn list_journal_ranges(&self) -> Vec<FrameRange> {
+        self.journal.list_ranges()
+    }
+
+    /// Rewrites the whole journal from the index, if it still has the `damaged` range. Returns
+    /// whether it did.
+    pub fn repair_journal(&mut self, damaged: &FrameRange) -> Result<bool> {
+        if !self.journal.confirm_damage(damaged) {
+            return Ok(false);
+        }
+        self.segments.sync()?;
+        self.journal.begin_rewrite();
+        self.rewrite_cursor = None;
+        while self.journal.is_rewriting() {
+            self.append_records(MAX_FRAME_BYTES)?;
+        }
+        Ok(true)
+    }
+
+    /// Appends the records of the changed objects, and the next part of a rewrite, which has at least
+    /// `min_rewrite_bytes`.
+    fn append_records(&mut self, min_rewrite_bytes: usize) -> Result<()> {
         let index = self.shared.index.read();
         let mut objects = std::mem::take(&mut self.changed_objects);
         objects.sort_unstable();
@@ -249,7 +278,7 @@ impl Writer {
         else {
             return self.journal.append_frame(&EncodedPayload(&frame));
         };
-        let frame_limit = frame.len() + budget as usize;
+        let frame_limit = frame.len() + min_rewrite_bytes.max(budget as usize);
         let mut remaining = index.iter_after(self.rewrite_cursor).peekable();
         while let Some((object, versions)) = remaining.next_if(|_| frame.len() < frame_limit) {
             encode_record(&mut frame, object, versions);

@@ -29,7 +29,7 @@ pub fn create_genesis(object_count: u64) -> StableCheckpoint {
 }
 
 /// Returns the next checkpoint, in which `objects` and one client partition have changed.
-fn create_successor(previous: &StableCheckpoint, objects: &[u64]) -> StableCheckpoint {
+pub fn create_successor(previous: &StableCheckpoint, objects: &[u64]) -> StableCheckpoint {
     let snapshot = &previous.snapshot;
     let height = snapshot.position().height.next();
     let snapshot = snapshot.create_successor(

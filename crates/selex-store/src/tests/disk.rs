@@ -11,6 +11,7 @@ thread_local! {
     static FREE_BYTES: Cell<usize> = const { Cell::new(usize::MAX) };
     static REMAINING_SYNC_COUNT: Cell<usize> = const { Cell::new(usize::MAX) };
     static SYNCED_LENGTHS: RefCell<HashMap<PathBuf, u64>> = RefCell::default();
+    static READ_ERRORS: Cell<(&str, usize)> = const { Cell::new(("", 0)) };
 }
 
 /// Fails writes after `free_bytes`, and syncs after `sync_count`, with `ENOSPC`.
@@ -41,6 +42,20 @@ pub fn consume_space(mut file: &File, bytes: &[u8]) -> io::Result<()> {
     }
     file.write_all(&bytes[..free_bytes])?;
     Err(rustix::io::Errno::NOSPC.into())
+}
+
+/// Fails the next `error_count` reads of paths that end with `suffix`, with `EIO`.
+pub fn set_read_errors(suffix: &'static str, error_count: usize) {
+    READ_ERRORS.set((suffix, error_count));
+}
+
+pub fn inject_read_error(path: &Path) -> io::Result<()> {
+    let (suffix, error_count) = READ_ERRORS.get();
+    if error_count == 0 || !path.to_string_lossy().ends_with(suffix) {
+        return Ok(());
+    }
+    set_read_errors(suffix, error_count - 1);
+    Err(rustix::io::Errno::IO.into())
 }
 
 pub fn record_sync(path: &Path, length: u64) -> io::Result<()> {

@@ -17,7 +17,7 @@ fn create_item(number: u64) -> HistoryItem {
     HistoryItem::Chunk(HistoryChunk { range, records: vec![number as u8; 1000].into() })
 }
 
-fn create_write(numbers: std::ops::Range<u64>) -> HistoryWrite {
+pub fn create_write(numbers: std::ops::Range<u64>) -> HistoryWrite {
     let items = numbers.map(create_item).collect();
     HistoryWrite { items, segment_bytes: SEGMENT_BYTES, ..HistoryWrite::default() }
 }
@@ -59,11 +59,13 @@ fn damaged_item_reads_as_absent_and_damaged_index_is_rebuilt() {
     let mut entries = store.write(&create_write(0..8)).unwrap().entries;
     let segment = &disk::list_files(directory.path(), "history")[0];
     disk::flip_bit(segment, u64::from(entries[1].location.offset) + 500);
+    drop(store);
+    let (store, stored) = HistoryStore::open(directory.path()).unwrap();
+    assert_eq!(stored.entries, entries, "the segment is not read");
     let expected: Vec<_> = (0..8).map(|index| (index != 1).then(|| create_item(index))).collect();
     assert_eq!(read_items(&store, &entries), expected);
     drop(store);
 
-    assert_eq!(reopen_entries(directory.path()), entries, "the segment is not read");
     disk::flip_bit(&disk::list_files(directory.path(), "index")[0], 20);
     entries.remove(1);
     assert_eq!(reopen_entries(directory.path()), entries);
@@ -114,4 +116,33 @@ fn fingerprints_are_kept_until_the_restart_sequence_passes_them() {
     let (_, StoredHistory { fingerprints, .. }) = HistoryStore::open(directory.path()).unwrap();
     assert!(fingerprints.ends_with(&(901..=1000).map(create_fingerprint).collect::<Vec<_>>()));
     assert!(fingerprints.len() < 200, "{} are left", fingerprints.len());
+}
+
+#[test]
+fn items_beyond_the_end_of_a_truncated_segment_are_not_listed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = HistoryStore::open(directory.path()).unwrap();
+    let entries = store.write(&create_write(0..8)).unwrap().entries;
+    drop(store);
+    let segment = &disk::list_files(directory.path(), "history")[0];
+    disk::truncate_file(segment, u64::from(entries[3].location.offset) - 1);
+    assert_eq!(reopen_entries(directory.path()), [&entries[..2], &entries[4..]].concat());
+}
+
+#[test]
+fn next_start_lists_all_but_the_item_that_was_found_damaged() {
+    // Items 4 to 7 are in a closed segment, and 8 to 10 in an active one.
+    for damaged_index in [5, 9] {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = HistoryStore::open(directory.path()).unwrap();
+        let mut entries = store.write(&create_write(0..11)).unwrap().entries;
+        let location = entries.remove(damaged_index).location;
+        let segment = &disk::list_files(directory.path(), "history")[location.segment as usize];
+        disk::flip_bit(segment, location.offset.into());
+        assert_eq!(store.read_item(location).unwrap(), None);
+        entries.extend(store.write(&create_write(11..12)).unwrap().entries);
+        drop(store);
+        disk::simulate_power_loss(directory.path(), 0);
+        assert_eq!(reopen_entries(directory.path()), entries);
+    }
 }

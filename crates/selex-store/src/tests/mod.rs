@@ -2,7 +2,9 @@
 
 mod checkpoints;
 mod decoding;
+mod device;
 pub(crate) mod disk;
 mod history;
+mod markers;
 mod object_model;
 mod objects;

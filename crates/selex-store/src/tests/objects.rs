@@ -9,7 +9,7 @@ use selex_types::{
 use tempfile::{TempDir, tempdir};
 
 use super::disk;
-use crate::{BulkLoader, CheckpointStore, Loaded, ObjectStore, StoreError};
+use crate::{BulkLoader, CheckpointStore, JournalScrub, Loaded, ObjectStore, StoreError};
 
 pub const BUCKET_COUNT: u16 = 4;
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -326,4 +326,79 @@ fn load_that_does_not_wait_returns_only_intact_versions_within_its_limit() {
     fs::write(&path, vec![9; object.len()]).unwrap();
     assert_eq!(store.try_load_version(key, key.version, object.len()), None);
     assert_eq!(store.load_version(key).unwrap(), Loaded::Damaged);
+}
+
+#[test]
+fn read_error_removes_a_version_only_if_it_persists_on_a_working_device() {
+    let (_directory, store) = create_three_versions();
+    let scrub_with_errors = |suffix, error_count| {
+        disk::set_read_errors(suffix, error_count);
+        let result = store.scrub_versions(&mut None, u64::MAX);
+        disk::set_read_errors("", 0);
+        result
+    };
+    assert_eq!(scrub_with_errors("pages", 2).unwrap(), []);
+    assert!(matches!(scrub_with_errors("", usize::MAX), Err(StoreError::Io { .. })));
+    assert_eq!(list_versions(&store), [1, 2, 3]);
+    assert_eq!(scrub_with_errors("pages", usize::MAX).unwrap(), [ObjectId(7)]);
+}
+
+#[test]
+fn sync_fails_once_a_file_that_it_writes_has_been_removed() {
+    for extension in ["pages", "journal"] {
+        let (directory, store) = create_three_versions();
+        fs::remove_file(&disk::list_files(directory.path(), extension)[0]).unwrap();
+        store.write_version(create_key(7, 4), &create_object(&[5])).unwrap();
+        let error = store.sync().unwrap_err().to_string();
+        assert!(error.contains(&format!("{extension}: it was removed")), "{error}");
+    }
+}
+
+#[test]
+fn scrub_restores_a_removed_segment_that_is_open_and_fails_in_an_emptied_directory() {
+    let (directory, store) = create_three_versions();
+    drop(store);
+    let store = open_store(&directory);
+    store.load_version(create_key(7, 3)).unwrap();
+    fs::remove_file(&disk::list_files(directory.path(), "pages")[0]).unwrap();
+    assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), [ObjectId(7)]);
+    drop(store);
+    let store = open_store(&directory);
+    assert_eq!(list_versions(&store), [1, 2, 3]);
+    for entry in fs::read_dir(directory.path()).unwrap() {
+        fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    store.scrub_versions(&mut None, 0).unwrap_err();
+}
+
+#[test]
+fn scrub_rewrites_a_journal_with_a_flipped_bit_but_not_one_with_a_torn_tail() {
+    let scrub_journal =
+        |store: &ObjectStore| store.scrub_journal(&mut JournalScrub::default(), u64::MAX).unwrap();
+    for offset in (0..400).step_by(13) {
+        let (directory, store) = create_three_versions();
+        drop(store);
+        let path = &disk::list_files(directory.path(), "journal")[0];
+        disk::truncate_file(path, disk::get_length(path) - 1);
+        let store = open_store(&directory);
+        assert!(!scrub_journal(&store));
+        disk::flip_bit(path, offset);
+        assert!(scrub_journal(&store) && !scrub_journal(&store), "offset {offset}");
+        drop(store);
+        disk::simulate_power_loss(directory.path(), 0);
+        assert_eq!(list_versions(&open_store(&directory)), [1, 2]);
+    }
+}
+
+#[test]
+fn store_opens_with_an_unreadable_journal_block_but_not_on_a_failed_device() {
+    let (directory, store) = create_three_versions();
+    drop(store);
+    disk::set_read_errors("journal", 3);
+    assert_eq!(list_versions(&open_store(&directory)), [1, 2, 3]);
+    disk::set_read_errors("", usize::MAX);
+    assert!(ObjectStore::open(directory.path(), BUCKET_COUNT).is_err());
+    disk::set_read_errors("journal", usize::MAX);
+    assert_eq!(list_versions(&open_store(&directory)), [0; 0]);
+    disk::set_read_errors("", 0);
 }

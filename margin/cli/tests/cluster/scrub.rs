@@ -4,8 +4,10 @@ use std::os::unix::fs::FileExt;
 
 use selex_config::ProcessId;
 use selex_types::ReplicaId;
+use serde_json::Value;
 
 use crate::common::Workspace;
+use crate::common::deposits::Deposits;
 
 #[test]
 fn scrub_finds_and_repairs_a_damaged_page() {
@@ -36,4 +38,42 @@ fn scrub_finds_and_repairs_a_damaged_page() {
     cluster.kill(ProcessId::coordinator(ReplicaId(2))).unwrap();
     workspace.assert_error("scrub", "1 of 4 replicas are not verified");
     workspace.assert_error("scrub --replica 4", "--replica is 4");
+}
+
+#[test]
+fn scrub_finds_and_repairs_damage_in_every_other_store() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    Deposits::start(&workspace).finish();
+    workspace.wait_for_status("a stable checkpoint with records", |status| {
+        status["replicas"][1]["status"]["history"]["byte_count"].as_u64() > Some(0)
+    });
+    workspace.wait_until_healthy();
+    let data = workspace.get_path("cluster/replica-1/data");
+    for (store, pattern, counter) in [
+        ("objects", ".journal", "/worker_counters/damaged_file_count"),
+        ("checkpoints", ".journal", "/counters/damaged_file_count"),
+        ("agreement", "segment-", "/counters/damaged_file_count"),
+        ("history", "CLUSTER", "/counters/damaged_file_count"),
+        ("history", ".history", "/counters/damaged_history_count"),
+    ] {
+        let get_count = |status: &Value| status["replicas"][1]["status"].pointer(counter)?.as_u64();
+        let initial_count = get_count(&workspace.get_status());
+        for entry in std::fs::read_dir(data.join(store)).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().contains(pattern)
+                && let Ok(file) = std::fs::File::options().write(true).open(entry.path())
+            {
+                file.write_all_at(b"damage", 0).unwrap();
+            }
+        }
+        let output = workspace.run_command("scrub --replica 1");
+        assert!(output.starts_with("replica 1: verified"), "{output}");
+        // The process may have replaced the files by itself before the scrub read them.
+        let is_reported = get_count(&workspace.get_status()) != initial_count;
+        let mut paths =
+            std::fs::read_dir(data.join(store)).unwrap().map(|entry| entry.unwrap().path());
+        let is_present =
+            paths.any(|path| std::fs::read(path).is_ok_and(|bytes| bytes.starts_with(b"damage")));
+        assert!(is_reported || !is_present, "the damage to {pattern} in {store} was not found");
+    }
 }

@@ -40,7 +40,7 @@ pub(super) struct HistoryIndex {
     checkpoints: BTreeMap<Sequence, HistoryLocation>,
     epoch_checkpoints: BTreeMap<u64, (Sequence, HistoryEntry)>,
     /// The latest [`HistorySummary::Archived`].
-    archive_mark: Option<HistoryLocation>,
+    archive_mark: Option<HistoryEntry>,
     archived_sequence: Option<Sequence>,
     /// Chunks up to this one have left the retention.
     released_sequence: Sequence,
@@ -73,29 +73,53 @@ impl HistoryIndex {
                 let entry = HistoryEntry { summary, location };
                 self.epoch_checkpoints.insert(epoch, (sequence, entry)).map(|(_, old)| old.location)
             }
-            HistorySummary::Archived(_) => self.archive_mark.replace(location),
+            HistorySummary::Archived(_) => self
+                .archive_mark
+                .replace(HistoryEntry { summary, location })
+                .map(|old| old.location),
         };
         replaced.into_iter().for_each(|location| self.free_location(location));
     }
 
     /// Forgets a damaged item, unless it has been replaced meanwhile. Returns whether it did.
     pub fn remove_entry(&mut self, HistoryEntry { summary, location }: HistoryEntry) -> bool {
-        match summary {
+        let is_removed = match summary {
             HistorySummary::Chunk(range) => {
                 let chunk = self.chunks.get(&range.end.sequence).copied();
                 let chunk = chunk.filter(|chunk| chunk.location == location);
-                chunk.map(|chunk| self.remove_chunk(chunk)).is_some()
+                return chunk.map(|chunk| self.remove_chunk(chunk)).is_some();
             }
             HistorySummary::Checkpoint(sequence) => {
-                let location = self.checkpoints.remove(&sequence);
-                location.map(|location| self.free_location(location)).is_some()
+                self.checkpoints.extract_if(sequence..=sequence, |_, old| *old == location).count()
+                    > 0
             }
             HistorySummary::EpochCheckpoint { epoch, .. } => {
-                let removed = self.epoch_checkpoints.remove(&epoch);
-                removed.map(|(_, entry)| self.free_location(entry.location)).is_some()
+                let checkpoints = &mut self.epoch_checkpoints;
+                checkpoints
+                    .extract_if(epoch..=epoch, |_, (_, old)| old.location == location)
+                    .count()
+                    > 0
             }
-            HistorySummary::Archived(_) => false,
+            HistorySummary::Archived(_) => {
+                self.archive_mark.take_if(|old| old.location == location).is_some()
+            }
+        };
+        if is_removed {
+            self.free_location(location);
         }
+        is_removed
+    }
+
+    pub fn list_entries(&self) -> Vec<HistoryEntry> {
+        let chunks = self.chunks.values();
+        let chunks = chunks.map(|chunk| (HistorySummary::Chunk(chunk.range), chunk.location));
+        let checkpoints = self.checkpoints.iter();
+        let checkpoints =
+            checkpoints.map(|(&last, &location)| (HistorySummary::Checkpoint(last), location));
+        let entries =
+            chunks.chain(checkpoints).map(|(summary, location)| HistoryEntry { summary, location });
+        let epoch_entries = self.epoch_checkpoints.values().map(|&(_, entry)| entry);
+        entries.chain(epoch_entries).chain(self.archive_mark).collect()
     }
 
     /// Trusts `position`, which is not before any earlier one.

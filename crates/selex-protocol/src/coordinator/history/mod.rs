@@ -254,6 +254,23 @@ impl History {
         }
     }
 
+    /// Lists the items that the store must have.
+    pub fn list_entries(&self) -> Vec<HistoryEntry> {
+        self.index.list_entries()
+    }
+
+    /// Removes a damaged item from the index, so that it is fetched or written again.
+    pub fn remove_damaged_entry(&mut self, outbox: &mut Outbox, entry: HistoryEntry) {
+        if !self.index.remove_entry(entry) {
+            return;
+        }
+        tracing::warn!(?entry.location, "a part of the history is damaged; fetching it again");
+        outbox.counters.damaged_history_count += 1;
+        if let HistorySummary::Archived(_) = entry.summary {
+            self.next_write.items.push(HistoryItem::Archived(self.index.get_archived_sequence()));
+        }
+    }
+
     pub fn get_status(&self) -> HistoryStatus {
         let Some(position) = self.get_certified_position() else { return HistoryStatus::default() };
         let get_age = |after: Sequence| {

@@ -146,11 +146,8 @@ impl History {
     }
 
     pub fn handle_read(&mut self, outbox: &mut Outbox, output: HistoryReadOutput, now: LocalTime) {
-        if let Some(entry) = output.damaged_entry
-            && self.index.remove_entry(entry)
-        {
-            tracing::warn!(?entry.location, "a part of the history is damaged; fetching it again");
-            outbox.counters.damaged_history_count += 1;
+        if let Some(entry) = output.damaged_entry {
+            self.remove_damaged_entry(outbox, entry);
         }
         match output.response {
             Response::Client(requester, response) => {

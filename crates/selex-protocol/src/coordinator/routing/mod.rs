@@ -4,4 +4,5 @@ mod blocks;
 mod checkpoints;
 mod history;
 mod peers;
+mod scrubs;
 mod workers;

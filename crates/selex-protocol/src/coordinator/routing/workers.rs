@@ -15,7 +15,7 @@ impl TrackingHalf {
         self.context.workers.insert(info);
         self.replicator.add_worker(worker);
         self.handle_worker_change();
-        self.scrubs.handle_worker_joined(&mut self.outbox, worker);
+        self.scrubs.handle_worker_joined(&self.context, &mut self.outbox, worker);
         self.loss_detector.handle_worker_joined(&mut self.outbox, worker);
     }
 
@@ -102,6 +102,7 @@ impl TrackingHalf {
                 Duration::from_micros(duration_us),
                 request_number,
             ),
+            WorkerEvent::ScrubAdvanced => self.scrubs.record_progress(),
             WorkerEvent::Damaged(object) => {
                 tracing::warn!(%object, "a stored object is damaged; repairing its bucket");
                 replicator.invalidate_bucket(context.state.placement.get_bucket(object));

@@ -1,5 +1,9 @@
 //! A locked directory of numbered, append-only files.
 
+mod markers;
+mod reading;
+
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -7,11 +11,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use selex_filesystem::{lock_directory, sync_directory};
+pub use markers::LoadMarker;
+use parking_lot::Mutex;
+pub(crate) use reading::ReplayReader;
+use reading::{RETRY_DELAYS, read_with_retries};
+use selex_filesystem::{lock_directory, sync_directory, verify_file_path};
 
 use crate::error::{IoContext, Result, StoreError};
 
-const FORMAT_FILE_NAME: &str = "FORMAT";
 /// The most that one file has in the device's queue, unless its mode is [`WriteMode::Buffered`].
 const WRITEBACK_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 512 << 10 };
 const TRUNCATION_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 8 << 20 };
@@ -21,6 +28,8 @@ pub(crate) struct Directory {
     /// Holds the lock.
     handle: File,
     written_bytes: AtomicU64,
+    /// The expected text of each marker file that the next start needs, by its name.
+    markers: Mutex<BTreeMap<&'static str, String>>,
 }
 
 impl Directory {
@@ -31,25 +40,11 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(StoreError::Locked { path: path.into() }),
             Err(TryLockError::Error(error)) => return Err(error).add_context("open", path),
         };
-        let directory = Self { path: path.into(), handle, written_bytes: AtomicU64::new(0) };
+        let (written_bytes, markers) = Default::default();
+        let directory = Self { path: path.into(), handle, written_bytes, markers };
         directory.check_format(format)?;
         directory.sync()?;
         Ok(Arc::new(directory))
-    }
-
-    fn check_format(&self, expected: &'static str) -> Result<()> {
-        let path = self.path.join(FORMAT_FILE_NAME);
-        match fs::read(&path) {
-            Ok(bytes) if bytes.trim_ascii() == expected.as_bytes() => Ok(()),
-            Ok(bytes) => {
-                let actual = String::from_utf8_lossy(bytes.trim_ascii()).chars().take(64).collect();
-                Err(StoreError::UnsupportedFormat { path: self.path.clone(), expected, actual })
-            }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                write_atomically(&path, &format!("{expected}\n")).add_context("write", &path)
-            }
-            Err(error) => Err(error).add_context("read", &path),
-        }
     }
 
     pub fn path(&self) -> &Path {
@@ -78,15 +73,37 @@ impl Directory {
     /// Returns the number and the length of each file with `extension`, in ascending order.
     pub fn list_files(&self, extension: &str) -> Result<Vec<(u32, u64)>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path).add_context("list", &self.path)? {
-            let path = entry.add_context("list", &self.path)?.path();
-            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-            if let Some(number) = number.filter(|&n| path == self.get_file_path(n, extension)) {
+        for (number, path) in self.list_numbered_paths()? {
+            if path.extension() == Some(extension.as_ref()) {
                 files.push((number, path.metadata().add_context("inspect", &path)?.len()));
             }
         }
         files.sort_unstable();
         Ok(files)
+    }
+
+    fn list_numbered_paths(&self) -> Result<Vec<(u32, PathBuf)>> {
+        let parse_number = |path: &Path| {
+            let number = path.file_stem()?.to_str()?.parse().ok()?;
+            (path == self.get_file_path(number, path.extension()?.to_str()?)).then_some(number)
+        };
+        let mut paths = Vec::new();
+        for entry in fs::read_dir(&self.path).add_context("list", &self.path)? {
+            let path = entry.add_context("list", &self.path)?.path();
+            paths.extend(parse_number(&path).map(|number| (number, path)));
+        }
+        Ok(paths)
+    }
+
+    /// Calls [`read_with_retries`] on a numbered file.
+    pub fn read_with_retries<T>(
+        &self,
+        number: u32,
+        extension: &str,
+        mut read_file: impl FnMut(&Path) -> io::Result<T>,
+    ) -> Result<Option<T>> {
+        let path = self.get_file_path(number, extension);
+        read_with_retries(&path, &RETRY_DELAYS, || read_file(&path)).add_context("read", &path)
     }
 
     pub fn create_file(
@@ -129,12 +146,11 @@ impl Directory {
     }
 }
 
-fn write_atomically(path: &Path, text: &str) -> io::Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)
+/// Closing `handle` is not enough: a child process has a copy of it until it calls `exec`.
+impl Drop for Directory {
+    fn drop(&mut self) {
+        let _ = self.handle.unlock();
+    }
 }
 
 /// When appended bytes reach the device. In every mode, only a sync makes them durable.
@@ -207,7 +223,9 @@ impl AppendFile {
         #[cfg(test)]
         crate::tests::disk::record_sync(&self.path, self.length).add_context("sync", &self.path)?;
         self.file.sync_data().add_context("sync", &self.path)?;
+        verify_file_path(&self.file, &self.path).add_context("sync", &self.path)?;
         if self.synced_length == 0 {
+            self.directory.verify_path()?;
             self.directory.sync()?;
         }
         self.synced_length = self.length;

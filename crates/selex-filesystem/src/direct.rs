@@ -1,0 +1,88 @@
+//! I/O that bypasses the page cache.
+//!
+//! The cache can have bytes that the device lacks. After a failed writeback Linux keeps the pages,
+//! marks them clean and reports the error once, so a later sync succeeds without writing them.
+//! Cached pages also hide damage on the device.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use rustix::fs::OFlags;
+
+/// The offset, the length and the buffer's address of direct I/O are multiples of this.
+pub const DIRECT_ALIGNMENT: usize = 4096;
+const MAX_READ_BYTES: usize = 1 << 20;
+
+/// Opens `path` with `options` and `flags`, and with `O_DIRECT` if its file system supports that.
+pub fn open_direct(path: &Path, options: &OpenOptions, flags: OFlags) -> io::Result<File> {
+    let open_file = |flags: OFlags| options.clone().custom_flags(flags.bits() as i32).open(path);
+    match open_file(flags | OFlags::DIRECT) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => open_file(flags),
+        result => result,
+    }
+}
+
+/// Returns `length` bytes of `buffer` that are aligned for direct I/O. It grows `buffer` with zeros.
+pub fn get_aligned_slice(buffer: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    buffer.resize(buffer.len().max(length + DIRECT_ALIGNMENT), 0);
+    let start = buffer.as_ptr().align_offset(DIRECT_ALIGNMENT);
+    &mut buffer[start..start + length]
+}
+
+/// Reads a file from its device. Each call is a request to the device, so buffer small reads.
+pub struct DeviceReader {
+    file: File,
+    /// Where the next read starts.
+    pub offset: u64,
+    buffer: Vec<u8>,
+}
+
+impl DeviceReader {
+    /// The first read starts at `offset`.
+    pub fn open(path: &Path, offset: u64) -> io::Result<Self> {
+        let file = open_direct(path, File::options().read(true), OFlags::empty())?;
+        Ok(Self { file, offset, buffer: Vec::new() })
+    }
+
+    /// Reads only what a power loss cannot remove. It syncs first, since a killed process may have
+    /// left bytes in the device's volatile cache.
+    pub fn open_synced(path: &Path) -> io::Result<Self> {
+        let reader = Self::open(path, 0)?;
+        reader.file.sync_all()?;
+        Ok(reader)
+    }
+}
+
+impl Read for DeviceReader {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let prefix_bytes = (self.offset % DIRECT_ALIGNMENT as u64) as usize;
+        let length = (prefix_bytes + bytes.len()).next_multiple_of(DIRECT_ALIGNMENT);
+        let aligned = get_aligned_slice(&mut self.buffer, length.min(MAX_READ_BYTES));
+        let end = self.file.read_at(aligned, self.offset - prefix_bytes as u64)?;
+        let byte_count = aligned.get(prefix_bytes..end).unwrap_or_default().read(bytes)?;
+        self.offset += byte_count as u64;
+        Ok(byte_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reader_returns_the_bytes_from_any_offset() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let contents =
+            Vec::from_iter((0..2 * MAX_READ_BYTES + 77).map(|index| (index % 251) as u8));
+        std::fs::write(file.path(), &contents).unwrap();
+        assert!(crate::read_durable_file(file.path()).unwrap() == contents);
+        for offset in [1, 4095, 4096, contents.len() - 1, contents.len(), contents.len() + 5] {
+            let mut actual = Vec::new();
+            let mut reader = DeviceReader::open(file.path(), offset as u64).unwrap();
+            reader.read_to_end(&mut actual).unwrap();
+            assert!(actual == contents.get(offset..).unwrap_or_default(), "offset {offset}");
+        }
+    }
+}

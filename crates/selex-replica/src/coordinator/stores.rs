@@ -1,0 +1,68 @@
+//! Opens a coordinator's stores, and refuses those of another cluster.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use selex_config::ClusterConfig;
+use selex_store::{CheckpointStore, HistoryStore, StoreError};
+use selex_types::{ControlState, StableCheckpoint, StoredHistory};
+
+use crate::layout::{CHECKPOINT_DIRECTORY, HISTORY_DIRECTORY};
+
+pub(super) struct CoordinatorStores {
+    pub checkpoint_store: Arc<CheckpointStore>,
+    /// A damaged checkpoint counts as none: the replica recovers from its peers.
+    pub stable: Option<StableCheckpoint>,
+    pub history_store: Arc<HistoryStore>,
+    pub history: StoredHistory,
+}
+
+impl CoordinatorStores {
+    pub fn open(data_directory: &Path, cluster: &ClusterConfig) -> anyhow::Result<Self> {
+        let checkpoint_store = CheckpointStore::open(&data_directory.join(CHECKPOINT_DIRECTORY))?;
+        // Releases up to 0.3 recorded no cluster. Their stores are bound only after the checks.
+        let is_unbound = checkpoint_store.has_unbound_data()?;
+        let stable = match checkpoint_store.load() {
+            Err(error @ StoreError::DamagedCheckpoint { .. }) => {
+                tracing::warn!("{error}; fetching a checkpoint from peers");
+                None
+            }
+            result => result?,
+        };
+        ensure!(
+            stable.iter().all(|stable| matches_cluster(
+                stable.snapshot.control(),
+                cluster,
+                is_unbound
+            )),
+            "the parameters or members in cluster.toml differ from those of the checkpoint in {}; \
+             restore the file, or use the data directory of this cluster",
+            data_directory.display()
+        );
+        let history_path = data_directory.join(HISTORY_DIRECTORY);
+        let (history_store, history) = HistoryStore::open(&history_path)?;
+        ensure!(
+            is_unbound || !history_store.has_unbound_data()?,
+            "{} is from an earlier release, and no checkpoint of that release shows that it belongs \
+             to this cluster; remove it, and the replica fetches the history from its peers",
+            history_path.display()
+        );
+        // In this order, so that a start after a crash in between passes the last check.
+        history_store.bind_cluster(cluster.id)?;
+        checkpoint_store.bind_cluster(cluster.id)?;
+        let (checkpoint_store, history_store) = (checkpoint_store.into(), history_store.into());
+        Ok(Self { checkpoint_store, stable, history_store, history })
+    }
+}
+
+/// If `is_unbound`, only a common member shows that another epoch belongs to the same cluster.
+fn matches_cluster(control: &ControlState, cluster: &ClusterConfig, is_unbound: bool) -> bool {
+    let (stored, configured) = (&control.membership, &cluster.membership);
+    let matches_membership = if stored.epoch == configured.epoch {
+        stored == configured
+    } else {
+        !is_unbound || stored.members.iter().any(|old| configured.find_replica(old.key).is_some())
+    };
+    control.parameters == cluster.parameters && matches_membership
+}

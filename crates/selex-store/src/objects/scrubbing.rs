@@ -1,0 +1,80 @@
+//! Verifies what the next start would read: the pages and the journal, on the device and by path.
+
+use selex_types::{ObjectId, ObjectVersion};
+
+use super::segments::SegmentReader;
+use super::{Loaded, ObjectStore};
+use crate::error::Result;
+use crate::journal::FrameRange;
+
+/// The least that a read counts for against a scrub's budget: about the cost of a random one.
+const MIN_SCRUB_BYTES: u64 = 16 << 10;
+
+/// A pass through the frames that the journal had at the pass's first step.
+#[derive(Debug, Default)]
+pub struct JournalScrub {
+    remaining_ranges: Option<Vec<FrameRange>>,
+}
+
+impl JournalScrub {
+    pub fn is_finished(&self) -> bool {
+        self.remaining_ranges.as_ref().is_some_and(Vec::is_empty)
+    }
+}
+
+impl ObjectStore {
+    /// Verifies about `byte_budget` more bytes of a pass through all versions, and returns the
+    /// objects of which it found a damaged version. `cursor` is the last verified object: `None`
+    /// before the pass, and again after it.
+    pub fn scrub_versions(
+        &self,
+        cursor: &mut Option<ObjectId>,
+        mut byte_budget: u64,
+    ) -> Result<Vec<ObjectId>> {
+        self.shared.directory.verify_path()?;
+        let mut damaged_objects = Vec::new();
+        while byte_budget > 0 {
+            let index = self.shared.index.read();
+            let next =
+                index.iter_after(*cursor).next().map(|(id, versions)| (id, versions.to_vec()));
+            drop(index);
+            *cursor = next.as_ref().map(|&(object, _)| object);
+            let Some((object, versions)) = next else { break };
+            for stored in versions {
+                let key = ObjectVersion { object, version: stored.sequence };
+                let loaded = self.read_version(key, SegmentReader::read_device_pages)?;
+                damaged_objects.extend((loaded == Loaded::Damaged).then_some(object));
+                let page_bytes = stored.pages.iter().map(|page| u64::from(page.extent.length));
+                byte_budget =
+                    byte_budget.saturating_sub(page_bytes.sum::<u64>().max(MIN_SCRUB_BYTES));
+            }
+        }
+        damaged_objects.dedup();
+        Ok(damaged_objects)
+    }
+
+    /// Verifies about `byte_budget` more bytes of `pass`, and rewrites damaged files from memory.
+    /// Returns whether it found damage.
+    pub fn scrub_journal(&self, pass: &mut JournalScrub, mut byte_budget: u64) -> Result<bool> {
+        let directory = &self.shared.directory;
+        let mut is_damaged = false;
+        let ranges = match &mut pass.remaining_ranges {
+            Some(ranges) => ranges,
+            empty => {
+                is_damaged = directory.scrub_markers()?;
+                empty.insert(self.apply_change(|writer| Ok(writer.list_journal_ranges()))?)
+            }
+        };
+        while byte_budget > 0
+            && let Some(range) = ranges.pop()
+        {
+            byte_budget = byte_budget.saturating_sub(range.get_byte_count().max(MIN_SCRUB_BYTES));
+            if !range.verify_frames(directory)? {
+                is_damaged |= self.apply_change(|writer| writer.repair_journal(&range))?;
+                // A rewrite has replaced this range, and so all older ones.
+                ranges.clear();
+            }
+        }
+        Ok(is_damaged)
+    }
+}

@@ -1,0 +1,151 @@
+//! Stores whose page cache has bytes that the device lacks, as after a failed sync or damage.
+//!
+//! These tests mount a loop device. They are skipped where that is not permitted.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use super::checkpoints::{create_genesis, create_successor};
+use super::disk;
+use super::history::create_write;
+use super::objects::{BUCKET_COUNT, create_key, create_object};
+use crate::{CheckpointStore, HistoryStore, JournalScrub, Loaded, ObjectStore};
+
+/// An ext4 file system in an image. It is detached, so it ends with the process at the latest.
+struct LoopFileSystem {
+    root: File,
+    directory: TempDir,
+}
+
+impl LoopFileSystem {
+    fn mount_image() -> Option<Self> {
+        let directory = tempfile::tempdir().unwrap();
+        let run_script = |script| {
+            let output = Command::new("sh").args(["-c", script]).current_dir(&directory).output();
+            output.unwrap().status.success()
+        };
+        if !run_script("mkdir root && mkfs.ext4 -q -b 4096 image 16M && mount -o loop image root") {
+            eprintln!("skipped: cannot mount a loop device");
+            return None;
+        }
+        let root = File::open(directory.path().join("root")).unwrap();
+        assert!(run_script("umount --lazy root"));
+        Some(Self { root, directory })
+    }
+
+    fn get_store_path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}/store", self.root.as_raw_fd()).into()
+    }
+
+    /// Zeroes the start of the store's newest file with `extension`, on the device only.
+    fn damage_file(&self, extension: &str) {
+        let path = disk::list_files(&self.get_store_path(), extension).pop().unwrap();
+        let contents = fs::read(&path).unwrap();
+        let image_path = self.directory.path().join("image");
+        let image = fs::read(&image_path).unwrap();
+        let index =
+            image.chunks(4096).position(|block| block.starts_with(&contents[..64])).unwrap();
+        let file = File::options().write(true).open(image_path).unwrap();
+        file.write_all_at(&[0; 64], 4096 * index as u64).unwrap();
+    }
+}
+
+fn open_objects(path: &Path) -> ObjectStore {
+    ObjectStore::open(path, BUCKET_COUNT).unwrap()
+}
+
+fn create_objects(path: &Path) -> ObjectStore {
+    let store = open_objects(path);
+    store.write_version(create_key(7, 1), &create_object(&[77])).unwrap();
+    store.sync().unwrap();
+    store
+}
+
+#[test]
+fn object_store_starts_without_a_record_that_only_the_cache_has() {
+    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let path = file_system.get_store_path();
+    drop(create_objects(&path));
+    file_system.damage_file("journal");
+    assert_eq!(open_objects(&path).get_digests(&[create_key(7, 1)]), [None]);
+}
+
+#[test]
+fn checkpoint_store_starts_without_a_save_that_only_the_cache_has() {
+    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let open_checkpoints = || {
+        let store = CheckpointStore::open(&file_system.get_store_path()).unwrap();
+        (store.load().unwrap().map(|checkpoint| checkpoint.snapshot.root()), store)
+    };
+    let genesis = create_genesis(10);
+    open_checkpoints().1.save(&genesis).unwrap();
+    open_checkpoints().1.save(&create_successor(&genesis, &[1])).unwrap();
+    file_system.damage_file("journal");
+    assert_eq!(open_checkpoints().0, Some(genesis.snapshot.root()));
+}
+
+#[test]
+fn history_store_starts_without_an_item_that_only_the_cache_has() {
+    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let path = file_system.get_store_path();
+    HistoryStore::open(&path).unwrap().0.write(&create_write(0..1)).unwrap();
+    file_system.damage_file("history");
+    assert_eq!(HistoryStore::open(&path).unwrap().1.entries, []);
+}
+
+#[test]
+fn durable_contents_of_a_file_are_those_on_the_device() {
+    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    drop(create_objects(&file_system.get_store_path()));
+    file_system.damage_file("pages");
+    let path = &disk::list_files(&file_system.get_store_path(), "pages")[0];
+    assert_eq!(selex_filesystem::read_durable_file(path).unwrap()[63..65], [0, 77]);
+}
+
+#[test]
+fn scrub_repairs_pages_and_journal_of_the_object_store_on_the_device() {
+    for extension in ["pages", "journal"] {
+        let Some(file_system) = LoopFileSystem::mount_image() else { return };
+        let store = create_objects(&file_system.get_store_path());
+        file_system.damage_file(extension);
+        let damaged_objects = store.scrub_versions(&mut None, u64::MAX).unwrap();
+        assert_eq!(damaged_objects.len(), usize::from(extension == "pages"));
+        let is_damaged = store.scrub_journal(&mut JournalScrub::default(), u64::MAX).unwrap();
+        assert_eq!(is_damaged, extension == "journal");
+        // The repair of the bucket does this. It matters only if the kernel has evicted the page.
+        store.write_version(create_key(7, 1), &create_object(&[77])).unwrap();
+        store.sync().unwrap();
+        drop(store);
+        let store = open_objects(&file_system.get_store_path());
+        assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
+        assert!(matches!(store.load_version(create_key(7, 1)).unwrap(), Loaded::Found { .. }));
+    }
+}
+
+#[test]
+fn scrub_rewrites_a_checkpoint_that_is_damaged_on_the_device() {
+    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let (path, genesis) = (file_system.get_store_path(), create_genesis(10));
+    let store = CheckpointStore::open(&path).unwrap();
+    store.save(&genesis).unwrap();
+    file_system.damage_file("journal");
+    assert!(store.scrub_files().unwrap() && !store.scrub_files().unwrap());
+    drop(store);
+    let loaded = CheckpointStore::open(&path).unwrap().load().unwrap().unwrap();
+    assert_eq!(loaded.snapshot.root(), genesis.snapshot.root());
+}
+
+#[test]
+fn scrub_finds_an_item_of_the_history_that_is_damaged_on_the_device() {
+    let Some(file_system) = LoopFileSystem::mount_image() else { return };
+    let (store, _) = HistoryStore::open(&file_system.get_store_path()).unwrap();
+    let location = store.write(&create_write(0..1)).unwrap().entries[0].location;
+    assert!(store.scrub_item(location).unwrap().is_some());
+    file_system.damage_file("history");
+    assert_eq!(store.scrub_item(location).unwrap(), None);
+}

@@ -130,6 +130,12 @@ pub enum Uncertainty {
         /// The object that retains the key.
         table: ObjectId,
     },
+    /// See [`Failure::IdempotencyKeyUnresolved`].
+    #[error("{}", Failure::IdempotencyKeyUnresolved { sequence: *sequence })]
+    KeyUnresolved {
+        /// The position of the key's first use.
+        sequence: Sequence,
+    },
     /// The Tokio runtime of the [`Client`](crate::Client) shut down during the call.
     #[error("the client's runtime has shut down")]
     Stopped,

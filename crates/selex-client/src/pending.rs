@@ -244,6 +244,9 @@ impl<S: ResultSender> Pending<S> {
             {
                 Err(Uncertainty::KeyTableLost { table }.into())
             }
+            Answer::Ordered {
+                result: Err(Failure::IdempotencyKeyUnresolved { sequence }), ..
+            } => Err(Uncertainty::KeyUnresolved { sequence }.into()),
             Answer::Ordered { sequence, result: Err(Failure::OutcomeLost) } => {
                 Err(Uncertainty::OutcomeLost { sequence }.into())
             }

@@ -5,6 +5,7 @@
 mod growing_table;
 mod idempotency;
 mod inputs;
+mod key_slots;
 mod retention_table;
 mod run;
 mod view;
@@ -12,7 +13,7 @@ mod view;
 use std::sync::Arc;
 
 pub use growing_table::{find_last_node, resolve_tables};
-pub use idempotency::{add_key_tables, restrict_to_key_tables};
+pub use key_slots::{add_key_tables, restrict_to_key_tables};
 pub use retention_table::{RetentionTable, TableFull};
 pub use run::{
     abort_request, call_service, describe_changes, find_loss_failure, plan_request,

@@ -70,7 +70,7 @@ impl Service for TableService {
 #[derive(Default)]
 struct Model {
     entries: BTreeMap<(u8, u8), (Timestamp, u8)>,
-    keys: BTreeMap<(ClientId, u8, Digest), (Timestamp, FirstUse)>,
+    keys: BTreeMap<(ClientId, Digest), (Timestamp, FirstUse)>,
 }
 
 type FirstUse = (Sequence, Operation, RequestResult);
@@ -78,7 +78,7 @@ type FirstUse = (Sequence, Operation, RequestResult);
 impl Model {
     fn execute_operation(&mut self, context: &Context, operation: &Operation) -> RequestResult {
         let (now, (entries, value, is_failing)) = (context.running_time, operation);
-        let scope = context.idempotency_key.map(|key| (context.caller.client, entries[0].0, key));
+        let scope = context.idempotency_key.map(|key| (context.caller.client, key));
         let first_use =
             scope.and_then(|scope| self.keys.get(&scope)).filter(|entry| now <= entry.0);
         if let Some((_, (sequence, first_operation, result))) = first_use.cloned() {
@@ -97,6 +97,7 @@ impl Model {
             self.entries.extend(entries.iter().map(|&entry| (entry, (now + RETENTION, byte))));
         }
         let first_use = (context.sequence, operation.clone(), result.clone());
+        let scope = scope.filter(|_| value.is_some() || result.is_ok());
         self.keys.extend(scope.map(|scope| (scope, (now + IDEMPOTENCY_KEY_RETENTION, first_use))));
         result
     }

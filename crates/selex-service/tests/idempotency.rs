@@ -45,6 +45,8 @@ struct Server {
     context: Context,
     /// Requests are aborted with this failure.
     failure: Option<Failure>,
+    /// No table node is found to be full, as while no checkpoint becomes stable.
+    is_growth_stalled: bool,
 }
 
 impl Server {
@@ -57,6 +59,7 @@ impl Server {
             objects: BTreeMap::new(),
             context,
             failure: None,
+            is_growth_stalled: false,
         }
     }
 
@@ -66,8 +69,10 @@ impl Server {
         let mut plan = plan_request(&self.service, payload).unwrap();
         let Context { caller, revision, .. } = self.context;
         add_key_tables(&mut plan, caller.client, IdempotencyKey(key), revision).unwrap();
-        let is_full =
-            |node| self.objects.get(&node).is_some_and(|node| node.len() >= TABLE_NODE_BYTES);
+        let is_full = |id: ObjectId| {
+            !self.is_growth_stalled
+                && self.objects.get(&id).is_some_and(|node| node.len() >= id.get_full_node_bytes())
+        };
         resolve_tables(&mut plan, |object| self.objects.contains_key(&object), is_full);
         let get_input =
             |access: &Access| self.objects.get(&access.object).cloned().unwrap_or_default();
@@ -135,8 +140,9 @@ fn keys_of_one_object_outgrow_the_largest_object_without_a_large_node() {
 }
 
 #[test]
-fn key_of_a_shared_write_past_the_quota_is_refused_without_an_effect() {
+fn key_of_a_shared_write_past_the_quota_is_refused_without_an_effect_under_revision_2() {
     let mut server = Server::new(ObjectId::shared(1), MAX_KEYED_REPLY_BYTES as u32);
+    server.context.revision = Revision::R2;
     let count = (0..).take_while(|&number| server.call(create_key(number), b"a").is_ok()).count();
     let result = server.call(create_key(count as u32), b"a");
     assert_eq!(result, Err(Failure::IdempotencyKeyQuotaExceeded));
@@ -145,8 +151,9 @@ fn key_of_a_shared_write_past_the_quota_is_refused_without_an_effect() {
 }
 
 #[test]
-fn failed_shared_writes_take_less_than_a_page() {
+fn failed_shared_writes_take_less_than_a_page_under_revision_2() {
     let mut server = Server::new(ObjectId::shared(1), 1);
+    server.context.revision = Revision::R2;
     (0..1000).for_each(|number| assert!(server.call(create_key(number), b"fail").is_err()));
     assert!(server.objects.values().map(Object::len).sum::<usize>() < PAGE_BYTES);
 }
@@ -167,8 +174,9 @@ fn large_reply_is_refused_for_a_write_and_not_retained_for_a_read() {
 }
 
 #[test]
-fn failure_of_a_shared_write_is_retained_or_its_key_is_refused() {
+fn failure_of_a_shared_write_is_retained_or_its_key_is_refused_under_revision_2() {
     let mut server = Server::new(ObjectId::shared(1), 1);
+    server.context.revision = Revision::R2;
     let mut call_twice = |number| {
         let result = server.call(create_key(number), b"fail");
         assert_eq!(server.call(create_key(number), b"fail"), result);
@@ -286,4 +294,100 @@ fn key_that_release_0_3_stored_with_its_padding_keeps_its_result() {
             }
         }
     }
+}
+
+#[test]
+fn key_conflicts_with_an_operation_on_any_other_object() {
+    let objects = [ObjectId(1), ObjectId(2), ObjectId::shared(1)];
+    for (first, second) in
+        objects.into_iter().flat_map(|first| objects.map(|second| (first, second)))
+    {
+        for first_payload in ["a", "fail"] {
+            let mut server = Server::new(first, 1);
+            drop(server.call(create_key(1), first_payload.as_bytes()));
+            server.service.access.object = second;
+            let conflict = Failure::IdempotencyKeyConflict { sequence: Sequence(1) };
+            assert_eq!(server.call(create_key(1), b"b"), Err(conflict), "{first}, {second}");
+        }
+    }
+}
+
+#[test]
+fn rejections_are_all_retained_and_only_in_the_index_of_their_client() {
+    for object in [ObjectId(1), ObjectId::shared(1)] {
+        let mut server = Server::new(object, 1);
+        for number in 0..1000 {
+            let expected = Err(Failure::Service(format!("failed at {}", 2 * number + 1)));
+            assert_eq!(server.call(create_key(number), b"fail"), expected);
+            assert_eq!(server.call(create_key(number), b"fail"), expected);
+        }
+        assert!(
+            server.objects.iter().all(|(id, object)| id.is_key_index_node() || object.is_empty())
+        );
+    }
+}
+
+#[test]
+fn rejected_shared_write_gets_its_error_after_all_keys_have_expired() {
+    let mut server = Server::new(ObjectId::shared(1), 1);
+    server.context.revision = Revision::R2;
+    (0..1000).for_each(|number| drop(server.call(create_key(number), b"a").unwrap()));
+    server.context.revision = Revision::CURRENT;
+    server.context.running_time = server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;
+    assert_eq!(server.call(create_key(0), b"fail"), Err(Failure::Service("failed at 1001".into())));
+}
+
+#[test]
+fn keys_leave_space_for_the_service_in_a_table_that_cannot_grow() {
+    let mut server = Server::new(ObjectId(1), MAX_KEYED_REPLY_BYTES as u32);
+    server.is_growth_stalled = true;
+    let replies =
+        Vec::from_iter((0..8000).map(|number| server.call(create_key(number), b"a").unwrap()));
+    for (number, reply) in (0..).zip(replies) {
+        let repeated = Failure::Repeated { sequence: Sequence(u64::from(number) + 1), reply };
+        assert_eq!(server.call(create_key(number), b"a"), Err(repeated));
+    }
+    let root = ObjectId::table(ObjectId(1), Digest::ZERO).get_root_node();
+    assert!(server.objects[&root].len() <= 2 * TABLE_NODE_BYTES);
+}
+
+#[test]
+fn key_is_unresolved_if_the_table_with_its_reply_is_omitted() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.call(create_key(1), b"a").unwrap();
+    server.objects.remove(&ObjectId::table(ObjectId(1), Digest::ZERO).get_root_node()).unwrap();
+    let expected = Failure::IdempotencyKeyUnresolved { sequence: Sequence(1) };
+    assert_eq!(server.call(create_key(1), b"a"), Err(expected));
+    assert_eq!(server.count_appended_bytes(), 1);
+}
+
+#[test]
+fn key_keeps_its_reply_if_its_index_is_omitted() {
+    let mut server = Server::new(ObjectId(1), 1);
+    let reply = server.call(create_key(1), b"a").unwrap();
+    server.objects.retain(|id, _| !id.is_key_index_node());
+    assert_eq!(
+        server.call(create_key(1), b"a"),
+        Err(Failure::Repeated { sequence: Sequence(1), reply })
+    );
+}
+
+#[test]
+fn key_of_revision_1_is_unresolved_in_another_notation() {
+    for object in [ObjectId(1), ObjectId::shared(1)] {
+        let mut server = Server::new(object, 1);
+        server.context.revision = Revision::R1;
+        server.call(create_key(1), b"A").unwrap();
+        server.context.revision = Revision::CURRENT;
+        let expected = Failure::IdempotencyKeyUnresolved { sequence: Sequence(1) };
+        assert_eq!(server.call(create_key(1), b"a"), Err(expected));
+    }
+}
+
+#[test]
+fn rejected_read_retains_nothing() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.service.access.mode = AccessMode::Read;
+    assert!(matches!(server.call(create_key(1), b"fail"), Err(Failure::Service(_))));
+    assert!(server.objects.values().all(Object::is_empty));
 }

@@ -47,6 +47,7 @@ pub struct Options {
     pub bucket_count: u16,
     /// Each bucket has this many standbys, or f if that is less.
     pub max_standby_count: u8,
+    pub key_quota_per_weight: u32,
     pub checkpoint_interval_ms: u32,
     /// Workers per replica.
     pub worker_count: u16,
@@ -81,6 +82,7 @@ impl Options {
             mean_object_bytes: None,
             bucket_count: 11,
             max_standby_count: u8::MAX,
+            key_quota_per_weight: selex_types::Rules::default().key_quota_per_weight,
             checkpoint_interval_ms: 1000,
             worker_count: 1,
             thread_count: 2,
@@ -128,6 +130,7 @@ impl Genesis {
         });
         let mut control = ControlState::new(parameters, membership);
         control.rules.max_standby_count = options.max_standby_count;
+        control.rules.key_quota_per_weight = options.key_quota_per_weight;
         let snapshot = Snapshot::create_genesis(control, Sequence(0), clients, entries);
         Self { checkpoint: StableCheckpoint::from_genesis(snapshot), objects }
     }

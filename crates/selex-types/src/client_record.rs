@@ -2,17 +2,26 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
 use crate::{
     ClientId, Digest, PublicKey, RequestNumber, RequestResult, Sequence, SessionId, SortedMap,
     Timestamp,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct ClientProfile {
     pub name: String,
@@ -63,17 +72,47 @@ impl ClientTemplate {
     }
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct ClientRecord {
     pub profile: ClientProfile,
     pub is_revoked: bool,
     pub created_object_count: u64,
+    /// The running time at which the client has its whole quota of idempotency keys again.
+    pub key_quota_refill_time: Timestamp,
     /// No session with a lower identifier may be opened, so an evicted one never executes again.
     pub session_floor: SessionId,
     pub sessions: SortedMap<SessionId, Session>,
     /// The latest evictions, oldest first. They are in no checkpoint, and affect only answers.
-    #[borsh(skip)]
     pub evictions: VecDeque<SessionEviction>,
+}
+
+/// Added to the byte of [`ClientRecord::is_revoked`] if [`ClientRecord::key_quota_refill_time`]
+/// follows. A time of 0 is not stored, so the records of earlier releases keep their bytes.
+const REFILL_TIME_FLAG: u8 = 2;
+
+impl BorshSerialize for ClientRecord {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.profile.serialize(writer)?;
+        match self.key_quota_refill_time {
+            Timestamp(0) => self.is_revoked.serialize(writer)?,
+            time => (u8::from(self.is_revoked) | REFILL_TIME_FLAG, time).serialize(writer)?,
+        }
+        (self.created_object_count, self.session_floor, &self.sessions).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ClientRecord {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut record = Self::new(ClientProfile::deserialize_reader(reader)?);
+        let flags = u8::deserialize_reader(reader)?;
+        record.is_revoked = bool::try_from_slice(&[flags & !REFILL_TIME_FLAG])?;
+        if flags & REFILL_TIME_FLAG != 0 {
+            record.key_quota_refill_time = Timestamp(NonZeroU64::deserialize_reader(reader)?.get());
+        }
+        (record.created_object_count, record.session_floor, record.sessions) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(record)
+    }
 }
 
 /// Proves that an evicted session's later requests had no effect.
@@ -91,6 +130,7 @@ impl ClientRecord {
             profile,
             is_revoked: false,
             created_object_count: 0,
+            key_quota_refill_time: Timestamp(0),
             session_floor: SessionId(0),
             sessions: SortedMap::default(),
             evictions: VecDeque::new(),

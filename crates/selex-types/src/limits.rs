@@ -25,6 +25,8 @@ pub const MAX_ACCESS_COUNT: usize = 32;
 pub const MAX_COMPANION_COUNT: u8 = 16;
 /// A node of a growing table is full from this size on, and new entries then go to its children.
 pub const TABLE_NODE_BYTES: usize = 1 << 20;
+/// The same for a node of a client's key index, which executors usually have to fetch.
+pub const KEY_INDEX_NODE_BYTES: usize = 64 << 10;
 pub const MAX_REQUEST_COST_US: u32 = 100_000;
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 

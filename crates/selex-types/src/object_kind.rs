@@ -6,10 +6,11 @@
 //! | `1000` | shared | its index |
 //! | `1001` | table of the idempotency keys of shared writes | the client and the shard |
 //! | `1010` | table of the other idempotency keys of [`crate::Revision::R1`] | the client and the shard |
-//! | `1011` | node of a growing table | 35 bits of its parent's hash, then a 1 and its path |
+//! | `1011` | node of a growing table | 35 bits of its parent's hash, then `1` and its path |
+//! | `1011` | node of a client's key index | 35 bits of a hash of the client and the shard, then `10` and its path |
 //! | `11` | companion | 58 bits of its parent's hash, then its index |
 
-use crate::limits::MAX_COMPANION_COUNT;
+use crate::limits::{KEY_INDEX_NODE_BYTES, MAX_COMPANION_COUNT, TABLE_NODE_BYTES};
 use crate::{ClientId, Digest, ObjectId};
 
 const SHARED_PREFIX: u64 = 0b1000 << 60;
@@ -22,6 +23,10 @@ const MAX_NODE_DEPTH: u32 = 6;
 /// The leading 1 of the node indexes at [`MAX_NODE_DEPTH`]. The root has the index 1.
 const DEEPEST_NODE_BIT: u64 = 1 << (LEVEL_BITS * MAX_NODE_DEPTH);
 const NODE_INDEX_MASK: u64 = 2 * DEEPEST_NODE_BIT - 1;
+/// The node index of the root of a [`ObjectId::key_index`]. No node of another table descends from it.
+const KEY_INDEX_ROOT: u64 = 2;
+/// A key index has one level less than another table.
+const DEEPEST_KEY_INDEX_BIT: u64 = KEY_INDEX_ROOT << (LEVEL_BITS * (MAX_NODE_DEPTH - 1));
 /// The bits of an object's hash that select a [`ObjectId::client_table`].
 const CLIENT_TABLE_MASK: u64 = 0xFFF << 52;
 const COMPANION_PREFIX: u64 = 0b11 << 62;
@@ -74,14 +79,22 @@ impl ObjectId {
         Self::from_table_hash(parent.compute_placement_hash(), key)
     }
 
-    /// Like [`Self::table`], for the idempotency keys of `client` on an `object` that is absent or
-    /// not ordinary. A client has 4,096 such tables. Each is usually in the bucket of `object`.
+    /// Like [`Self::table`], for the idempotency keys that `client` used under [`crate::Revision::R2`]
+    /// on an `object` that was absent or not ordinary.
     pub const fn client_table(client: ClientId, object: Self, key: Digest) -> Self {
         let client_bits = (client.0 as u64).reverse_bits() >> CLIENT_TABLE_MASK.count_ones();
         Self::from_table_hash(
             object.compute_placement_hash() & CLIENT_TABLE_MASK | client_bits,
             key,
         )
+    }
+
+    /// Like [`Self::table`], for one of the 256 growing tables that list the idempotency keys of
+    /// `client`. Two clients rarely share one, so `key` must be a digest that covers `client`.
+    pub const fn key_index(client: ClientId, key: Digest) -> Self {
+        let hash = ((client.0 as u64) << 8 | key.0[11] as u64).wrapping_mul(HASH_MULTIPLIER);
+        let node = Self::from_table_hash(hash, key);
+        node.with_node_index(DEEPEST_KEY_INDEX_BIT | (node.0 % DEEPEST_NODE_BIT) >> LEVEL_BITS)
     }
 
     const fn from_table_hash(hash: u64, Digest(key): Digest) -> Self {
@@ -96,7 +109,8 @@ impl ObjectId {
 
     /// Returns the root of this node's table.
     pub const fn get_root_node(self) -> Self {
-        self.with_node_index(1)
+        let index = self.0 & NODE_INDEX_MASK;
+        self.with_node_index(index >> ((index | 1).ilog2() / LEVEL_BITS * LEVEL_BITS))
     }
 
     /// Returns the node above this one, or `None` for a root.
@@ -116,7 +130,8 @@ impl ObjectId {
         Self(KEY_TABLE_PREFIX | (client.0 as u64) << 8 | shard as u64)
     }
 
-    /// Returns one of the tables of the idempotency keys of a client's writes of shared objects.
+    /// Returns one of the tables in which revisions before [`crate::Revision::R3`] retain the
+    /// idempotency keys of a client's writes of shared objects.
     pub const fn shared_key_table(client: ClientId, shard: u8) -> Self {
         Self(SHARED_KEY_TABLE_PREFIX | (client.0 as u64) << 8 | shard as u64)
     }
@@ -148,7 +163,17 @@ impl ObjectId {
 
     /// Returns whether the object is a node that can have no children, as [`Self::table`] returns.
     pub const fn is_deepest_node(self) -> bool {
-        self.is_table_node() && self.0 & DEEPEST_NODE_BIT != 0
+        self.is_table_node() && self.0 & NODE_INDEX_MASK >= DEEPEST_KEY_INDEX_BIT
+    }
+
+    /// Returns whether the object is a node of a [`Self::key_index`].
+    pub const fn is_key_index_node(self) -> bool {
+        self.is_table_node() && self.get_root_node().0 & NODE_INDEX_MASK == KEY_INDEX_ROOT
+    }
+
+    /// Returns the size from which this table node is full, so that new entries go to its children.
+    pub const fn get_full_node_bytes(self) -> usize {
+        if self.is_key_index_node() { KEY_INDEX_NODE_BYTES } else { TABLE_NODE_BYTES }
     }
 
     /// Returns whether the object is a node of the growing table of `parent`.

@@ -30,7 +30,7 @@ pub enum Failure {
     /// The client used the request's idempotency key with another payload.
     #[error("the idempotency key was used for another operation, at sequence {sequence}")]
     IdempotencyKeyConflict { sequence: Sequence },
-    /// The request's idempotency key is new, and its table has no room to retain it.
+    /// The request's idempotency key is new, and exceeds the client's quota or the size of its table.
     #[error("the client has its quota of idempotency keys; each expires 24 hours after its use")]
     IdempotencyKeyQuotaExceeded,
     /// The request crashed or hung the service, so no replica executes it again.
@@ -50,6 +50,12 @@ pub enum Failure {
         "the request may have taken effect, but its outcome and its objects are lost; restore the cluster from a backup and its archive"
     )]
     OutcomeLost,
+    /// Not a rejection: the request at `sequence` used the idempotency key, possibly for the same
+    /// operation. An earlier release retained it in another notation, or a restore omitted its result.
+    #[error(
+        "the request at sequence {sequence} used the idempotency key, and may be the same operation; read the state or the history before you send it with another key"
+    )]
+    IdempotencyKeyUnresolved { sequence: Sequence },
 }
 
 impl Failure {

@@ -57,8 +57,7 @@ impl RequestTerms {
 /// What a caller may choose for a request besides its payload and its timeout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RequestOptions {
-    /// All of a client's requests with this key and the same first object have one effect, and get
-    /// the first one's reply.
+    /// All of a client's requests with this key have one effect, and get the first one's reply.
     pub idempotency_key: Option<IdempotencyKey>,
     pub priority: RequestPriority,
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::limits::IDEMPOTENCY_KEY_RETENTION;
 use crate::{LogicVersion, Revision, Timestamp};
 
 /// A longer interval between two blocks is a stop, a stall or a step of the block clock.
@@ -26,6 +27,8 @@ pub struct Rules {
     pub running_time: Timestamp,
     /// The running time by which all idempotency keys of [`Revision::R1`] have expired.
     pub legacy_key_expiry: Timestamp,
+    /// Requests with an idempotency key that a client may send per retention and unit of its weight.
+    pub key_quota_per_weight: u32,
     /// The version of the service's logic under which the next request executes.
     pub logic_version: LogicVersion,
     /// A checkpoint is cut early after this many bytes of blocks.
@@ -102,6 +105,7 @@ impl Rules {
         revision: Revision::R0,
         running_time: Timestamp(0),
         legacy_key_expiry: Timestamp(0),
+        key_quota_per_weight: 100 * IDEMPOTENCY_KEY_RETENTION.as_secs() as u32,
         logic_version: LogicVersion::UNVERSIONED,
         checkpoint_interval_bytes: 32 << 20,
         max_standby_count: u8::MAX,
@@ -158,6 +162,9 @@ impl Rules {
             (self.running_time, self.legacy_key_expiry).serialize(writer)?;
             self.max_standby_count.serialize(writer)?;
         }
+        if self.revision >= Revision::R3 {
+            self.key_quota_per_weight.serialize(writer)?;
+        }
         Ok(())
     }
 
@@ -185,6 +192,9 @@ impl Rules {
             rules.running_time = Timestamp::deserialize_reader(reader)?;
             rules.legacy_key_expiry = Timestamp::deserialize_reader(reader)?;
             rules.max_standby_count = u8::deserialize_reader(reader)?;
+        }
+        if revision >= Revision::R3 {
+            rules.key_quota_per_weight = u32::deserialize_reader(reader)?;
         }
         Ok(rules)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use selex_service::Service;
-use selex_types::{Command, Failure, ObjectId, RequestResult, Sequence};
+use selex_types::{Command, Failure, RequestResult, Sequence};
 
 use super::Oracle;
 use crate::service::DigestService;
@@ -29,6 +29,7 @@ impl Oracle {
     /// No simulation runs long enough for a key to expire.
     pub(super) fn check_idempotency_keys(&self) {
         let mut first_uses = BTreeMap::<_, FirstUse>::new();
+        let mut request_counts = BTreeMap::new();
         for (&sequence, record) in &self.records {
             let (Some(digest), Some(result)) = (record.request_digest, &record.result) else {
                 continue;
@@ -39,17 +40,23 @@ impl Oracle {
             else {
                 continue;
             };
+            let client = request.body.id.client;
+            let request_count = request_counts.entry(client).or_insert(0);
+            *request_count += 1;
+            let may_exceed_quota =
+                *request_count > self.stable.control().rules.key_quota_per_weight;
             if let Some(rejection) = record.task.as_ref().and_then(|task| task.rejection.as_deref())
             {
-                let is_justified =
-                    self.is_result_of_order(sequence, request, &Err(rejection.clone()));
+                let is_justified = (may_exceed_quota
+                    && *rejection == Failure::IdempotencyKeyQuotaExceeded)
+                    || self.is_result_of_order(sequence, request, &Err(rejection.clone()));
                 assert!(is_justified, "task {sequence} has the rejection {rejection:?}");
             }
-            let client = request.body.id.client;
             let plan = DigestService.plan(payload).expect("an ordered payload is valid");
             let mut objects = plan.iter_writes().chain(plan.iter_ordinary_objects());
             let first_object = objects.find(|object| object.is_ordinary());
-            let is_read_of_absent_object = plan.iter_writes().next().is_none()
+            let is_read = plan.iter_writes().next().is_none();
+            let is_read_of_absent_object = is_read
                 && first_object
                     .is_some_and(|object| self.model.find_version(object, sequence).is_none());
             if is_read_of_absent_object
@@ -59,20 +66,20 @@ impl Oracle {
             }
             let operation =
                 DigestService.canonicalize_payload(payload).expect("an ordered payload is valid");
-            let is_shared_write = plan.iter_writes().any(ObjectId::is_shared);
-            let get_scope = |is_shared: bool| {
-                (client, key.0.0[..12].to_vec(), is_shared, first_object.filter(|_| !is_shared))
-            };
-            // A shared write does not see the keys of other operations.
-            let mut scopes = [is_shared_write, true].into_iter().map(get_scope);
-            if let Some(first_use) = scopes.find_map(|scope| first_uses.get(&scope)) {
+            let identity = (client, key.0.0[..12].to_vec());
+            if let Some(first_use) = first_uses.get(&identity) {
                 assert_eq!(
                     *result,
                     Err(first_use.predict_repeat(&operation)),
                     "request {sequence} has the idempotency key of request {}",
                     first_use.sequence
                 );
-            } else if *result != Err(Failure::IdempotencyKeyQuotaExceeded) {
+            } else if *result == Err(Failure::IdempotencyKeyQuotaExceeded) {
+                assert!(
+                    may_exceed_quota,
+                    "request {sequence} is within the quota of client {client}"
+                );
+            } else if !(is_read && matches!(result, Err(Failure::Service(_)))) {
                 assert!(
                     !matches!(
                         result,
@@ -80,8 +87,7 @@ impl Oracle {
                     ),
                     "request {sequence} has {result:?}, but its idempotency key is new"
                 );
-                first_uses
-                    .insert(get_scope(is_shared_write), FirstUse { sequence, operation, result });
+                first_uses.insert(identity, FirstUse { sequence, operation, result });
             }
         }
     }

@@ -6,7 +6,6 @@ use selex_service::{
     Context, abort_request, add_key_tables, find_loss_failure, plan_request, resolve_tables,
     restrict_to_key_tables, run_request,
 };
-use selex_types::limits::TABLE_NODE_BYTES;
 use selex_types::{
     AccessMode, Digest, Failure, IdempotencyKey, Object, ObjectEntry, ObjectId, Outcome, Sequence,
     Task, TaskInput,
@@ -51,16 +50,16 @@ impl Model {
             add_key_tables(&mut plan, client, key, context.revision)
                 .expect("an ordered key is valid");
             if task.rejection.is_some() {
-                restrict_to_key_tables(&mut plan, client, key, exists);
+                restrict_to_key_tables(&mut plan, client, key, context.revision, exists);
             }
         }
         // A proposer decides when a node gets a child, but no voter accepts that for a small one.
-        let is_full = |node| {
+        let is_full = |node: ObjectId| {
             let is_child =
                 |child: ObjectId| child.is_table_node() && child.get_parent_node() == Some(node);
             let latest = self.objects.get(&node).and_then(|versions| versions.last());
             task.plan.iter_writes().any(|child| is_child(child) && !exists(child))
-                && latest.is_some_and(|(_, object)| object.len() >= TABLE_NODE_BYTES / 2)
+                && latest.is_some_and(|(_, object)| object.len() >= node.get_full_node_bytes() / 2)
         };
         resolve_tables(&mut plan, exists, is_full);
         assert_eq!(task.plan, plan, "plan of task {sequence}");

@@ -27,10 +27,11 @@ fn call_with_key(cluster: &mut Cluster, operation: Operation, key: &str) -> Requ
     cluster.wait_for_answer(handle).get_result().clone()
 }
 
+/// Leaves out the clients' key indexes.
 fn list_key_tables(cluster: &mut Cluster) -> Vec<ObjectId> {
     cluster.wait_until_settled();
     let objects = cluster.get_stable_snapshot().iter_objects().map(|entry| entry.object);
-    objects.filter(|object| object.is_key_table()).collect()
+    objects.filter(|object| object.is_key_table() && !object.is_key_index_node()).collect()
 }
 
 #[test]
@@ -107,7 +108,7 @@ fn outcome_of_a_key_is_unknown_after_the_loss_of_its_table() {
 }
 
 #[test]
-fn keyed_reads_create_only_the_table_of_an_existing_object() {
+fn keyed_reads_create_no_table_of_an_object() {
     let mut cluster = start_cluster(1);
     for index in 0..200 {
         cluster.submit_with_key(CLIENT, Operation::read(OBJECT), &index.to_string());
@@ -118,7 +119,7 @@ fn keyed_reads_create_only_the_table_of_an_existing_object() {
         let result = call_with_key(&mut cluster, Operation::read(object), "absent");
         assert_eq!(result, Err(Failure::UnknownObject(object)));
     }
-    assert_eq!(list_key_tables(&mut cluster), [ROOT_NODE]);
+    assert_eq!(list_key_tables(&mut cluster), []);
     call_with_key(&mut cluster, Operation::write(OBJECT), "a").unwrap();
     let result = call_with_key(&mut cluster, Operation::write(OBJECT), "a");
     assert!(matches!(result, Err(Failure::Repeated { .. })), "{result:?}");
@@ -152,21 +153,39 @@ fn keys_have_one_outcome_under_load_and_power_losses() {
 }
 
 #[test]
-fn key_is_separate_for_each_first_object() {
-    let mut cluster = start_cluster(1);
-    let mut call = |object| call_with_key(&mut cluster, Operation::write(ObjectId(object)), "a");
-    let replies = [1, 2].map(|object| call(object).unwrap());
-    for (object, expected) in (1..).zip(replies) {
-        let result = call(object);
-        assert!(
-            matches!(&result, Err(Failure::Repeated { reply, .. }) if *reply == expected),
-            "{result:?}"
-        );
+fn key_of_an_ordinary_write_conflicts_with_a_write_of_another_object() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    call_with_key(&mut cluster, Operation::write(ObjectId(1)), "a").unwrap();
+    cut_power(&mut cluster);
+    for object in [ObjectId(2), SHARED_OBJECT, ABSENT_OBJECT] {
+        let result = call_with_key(&mut cluster, Operation::write(object), "a");
+        assert!(matches!(result, Err(Failure::IdempotencyKeyConflict { .. })), "{result:?}");
     }
 }
 
 #[test]
-fn key_adds_no_fetch_to_a_request_on_one_object() {
+fn quota_refuses_new_keys_without_an_effect_and_answers_repeats() {
+    let mut cluster = Cluster::start(Options { key_quota_per_weight: 3, ..Options::new(1) });
+    let call = |cluster: &mut Cluster, key| call_with_key(cluster, Operation::write(OBJECT), key);
+    ["a", "b", "c"].into_iter().for_each(|key| drop(call(&mut cluster, key).unwrap()));
+    cluster.wait_until_settled();
+    cut_power(&mut cluster);
+    assert_eq!(call(&mut cluster, "d"), Err(Failure::IdempotencyKeyQuotaExceeded));
+    assert!(matches!(call(&mut cluster, "a"), Err(Failure::Repeated { .. })));
+    let raise_weight = AdminCommand::UpdateClient {
+        client: CLIENT,
+        roles: None,
+        weight: Some(1024),
+        object_quota: None,
+    };
+    let handle = cluster.submit_admin(ADMINISTRATOR, raise_weight);
+    assert!(cluster.wait_for_answer(handle).get_result().is_ok());
+    cluster.run_for(40 * SECOND);
+    call(&mut cluster, "d").unwrap();
+}
+
+#[test]
+fn key_adds_only_fetches_of_its_index_to_a_request_on_one_object() {
     let mut cluster =
         Cluster::start(Options { worker_count: 2, max_standby_count: 0, ..Options::new(3) });
     cluster.wait_until_settled();
@@ -175,7 +194,9 @@ fn key_adds_no_fetch_to_a_request_on_one_object() {
         call_with_key(&mut cluster, Operation::write(ObjectId(index % 40)), &index.to_string())
             .unwrap();
     }
-    assert_eq!(cluster.take_fetches(), []);
+    let mut fetches = cluster.take_fetches();
+    fetches.retain(|(_, key)| !key.object.is_key_index_node());
+    assert_eq!(fetches, []);
     assert_eq!(list_key_tables(&mut cluster).len(), 40);
 }
 

@@ -140,7 +140,10 @@ fn keys_survive_a_restore_that_replays_the_growth_of_their_table() {
     workspace.run_command("backup --output restored");
     let backup = selex_operations::Backup::open(&workspace.get_path("restored"), None).unwrap();
     let objects = backup.checkpoint().snapshot.iter_objects();
-    assert_eq!(objects.filter(|entry| entry.object.is_table_node()).count(), 17);
+    assert_eq!(
+        objects.filter(|entry| entry.object.is_table_node_of(selex_types::ObjectId(50))).count(),
+        17
+    );
 }
 
 #[test]

@@ -42,7 +42,8 @@ impl Chains {
         let input = self.find_slowest_input(plan);
         let wait_us = input.map_or(0, |(wait_us, _)| wait_us);
         let link = plan.iter_writes().next().map(|_| {
-            let chain_index = match input.map(|(_, object)| self.writes[&object]) {
+            let chain_index = match input.map(|(_, object)| self.writes[&get_chain_object(object)])
+            {
                 Some(link) if self.chains[link.chain_index].end_us == link.finish_us => {
                     link.chain_index
                 }
@@ -52,7 +53,7 @@ impl Chains {
             chain.end_us += cost_us;
             chain.unfinished_count += 1;
             let link = Link { chain_index, finish_us: chain.end_us };
-            self.writes.extend(plan.iter_writes().map(|object| (object, link)));
+            self.writes.extend(plan.iter_writes().map(|object| (get_chain_object(object), link)));
             link
         });
         (wait_us + cost_us, link)
@@ -60,7 +61,7 @@ impl Chains {
 
     /// Removes the finished write that has `plan` and `link`.
     pub fn finish_write(&mut self, plan: &Plan, link: Link) {
-        for object in plan.iter_writes() {
+        for object in plan.iter_writes().map(get_chain_object) {
             if self.writes.get(&object) == Some(&link) {
                 self.writes.remove(&object);
             }
@@ -76,7 +77,7 @@ impl Chains {
     /// Returns the object of `plan` whose unfinished writes take longest, after their time.
     pub fn find_slowest_input(&self, plan: &Plan) -> Option<(u64, ObjectId)> {
         let waits = plan.accesses.iter().filter_map(|access| {
-            let link = self.writes.get(&access.object)?;
+            let link = self.writes.get(&get_chain_object(access.object))?;
             Some((
                 link.finish_us.saturating_sub(self.chains[link.chain_index].finished_us),
                 access.object,
@@ -84,6 +85,16 @@ impl Chains {
         });
         waits.max()
     }
+
+    pub fn has_unfinished_write(&self, object: ObjectId) -> bool {
+        self.writes.contains_key(&get_chain_object(object))
+    }
+}
+
+/// A plan names the deepest node of a key index. Until the order has resolved that, any two keys of
+/// one index may be in the same node.
+pub(super) fn get_chain_object(object: ObjectId) -> ObjectId {
+    if object.is_key_index_node() { object.get_root_node() } else { object }
 }
 
 #[cfg(test)]

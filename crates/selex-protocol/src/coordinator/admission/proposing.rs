@@ -15,6 +15,7 @@ use selex_types::{
     Block, BlockPayload, ObjectId, Report, SelectionHints, Signed, StartNonce, Timestamp,
 };
 
+use super::chains::get_chain_object;
 use super::fairness::Class;
 use super::planning::PlannedBlock;
 use super::pool::Visit;
@@ -160,19 +161,34 @@ impl Admission {
                 Class::Low => low_limit.chain_us,
             };
             let mut objects = request.plan.accesses.iter().map(|access| access.object);
-            let blocking_object =
-                objects.find(|object| reserved_objects.contains(object)).or_else(|| {
+            let blocking_object = objects
+                .find(|object| reserved_objects.contains(&get_chain_object(*object)))
+                .or_else(|| {
                     let (wait_us, object) =
                         backlog.get_chains().find_slowest_input(&request.plan)?;
                     (wait_us as f64 * self.costs.get_factor(demand.client) > chain_limit_us as f64)
                         .then_some(object)
                 });
-            if let Some(object) = blocking_object {
+            // All requests wait for a shared write, so it must not wait for its client's other keys.
+            let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
+            let is_busy_index = |&object: &ObjectId| {
+                is_shared_write
+                    && object.is_key_index_node()
+                    && backlog.get_chains().has_unfinished_write(object)
+            };
+            if let Some(object) =
+                blocking_object.or_else(|| request.plan.iter_writes().find(is_busy_index))
+            {
                 if context.now.duration_since(pooled.arrived_at) > RESERVATION_AGE {
-                    reserved_objects
-                        .extend(request.plan.iter_writes().filter(|object| !object.is_shared()));
+                    reserved_objects.extend(
+                        request
+                            .plan
+                            .iter_writes()
+                            .filter(|object| !object.is_shared())
+                            .map(get_chain_object),
+                    );
                 }
-                return Visit::WaitFor(object);
+                return Visit::WaitFor(get_chain_object(object));
             }
             if find_new_request_client(context, &self.recent_reads, request).is_err() {
                 if ineffective_bytes + request.byte_count > MAX_PROPOSED_INEFFECTIVE_BYTES {

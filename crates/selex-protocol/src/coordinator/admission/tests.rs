@@ -249,3 +249,19 @@ fn full_block_has_space_for_the_hints_of_its_requests() {
     fixture.propose_block();
     assert_within(fixture.ancestors[0].payload.len(), MAX_BLOCK_BYTES * 3 / 4..MAX_BLOCK_BYTES + 1);
 }
+
+#[test]
+fn shared_write_is_not_proposed_behind_an_unfinished_write_of_its_key_index() {
+    let mut fixture = Fixture::new();
+    for (object, path) in [(ObjectId(1), 0), (ObjectId::shared(0), 1), (ObjectId(2), 2)] {
+        fixture.submit_modified_writes(BUSY, [object.0], |planned| {
+            let mut key = Digest::ZERO;
+            key.0[8] = path;
+            planned
+                .plan
+                .accesses
+                .push(Access { object: ObjectId::key_index(BUSY, key), mode: AccessMode::Write });
+        });
+    }
+    assert_eq!(fixture.propose_block(), [1, 2]);
+}

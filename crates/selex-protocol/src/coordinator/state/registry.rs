@@ -1,8 +1,12 @@
 //! The registered clients.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use selex_types::{ClientId, ClientRecord, ClientTable, Failure, PublicKey, get_client_partition};
+use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
+use selex_types::{
+    ClientId, ClientRecord, ClientTable, Failure, PublicKey, Rules, get_client_partition,
+};
 
 use crate::RandomHashMap;
 
@@ -72,6 +76,25 @@ impl Registry {
             return Err(Failure::ObjectQuotaExceeded { quota });
         }
         record.created_object_count += object_count;
+        Ok(())
+    }
+
+    /// Counts a request with an idempotency key against the quota of a registered client, unless it
+    /// would exceed it. The whole quota returns evenly within one retention.
+    pub(super) fn charge_keyed_request(
+        &mut self,
+        client: ClientId,
+        rules: &Rules,
+    ) -> Result<(), Failure> {
+        let record = self.get_mut(client).expect("the caller of an ordered request is registered");
+        let quota = u64::from(rules.key_quota_per_weight) * u64::from(record.profile.weight);
+        let interval_us = IDEMPOTENCY_KEY_RETENTION.as_micros() as u64 / quota.max(1);
+        let refill_time = record.key_quota_refill_time.max(rules.running_time)
+            + Duration::from_micros(interval_us);
+        if refill_time > rules.running_time + IDEMPOTENCY_KEY_RETENTION {
+            return Err(Failure::IdempotencyKeyQuotaExceeded);
+        }
+        record.key_quota_refill_time = refill_time;
         Ok(())
     }
 

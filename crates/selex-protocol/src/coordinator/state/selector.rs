@@ -215,7 +215,9 @@ impl Selector {
             anchors[index].penalty_us = PINNED_PENALTY_US;
         } else if let Some((node, _)) =
             plan.accesses.iter().zip(inputs).find(|(access, version)| {
-                let is_chained = anchors.is_empty() || **version > Some(newest_version);
+                let is_chained = anchors.is_empty()
+                    // A node of a key index is small, and not with the request's other objects.
+                    || (**version > Some(newest_version) && !access.object.is_key_index_node());
                 access.object.is_table_node() && access.is_write() && is_chained
             })
         {

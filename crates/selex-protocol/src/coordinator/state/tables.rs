@@ -8,7 +8,6 @@
 use std::sync::Arc;
 
 use selex_service::{find_last_node, resolve_tables, restrict_to_key_tables};
-use selex_types::limits::TABLE_NODE_BYTES;
 use selex_types::{Caller, Failure, ObjectId, Revision, Rules};
 
 use super::{Assignment, ReplicatedState};
@@ -39,7 +38,7 @@ impl ReplicatedState {
         let mut nodes: Vec<_> = (accesses.map(|access| access.object))
             .filter(|object| object.is_deepest_node())
             .filter_map(|table| find_last_node(table, |node| self.contains_object(node)))
-            .filter(|&node| self.get_stable_byte_count(node) >= TABLE_NODE_BYTES)
+            .filter(|&node| self.get_stable_byte_count(node) >= node.get_full_node_bytes())
             .collect();
         nodes.sort_unstable();
         nodes.dedup();
@@ -49,7 +48,7 @@ impl ReplicatedState {
     /// Returns whether a correct proposer, whose stable checkpoint may be newer, can find `node` full.
     /// A faulty one could otherwise create an object with each request.
     pub fn is_node_nearly_full(&self, node: ObjectId) -> bool {
-        self.get_stable_byte_count(node) >= TABLE_NODE_BYTES / 2
+        self.get_stable_byte_count(node) >= node.get_full_node_bytes() / 2
     }
 
     fn get_stable_byte_count(&self, object: ObjectId) -> usize {
@@ -66,12 +65,18 @@ impl ReplicatedState {
         caller: Caller,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, Failure> {
-        self.assign_resolved_request(caller, request).or_else(|failure| {
+        let charge = match request.plan.iter_writes().any(ObjectId::is_key_index_node) {
+            true => self.registry.charge_keyed_request(caller.client, &self.control.rules),
+            false => Ok(()),
+        };
+        charge.and_then(|()| self.assign_resolved_request(caller, request)).or_else(|failure| {
             let body = &request.request.body;
             let key = body.get_idempotency_key().filter(|_| body.get_revision() >= Revision::R2);
             let Some(key) = key else { return Err(failure) };
             let mut plan = request.plan.clone();
-            restrict_to_key_tables(&mut plan, caller.client, key, |id| self.contains_object(id));
+            restrict_to_key_tables(&mut plan, caller.client, key, body.get_revision(), |id| {
+                self.contains_object(id)
+            });
             if plan.accesses.is_empty() {
                 return Err(failure);
             }

@@ -123,6 +123,7 @@ impl Admission {
         // The block interval follows the backlog, so these windows must not follow that interval.
         let [heavy_limit, low_limit] = [tuning.heavy_client_window, tuning.low_priority_window]
             .map(|queue| create_limit(queue, self.pacing.min_block_interval));
+        let max_cost_us = self.get_max_proposed_cost_us(context);
         let light_time_ns = limit.time_ns / HEAVY_CLIENT_DIVISOR;
         let are_heavy_clients_limited = context.now < self.heavy_clients_limited_until;
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
@@ -141,6 +142,7 @@ impl Admission {
             let block_bytes =
                 request.byte_count + request.plan.accesses.len() * size_of::<ObjectId>();
             if backlog.get_time_ns() >= class_time_ns
+                || (demand.class != Class::Administration && backlog.get_cost_us() > max_cost_us)
                 || requests.len() == MAX_PROPOSED_REQUEST_COUNT
                 || byte_count + block_bytes > MAX_BLOCK_BYTES
             {

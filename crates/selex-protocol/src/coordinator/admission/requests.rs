@@ -53,7 +53,8 @@ impl Admission {
     ) -> bool {
         if let Some(pooled) = self.pool.get_mut(request.digest) {
             pooled.subscribers.add(connection, true);
-            return request.supersedes(&pooled.request);
+            return request.supersedes(&pooled.request)
+                && find_new_request_client(context, &self.recent_reads, request).is_ok();
         }
         let disposition = match find_new_request_client(context, &self.recent_reads, request) {
             Ok(record) => match self.find_refusal(context, record, request) {
@@ -94,10 +95,16 @@ impl Admission {
         request: Arc<PlannedRequest>,
     ) {
         let digest = request.digest;
-        if let Some(pooled) = self.pool.update_attempt(&request, context.block_clock) {
+        let client = find_new_request_client(context, &self.recent_reads, &request);
+        // An attempt that replaces a pooled one must pass the checks of a first attempt.
+        let pooled = match client {
+            Ok(_) => self.pool.update_attempt(&request, context.block_clock),
+            Err(_) => self.pool.get_mut(digest),
+        };
+        if let Some(pooled) = pooled {
             return pooled.subscribers.add(connection, false);
         }
-        let disposition = match find_new_request_client(context, &self.recent_reads, &request) {
+        let disposition = match client {
             Ok(record) => {
                 let demand = self.compute_demand(context, record, &request);
                 if self.pool.queue.has_space(demand, context.state.registry.get_client_count()) {

@@ -7,13 +7,13 @@ use selex_types::limits::{MAX_ACCESS_COUNT, MAX_BLOCK_BYTES};
 use selex_types::{
     Access, AccessMode, Answer, Block, ClientProfile, ClientRecord, Command, ControlState, Digest,
     Height, Now, ObjectId, PublicKey, RequestNumber, RequestOptions, RequestPriority, RequestTerms,
-    ServerMessage, Snapshot, get_encoded_length,
+    Revision, ServerMessage, Snapshot, get_encoded_length,
 };
 
 use super::*;
 use crate::coordinator::state::ReplicatedState;
 use crate::coordinator::testing::{MILLISECOND, create_context, create_planned_request};
-use crate::coordinator::{ConnectionId, OrderingAction};
+use crate::coordinator::{BlockVerdict, ConnectionId, OrderingAction};
 
 const CLIENT_COUNT: u32 = 3000;
 const BUSY: ClientId = ClientId(0);
@@ -110,6 +110,13 @@ impl Fixture {
             }
         }
         admission.count_pooled_requests() - initial_count
+    }
+
+    /// Proposes a block, and returns the verdict of a voter that has the same pool.
+    fn check_own_proposal(&mut self) -> BlockVerdict {
+        assert!(!self.propose_block().is_empty());
+        let block = DecodedBlock::new(&self.ancestors.pop().unwrap());
+        self.admission.check_block(&self.context, &block, &self.ancestors)
     }
 
     /// Returns the object of each request of the next block.
@@ -264,4 +271,51 @@ fn shared_write_is_not_proposed_behind_an_unfinished_write_of_its_key_index() {
         });
     }
     assert_eq!(fixture.propose_block(), [1, 2]);
+}
+
+/// Submits a later attempt of a pooled request, and expects the pool to keep the first.
+fn assert_later_attempt_is_ignored(revision: Revision, lifetime: Duration) {
+    let mut fixture = Fixture::new();
+    fixture.submit_writes(BUSY, [1]);
+    let Fixture { admission, context, outbox, options, .. } = &mut fixture;
+    let first = admission.pool.iter().next().unwrap().request.clone();
+    let mut later = PlannedRequest::clone(&first);
+    later.request.body.terms = Some(RequestTerms {
+        revision,
+        deadline: context.block_clock + lifetime,
+        options: *options,
+    });
+    let (later, connection) = (Arc::new(later), ConnectionId(0));
+    let unverified = vec![UnverifiedRequest(later.clone())];
+    let screened = admission.filter_new_requests(context, outbox, connection, unverified);
+    admission.handle_submissions(context, outbox, vec![(connection, VerifiedRequest(later))]);
+    let verdict = fixture.check_own_proposal();
+    assert!(matches!(verdict, BlockVerdict::Valid { .. }), "{verdict:?}");
+    assert!(screened.is_empty() && fixture.admission.is_pooled(&first));
+}
+
+#[test]
+fn attempt_of_an_earlier_revision_does_not_replace_a_pooled_one() {
+    assert_later_attempt_is_ignored(Revision::R1, 2000 * MILLISECOND);
+    assert_later_attempt_is_ignored(Revision::R2, 2000 * MILLISECOND);
+}
+
+#[test]
+fn attempt_with_a_far_deadline_does_not_replace_a_pooled_one() {
+    assert_later_attempt_is_ignored(Revision::CURRENT, Duration::from_hours(1));
+}
+
+#[test]
+fn proposal_stays_within_the_limit_of_the_voters_at_any_measured_throughput() {
+    let mut fixture = Fixture::new();
+    let sample = window::Sample {
+        throughput: 30.0,
+        is_saturated: false,
+        delay: MILLISECOND,
+        has_pooled_requests: true,
+    };
+    fixture.admission.window.record_sample(sample, 100 * MILLISECOND);
+    assert_eq!(fixture.submit_writes(BUSY, 0..2000), 2000);
+    let verdict = fixture.check_own_proposal();
+    assert!(matches!(verdict, BlockVerdict::Valid { .. }), "{verdict:?}");
 }

@@ -67,6 +67,12 @@ impl Admission {
         BlockVerdict::Valid { unverified }
     }
 
+    /// Returns the declared cost of the backlog at which a proposer stops, however fast the cluster
+    /// is. It is half of the voters' limit, since their measurements of the window differ.
+    pub(super) fn get_max_proposed_cost_us(&self, context: &Context) -> u64 {
+        self.costs.compute_capacity_us(WINDOW_TOLERANCE / 2 * self.get_nominal_window(context))
+    }
+
     /// `chain_us` is the cost of the longest chain that ends in the block.
     fn is_backlog_within_limit(&self, context: &Context, chain_us: u64) -> bool {
         let limit = WINDOW_TOLERANCE * self.get_nominal_window(context);

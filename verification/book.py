@@ -96,6 +96,8 @@ class Portfolio:
     # Each trade's part of the pending credit.
     credits: dict[str, int] = field(default_factory=dict)
     unreported_amount: int = 0
+    # Whether a settlement has paid a pending credit since the latest applied write.
+    has_newly_settled_credit: bool = False
 
 
 def generate_book(seed: int) -> tuple[Market, dict[str, Portfolio]]:

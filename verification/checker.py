@@ -236,6 +236,7 @@ def _check_serial_execution(
             case "update_client":
                 # Only upgrade.py sends this, and no trade of the new release can precede it.
                 model.upgrade_release()
+        model.running_time = record["running_time_us"]
         call = executed.get(record["sequence"])
         for retry in attempts.get(record["sequence"], []):
             if model.is_rejected(retry.operation, retry.client, record["time_us"]):

@@ -26,7 +26,7 @@ class Ledger:
     def execute_operation(self, operation: Json, client: str, time: int) -> Json:
         """Returns the model's reply, and appends any imbalance to `violations`."""
         names = list_portfolio_names(operation)
-        if operation["operation"] in ("start_settlement", "finish_settlement"):
+        if operation["operation"] == "start_settlement":
             names = list(self.model.portfolios)
         expected = self._compute_totals(names)
         reply = self.model.execute_operation(operation, client, time)

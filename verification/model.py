@@ -22,6 +22,7 @@ from risk import (
 )
 
 PORTFOLIO_PARAMETERS = ("portfolio", "source", "destination", "buyer", "seller", "counterparty")
+RETAINED_SETTLEMENT_COUNT = 8
 TRADE_STATUS_PRECEDENCE = ("outside_band", "insufficient_margin", "applied")
 
 
@@ -45,8 +46,6 @@ class Settlement:
     price_version: int = 0
     is_open: bool = False
     reported_amounts: dict[str, int] = field(default_factory=dict)
-    # The state before the start, of each portfolio that has had no applied write or report since.
-    previous_states: dict[str, Portfolio] = field(default_factory=dict)
 
 
 def has_required_role(client: str, operation: Json) -> bool:
@@ -67,9 +66,10 @@ def list_portfolio_names(operation: Json) -> list[str]:
 class Model:
     def __init__(self, seed: int) -> None:
         self.market, self.portfolios = generate_book(seed)
-        self.settlement = Settlement()
+        self.settlements = [Settlement()]
         self.price_version = 0
         self.time = 0
+        self.running_time = 0
         self.client = HOUSE
 
     @property
@@ -94,7 +94,7 @@ class Model:
             return {"code": "rejected"}
         if body.get("status") == "applied":
             for name in list_portfolio_names(operation):
-                self.settlement.previous_states.pop(name, None)
+                self.portfolios[name].has_newly_settled_credit = False
         versions = {"price_version": self.price_version, "logic_version": self.market.logic_version}
         return versions | body
 
@@ -103,7 +103,7 @@ class Model:
         model, names = copy.copy(self), self.portfolios.keys() & list_portfolio_names(operation)
         model.portfolios = {name: copy.deepcopy(self.portfolios[name]) for name in names}
         model.market = copy.deepcopy(self.market)
-        model.settlement = replace(self.settlement, reported_amounts={}, previous_states={})
+        model.settlements = [replace(it, reported_amounts={}) for it in self.settlements]
         return "code" in model.execute_operation(operation, client, time)
 
     def upgrade_release(self) -> None:
@@ -117,7 +117,11 @@ class Model:
         if not portfolio or not (self.is_house or portfolio.owner == FIRM_IDS[self.client]):
             raise RejectedError
         balance = portfolio.balance
-        balance.orders = {key: it for key, it in balance.orders.items() if it.expiry > self.time}
+        balance.orders = {
+            key: order
+            for key, order in balance.orders.items()
+            if order.expiry > self.time or order.running_expiry > self.running_time
+        }
         return portfolio
 
     def _open_portfolio(self, portfolio: str) -> Json:
@@ -337,8 +341,8 @@ class Model:
         price: Decimal,
         duration_ms: int,
     ) -> Json:
-        expiry = self.time + duration_ms * 1000
-        order = Order(instrument, quantity, price, self.is_house, expiry, quantity)
+        expiry, running_expiry = (it + duration_ms * 1000 for it in (self.time, self.running_time))
+        order = Order(instrument, quantity, price, self.is_house, expiry, running_expiry, quantity)
         if existing := portfolio.balance.orders.get(order_id):
             status = "unchanged" if existing == order else "conflict"
             reply = self._create_reply(status, margin=portfolio.balance)
@@ -393,7 +397,7 @@ class Model:
         balance.collateral += moved.collateral
         balance.cost += moved.cost
         balance.pending_credit += moved.pending_credit
-        source.balance, source.credits = Balance(), {}
+        source.balance, source.credits = Balance(orders=moved.orders), {}
         balances = {"source_margin": source.balance, "destination_margin": balance}
         return self._create_reply("applied", **balances)
 
@@ -403,7 +407,9 @@ class Model:
                 destination.lots.append(lot := self._create_lot(instrument, quantity))
                 self._add_lot(destination.balance, lot, credit=0)
                 self._add_lot(source.balance, replace(lot, quantity=-quantity), credit=0)
-        source.balance.orders, source.lots = {}, []
+        orders = source.balance.orders.items()
+        source.balance.orders = {key: it for key, it in orders if not it.remaining_quantity}
+        source.lots = []
         for trade in source.trades.values():
             trade.is_moved = True
 
@@ -426,23 +432,21 @@ class Model:
         return reply | {"portfolio": portfolio.name, "amount": format_amount(amount)}
 
     def _start_settlement(self, settlement_id: int | None = None) -> Json:
-        latest = self.settlement
+        latest = self.settlements[-1]
         if settlement_id is None:
             settlement_id = latest.identifier if latest.is_open else latest.identifier + 1
         is_started = settlement_id == latest.identifier + 1 and not latest.is_open
         if is_started:
-            self.settlement = Settlement(settlement_id, self.price_version, is_open=True)
-            for name, portfolio in self.portfolios.items():
-                previous_state = replace(portfolio, balance=portfolio.balance.copy())
-                self.settlement.previous_states[name] = previous_state
+            self.settlements.append(Settlement(settlement_id, self.price_version, is_open=True))
+            for portfolio in self.portfolios.values():
+                portfolio.has_newly_settled_credit |= bool(portfolio.balance.pending_credit)
                 portfolio.unreported_amount += self._settle_balance(portfolio)
         return _create_settlement_reply(self._get_settlement(settlement_id), is_started)
 
     def _report_settlement(self, portfolio: Portfolio, settlement_id: int) -> Json:
         settlement, name = self._get_settlement(settlement_id), portfolio.name
-        previous_state = settlement.previous_states.get(name)
-        had_credit = previous_state and previous_state.balance.pending_credit
-        if is_applied := bool(portfolio.unreported_amount or had_credit):
+        has_changes = bool(portfolio.unreported_amount or portfolio.has_newly_settled_credit)
+        if is_applied := has_changes and settlement is self.settlements[-1]:
             settlement.reported_amounts[name] = portfolio.unreported_amount
             portfolio.unreported_amount = 0
         return _create_settlement_reply(settlement, is_applied) | {
@@ -454,14 +458,13 @@ class Model:
     def _finish_settlement(self, settlement_id: int) -> Json:
         settlement = self._get_settlement(settlement_id)
         reply = _create_settlement_reply(settlement, settlement.is_open)
-        self.portfolios |= settlement.previous_states
-        settlement.is_open, settlement.previous_states = False, {}
+        settlement.is_open = False
         return reply
 
     def _get_settlement(self, settlement_id: int) -> Settlement:
-        if not settlement_id or settlement_id != self.settlement.identifier:
+        if settlement_id not in range(1, len(self.settlements))[-RETAINED_SETTLEMENT_COUNT:]:
             raise RejectedError
-        return self.settlement
+        return self.settlements[settlement_id]
 
     # Market data
 

@@ -66,6 +66,7 @@ class Order:
     price: Decimal
     is_from_house: bool
     expiry: int = field(compare=False)
+    running_expiry: int = field(compare=False)
     remaining_quantity: int = field(compare=False)
 
 

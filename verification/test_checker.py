@@ -26,7 +26,8 @@ REQUEST_INTERVAL_US = 1_000_000
 
 def append_record(history: History, operation: Json, **fields: object) -> int:
     sequence = len(history.records) + 1
-    record = {"sequence": sequence, "time_us": sequence * REQUEST_INTERVAL_US}
+    time = sequence * REQUEST_INTERVAL_US
+    record = {"sequence": sequence, "time_us": time, "running_time_us": time}
     history.records.append(record | {"operation": operation} | fields)
     return sequence
 
@@ -43,6 +44,7 @@ def generate_history() -> History:
 
     def append_call(client: str, operation: Json) -> None:
         sequence = append_record(history, operation)
+        model.running_time = sequence * REQUEST_INTERVAL_US
         reply = model.execute_operation(operation, client, sequence * REQUEST_INTERVAL_US)
         append_change(history, model, operation, reply)
         operations.observe_reply(reply)

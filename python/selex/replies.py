@@ -123,7 +123,7 @@ class ReservationReply(WriteReply):
 
 @dataclass(frozen=True, slots=True)
 class CloseOutReply(WriteReply):
-    destination_margin: Margin
+    destination_margin: Margin | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,7 +158,8 @@ class SettlementReportReply(SettlementStatusReply):
 @dataclass(frozen=True, slots=True)
 class TransferReply(StatusReply):
     source_margin: Margin
-    destination_margin: Margin
+    destination_margin: Margin | None
+    """`None` after a porting if `GetMargin` would fail."""
 
 
 @dataclass(frozen=True, slots=True)

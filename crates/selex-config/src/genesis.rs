@@ -1,6 +1,6 @@
 //! The public file from which each machine loads its own share of the initial state.
 
-use selex_types::{ClientId, ClientProfile, ClientRecord, Sequence, WorkerId};
+use selex_types::{ClientId, ClientProfile, ClientRecord, Digest, Sequence, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::file::ConfigFile;
@@ -12,6 +12,9 @@ pub struct GenesisConfig {
     /// The last request that the state includes. It is 0 unless the cluster is restored.
     #[serde(default)]
     pub sequence: Sequence,
+    /// Identifies the imported or restored state, so that no machine loads another. Files of
+    /// releases up to 0.3 lack it.
+    pub state_digest: Option<Digest>,
     /// The standbys of each bucket. Without it there are f.
     pub standby_count: Option<u8>,
     /// The initial workers of each replica, among which its buckets are divided.

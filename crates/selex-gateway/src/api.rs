@@ -34,6 +34,12 @@ pub trait Api: 'static {
     /// Decodes the service's `reply` to `payload`.
     fn decode_reply(payload: &[u8], reply: &[u8]) -> Result<Self::Reply, String>;
 
+    /// Checks or rewrites the JSON of a request before it is parsed. Only the text shows how a
+    /// number was written.
+    fn normalize_json(json: &str) -> Result<String, String> {
+        Ok(json.into())
+    }
+
     /// Returns the payload that `operation` had in release 0.1, if it existed. A gateway of that
     /// release stored the payload's digest with each idempotency key.
     fn encode_original_operation(_operation: &Self::Operation) -> Option<Bytes> {

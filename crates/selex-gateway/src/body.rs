@@ -7,7 +7,9 @@ use axum::extract::rejection::JsonRejection;
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 
+use crate::Api;
 use crate::response::{ErrorBody, ErrorCode};
 
 /// Covers the whole body, so that a caller cannot hold a connection by sending single bytes.
@@ -25,6 +27,14 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for OperationBody<T> {
             Err(_) => Err(ErrorCode::BodyTimeout
                 .with_message(format!("the request body was incomplete after {BODY_TIMEOUT:?}"))),
         }
+    }
+}
+
+impl OperationBody<Box<RawValue>> {
+    pub fn parse_operation<A: Api>(self) -> Result<A::Operation, ErrorBody> {
+        let json = A::normalize_json(self.0.get())
+            .map_err(|message| ErrorCode::Invalid.with_message(message))?;
+        Ok(Json::from_bytes(json.as_bytes()).map_err(convert_rejection)?.0)
     }
 }
 

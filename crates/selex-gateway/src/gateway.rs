@@ -148,8 +148,9 @@ impl Gateway {
 async fn call_operation<A: Api>(
     State(gateway): State<Arc<Gateway>>,
     headers: HeaderMap,
-    OperationBody(mut operation): OperationBody<A::Operation>,
+    body: OperationBody<Box<serde_json::value::RawValue>>,
 ) -> Result<JsonResponse, ErrorBody> {
+    let mut operation = body.parse_operation::<A>()?;
     let _permit = gateway.call_permits.try_acquire().map_err(|_| {
         ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
     })?;

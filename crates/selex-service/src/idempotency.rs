@@ -45,10 +45,13 @@ pub(crate) fn execute_once(
     let Some((slot, output_index)) = writable_slots.next() else { return execute() };
     let fail = |failure| (Err(failure), inputs.create_outputs());
     let now = context.running_time;
-    let canonical = (context.revision >= Revision::R2)
-        .then(|| call_service(|| Ok(service.canonicalize_payload(payload))).ok().flatten())
-        .flatten();
-    let fingerprint = compute_fingerprint(canonical.as_deref().unwrap_or(payload));
+    let compute_canonical_fingerprint = |revision: Revision| {
+        let canonicalize =
+            || call_service(|| Ok(service.canonicalize_for_revision(payload, revision))).ok()?;
+        let canonical = (revision >= Revision::R2).then(canonicalize).flatten();
+        compute_fingerprint(canonical.as_deref().unwrap_or(payload))
+    };
+    let fingerprint = compute_canonical_fingerprint(context.revision);
     let find_value = |slot: Slot| {
         let table = inputs.create_view(Access { object: slot.table, mode: AccessMode::Read });
         Some((slot.table, slot.get_namespace().find_value(&table, slot.key, now)?))
@@ -57,8 +60,12 @@ pub(crate) fn execute_once(
         slots.iter_slots().filter(|slot| inputs.contains_table(slot.table)).find_map(find_value)
     {
         let (first_fingerprint, sequence, result) = decode_evidence(&value);
-        // Evidence of `Revision::R1` has the fingerprint of the payload as it was sent.
-        if first_fingerprint != fingerprint && first_fingerprint != compute_fingerprint(payload) {
+        // Evidence has the fingerprint under the revision of the key's first use.
+        let earlier_revisions =
+            [Revision::R1, Revision::R2].into_iter().filter(|&it| it < context.revision);
+        let mut fingerprints = std::iter::once(fingerprint)
+            .chain(earlier_revisions.map(compute_canonical_fingerprint));
+        if !fingerprints.any(|fingerprint| fingerprint == first_fingerprint) {
             let may_be_same_operation = context.revision >= Revision::R3
                 && !table.is_table_node()
                 && table.is_shared() == service_plan.iter_writes().any(ObjectId::is_shared);

@@ -66,6 +66,12 @@ pub trait Service: Send + Sync + 'static {
         None
     }
 
+    /// Returns the canonical form under `revision`, whose digest a key of that revision retains.
+    /// Implement it if [`Self::canonicalize_payload`] has changed with a release.
+    fn canonicalize_for_revision(&self, payload: &[u8], _revision: Revision) -> Option<Vec<u8>> {
+        self.canonicalize_payload(payload)
+    }
+
     /// Returns a name for the shared data that a request updated, such as `prices`, if it did. Metrics
     /// show the time since each name's last update. It is called for writes of shared objects only.
     fn name_shared_update(&self, _payload: &[u8], _reply: &[u8]) -> Option<&'static str> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use selex_cli::Api;
-use selex_margin::{Operation, Reply};
+use selex_margin::{Operation, Reply, normalize_json_numbers};
 use selex_types::{ClientId, Failure};
 
 use crate::Margin;
@@ -18,6 +18,10 @@ impl Api for Margin {
 
     fn encode_operation(operation: &Operation) -> Bytes {
         operation.encode()
+    }
+
+    fn normalize_json(json: &str) -> Result<String, String> {
+        normalize_json_numbers(json).map_err(|error| error.to_string())
     }
 
     fn encode_original_operation(operation: &Operation) -> Option<Bytes> {

@@ -1,6 +1,6 @@
 //! `--import` of `selex init` and `selex load`: the initial state from CSV files.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -9,10 +9,12 @@ use selex_cli::output::{escape_invisible_characters, print_line};
 use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
 use selex_margin::limits::MAX_INSTRUMENT_COUNT;
-use selex_margin::{Settings, is_portfolio_object};
+use selex_margin::{Settings, is_portfolio_object, list_standard_clients};
 use selex_margin_csv::{ControlTotals, ErrorReport, Import, ImportedClient};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
-use selex_types::{ClientId, ClientRecord, ExecutionMode, Parameters, SecretKey, Sequence};
+use selex_types::{
+    ClientId, ClientRecord, ClientTemplate, Digest, ExecutionMode, Parameters, SecretKey, Sequence,
+};
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -39,6 +41,7 @@ impl selex_cli::Import for ImportArguments {
         let parameters = Parameters::new(execution, portfolio_count, settings.encode());
         let mut builder = ClusterBuilder::create(path, topology, parameters)?;
         builder.set_rules(import.get_rules());
+        builder.loader().set_source_digest(compute_client_digest(&import));
         let clients = std::mem::take(&mut import.clients);
         let (directory, loader) = (builder.directory(), builder.loader());
         // Creating thousands of key files takes as long as importing hundreds of megabytes.
@@ -61,6 +64,7 @@ impl selex_cli::Import for ImportArguments {
     ) -> anyhow::Result<()> {
         let import = read_import(&self.import, temporary_directory)?;
         loader.set_rules(import.get_rules());
+        loader.set_source_digest(compute_client_digest(&import));
         print_line(write_objects(import, loader)?)?;
         Ok(())
     }
@@ -78,15 +82,23 @@ fn read_import(source: &Path, temporary_directory: &Path) -> anyhow::Result<Impo
     Ok(import)
 }
 
-/// Gives `loader` the objects that it needs.
+fn compute_client_digest(import: &Import) -> Digest {
+    let clients = import.clients.values().map(|client| {
+        let ClientTemplate { id, name, roles, is_administrator, weight, object_quota } =
+            &client.registration;
+        let state = (client.created_object_count, client.is_revoked, client.public_key);
+        (id, name, roles, is_administrator, weight, object_quota, state)
+    });
+    Digest::of_value("selex imported clients", &clients.collect::<Vec<_>>())
+}
+
+/// Gives `loader` all objects, since its state digest covers also those that it does not store.
 fn write_objects(import: Import, loader: &StateLoader) -> anyhow::Result<ControlTotals> {
     loader.bypass_page_cache()?;
     let portfolio_count = import.portfolio_count();
     let (progress, done_count) = (Progress::new("portfolios"), AtomicU64::new(0));
     let totals = import.write_objects(|id, object| {
-        if loader.needs_object(id) {
-            loader.add_object(id, Sequence(0), object)?;
-        }
+        loader.add_object(id, Sequence(0), object)?;
         if is_portfolio_object(id) {
             progress.set_counts(done_count.fetch_add(1, Ordering::Relaxed) + 1, portfolio_count);
         }
@@ -105,13 +117,19 @@ pub fn print_warnings(warnings: &ErrorReport) {
 }
 
 /// Gives each client without a public key a new key, which is saved unless the client is revoked.
-/// A client whose name is not a usable or unique file name gets `client-ID.key`.
+/// A client whose name is not a usable or unique file name gets `client-ID.key`, so that a file is
+/// never taken for that of another client. A standard client always keeps its name.
 fn create_client_keys(
     directory: &ClusterDirectory,
     clients: BTreeMap<ClientId, ImportedClient>,
 ) -> anyhow::Result<Vec<(ClientId, ClientRecord)>> {
     let mut records = Vec::new();
-    let mut used_names: HashSet<String> = clients.keys().map(|id| format!("client-{id}")).collect();
+    let mut name_counts: HashMap<_, u32> =
+        clients.keys().map(|id| (format!("client-{id}"), 1)).collect();
+    for client in clients.values().filter(|client| !client.is_revoked) {
+        *name_counts.entry(client.registration.name.clone()).or_default() += 1;
+    }
+    let standard_clients = list_standard_clients(0);
     for (id, client) in clients {
         if let Some(public_key) = client.public_key {
             records.push((id, client.into_record(public_key)));
@@ -121,7 +139,17 @@ fn create_client_keys(
         let record = client.into_record(key.public_key());
         if !record.is_revoked {
             let name = &record.profile.name;
-            let is_usable = check_client_name(name).is_ok() && used_names.insert(name.clone());
+            let is_unique = name_counts[name] == 1
+                || *name == format!("client-{id}")
+                || standard_clients
+                    .iter()
+                    .any(|standard| standard.id == id && standard.name == *name);
+            if !is_unique {
+                eprintln!(
+                    "warning: several clients have the name {name:?}, so client {id} gets client-{id}.key"
+                );
+            }
+            let is_usable = is_unique && check_client_name(name).is_ok();
             let name = if is_usable { name.clone() } else { format!("client-{id}") };
             directory.write_client_keys([(&name[..], &ClientKey { client: id, key })])?;
         }

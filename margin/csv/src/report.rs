@@ -1,7 +1,10 @@
 //! All errors of one import, grouped by kind, so that one run shows everything that must be fixed.
 
 use std::fmt;
+use std::mem::{Discriminant, discriminant};
 use std::path::{Path, PathBuf};
+
+use selex_margin::MarginError;
 
 /// Further errors of a kind are only counted, which bounds the report's size.
 const MAX_EXAMPLE_COUNT: usize = 5;
@@ -14,7 +17,25 @@ pub struct ErrorReport(Vec<ErrorGroup>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ErrorKind {
     pub column: &'static str,
-    pub cause: &'static str,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cause {
+    Import(&'static str),
+    Service(Discriminant<MarginError>),
+}
+
+impl From<&'static str> for Cause {
+    fn from(cause: &'static str) -> Self {
+        Self::Import(cause)
+    }
+}
+
+impl From<&MarginError> for Cause {
+    fn from(error: &MarginError) -> Self {
+        Self::Service(discriminant(error))
+    }
 }
 
 #[derive(Debug)]
@@ -47,10 +68,12 @@ impl ErrorReport {
     pub(crate) fn add_file_error(
         &mut self,
         path: &Path,
-        cause: &'static str,
+        cause: impl Into<Cause>,
         message: impl fmt::Display,
     ) {
-        self.add_error(path, ErrorKind { column: "", cause }, || format!(": {message}"));
+        self.add_error(path, ErrorKind { column: "", cause: cause.into() }, || {
+            format!(": {message}")
+        });
     }
 
     /// `describe` returns the line number and the message. It is called only for the examples.

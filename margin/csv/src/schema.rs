@@ -30,6 +30,11 @@ pub(crate) struct Column {
 }
 
 impl Column {
+    /// Iterates over the name and the aliases.
+    pub fn iter_names(&self) -> impl Iterator<Item = &'static str> {
+        std::iter::once(self.name).chain(self.aliases.iter().copied())
+    }
+
     const fn new_text(name: &'static str, aliases: &'static [&'static str]) -> Self {
         Self { name, aliases, is_number: false }
     }
@@ -43,7 +48,7 @@ const PORTFOLIO: Column = Column::new_text("portfolio", &["account"]);
 const INSTRUMENT: Column = Column::new_text("instrument", &["symbol", "contract", "ticker"]);
 const RISK_CLASS: Column = Column::new_text("risk_class", &[]);
 pub(crate) const CURRENCY: Column = Column::new_text("currency", &["ccy"]);
-const MULTIPLIER: Column =
+pub(crate) const MULTIPLIER: Column =
     Column::new_number("multiplier", &["contract_multiplier", "point_value"]);
 const TYPE: Column = Column::new_text("type", &["instrument_type", "security_type"]);
 const STRIKE: Column = Column::new_number("strike", &["strike_price"]);
@@ -53,7 +58,7 @@ const EXPIRY: Column = Column::new_text("expiry", &["expiration", "expiry_date",
 pub(crate) const MARGIN_COLUMNS: [&str; 4] =
     ["unrealized_profit", "equity", "requirement", "excess"];
 
-pub(crate) static PORTFOLIOS: Schema<6> = Schema {
+pub(crate) static PORTFOLIOS: Schema<8> = Schema {
     file_name: "portfolios.csv",
     columns: [
         PORTFOLIO,
@@ -62,13 +67,20 @@ pub(crate) static PORTFOLIOS: Schema<6> = Schema {
         Column::new_number("settled_profit", &[]),
         Column::new_number("pending_credit", &[]),
         CURRENCY,
+        Column::new_number("unreported_amount", &[]),
+        Column::new_number("reported_amount", &[]),
     ],
     required_count: 3,
     total_column: Some(2),
     ignored_columns: &MARGIN_COLUMNS,
 };
 
-pub(crate) static POSITIONS: Schema<13> = Schema {
+pub(crate) static POSITIONS: Schema<14> = LOTS;
+/// Only an export writes this file.
+pub(crate) static CLOSED_LOTS: Schema<14> =
+    Schema { file_name: "closed_lots.csv", total_column: None, ..LOTS };
+
+const LOTS: Schema<14> = Schema {
     file_name: "positions.csv",
     columns: [
         PORTFOLIO,
@@ -78,6 +90,7 @@ pub(crate) static POSITIONS: Schema<13> = Schema {
         Column::new_text("trade_id", &[]),
         Column::new_text("lot_kind", &[]),
         Column::new_text("counterparty", &[]),
+        Column::new_number("pending_credit", &[]),
         Column::new_text("side", &["buy_sell", "b_s", "long_short", "direction"]),
         CURRENCY,
         MULTIPLIER,
@@ -185,19 +198,12 @@ pub(crate) static CLIENTS: Schema<9> = Schema {
     ignored_columns: &[EXPORTED_KEY_COLUMN],
 };
 
-/// Whether a row that starts with `field` is a totals row.
-#[inline]
-pub(crate) fn is_totals_label(field: &[u8]) -> bool {
-    const LABELS: [&[u8]; 4] = [b"total", b"totals", b"sum", b"grand total"];
-    let field = field.strip_suffix(b":").unwrap_or(field);
-    LABELS.iter().any(|label| label.eq_ignore_ascii_case(field))
-}
-
 pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.toml";
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 
 /// The checkpoint that an export was made from. Format 1 ends with `price_version`.
-/// Formats 1 and 2 have shocks in basis points without that unit.
+/// Formats 1 and 2 have shocks in basis points without that unit. Formats 1 to 3 have names such as
+/// `Total Return` without a prefix.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportManifest {
     pub format_version: u32,
@@ -209,6 +215,8 @@ pub(crate) struct ExportManifest {
     pub price_time: Timestamp,
     /// The version of the model that computed the margins.
     pub logic_version: Option<LogicVersion>,
+    /// The price version of the open settlement, if there is one.
+    pub settlement_price_version: Option<u64>,
     /// The data rows of each file, by the file's name. A file with fewer has been cut short.
     #[serde(default)]
     pub row_counts: std::collections::BTreeMap<String, u64>,

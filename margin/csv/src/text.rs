@@ -21,6 +21,24 @@ pub(crate) fn escape_inner_formulas(text: &str) -> Option<String> {
     })
 }
 
+/// Whether a spreadsheet may convert `text`, as it does `true`, `MAR27`, `1-Jan` and `4:00 PM`.
+#[inline]
+pub(crate) fn may_be_boolean_or_date(text: &str) -> bool {
+    #[rustfmt::skip]
+    const WORDS: [&str; 16] = [
+        "true", "false", "am", "pm", "january", "february", "march", "april", "may", "june", "july",
+        "august", "september", "october", "november", "december",
+    ];
+    let is_converted = |word: &str| {
+        let is_prefix = |full: &&str| {
+            word.len() >= full.len().min(3)
+                && full.get(..word.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(word))
+        };
+        word.is_empty() || WORDS.iter().any(is_prefix)
+    };
+    text.split(|character: char| !character.is_alphabetic()).all(is_converted)
+}
+
 /// Returns the text that `cell` stands for.
 #[inline]
 pub(crate) fn unescape_text(cell: &str) -> Cow<'_, str> {

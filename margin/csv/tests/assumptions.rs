@@ -2,34 +2,16 @@
 
 mod common;
 
-use common::{Book, POSITIONS, format_scenarios, import_files};
+use common::{
+    Book, POSITIONS, assert_error, format_scenarios, import_export, import_file, import_files,
+};
 use selex_margin::LotKind;
 
 const NO_POSITIONS: (&str, &[u8]) = ("positions.csv", b"portfolio,instrument,quantity,price\n");
 
-#[track_caller]
-fn assert_error(result: Result<Book, String>, expected: &str) {
-    let error = result.unwrap_err();
-    assert!(error.contains(expected), "no {expected:?} in {error}");
-}
-
-fn import_file(name: &str, text: &str) -> Result<Book, String> {
-    import_files(&[(name, text.as_bytes())])
-}
-
 fn import_prices(columns: &str, row: &str) -> Result<Book, String> {
     let text = format!("instrument,price{columns}\n{row}\n");
     import_files(&[("prices.csv", text.as_bytes()), NO_POSITIONS])
-}
-
-/// `fields` are the manifest's last lines.
-fn import_export(version: u32, fields: &str, files: &[(&str, &[u8])]) -> Result<Book, String> {
-    let root = "0".repeat(64);
-    let manifest = format!(
-        "format_version = {version}\nheight = 1\nsequence = 1\nroot = '{root}'\n\
-         price_version = 0\n{fields}"
-    );
-    import_files(&[files, &[("manifest.toml", manifest.as_bytes())]].concat())
 }
 
 #[test]
@@ -111,7 +93,7 @@ fn repeated_row_or_file_is_refused() {
         ("prices.csv", "instrument,price\n1,250\n0,100\n", "an earlier row has it too"),
         ("portfolios.csv", "portfolio,owner,collateral\n9,100,0\n7,100,0\n", "an earlier row"),
         ("scenarios.csv", &format_scenarios(&[("0", "9%")]), "an earlier row has it too"),
-        ("clients.csv", "client,name\n100,GSI\n", "an earlier row has it too"),
+        ("clients.csv", "client,name\n4711,NTC\n100,GSI\n", "an earlier row has it too"),
     ] {
         assert!(import_file(name, text).is_ok(), "{name}");
         let last_row = text.lines().last().unwrap();

@@ -23,6 +23,7 @@ fn unsorted_rows_are_grouped_in_file_order() {
         price: price.into(),
         trade_id: None,
         kind: Default::default(),
+        credit: None,
     });
     let expected = Portfolio::new(7.into(), ClientId(4711), 5_000.into());
     assert_eq!(portfolios["7"], Portfolio { lots: lots.into(), ..expected });
@@ -126,7 +127,7 @@ fn file_that_is_cut_within_its_last_row_is_rejected() {
         "portfolio,instrument,quantity\n\"7\",\"0\",\"1\"\n\"7\",\"0\",\"500\"",
     ] {
         assert!(import_positions(format!("{rows}\n")).is_ok());
-        assert_eq!(import_positions(rows).is_ok(), !rows.ends_with("500"), "{rows}");
+        assert_eq!(import_positions(rows).is_ok(), rows.ends_with('"'), "{rows}");
         for length in rows.rfind('\n').unwrap() + 2..rows.len() {
             let error = import_positions(&rows[..length]).unwrap_err();
             assert!(error.contains("cut short") || error.contains("unclosed quote"), "{error}");

@@ -180,7 +180,7 @@ fn side_column_gives_the_sign() {
 
 #[test]
 fn class_in_use_needs_scenarios() {
-    let expected = ["prices.csv, row 7: risk_class is \"4\""];
+    let expected = ["prices.csv, row 7: risk_class is \"4\"", "owner is \"99999\"; it has no row"];
     let remove_manifest = |name: &str, text: String| match name {
         "manifest" => String::new(),
         "scenarios" => text
@@ -231,7 +231,8 @@ fn export_of_format_1_imports_whole_with_its_lots_marked_at_its_prices() {
 fn firms_are_imported_by_name_and_public_key() {
     let key = SecretKey::generate().public_key();
     let import_clients = |rows: &str, owner: &str| {
-        let clients = format!("name,roles,public_key\n{rows}");
+        let clients =
+            format!("name,roles,public_key,client\n{}NTC,,,100\n", rows.replace('\n', ",\n"));
         let portfolios = format!("portfolio,owner,collateral\n7,{owner},0\n9,100,0\n");
         import_files(&[
             ("clients.csv", clients.as_bytes()),
@@ -251,8 +252,11 @@ fn firms_are_imported_by_name_and_public_key() {
         ("GSI,,abc\n".into(), "GSI", "expected the 64 hexadecimal digits"),
         ("GSI,trader,\n".into(), "GSI", "the roles are firm"),
         ("prices,,\n".into(), "101", "it is the name of the standard client 1"),
-        (String::new(), "2", "owner is \"2\"; the clearing house's clients"),
+        (String::new(), "2", "owner is \"2\"; it has no row in clients.csv"),
     ] {
         assert_errors(import_clients(&rows, owner), &[cause]);
     }
+    let result =
+        import_files(&[("portfolios.csv", b"portfolio,owner,collateral\n7,2,0\n9,100,0\n")]);
+    assert_errors(result, &["owner is \"2\"; the clearing house's clients"]);
 }

@@ -1,11 +1,19 @@
 //! The form by which the repeat of an idempotency key is compared with its first use.
 
-use crate::{Decimal, Operation};
+use selex_service::Revision;
+
+use crate::{Decimal, Operation, get_portfolio_object};
 
 impl Operation {
     /// Removes the differences between notations of one request. The result is only compared, never
     /// executed: it lacks the decimal point that states the unit of an amount.
-    pub(crate) fn canonicalize(mut self) -> Self {
+    pub(crate) fn canonicalize(mut self, revision: Revision) -> Self {
+        // `open_portfolio` stores the name, so its number is another request.
+        if revision >= Revision::R3 && !matches!(self, Self::OpenPortfolio { .. }) {
+            for portfolio in self.list_portfolios_mut() {
+                *portfolio = get_portfolio_object(portfolio).0.into();
+            }
+        }
         let normalize = |number: &mut Decimal| *number = number.normalize();
         match &mut self {
             Self::BookTrade { price: number, .. }

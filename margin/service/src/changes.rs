@@ -159,14 +159,16 @@ fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
         ReplyBody::TransferPosition {
             source_margin: first, destination_margin: second, ..
         }
-        | ReplyBody::PortPortfolio { source_margin: first, destination_margin: second, .. }
         | ReplyBody::ClearTrade { buyer_margin: first, seller_margin: second, .. } => {
             [Some(first), Some(second)]
         }
         ReplyBody::CancelTrade { margin, counterparty_margin: other, .. }
         | ReplyBody::CorrectTrade { margin, counterparty_margin: other, .. }
-        | ReplyBody::CloseOut { margin, destination_margin: other, .. } => {
+        | ReplyBody::PortPortfolio { source_margin: margin, destination_margin: other, .. } => {
             [Some(margin), other.as_ref()]
+        }
+        ReplyBody::CloseOut { margin, destination_margin: other, .. } => {
+            [Some(margin), other.as_ref().and_then(Option::as_ref)]
         }
         _ => [None; 2],
     }

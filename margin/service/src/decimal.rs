@@ -12,7 +12,7 @@ use crate::varint::{read_varint, write_varint};
 
 const MAX_SCALE: u8 = 18;
 /// Every decimal of this many significant digits survives a conversion to `f64` and back.
-const MAX_FLOAT_DIGIT_COUNT: u32 = 15;
+pub(crate) const MAX_FLOAT_DIGIT_COUNT: u32 = 15;
 
 /// `mantissa / 10^scale`. Equality is numeric, and formatting keeps trailing zeros.
 ///
@@ -192,10 +192,7 @@ impl de::Visitor<'_> for DecimalVisitor {
     fn visit_f64<E: de::Error>(self, value: f64) -> Result<Decimal, E> {
         let decimal: Decimal = self.visit_str(&value.to_string())?;
         if decimal.mantissa.abs() >= 10i128.pow(MAX_FLOAT_DIGIT_COUNT) {
-            return Err(E::custom(format_args!(
-                "{value} has more than {MAX_FLOAT_DIGIT_COUNT} digits, so it may have been \
-                 rounded; send it as a string"
-            )));
+            return Err(E::custom(MarginError::InexactNumber(value.to_string())));
         }
         // The sender wrote a decimal point, which states the unit of an amount.
         Ok(decimal.rescale(decimal.scale.max(1)).expect("the mantissa is small"))

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use selex_types::{ClientId, DecodeError, ObjectId};
 
+use crate::decimal::MAX_FLOAT_DIGIT_COUNT;
 use crate::limits::{
     MAX_IMPORTED_RECORD_COUNT, MAX_MULTIPLIER, MAX_MULTIPLIER_SCALE, MAX_NAME_BYTES,
     MAX_PRICE_SCALE, MAX_RESERVATION_COUNT, RISK_CLASS_COUNT,
@@ -30,6 +31,11 @@ pub enum MarginError {
     ZeroQuantity,
     #[error("{0:?} is not a decimal number such as -37.63, with at most 18 decimals")]
     InvalidDecimal(String),
+    #[error(
+        "{0} has more than {MAX_FLOAT_DIGIT_COUNT} digits, so it may have been rounded; send it as \
+         a string"
+    )]
+    InexactNumber(String),
     #[error(
         "{0:?} is not a valid name: it must have 1 to {MAX_NAME_BYTES} bytes, start with a letter \
          or digit, and have no control character or final space"
@@ -65,6 +71,13 @@ pub enum MarginError {
     InvalidPriceFloor(Decimal),
     #[error("pending_credit is {0}; it must not be negative")]
     NegativeCredit(Decimal),
+    #[error(
+        "pending_credit is {0}; it must be the same valid gain for each contract of a lot with a \
+         trade_id"
+    )]
+    InvalidLotCredit(Decimal),
+    #[error("pending_credit is {0}, which is less than the sum of its lots' pending_credit")]
+    ExcessLotCredit(Decimal),
 
     #[error("instrument {0} is not listed")]
     UnknownInstrument(Name),
@@ -113,6 +126,11 @@ pub enum MarginError {
          the latest can be reported, finished or repeated, and only the next can be started"
     )]
     UnknownSettlement { settlement_id: u32, count: u32 },
+    #[error(
+        "settlement_id is {settlement_id}, but the number of settlements so far is {count}; it must \
+         be from {oldest_id} to {count}, or start the next"
+    )]
+    UnretainedSettlement { settlement_id: u32, oldest_id: u32, count: u32 },
     #[error("settlement {0} is open; complete it before starting the next")]
     OpenSettlement(u32),
     #[error(
@@ -162,6 +180,11 @@ pub enum MarginError {
     MissingDestination,
     #[error("order {0} was reserved by the clearing house, which alone may release it")]
     ReservedByClearingHouse(Name),
+    #[error(
+        "order {0} was reserved under release 0.2, which did not record by whom, so only the \
+         clearing house may release it"
+    )]
+    UnknownReservationOrigin(Name),
     #[error("object {0} is not a trade table, or has more trades than a table holds")]
     InvalidTradeTable(ObjectId),
     #[error("the value of the positions in risk class {0} is too large to margin")]

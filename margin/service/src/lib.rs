@@ -13,6 +13,7 @@ mod decimal;
 mod error;
 mod execution;
 mod generator;
+mod json_number;
 mod legacy;
 pub mod limits;
 mod market;
@@ -20,6 +21,8 @@ mod name;
 #[cfg(feature = "openapi")]
 mod openapi;
 mod operation;
+mod optional_margin;
+mod order_table;
 mod payload;
 mod plan;
 mod portfolio;
@@ -36,14 +39,15 @@ pub use clients::*;
 pub use cost::calibrate_iterations_per_ms;
 pub use decimal::Decimal;
 pub use error::MarginError;
-pub use execution::SettlementPreview;
+pub use execution::{SettlementPreview, open_imported_settlement};
 pub use generator::{StateDescription, StateGenerator, TrafficKind};
+pub use json_number::normalize_json_numbers;
 pub use market::{
     Instrument, MARKET_OBJECT, MarketData, MarketView, RiskClass, Settlement, check_instrument_type,
 };
 pub use name::{Name, get_portfolio_object, is_portfolio_object};
 pub use operation::{DEFAULT_LISTED_LOT_COUNT, DEFAULT_RESERVATION_MS, Operation, PriceUpdate};
-pub use portfolio::{Lot, LotKind, Portfolio};
+pub use portfolio::{Lot, LotCredit, LotKind, Portfolio};
 pub use reply::{ListedLot, Margin, Reply, ReplyBody, Status, Trade};
 pub use risk::MAX_LOGIC_VERSION;
 pub use service::{MarginService, create_service};

@@ -28,8 +28,8 @@ pub const MAX_QUANTITY: i64 = 1_000_000_000_000;
 /// The most collateral that deposits or an import can give a portfolio, in minor units.
 pub const MAX_COLLATERAL: i64 = 100_000_000_000_000_000;
 
-/// A portfolio with this many records nets its older lots. A lot takes one record, or up to three
-/// with a long trade identifier.
+/// A portfolio with this many records nets its older lots. A lot takes one record, or up to five
+/// with a long trade identifier, a counterparty and a credit.
 pub const NETTING_RECORD_COUNT: usize = 196_608;
 /// Netting spares this many of the newest records, if the others free enough space.
 pub const SPARED_RECORD_COUNT: usize = 65_536;
@@ -42,9 +42,11 @@ pub const MAX_RECORD_COUNT: usize = 260_096;
 
 /// How long a trade identifier is retained at least, from the trade's last change.
 pub const TRADE_RETENTION: Duration = Duration::from_secs(24 * 3_600);
-/// The most reservations of one portfolio that have not expired.
+/// The most reservations of one portfolio that have neither filled nor expired.
 pub const MAX_RESERVATION_COUNT: usize = 256;
 pub const MAX_RESERVATION_MS: u32 = 3_600_000;
+/// How many of the latest settlements can be reported.
+pub const RETAINED_SETTLEMENT_COUNT: u32 = 8;
 
 pub const MAX_GROUP_SIZE: usize = 16;
 pub const MAX_PRICE_UPDATE_COUNT: usize = 5_000;

@@ -181,7 +181,7 @@ pub enum Operation {
         /// Counts from 1. Defaults to the open settlement, or else to the next.
         settlement_id: Option<u32>,
     },
-    /// Returns a portfolio's amount in the latest settlement. It needs the clearing-house role.
+    /// Returns a portfolio's amount in a recent settlement. It needs the clearing-house role.
     ReportSettlement { portfolio: Name, settlement_id: u32 },
     /// Ends a settlement, after all portfolios are reported. It needs the clearing-house role.
     FinishSettlement { settlement_id: u32 },
@@ -203,10 +203,10 @@ fn get_default_duration() -> u32 {
     DEFAULT_RESERVATION_MS
 }
 
-impl Operation {
-    /// Returns the portfolios that the operation names.
-    pub fn list_portfolios(&self) -> Vec<&Name> {
-        match self {
+/// Lists the portfolios of a shared or a mutable reference to an operation.
+macro_rules! list_portfolios {
+    ($operation:expr) => {
+        match $operation {
             Self::GetMargin { portfolio }
             | Self::CheckOrder { portfolio, .. }
             | Self::BookTrade { portfolio, .. }
@@ -226,7 +226,7 @@ impl Operation {
             | Self::CloseOut { portfolio, destination: other } => {
                 std::iter::once(portfolio).chain(other).collect()
             }
-            Self::GetGroupMargin { portfolios } => portfolios.iter().collect(),
+            Self::GetGroupMargin { portfolios } => Vec::from_iter(portfolios),
             Self::UpdatePrices { .. }
             | Self::GetInstrument { .. }
             | Self::GetMarket {}
@@ -235,6 +235,29 @@ impl Operation {
             | Self::SetScenarios { .. }
             | Self::StartSettlement { .. }
             | Self::FinishSettlement { .. } => Vec::new(),
+        }
+    };
+}
+
+impl Operation {
+    /// Returns the portfolios that the operation names.
+    pub fn list_portfolios(&self) -> Vec<&Name> {
+        list_portfolios!(self)
+    }
+
+    pub(crate) fn list_portfolios_mut(&mut self) -> Vec<&mut Name> {
+        list_portfolios!(self)
+    }
+
+    /// Returns the order that each of the first portfolios reserves or fills.
+    pub(crate) fn list_order_ids(&self) -> [Option<&Name>; 2] {
+        match self {
+            Self::ReserveMargin { order_id, .. } => [Some(order_id), None],
+            Self::BookTrade { order_id, .. } => [order_id.as_ref(), None],
+            Self::ClearTrade { buyer_order_id, seller_order_id, .. } => {
+                [buyer_order_id.as_ref(), seller_order_id.as_ref()]
+            }
+            _ => [None; 2],
         }
     }
 

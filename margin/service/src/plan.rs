@@ -2,10 +2,12 @@
 //!
 //! A plan names the operation's portfolios first and the market data last. If the operation has a
 //! trade identifier, each portfolio's trade table is between them, and then each one's table of
-//! revision 1. A request of that revision names only the latter.
+//! revision 1. A request of that revision names only the latter. The tables of the orders follow,
+//! except for one that is also the trade's.
 
 use selex_service::{Access, AccessMode, Plan, Revision};
 
+use crate::order_table::OrderKey;
 use crate::trade_table::TradeKey;
 use crate::{MARKET_OBJECT, Operation, Reply, Settings, cost, get_portfolio_object};
 
@@ -37,7 +39,16 @@ pub(crate) fn create_plan(
             accesses.push(legacy_table);
         }
     }
+    for (index, order_id) in operation.list_order_ids().into_iter().enumerate() {
+        let Some(order_id) = order_id.filter(|_| revision >= Revision::R3) else { continue };
+        let portfolio = accesses[index].object;
+        let object = OrderKey::new(portfolio, order_id).get_table(portfolio);
+        let mode = if operation.get_trade_id().is_some() { mode } else { AccessMode::Read };
+        if accesses.iter().all(|access| access.object != object) {
+            accesses.push(Access { object, mode });
+        }
+    }
     accesses.push(Access { object: MARKET_OBJECT, mode: market_mode });
     let cost_us = cost::estimate_cost_us(operation, settings, payload);
-    Plan { accesses, cost_us, max_reply_bytes: Reply::get_max_bytes(operation) }
+    Plan { accesses, cost_us, max_reply_bytes: Reply::get_max_bytes(operation, revision) }
 }

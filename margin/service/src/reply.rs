@@ -1,14 +1,18 @@
 //! What the service answers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use selex_types::Revision;
 use selex_types::limits::MAX_REPLY_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
     MAX_LISTED_INSTRUMENT_COUNT, MAX_NAME_BYTES, MAX_SYMBOL_BYTES, RISK_CLASS_COUNT, SCENARIO_COUNT,
 };
+use crate::optional_margin::{
+    read_margin, read_trailing_margin, write_margin, write_trailing_margin,
+};
 use crate::trailing::{read_trailing, write_trailing};
-use crate::{Decimal, MarginError, Name, Operation, RiskClass, legacy};
+use crate::{Decimal, MarginError, Name, Operation, RiskClass, Settlement, legacy};
 
 const DECIMAL_BYTES: usize = 1 + 19;
 const NAME_BYTES: usize = 1 + MAX_NAME_BYTES;
@@ -16,6 +20,8 @@ const SYMBOL_BYTES: usize = 1 + MAX_SYMBOL_BYTES;
 const MARGIN_BYTES: usize = 8 * DECIMAL_BYTES;
 /// The fields of every reply, and the few bytes of a body's status, owner and counts.
 const COMMON_BYTES: usize = 64;
+/// The currency, `instrument_count`, `price_time`, the number of classes, and the settlement.
+const MARKET_HEADER_BYTES: usize = 8 + 4 + 8 + 4 + 13;
 const LOT_BYTES: usize = SYMBOL_BYTES + 8 + DECIMAL_BYTES + 1 + NAME_BYTES;
 /// The space for the lots of one `get_positions` reply.
 pub(crate) const MAX_LISTING_BYTES: usize = MAX_REPLY_BYTES - COMMON_BYTES - 4 - DECIMAL_BYTES;
@@ -39,11 +45,15 @@ pub struct Reply {
     pub owners: Vec<u32>,
     #[serde(flatten)]
     pub body: ReplyBody,
-    /// The cluster's running time in microseconds, by which trade identifiers expire. Absent in
-    /// replies of earlier releases.
+    /// The cluster's running time in microseconds, by which trade identifiers and reservations
+    /// expire. Absent in replies of releases before 0.3.
     #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
     #[serde(skip)]
     pub running_time: Option<u64>,
+    /// The latest settlement, in a reply to `get_market` from revision 3 on.
+    #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
+    #[serde(skip)]
+    pub settlement: Option<Settlement>,
 }
 
 /// With `insufficient_margin` or `reduce_only`, a margin is what the change would have led to.
@@ -152,15 +162,21 @@ pub enum ReplyBody {
     PortPortfolio {
         status: Status,
         source_margin: Margin,
-        destination_margin: Margin,
+        /// Null if `get_margin` would fail.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        destination_margin: Option<Margin>,
     },
     CloseOut {
         status: Status,
         margin: Margin,
-        /// Absent only in replies of earlier releases.
-        #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
+        /// Null if `get_margin` would fail. Absent in replies of release 0.2.
+        #[borsh(
+            serialize_with = "write_trailing_margin",
+            deserialize_with = "read_trailing_margin"
+        )]
         #[serde(skip_serializing_if = "Option::is_none")]
-        destination_margin: Option<Margin>,
+        #[cfg_attr(feature = "openapi", schema(value_type = Option<Margin>))]
+        destination_margin: Option<Option<Margin>>,
     },
     SettlePortfolio {
         status: Status,
@@ -333,7 +349,7 @@ impl Reply {
     }
 
     /// Returns a bound on the size of the encoded reply to `operation`.
-    pub(crate) fn get_max_bytes(operation: &Operation) -> u32 {
+    pub(crate) fn get_max_bytes(operation: &Operation, revision: Revision) -> u32 {
         let portfolio_count = operation.list_portfolios().len();
         let body_bytes = match operation {
             Operation::GetMargin { .. } => NAME_BYTES + MARGIN_BYTES,
@@ -344,7 +360,8 @@ impl Reply {
             }
             Operation::GetInstrument { .. } => 2 * SYMBOL_BYTES + 3 * DECIMAL_BYTES,
             Operation::GetMarket {} => {
-                RISK_CLASS_COUNT * (2 * SYMBOL_BYTES + 2 * SCENARIO_COUNT + 6)
+                let header_bytes = if revision >= Revision::R3 { MARKET_HEADER_BYTES } else { 0 };
+                header_bytes + RISK_CLASS_COUNT * (2 * SYMBOL_BYTES + 2 * SCENARIO_COUNT + 6)
             }
             Operation::SettlePortfolio { .. } => NAME_BYTES + DECIMAL_BYTES + MARGIN_BYTES,
             Operation::ReportSettlement { .. } => {

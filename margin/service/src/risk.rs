@@ -68,6 +68,17 @@ pub(crate) struct Reservation {
     /// Absent if a request of revision 1 made the reservation. The summary's extension stores it.
     #[borsh(skip)]
     pub origin: Option<ReservationOrigin>,
+    /// Absent before revision 3. The summary's extension stores it too.
+    #[borsh(skip)]
+    pub limits: Option<ReservationLimits>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReservationLimits {
+    /// The reservation lasts until this running time too, since wrong clocks can step the block time.
+    pub running_expiry: Timestamp,
+    /// Its caller was already restricted, so it does not exempt a fill from that restriction.
+    pub is_reduce_only: bool,
 }
 
 /// The request that made a reservation.
@@ -280,6 +291,10 @@ impl Valuation {
     /// Returns the excess as a value, so that a change of less than the minor unit shows.
     pub fn get_exact_excess(&self) -> i128 {
         self.collateral * i128::from(VALUE_PER_AMOUNT) + self.unrealized_profit - self.committed
+    }
+
+    pub fn get_requirement(&self) -> i128 {
+        self.requirement
     }
 
     pub fn get_committed(&self) -> i128 {

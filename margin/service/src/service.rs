@@ -78,7 +78,11 @@ impl Service for MarginService {
     }
 
     fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {
-        Some(Operation::decode(payload).ok()?.canonicalize().encode().into())
+        self.canonicalize_for_revision(payload, Revision::CURRENT)
+    }
+
+    fn canonicalize_for_revision(&self, payload: &[u8], revision: Revision) -> Option<Vec<u8>> {
+        Some(Operation::decode(payload).ok()?.canonicalize(revision).encode().into())
     }
 
     fn authorize_watch(&self, caller: Caller) -> Result<(), String> {

@@ -4,7 +4,7 @@
 //! over 16 companions, which later requests read if the table lacks an identifier, and never write.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::limits::TABLE_NODE_BYTES;
@@ -12,9 +12,13 @@ use selex_service::{
     Access, AccessMode, Digest, Object, ObjectId, ObjectView, RetentionTable, TableFull, Timestamp,
 };
 
-use crate::limits::TRADE_RETENTION;
+use crate::limits::{SPARED_RECORD_COUNT, TRADE_RETENTION};
+use crate::order_table::ORDER_PREFIX;
+use crate::portfolio::MAX_LOT_RECORD_COUNT;
 use crate::varint::{read_varint, write_varint};
-use crate::{Decimal, Lot, LotKind, MarginError, MarketView, Name};
+use crate::{
+    Decimal, Lot, LotKind, MarginError, MarketView, Name, Portfolio, get_portfolio_object,
+};
 
 const LEGACY_TABLE_COUNT: u8 = 16;
 /// The bytes of a key that a table stores.
@@ -118,11 +122,11 @@ impl TradeRecord {
     }
 }
 
-/// An entry of a trade table, as an export carries it to another cluster. Its credit is left out, so
-/// if the trade is cancelled there, the reversal counts at once and the credit at the next settlement.
+/// An entry of a trade table, as an export carries it to another cluster. Its lot has its credit.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RetainedTrade {
-    /// The object that holds the entry. Several objects of a portfolio may have one for `key`.
+    /// The object that holds the entry, or the portfolio if it is from a lot. Several objects of a
+    /// portfolio may have one for `key`.
     pub table: ObjectId,
     /// A table has only this digest of the portfolio and the trade's identifier.
     pub key: [u8; TRADE_KEY_BYTES],
@@ -149,6 +153,26 @@ impl RetainedTrade {
     }
 }
 
+impl Portfolio {
+    /// Returns the entries that an import must add to the portfolio's table. Netting keeps imported
+    /// lots whose identifiers no table has, so a portfolio with many of them would be full.
+    pub fn extract_retained_trades(&mut self) -> Vec<RetainedTrade> {
+        let lots = self.closed_lots.iter().chain(&self.lots);
+        let lots = lots.filter_map(|lot| Some((lot.trade_id.as_ref()?, lot)));
+        if lots.clone().count() * MAX_LOT_RECORD_COUNT <= SPARED_RECORD_COUNT {
+            return Vec::new();
+        }
+        self.has_retained_trades = true;
+        let (table, mut seen) = (get_portfolio_object(&self.name), HashSet::new());
+        let trades = lots.filter(|&(trade_id, _)| seen.insert(trade_id)).map(|(trade_id, lot)| {
+            let TradeRecord { instrument, quantity, price, state, .. } = TradeRecord::from_lot(lot);
+            let (key, expiry) = (TradeKey::new(table, trade_id).0, Timestamp(0) + TRADE_RETENTION);
+            RetainedTrade { table, key, expiry, instrument, quantity, price, state }
+        });
+        trades.collect()
+    }
+}
+
 /// Returns the entries of the object `table` that have not expired by `now`, by key.
 pub fn decode_retained_trades(
     table: ObjectId,
@@ -156,7 +180,9 @@ pub fn decode_retained_trades(
     now: Timestamp,
 ) -> Result<Vec<RetainedTrade>, MarginError> {
     let view = ObjectView::new(Access { object: table, mode: AccessMode::Read }, object.clone());
-    let trades = RetentionTable::iter_entries(&view, now).map(|(key, expiry, value)| {
+    let entries = RetentionTable::iter_entries(&view, now);
+    let entries = entries.filter(|(.., value)| !value.starts_with(&ORDER_PREFIX));
+    let trades = entries.map(|(key, expiry, value)| {
         let TradeRecord { instrument, quantity, price, state, .. } = selex_types::decode(value)?;
         let key = key.0.as_chunks().0[0];
         Ok(RetainedTrade { table, key, expiry, instrument, quantity, price, state })

@@ -89,9 +89,13 @@ impl Unit {
     }
 
     /// Settlements can take a portfolio's collateral past the limit of [`Self::convert_amount`].
-    pub fn convert_collateral(self, number: Decimal) -> Result<i128, MarginError> {
+    pub fn convert_collateral(
+        self,
+        parameter: &'static str,
+        number: Decimal,
+    ) -> Result<i128, MarginError> {
         let max_amount = MAX_PROFIT_VALUE / VALUE_PER_AMOUNT as u128;
-        convert_number("collateral", number, self.get_amount_scale(), max_amount)
+        convert_number(parameter, number, self.get_amount_scale(), max_amount)
     }
 
     /// Converts a profit, which may be a fraction of the minor unit, to a value.

@@ -36,7 +36,7 @@ pub fn run_command<A: Api>(cluster: ClusterArgument) -> anyhow::Result<()> {
 }
 
 fn convert_line<A: Api>(line: &str, directory: &ClusterDirectory) -> Result<Value, String> {
-    match serde_json::from_str(line).map_err(|error| error.to_string())? {
+    match serde_json::from_str(&A::normalize_json(line)?).map_err(|error| error.to_string())? {
         Conversion::Encode(mut operation) => {
             Ok(hex::encode(encode_for_cluster::<A>(&mut operation, directory)?).into())
         }

@@ -46,6 +46,8 @@ struct Line<'a, A: Application> {
     sequence: Sequence,
     /// The block time, in microseconds since 1970.
     time_us: u64,
+    /// The running time, by which retention and reservations end.
+    running_time_us: u64,
     client: ClientId,
     #[serde(skip_serializing_if = "Option::is_none")]
     operation: Option<A::Operation>,
@@ -119,6 +121,7 @@ fn create_line<A: Application>(record: &HistoryRecord) -> Result<Line<'_, A>, St
     let mut line = Line {
         sequence: record.sequence,
         time_us: record.time.0,
+        running_time_us: record.running_time.0,
         client: record.caller.client,
         operation: None,
         command: None,

@@ -44,6 +44,8 @@ pub fn run_command<A: Application>(
     let started_at = Instant::now();
     directory.load_cluster()?.get_member(replica)?;
     let genesis = directory.load_genesis().context("only `selex init --hosts` needs a load")?;
+    // A process generates only its own share of a generated state.
+    let state_digest = genesis.state_digest.filter(|_| backup.is_some() || import.is_some());
     let open_loader = || {
         StateLoader::open(
             &directory,
@@ -52,6 +54,7 @@ pub fn run_command<A: Application>(
             &[process],
             data_directory.as_deref(),
         )
+        .map(|loader| loader.expect_state_digest(state_digest))
     };
     let root = if let Some(path) = backup {
         let backup = recovery.source.open_backup(&path)?;

@@ -104,6 +104,7 @@ impl ClusterBuilder {
             let clients = clients.map(|(&id, record)| InitialClient::from_record(id, record));
             directory.save_genesis(&GenesisConfig {
                 sequence,
+                state_digest: Some(self.loader.compute_state_digest()),
                 standby_count: self.standby_count,
                 workers: self.workers,
                 clients: clients.collect(),

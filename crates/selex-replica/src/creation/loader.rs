@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use anyhow::{Context, ensure};
 use rayon::iter::{ParallelBridge, ParallelIterator};
@@ -30,6 +30,8 @@ pub struct StateLoader {
     /// In the order in which the stores were opened.
     markers: Vec<LoadMarker>,
     entries: Mutex<Vec<ObjectEntry>>,
+    source_digest: OnceLock<Digest>,
+    expected_state_digest: Option<Digest>,
 }
 
 impl StateLoader {
@@ -83,7 +85,16 @@ impl StateLoader {
         }
         let bucket_stores = assign_buckets(&placement, workers, &store_indexes);
         let entries = Mutex::default();
-        Ok(Self { control, object_stores, bucket_stores, checkpoint_stores, markers, entries })
+        Ok(Self {
+            control,
+            object_stores,
+            bucket_stores,
+            checkpoint_stores,
+            markers,
+            entries,
+            source_digest: OnceLock::new(),
+            expected_state_digest: None,
+        })
     }
 
     /// Replaces the rules of a new cluster by those of the state that is restored, except for the
@@ -91,6 +102,27 @@ impl StateLoader {
     pub fn set_rules(&mut self, rules: Rules) {
         self.control.rules =
             Rules { max_standby_count: self.control.rules.max_standby_count, ..rules };
+    }
+
+    /// Makes the state digest cover what the source has besides its objects, such as its clients.
+    pub fn set_source_digest(&self, digest: Digest) {
+        self.source_digest.set(digest).expect("a state has one source");
+    }
+
+    /// Makes [`Self::finish`] refuse a state with another digest than that in `genesis.toml`.
+    pub fn expect_state_digest(mut self, digest: Option<Digest>) -> Self {
+        self.expected_state_digest = digest;
+        self
+    }
+
+    /// Covers the objects that were added, whether or not a process needs them.
+    pub(super) fn compute_state_digest(&self) -> Digest {
+        let entries = self.entries.lock().expect("no holder of the lock panics");
+        let mut versions: Vec<_> =
+            entries.iter().map(|entry| (entry.object, entry.version, entry.digest)).collect();
+        versions.sort_unstable_by_key(|&(object, ..)| object);
+        let state = (versions, self.control.rules.logic_version, self.source_digest.get());
+        Digest::of_value("selex initial state", &state)
     }
 
     /// See [`BulkLoader::bypass_page_cache`].
@@ -139,6 +171,11 @@ impl StateLoader {
         sequence: Sequence,
         clients: impl IntoIterator<Item = (ClientId, ClientRecord)>,
     ) -> anyhow::Result<Option<Digest>> {
+        ensure!(
+            self.expected_state_digest.is_none_or(|digest| digest == self.compute_state_digest()),
+            "this is not the state that the cluster was created with; pass the files that `init` \
+             had, with their rows in the same order, or the backup and options that `restore` had"
+        );
         let mut entries = self.entries.into_inner().expect("no holder of the lock panics");
         entries.sort_unstable_by_key(|entry| entry.object);
         if let Some(pair) = entries.windows(2).find(|pair| pair[0].object == pair[1].object) {

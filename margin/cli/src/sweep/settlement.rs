@@ -1,14 +1,16 @@
 //! `selex settle`: starts a settlement, prints every portfolio's amount, and finishes it.
 
 use std::fmt::Display;
+use std::io::{Write, stdout};
 use std::pin::pin;
 use std::time::Instant;
 
 use anyhow::Context;
 use futures::TryStreamExt;
-use selex_cli::output::print_line;
+use selex_cli::output::escape_invisible_characters;
 use selex_cli::progress::Progress;
 use selex_cli::runtime::block_on_until_signal;
+use selex_client::{CallError, Rejection};
 use selex_margin::{
     Decimal, MARKET_OBJECT, Name, Operation, Reply, ReplyBody, Settlement, SettlementPreview,
     Status,
@@ -33,19 +35,36 @@ pub struct SettlementArguments {
 }
 
 pub fn run_command(arguments: &SettlementArguments) -> anyhow::Result<()> {
+    let mut settlement_id = None;
     let result = block_on_until_signal(async {
         let report = Report::new(arguments.sweep.json);
         let sweep = Sweep::connect(&arguments.sweep)?;
-        match arguments.dry_run {
-            true => preview_settlement(&sweep, arguments.id, report).await,
-            false => run_settlement(&sweep, arguments.id, report).await,
+        if arguments.dry_run {
+            return preview_settlement(&sweep, arguments.id, report).await;
         }
+        let id = match arguments.id {
+            Some(id) => id,
+            None => fetch_pending_id(&sweep).await?,
+        };
+        run_settlement(&sweep, *settlement_id.insert(id), report).await
     });
-    result?.context("interrupted; run the command again to print all amounts")
+    let result = result.and_then(|completion| completion.context("interrupted"));
+    // The finish may have been ordered, after which a plain repeat would start the next settlement.
+    result.map_err(|error| match (settlement_id, error.downcast_ref()) {
+        (None, _) | (_, Some(CallError::Rejected(Rejection::Failed { .. }))) => error,
+        (Some(id), _) => anyhow::anyhow!("{error:#}; run `selex settle --id {id}` to complete the settlement and print all amounts"),
+    })
 }
 
-async fn run_settlement(sweep: &Sweep, id: Option<u32>, mut report: Report) -> anyhow::Result<()> {
-    let start = sweep.call_operation(Operation::StartSettlement { settlement_id: id }).await?;
+/// A delayed `start_settlement` without an identifier could start the next settlement instead.
+async fn fetch_pending_id(sweep: &Sweep) -> anyhow::Result<u32> {
+    let latest = sweep.call_operation(Operation::GetMarket {}).await?.settlement;
+    Ok(latest.context("the reply to get_market has no settlement")?.get_pending_id())
+}
+
+async fn run_settlement(sweep: &Sweep, id: u32, mut report: Report) -> anyhow::Result<()> {
+    let start =
+        sweep.call_operation(Operation::StartSettlement { settlement_id: Some(id) }).await?;
     let ReplyBody::StartSettlement { status, settlement_id } = start.body else {
         anyhow::bail!("unexpected reply to start_settlement: {start:?}");
     };
@@ -63,13 +82,9 @@ async fn run_settlement(sweep: &Sweep, id: Option<u32>, mut report: Report) -> a
         sweep.call_portfolios(Sequence(start.sequence), create_operation, handle_reply).await?;
     report.print_totals("Settled", settlement_id, start.price_version)?;
     // Finish last: until one run has printed everything, the next must repeat this settlement.
-    let result = async {
-        check_failure_count(failure_count)?;
-        sweep.call_operation(Operation::FinishSettlement { settlement_id }).await.map(drop)
-    };
-    result.await.with_context(|| {
-        format!("cannot finish the settlement; run `selex settle --id {settlement_id}`")
-    })
+    check_failure_count(failure_count)?;
+    eprintln!("`selex settle --id {settlement_id}` prints these amounts again.");
+    sweep.call_operation(Operation::FinishSettlement { settlement_id }).await.map(drop)
 }
 
 /// Reads one checkpoint, so the amounts are of one position in the order without any write.
@@ -163,4 +178,10 @@ impl Report {
 
 fn print_row(portfolio: impl ToString, amount: impl ToString) -> anyhow::Result<()> {
     print_line(format_args!("{:24} {:>20}", portfolio.to_string(), amount.to_string()))
+}
+
+/// Fails also if the reader has exited, since the amounts are then not delivered.
+fn print_line(line: impl Display) -> anyhow::Result<()> {
+    let line = escape_invisible_characters(line.to_string());
+    writeln!(stdout(), "{line}").context("cannot write to standard output")
 }

@@ -1,6 +1,6 @@
 //! `init --import` and `export`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -11,6 +11,7 @@ use selex_types::{ObjectVersion, ReplicaId, Sequence};
 use serde_json::{Value, json};
 
 use crate::common::Workspace;
+use crate::common::gateway::Gateway;
 
 const EXAMPLES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 
@@ -106,14 +107,14 @@ fn export_has_accepted_writes_and_imports_to_the_same_state() {
     drop(cluster);
     let files = read_csv_files(&first.get_path("output"));
     assert!(
-        files["positions.csv"].contains("\nNTC-HOUSE-01,6JH7,-2,0.006433,\"'1,200\",booked,\n"),
+        files["positions.csv"]
+            .contains("\nNTC-HOUSE-01,6JH7,-2,0.006433,\"'1,200\",booked,,12.50\n"),
         "{files:?}"
     );
     assert!(files["clients.csv"].contains("\n103,'=1+1,"), "{files:?}");
     assert!(files["portfolios.csv"].contains("\n'escaped:a;'=1+1;'b,"), "{files:?}");
     // 120 x 50 x 5990.50 x 8% + 300 x 1000 x 71.43 x 15%, after a settlement of 133500.00.
-    let row =
-        "\nGSI-HOUSE-01,100,25133500.00,133500,0,0.00,25133500.00,6089790.00,19043710.00,USD\n";
+    let row = "\nGSI-HOUSE-01,100,25133500.00,133500,0,0.00,25133500.00,6089790.00,19043710.00,USD,0.00,0.00\n";
     assert!(files["portfolios.csv"].contains(row), "{files:?}");
     for entry in fs::read_dir(first.get_path("output")).unwrap().map(Result::unwrap) {
         assert_eq!(entry.metadata().unwrap().mode() & 0o077, 0, "{entry:?}");
@@ -194,14 +195,21 @@ fn export_carries_counterparties_roles_the_logic_version_and_the_remaining_reten
 }
 
 #[test]
-fn export_includes_an_open_settlement_and_warns() {
+fn open_settlement_is_completed_in_the_imported_cluster() {
     let workspace = create_workspace("futures");
     workspace.run_command("init --replicas 4 --import input");
-    let _cluster = workspace.start_cluster();
+    let cluster = workspace.start_cluster();
     workspace.call_operation("start_settlement");
+    workspace.call_operation("report_settlement GSI-HOUSE-01 --settlement-id 1");
     workspace.call_operation("update_prices ESH7=6013.25");
-    let output = workspace.create_command("export --output output").output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("settlement 1 is open"), "{output:?}");
+    let imported = copy_through_export(&workspace);
+    let list_amounts = |workspace: &Workspace| {
+        BTreeSet::from_iter(workspace.run_command("settle").lines().map(String::from))
+    };
+    let expected = list_amounts(&workspace);
+    drop(cluster);
+    let _cluster = imported.start_cluster();
+    assert_eq!(list_amounts(&imported), expected);
     let portfolios = &read_csv_files(&workspace.get_path("output"))["portfolios.csv"];
     assert!(
         portfolios.contains("\nGSI-HOUSE-01,100,25264000.00,264000,0,6000.00,"),
@@ -224,7 +232,7 @@ fn state_that_a_new_book_may_not_have_is_exported_and_imported() {
     let second = copy_through_export(&first);
     drop(cluster);
     let expected = read_csv_files(&first.get_path("output"));
-    for row in ["\n1,100,2500000,0,0,,,,\n", "\n2,100,999999989750000000400000,", "\n4,50,"] {
+    for row in ["\n1,100,2500000,0,0,,,,,0,0\n", "\n2,100,999999989750000000400000,", "\n4,50,"] {
         assert!(expected["portfolios.csv"].contains(row), "{}", expected["portfolios.csv"]);
     }
 
@@ -307,4 +315,65 @@ fn export_names_a_lost_portfolio_and_writes_nothing() {
     let expected = format!("cannot read portfolio {}, so no export was written", object.0);
     workspace.assert_error("export --output book --timeout 5", &expected);
     assert!(!workspace.get_path("book").exists());
+}
+
+#[test]
+fn load_refuses_another_book_than_that_of_init() {
+    let workspace = create_workspace("futures");
+    let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\nworkers = ['127.0.0.1']\n".repeat(4);
+    fs::write(workspace.get_path("hosts.toml"), replicas).unwrap();
+    workspace.run_command("init --hosts hosts.toml --import input");
+    workspace.run_command("init --hosts hosts.toml --cluster generated");
+    let expected_error = "is not the state that the cluster was created with";
+    workspace.assert_error("load --cluster generated --replica 0 --import input", expected_error);
+
+    let path = workspace.get_path("input/portfolios.csv");
+    let original = fs::read_to_string(&path).unwrap();
+    let mut rows: Vec<_> = original.split_inclusive('\n').collect();
+    rows[1..].reverse();
+    let commands = ["", "--worker 1"].map(|it| format!("load --replica 0 {it} --import input"));
+    for text in [rows.concat(), original.replace(".50", ".51"), original.replace(",GSI,", ",GS,")] {
+        fs::write(&path, text).unwrap();
+        commands.iter().for_each(|command| workspace.assert_error(command, expected_error));
+    }
+    fs::write(&path, original.replace('\n', "\r\n")).unwrap();
+    commands.iter().for_each(|command| drop(workspace.run_command(command)));
+}
+
+#[test]
+fn name_of_several_clients_is_no_key_file() {
+    let workspace = create_workspace("import");
+    let clients = "client,name,roles\n50,A,clearing_house\n100,A,\n101,prices,\n";
+    fs::write(workspace.get_path("input/clients.csv"), clients).unwrap();
+    let output = workspace.create_command("init --replicas 4 --import input").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("client-100.key"), "{output:?}");
+    let find_client = |name| Some(workspace.get_directory().load_client_key(name).ok()?.client.0);
+    let actual = ["A", "client-50", "client-100", "client-101", "prices"].map(find_client);
+    assert_eq!(actual, [None, Some(50), Some(100), Some(101), Some(1)]);
+}
+
+#[test]
+fn json_number_is_booked_as_written_or_refused() {
+    let workspace = create_workspace("futures");
+    workspace.run_command("init --replicas 4 --import input");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "");
+    let post_deposit = |amount| {
+        let fields = r#""operation": "adjust_collateral", "portfolio": "GSI-HOUSE-01""#;
+        gateway.post_operation(&format!(r#"{{{fields}, "amount": {amount}}}"#), &[])
+    };
+    for (amount, expected) in [
+        ("200000000000000.01", "more than 15 digits"),
+        ("0.019999999999999999999", "more than 15 digits"),
+        ("1.0e-400", "more than 15 digits"),
+        ("5e2", "or in its minor unit"),
+        ("1.5E+3", "or in its minor unit"),
+    ] {
+        let (status, body) = post_deposit(amount);
+        assert!(status != 200 && body.to_string().contains(expected), "{amount}: {body}");
+    }
+    let replies = ["500.0", "1.0E7", "2.5e-1", "1.500000000000000000"].map(post_deposit);
+    assert_eq!(replies[3].1["margin"]["collateral"], "35000501.75");
+    let text = r#"{"name": "a\"5e2\\", "other": "0.019999999999999999999"}"#;
+    assert_eq!(selex_margin::normalize_json_numbers(text).unwrap(), text);
 }

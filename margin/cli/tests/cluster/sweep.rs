@@ -200,3 +200,33 @@ fn right_to_left_override_in_a_name_is_escaped() {
     }
     workspace.assert_error(&format!("call get_margin {name}2"), "A\\u202eB2");
 }
+
+#[test]
+fn settlement_stays_open_if_its_reader_has_exited() {
+    let workspace = create_balanced_book();
+    let _cluster = workspace.start_cluster();
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let output = workspace.create_command("settle --json").stdout(writer).output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && message.contains("`selex settle --id 1`"), "{message}");
+    assert_first_settlement(&workspace.run_command("settle --json"));
+}
+
+/// A request without an identifier would start the next settlement if it were delayed.
+#[test]
+fn settle_names_its_settlement_and_can_be_repeated_after_the_next() {
+    let workspace = create_balanced_book();
+    let _cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    let sequence = parse_replies(&workspace.run_command("settle --json"))[0]["sequence"].take();
+    workspace.run_command(&format!("archive --output archive --until-sequence {sequence}"));
+    let history = workspace.run_command("history --archive archive");
+    let start = history.lines().find(|line| line.contains("start_settlement")).unwrap();
+    assert_eq!(start.matches("\"settlement_id\":1").count(), 2, "{start}");
+
+    workspace.run_command("settle");
+    for arguments in ["--id 1", "--id 1 --dry-run"] {
+        assert_first_settlement(&workspace.run_command(&format!("settle --json {arguments}")));
+    }
+}

@@ -30,7 +30,11 @@ impl Gateway {
     }
 
     /// Returns the status and the body of the response.
-    pub fn post_operation(&self, operation: &Value, headers: &[(&str, &str)]) -> (u16, Value) {
+    pub fn post_operation(
+        &self,
+        operation: &impl ToString,
+        headers: &[(&str, &str)],
+    ) -> (u16, Value) {
         let request = create_agent().post(format!("http://{}/v1/call", self.address));
         let request =
             headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));

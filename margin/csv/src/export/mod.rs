@@ -10,15 +10,15 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
-    LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio,
+    Lot, LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio,
     decode_retained_trades, is_portfolio_object, is_trade_table,
 };
 use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot};
 
 use crate::schema::{
-    CLIENTS, CURRENCY, EXPORTED_KEY_COLUMN, ExportManifest, FORMAT_VERSION, MANIFEST_FILE_NAME,
-    MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, PRICES, SCENARIOS, TRADE_STATES, TRADES,
-    get_lot_kind_name,
+    CLIENTS, CLOSED_LOTS, CURRENCY, EXPORTED_KEY_COLUMN, ExportManifest, FORMAT_VERSION,
+    MANIFEST_FILE_NAME, MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, PRICES, SCENARIOS, TRADE_STATES,
+    TRADES, get_lot_kind_name,
 };
 use crate::{CsvError, ErrorReport};
 
@@ -37,6 +37,7 @@ pub struct Exporter<'a> {
 struct ObjectFiles {
     portfolios: RowFile,
     positions: RowFile,
+    closed_lots: RowFile,
     trades: RowFile,
     /// The previous batch, which is written while the next one is formatted.
     pending: Vec<ObjectRows>,
@@ -46,12 +47,13 @@ struct ObjectFiles {
 impl ObjectFiles {
     fn write_pending(&mut self) -> Result<(), CsvError> {
         self.pending.drain(..).try_for_each(
-            |ObjectRows { portfolios, positions, trades, warning }| {
+            |ObjectRows { portfolios, positions, closed_lots, trades, warning }| {
                 if let Some(message) = warning {
                     self.warnings.add_file_error(PORTFOLIOS.file_name.as_ref(), "margin", message);
                 }
                 self.portfolios.write_rows(&portfolios)?;
                 self.positions.write_rows(&positions)?;
+                self.closed_lots.write_rows(&closed_lots)?;
                 self.trades.write_rows(&trades)
             },
         )
@@ -69,18 +71,17 @@ impl<'a> Exporter<'a> {
         let formatter = ObjectFormatter::new(snapshot, market);
         let formatter = formatter.map_err(CsvError::for_object(MARKET_OBJECT))?;
         let columns = [&PORTFOLIOS.list_columns(5)[..], &MARGIN_COLUMNS].concat();
-        let columns = add_currency_column(columns, &formatter.market);
+        let mut columns = add_currency_column(columns, &formatter.market);
+        columns.extend(&PORTFOLIOS.list_columns(8)[6..]);
+        let lot_columns = POSITIONS.list_columns(8);
         Ok(Self {
             directory: directory.into(),
             threads: ThreadPoolBuilder::new().num_threads(FORMATTING_THREAD_COUNT).build()?,
             formatter,
             files: ObjectFiles {
                 portfolios: RowFile::create(directory, PORTFOLIOS.file_name, &columns)?,
-                positions: RowFile::create(
-                    directory,
-                    POSITIONS.file_name,
-                    &POSITIONS.list_columns(7),
-                )?,
+                positions: RowFile::create(directory, POSITIONS.file_name, &lot_columns)?,
+                closed_lots: RowFile::create(directory, CLOSED_LOTS.file_name, &lot_columns)?,
                 trades: RowFile::create(directory, TRADES.file_name, &TRADES.list_columns(6))?,
                 pending: Vec::new(),
                 warnings: ErrorReport::default(),
@@ -114,19 +115,16 @@ impl<'a> Exporter<'a> {
     /// Adds the market data, the clients and the manifest, once all objects have been written.
     /// Returns the warnings.
     pub fn finish(mut self) -> Result<ErrorReport, CsvError> {
-        let ObjectFormatter { snapshot, market, view, .. } = &self.formatter;
+        let ObjectFormatter { snapshot, market, .. } = &self.formatter;
         let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
         self.files.write_pending()?;
-        let ObjectFiles { portfolios, positions, trades, mut warnings, .. } = self.files;
-        if let Some(id) = view.get_open_settlement_id() {
-            let message = format_args!(
-                "settlement {id} is open; the collateral includes it, but an imported cluster \
-                 cannot report its amounts"
-            );
-            warnings.add_file_error(PORTFOLIOS.file_name.as_ref(), "settlement", message);
-        }
-        let mut row_counts =
-            BTreeMap::from([portfolios.finish()?, positions.finish()?, trades.finish()?]);
+        let ObjectFiles { portfolios, positions, closed_lots, trades, warnings, .. } = self.files;
+        let mut row_counts = BTreeMap::from([
+            portfolios.finish()?,
+            positions.finish()?,
+            closed_lots.finish()?,
+            trades.finish()?,
+        ]);
         for (file_name, (columns, rows)) in [
             (PRICES.file_name, format_prices(market)),
             (SCENARIOS.file_name, format_scenarios(market)),
@@ -145,6 +143,11 @@ impl<'a> Exporter<'a> {
             price_version: market.price_version,
             price_time: market.price_time,
             logic_version: Some(snapshot.control().rules.logic_version),
+            settlement_price_version: self
+                .formatter
+                .view
+                .get_open_settlement()
+                .map(|open| open.price_version),
             row_counts,
         };
         let path = self.directory.join(MANIFEST_FILE_NAME);
@@ -160,6 +163,7 @@ impl<'a> Exporter<'a> {
 struct ObjectRows {
     portfolios: Rows,
     positions: Rows,
+    closed_lots: Rows,
     trades: Rows,
     warning: Option<String>,
 }
@@ -184,7 +188,7 @@ impl<'a> ObjectFormatter<'a> {
         let portfolio = Portfolio::decode(id, object, &self.view)?;
         let margin =
             portfolio.compute_margin(&self.view, self.snapshot.control().rules.logic_version.0);
-        let Portfolio { name, owner, collateral, settled_profit, pending_credit, lots } = portfolio;
+        let Portfolio { name, owner, collateral, settled_profit, pending_credit, .. } = portfolio;
         let warning =
             margin.as_ref().err().map(|it| format!("portfolio {name} has no margin: {it}"));
         let (name, mut summary) = (NameCell::new(&name), Rows::default());
@@ -201,10 +205,23 @@ impl<'a> ObjectFormatter<'a> {
                 summary.add_bytes(b"");
             }
         }
-        end_row_with_currency(&mut summary, &self.market);
-        let mut positions = Rows::with_capacity(object.len());
+        add_currency(&mut summary, &self.market).add_decimal(portfolio.unreported_amount);
+        summary.add_decimal(portfolio.reported_amount).end_row();
+        let positions = self.format_lots(&name, &portfolio.lots, Rows::with_capacity(object.len()));
+        let closed_lots = self.format_lots(&name, &portfolio.closed_lots, Rows::default());
+        Ok(ObjectRows {
+            portfolios: summary,
+            positions,
+            closed_lots,
+            warning,
+            ..ObjectRows::default()
+        })
+    }
+
+    /// Appends the `lots` of the portfolio `name` to `positions`.
+    fn format_lots(&self, name: &NameCell, lots: &[Lot], mut positions: Rows) -> Rows {
         for lot in lots {
-            positions.add_cell(&name).add_cell(&self.instrument_cells[lot.instrument as usize]);
+            positions.add_cell(name).add_cell(&self.instrument_cells[lot.instrument as usize]);
             positions.add_integer(lot.quantity).add_decimal(lot.price);
             positions.add_name(lot.trade_id.as_ref());
             positions.add_bytes(get_lot_kind_name(lot.kind).as_bytes());
@@ -213,9 +230,13 @@ impl<'a> ObjectFormatter<'a> {
                 LotKind::Cleared(counterparty) => positions.add_text(&counterparty.0.to_string()),
                 _ => positions.add_bytes(b""),
             };
+            match lot.get_pending_credit(&self.view) {
+                Some(credit) => positions.add_decimal(credit),
+                None => positions.add_bytes(b""),
+            };
             positions.end_row();
         }
-        Ok(ObjectRows { portfolios: summary, positions, warning, ..ObjectRows::default() })
+        positions
     }
 
     fn format_trades(&self, table: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
@@ -238,11 +259,11 @@ fn add_currency_column(mut columns: Vec<&'static str>, market: &MarketData) -> V
     columns
 }
 
-fn end_row_with_currency(row: &mut Rows, market: &MarketData) {
+fn add_currency<'a>(row: &'a mut Rows, market: &MarketData) -> &'a mut Rows {
     if let Some(currency) = &market.currency {
         row.add_text(&currency.code);
     }
-    row.end_row();
+    row
 }
 
 fn format_prices(market: &MarketData) -> (Vec<&'static str>, Rows) {
@@ -252,7 +273,7 @@ fn format_prices(market: &MarketData) -> (Vec<&'static str>, Rows) {
         rows.add_name(Some(&instrument.name)).add_decimal(instrument.price);
         rows.add_name(Some(&risk_class.name));
         rows.add_decimal(instrument.multiplier).add_decimal(instrument.price_floor);
-        end_row_with_currency(&mut rows, market);
+        add_currency(&mut rows, market).end_row();
     }
     (add_currency_column(PRICES.list_columns(5), market), rows)
 }

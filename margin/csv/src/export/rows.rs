@@ -10,9 +10,8 @@ use selex_margin::{Decimal, Name};
 use smallvec::SmallVec;
 
 use crate::CsvError;
-use crate::schema::is_totals_label;
-use crate::table::{NameForm, classify_name};
-use crate::text::{TEXT_PREFIX, escape_inner_formulas};
+use crate::table::{NameForm, classify_name, is_totals_label};
+use crate::text::{TEXT_PREFIX, escape_inner_formulas, may_be_boolean_or_date};
 
 const BUFFER_BYTES: usize = 256 << 10;
 const OWNER_ONLY_MODE: u32 = 0o600;
@@ -84,7 +83,8 @@ impl Rows {
                 character.is_alphabetic() && character != 'E' && character != 'e'
             })
             && classify_name(text.as_bytes()) == NameForm::Text
-            && !is_totals_label(text.as_bytes());
+            && !is_totals_label(text.as_bytes())
+            && !may_be_boolean_or_date(text);
         let text: Cow<str> = match escape_inner_formulas(text) {
             Some(escaped) => escaped.into(),
             None if is_plain => text.into(),
@@ -146,5 +146,21 @@ impl RowFile {
     pub fn finish(mut self) -> Result<(String, u64), CsvError> {
         self.file.flush().map_err(CsvError::for_io(&self.path))?;
         Ok((self.file_name.into(), self.row_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_has_a_prefix_if_it_may_be_read_as_something_else() {
+        let has_prefix = |text| Rows::default().add_text(text).bytes.starts_with(b"'");
+        for text in ["true", "FALSE", "MAR27", "1-Jan", "Sept 2", "4:00 PM", "Total GSI"] {
+            assert!(has_prefix(text), "{text}");
+        }
+        for text in ["ESH7", "6JH7", "MAREX", "T-2", "TRUE-NORTH"] {
+            assert!(!has_prefix(text), "{text}");
+        }
     }
 }

@@ -1,14 +1,14 @@
 //! Reads the clients, resolves the owners of portfolios, and adds the clients that the cluster needs
 //! besides.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use selex_margin::{FIRST_FIRM_CLIENT, ROLES, create_firm_template, list_standard_clients};
 use selex_types::limits::{MAX_CLIENT_COUNT, MAX_CLIENT_WEIGHT, MAX_TEXT_BYTES};
 use selex_types::{ClientId, ClientRecord, ClientTemplate, PublicKey};
 
 use super::source::Source;
-use crate::schema::CLIENTS;
+use crate::schema::{CLIENTS, PORTFOLIOS};
 use crate::table::{Cell, NameForm, Number, classify_name};
 
 const MAX_IMPORTED_CLIENT_COUNT: usize = MAX_CLIENT_COUNT - FIRST_FIRM_CLIENT.0 as usize;
@@ -44,9 +44,13 @@ pub(super) struct Registry {
     indexes_by_id: HashMap<ClientId, usize>,
     /// `None` if several clients have the name.
     indexes_by_name: HashMap<String, Option<usize>>,
+    /// The same for the names that are numbers, by their value.
+    indexes_by_numeric_name: HashMap<u32, Option<usize>>,
+    /// The owners in an export that are no clients. They have an index, but are not registered.
+    unregistered_owners: BTreeSet<ClientId>,
     /// In lower case.
     folded_names: HashSet<String>,
-    /// Whether the clients have a valid file, which must then have each owner that is a name.
+    /// Whether the clients have a valid file, which must then have each owner of a new book.
     has_file: bool,
     /// An export lists the standard clients too, and a portfolio's owner may be any identifier.
     is_export: bool,
@@ -90,12 +94,16 @@ impl Registry {
         }
         let entry = self.indexes_by_name.entry(name.clone());
         entry.and_modify(|index| *index = None).or_insert(Some(index));
+        if let Ok(number) = name.parse() {
+            let entry = self.indexes_by_numeric_name.entry(number);
+            entry.and_modify(|index| *index = None).or_insert(Some(index));
+        }
         self.folded_names.insert(name.to_lowercase());
         self.clients.push(client);
         Some(index)
     }
 
-    /// Returns the index of the client in `cell`, and registers it as a firm unless it is known.
+    /// Returns the index of the client in `cell`, which is a new firm if no file lists the clients.
     pub fn register_owner(&mut self, cell: Cell) -> Option<usize> {
         let text = &*cell.parse_text()?;
         if text.chars().any(char::is_alphabetic) {
@@ -105,8 +113,26 @@ impl Registry {
     }
 
     fn register_numbered_owner(&mut self, cell: Cell, id: ClientId) -> Option<usize> {
-        if let Some(&index) = self.indexes_by_id.get(&id) {
-            return Some(index);
+        let by_name = self.indexes_by_numeric_name.get(&id.0).filter(|_| !self.is_export);
+        match (self.indexes_by_id.get(&id).copied(), by_name.copied()) {
+            (Some(index), Some(other)) if other != Some(index) => {
+                return cell.reject(
+                    "it is the name of one client and the identifier of another; give the names a \
+                     letter, or make each equal to its identifier",
+                );
+            }
+            (Some(index), _) | (None, Some(Some(index))) => return Some(index),
+            (None, Some(None)) => return cell.reject("several clients have this name"),
+            (None, None) => {}
+        }
+        if self.has_file {
+            if !self.is_export {
+                return cell.reject_with("it has no row in ", CLIENTS.file_name);
+            }
+            self.unregistered_owners.insert(id);
+            self.indexes_by_id.insert(id, self.clients.len());
+            self.clients.push(ImportedClient::new(create_firm_template(id)));
+            return Some(self.clients.len() - 1);
         }
         if id < FIRST_FIRM_CLIENT && !self.is_export {
             let cause = "the clearing house's clients have the lowest identifiers, so name the \
@@ -132,6 +158,13 @@ impl Registry {
         self.add_client(cell, None, ImportedClient::new(firm))
     }
 
+    pub fn report_unregistered_owners(&self, source: &mut Source) {
+        for id in &self.unregistered_owners {
+            let message = format_args!("owner {id} is not registered, so it gets no key");
+            source.add_warning(PORTFOLIOS.file_name, "owner", message);
+        }
+    }
+
     /// Returns the identifier for each index, and all clients including the standard ones.
     pub fn assign_identifiers(mut self) -> (Vec<ClientId>, BTreeMap<ClientId, ImportedClient>) {
         let mut stated_ids = vec![None; self.clients.len()];
@@ -143,6 +176,7 @@ impl Registry {
         for (client, &id) in self.clients.iter_mut().zip(&ids) {
             client.registration.id = id;
         }
+        self.clients.retain(|client| !self.unregistered_owners.contains(&client.registration.id));
         let standard = list_standard_clients(0).into_iter().map(ImportedClient::new);
         let clients = standard.chain(self.clients).map(|client| (client.registration.id, client));
         (ids, clients.collect())
@@ -163,7 +197,7 @@ fn check_new_name(cell: Cell, name: &str) -> Option<()> {
     }
 }
 
-/// An empty cell has the value of the standard client with that identifier, or else of a firm.
+/// An empty cell has the value of the standard client with that identifier and name, or else of a firm.
 fn parse_client(cells: [Cell; 9]) -> Option<(Option<ClientId>, ImportedClient)> {
     let [name, id, roles, weight, quota, created_count, is_administrator, is_revoked, key] = cells;
     let id = id.parse_optional(|id| id.parse_integer().map(ClientId));
@@ -184,6 +218,17 @@ fn parse_client(cells: [Cell; 9]) -> Option<(Option<ClientId>, ImportedClient)> 
     let standard = id
         .filter(|&id| id < FIRST_FIRM_CLIENT)
         .and_then(|id| list_standard_clients(0).into_iter().find(|client| client.id == id));
+    if let Some(replaced) = standard.as_ref().filter(|client| client.name != text)
+        && (roles?.is_none() || replaced.is_administrator && is_administrator?.is_none())
+    {
+        let flag = if replaced.is_administrator { " and is_administrator" } else { "" };
+        let detail = format_args!(
+            "{}; number the firms from {FIRST_FIRM_CLIENT}, or to replace that client, state roles{flag}",
+            replaced.name
+        );
+        return name.reject_with("its row has the identifier of the standard client ", detail);
+    }
+    let standard = standard.filter(|client| client.name == text);
     let default = standard.unwrap_or(create_firm_template(id.unwrap_or(FIRST_FIRM_CLIENT)));
     let registration = ClientTemplate {
         id: default.id,
@@ -220,5 +265,6 @@ fn parse_roles(cell: Cell) -> Option<u32> {
 fn parse_public_key(cell: Cell) -> Option<PublicKey> {
     let key: Option<PublicKey> = cell.parse_text()?.parse().ok();
     let cause = "expected the 64 hexadecimal digits that `selex keygen` prints";
-    key.or_else(|| cell.reject(cause)).filter(|key| cell.check_result(key.validate()).is_some())
+    let key = key.or_else(|| cell.reject(cause))?;
+    key.validate().map_or_else(|error| cell.reject_with("", error), |_| Some(key))
 }

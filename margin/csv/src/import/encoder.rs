@@ -6,7 +6,8 @@ use std::sync::Mutex;
 use foldhash::{HashSet, HashSetExt};
 use selex_margin::limits::MAX_RECORD_COUNT;
 use selex_margin::{
-    Lot, LotKind, Margin, MarketView, Name, Portfolio, encode_retained_trades, get_portfolio_object,
+    Lot, LotKind, Margin, MarginError, MarketView, Name, Portfolio, RetainedTrade,
+    encode_retained_trades, get_portfolio_object,
 };
 use selex_types::{Object, ObjectId};
 
@@ -14,6 +15,7 @@ use super::sort::Group;
 use super::source::Source;
 use super::totals::{ControlTotals, PortfolioTotals};
 use crate::ErrorReport;
+use crate::report::Cause;
 use crate::schema::{PORTFOLIOS, POSITIONS, TRADES};
 
 pub(super) const MAX_PORTFOLIO_ROW_COUNT: u64 = MAX_RECORD_COUNT as u64;
@@ -56,43 +58,48 @@ impl<'a> Encoder<'a> {
         Self { source, market, errors: errors.into(), totals: totals.into() }
     }
 
-    /// Returns `None` after recording an error.
+    /// Also returns the entries to add to its trade table. Returns `None` after recording an error.
     pub fn encode_portfolio(
         &self,
         mut portfolio: Portfolio,
-        lots: Group,
-    ) -> Option<(ObjectId, Object)> {
+        [lots, closed_lots]: [Group; 2],
+    ) -> Option<(ObjectId, Object, Vec<RetainedTrade>)> {
         let name = portfolio.name.clone();
-        let reject = |file_name, cause, message: &dyn Display| {
+        let reject = |file_name, cause: Cause, message: &dyn Display| {
             self.add_error(file_name, cause, format_args!("portfolio {name}: {message}"));
         };
-        let row_count = lots.row_count;
+        let row_count = lots.row_count + closed_lots.row_count;
         if row_count > MAX_PORTFOLIO_ROW_COUNT {
             let message =
                 format_args!("it has {row_count} rows; the limit is {MAX_PORTFOLIO_ROW_COUNT}");
-            reject(POSITIONS.file_name, "size", &message);
+            reject(POSITIONS.file_name, "size".into(), &message);
             return None;
         }
         portfolio.lots = lots.decode_rows(std::convert::identity);
+        portfolio.closed_lots = closed_lots.decode_rows(std::convert::identity);
         self.check_repeated_lots(&portfolio);
+        let trades = portfolio.extract_retained_trades();
         let result = self.value_portfolio(&mut portfolio);
-        let (object, margin) =
-            result.map_err(|error| reject(PORTFOLIOS.file_name, "value", &error)).ok()?;
+        let reject_value = |error: Box<dyn std::error::Error>| {
+            let cause = error.downcast_ref::<MarginError>().map_or("value".into(), Cause::from);
+            reject(PORTFOLIOS.file_name, cause, &error)
+        };
+        let (object, margin) = result.map_err(reject_value).ok()?;
         let totals = PortfolioTotals::new(portfolio, margin);
         self.totals.lock().expect("no holder panics").add_portfolio(totals);
-        Some((get_portfolio_object(&name), object))
+        Some((get_portfolio_object(&name), object, trades))
     }
 
     /// Refuses rows that may be copies. A cluster can hold such lots, so an export is checked by its
     /// row count instead. One of release 0.1 has none, and gets a warning.
-    fn check_repeated_lots(&self, Portfolio { name, lots, .. }: &Portfolio) {
+    fn check_repeated_lots(&self, Portfolio { name, lots, closed_lots, .. }: &Portfolio) {
         let report = match self.source {
             source if source.is_export_format_1() => Self::add_warning,
             source if source.is_export() => return,
             _ => Self::add_error,
         };
         let mut seen = HashSet::with_capacity(lots.len());
-        for lot in lots.iter().filter(|lot| !seen.insert(LotKey::new(lot))) {
+        for lot in lots.iter().chain(closed_lots).filter(|lot| !seen.insert(LotKey::new(lot))) {
             let (cause, detail) = match &lot.trade_id {
                 Some(trade_id) => ("trade_id", format!("the trade_id {trade_id}")),
                 None => {
@@ -139,7 +146,7 @@ impl<'a> Encoder<'a> {
         result.map_err(|error| self.add_error(TRADES.file_name, "table", error)).unwrap_or_default()
     }
 
-    fn add_error(&self, file_name: &str, cause: &'static str, message: impl Display) {
+    fn add_error(&self, file_name: &str, cause: impl Into<Cause>, message: impl Display) {
         let path = self.source.directory.join(file_name);
         self.errors.lock().expect("no holder panics").add_file_error(&path, cause, message);
     }

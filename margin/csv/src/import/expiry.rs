@@ -23,7 +23,7 @@ pub(super) fn check_expiry(cell: Cell, today: Date) -> Option<()> {
         _ if dates.is_empty() => cell.reject("expected a date, such as 2027-03-19"),
         0 => Some(()),
         count if count < dates.len() => cell.reject(
-            "the contract has expired under one order of day and month; write it as YYYY-MM-DD",
+            "the contract has expired under one order of year, month and day; write it as YYYY-MM-DD",
         ),
         _ => cell.reject(
             "the contract has expired, and could still be traded; remove the row, or to import a \
@@ -35,10 +35,15 @@ pub(super) fn check_expiry(cell: Cell, today: Date) -> Option<()> {
 /// A month stands for its last day, and a time of day is ignored.
 fn list_readings(text: &str) -> Vec<Date> {
     let before_time = text.split_once(':').and_then(|(start, _)| start.rsplit_once([' ', 'T']));
-    let words = before_time.map_or(text, |(date, _)| date).split([' ', '-', '/', '.', ',']);
+    let date = before_time.map_or(text, |(date, _)| date);
+    let words = date.split([' ', '-', '/', '.', ',']);
     let text = words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-");
     // `%Y%m` would read a spreadsheet's day number, such as 46465, as May 4646.
     if text.parse::<u32>().is_ok() && ![6, 8].contains(&text.len()) {
+        return Vec::new();
+    }
+    // Six digits that are no month of this century are a date in an unknown order, such as 241211.
+    if text.parse::<u32>().is_ok() && text.len() == 6 && !text.starts_with("20") {
         return Vec::new();
     }
     let parse_date = |format: &&str| {
@@ -49,7 +54,8 @@ fn list_readings(text: &str) -> Vec<Date> {
     };
     // `%Y%m%d` would also read the month 202712 as January 2.
     let formats = FORMATS.iter().filter(|&&format| format != "%Y%m%d" || text.len() == 8);
-    formats.filter_map(parse_date).collect()
+    // Only a date with hyphens commonly starts with two digits of its year.
+    formats.chain(date.contains('-').then_some(&"%y-%m-%d")).filter_map(parse_date).collect()
 }
 
 #[cfg(test)]

@@ -1,7 +1,10 @@
 //! Reads the instruments, and checks the columns that decide whether the service can value one.
 
 use jiff::tz::Offset;
-use selex_margin::{Currency, Decimal, Instrument, MarketData, Name, check_instrument_type};
+use selex_margin::{
+    Currency, Decimal, Instrument, MarketData, Name, check_instrument_type,
+    open_imported_settlement,
+};
 use selex_types::Object;
 
 use super::expiry::check_expiry;
@@ -113,6 +116,13 @@ impl Market {
         }
         let bytes = self.data.encode_with_any_shocks().map_err(|error| error.to_string());
         let object = bytes.and_then(|it| Object::from_bytes(it).map_err(|error| error.to_string()));
+        let price_version = source.manifest.as_ref().and_then(|it| it.settlement_price_version);
+        let object = object.and_then(|object| {
+            price_version
+                .into_iter()
+                .try_fold(object, open_imported_settlement)
+                .map_err(|error| error.to_string())
+        });
         let path = source.directory.join(PRICES.file_name);
         object.map_err(|cause| source.errors.add_file_error(&path, "market", cause)).ok()
     }

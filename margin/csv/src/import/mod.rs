@@ -16,6 +16,7 @@ mod trades;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 pub use clients::ImportedClient;
 use encoder::{Encoder, MAX_PORTFOLIO_ROW_COUNT};
@@ -26,12 +27,12 @@ use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use selex_margin::{MARKET_OBJECT, MarketView, Portfolio, ROLE_FIRM};
 use selex_types::{ClientId, Object, ObjectId, Rules};
-use sort::SortedRows;
+use sort::{RunBuilder, SortedRows};
 use source::Source;
 pub use totals::ControlTotals;
 
 use crate::CsvError;
-use crate::schema::{PORTFOLIOS, POSITIONS, PRICES, TRADES};
+use crate::schema::{CLOSED_LOTS, PORTFOLIOS, POSITIONS, PRICES, TRADES};
 use crate::table::Cell;
 
 /// More threads than these outrun the disk, and each keeps memory of its own.
@@ -39,7 +40,7 @@ const ENCODING_THREAD_COUNT: usize = 8;
 
 /// The files of a directory, whose rows are all valid.
 pub struct Import {
-    /// The listed clients, the standard ones, and a firm for each other owner of a portfolio.
+    /// The listed clients, the standard ones, and a firm for each owner if no file lists the clients.
     pub clients: BTreeMap<ClientId, ImportedClient>,
     /// The directory's CSV files that are no part of an import, which the user should be shown.
     pub unused_files: Vec<PathBuf>,
@@ -48,7 +49,9 @@ pub struct Import {
     market: Option<Object>,
     portfolios: Vec<Portfolio>,
     positions: SortedRows,
+    closed_lots: SortedRows,
     trades: SortedRows,
+    temporary_directory: PathBuf,
     totals: ControlTotals,
 }
 
@@ -67,16 +70,18 @@ impl Import {
         let prices = source.open_table(&PRICES);
         let portfolios = source.open_table(&PORTFOLIOS);
         let positions = source.open_table(&POSITIONS);
+        let currency_code = source.currency.get_code().map(str::to_owned);
         let market = Market::read(&mut source, prices);
         let market_object = market.encode_object(&mut source);
-        let portfolios = Portfolios::read(&mut source, portfolios, market.unit);
+        let portfolios = Portfolios::read(&mut source, portfolios, &market);
         let view = open_market(&market_object)?;
-        let parser = PositionParser::new(&market, view.as_ref(), &portfolios);
-        let positions = positions.map(|table| {
-            if !table.layout.has_column("price") {
-                let message = "without a price, a lot starts at the market price, with no profit";
-                source.add_warning(POSITIONS.file_name, "price", message);
-            }
+        let parser = PositionParser::new(&market, view.as_ref(), &portfolios, source.is_export());
+        if positions.as_ref().is_some_and(|table| !table.layout.has_column("price")) {
+            let message = "without a price, a lot starts at the market price, with no profit";
+            source.add_warning(POSITIONS.file_name, "price", message);
+        }
+        let closed_lots = source.open_optional_table(&CLOSED_LOTS);
+        let mut sort_lots = |table| {
             let add_lot = |cells: [Cell; _], run: &mut _| parser.add_lot(cells, run);
             SortedRows::sort_table(
                 table,
@@ -85,8 +90,9 @@ impl Import {
                 add_lot,
                 &mut report_progress,
             )
-        });
-        let positions = positions.transpose()?.unwrap_or_default();
+        };
+        let positions = positions.map(&mut sort_lots).transpose()?.unwrap_or_default();
+        let closed_lots = closed_lots.map(sort_lots).transpose()?.unwrap_or_default();
         let trades = source.open_optional_table(&TRADES).map(|table| {
             let add_trade = |cells: [Cell; _], run: &mut _| {
                 trades::add_trade(cells, &market, view.as_ref(), run)
@@ -99,6 +105,7 @@ impl Import {
                 &mut report_progress,
             )
         });
+        source.check_final_currency(currency_code.as_deref());
         let Portfolios { portfolios, clients, .. } = portfolios;
         let import = Self {
             clients,
@@ -109,6 +116,8 @@ impl Import {
             market: market_object,
             portfolios,
             positions,
+            closed_lots,
+            temporary_directory: temporary_directory.into(),
         };
         if import.source.errors.is_empty() {
             return Ok(import);
@@ -144,8 +153,17 @@ impl Import {
         self,
         add_object: impl Fn(ObjectId, &Object) -> Result<(), E> + Sync,
     ) -> Result<ControlTotals, E> {
-        let Self { mut source, market, portfolios, mut positions, mut trades, mut totals, .. } =
-            self;
+        let Self {
+            mut source,
+            market,
+            portfolios,
+            mut positions,
+            mut closed_lots,
+            trades,
+            temporary_directory,
+            mut totals,
+            ..
+        } = self;
         let errors = std::mem::take(&mut source.errors);
         totals.warnings = std::mem::take(&mut source.warnings);
         let Some((market, view)) = market.as_ref().zip(open_market(&market)?) else {
@@ -155,22 +173,33 @@ impl Import {
         let encoder = Encoder::new(&source, &view, errors, totals);
         let to_error = |cause| CsvError::Io { path: "the import's temporary file".into(), cause };
         let portfolios = portfolios.into_iter().zip(0..).map(|(portfolio, index)| {
-            positions.merge_groups(index, MAX_PORTFOLIO_ROW_COUNT).map(|lots| (portfolio, lots))
+            let merge_lots =
+                |rows: &mut SortedRows| rows.merge_groups(index, MAX_PORTFOLIO_ROW_COUNT);
+            Ok((portfolio, [merge_lots(&mut positions)?, merge_lots(&mut closed_lots)?]))
         });
-        let portfolios = portfolios.par_bridge().map(|merged| {
-            merged
-                .map(|(portfolio, lots)| Vec::from_iter(encoder.encode_portfolio(portfolio, lots)))
-        });
-        let tables = std::iter::from_fn(|| Some(trades.merge_groups(trades.peek_key()?, u64::MAX)));
-        let tables =
-            tables.par_bridge().map(|merged| merged.map(|rows| encoder.encode_trades(rows)));
         let threads = ThreadPoolBuilder::new().num_threads(ENCODING_THREAD_COUNT).build();
-        threads.map_err(CsvError::from)?.install(|| {
-            portfolios.chain(tables).try_for_each(|encoded| {
-                encoded
-                    .map_err(to_error)?
-                    .iter()
-                    .try_for_each(|(id, object)| add_object(*id, object))
+        let (threads, trades) = (threads.map_err(CsvError::from)?, Mutex::new(trades));
+        threads.install(|| {
+            portfolios.par_bridge().try_for_each(|merged: std::io::Result<_>| {
+                let (portfolio, lots) = merged.map_err(to_error)?;
+                let Some((id, object, retained)) = encoder.encode_portfolio(portfolio, lots) else {
+                    return Ok(());
+                };
+                if !retained.is_empty() {
+                    let mut run = RunBuilder::default();
+                    retained.iter().for_each(|trade| run.add_row(trade.get_root_node().0, trade));
+                    let mut trades = trades.lock().expect("no holder panics");
+                    trades.add_run(&run.encode(), &temporary_directory).map_err(to_error)?;
+                }
+                add_object(id, &object)
+            })
+        })?;
+        let mut trades = trades.into_inner().expect("no holder panics");
+        let tables = std::iter::from_fn(|| Some(trades.merge_groups(trades.peek_key()?, u64::MAX)));
+        threads.install(|| {
+            tables.par_bridge().try_for_each(|merged| {
+                let nodes = encoder.encode_trades(merged.map_err(to_error)?);
+                nodes.iter().try_for_each(|(id, object)| add_object(*id, object))
             })
         })?;
         Ok(encoder.finish().map_err(CsvError::from)?)

@@ -8,7 +8,7 @@ use selex_types::{ClientId, ObjectId};
 
 use super::clients::{ImportedClient, Registry};
 use super::index::NameIndex;
-use super::market::MoneyUnit;
+use super::market::{Market, MoneyUnit};
 use super::source::Source;
 use crate::schema::PORTFOLIOS;
 use crate::table::{Cell, Table};
@@ -21,25 +21,44 @@ pub(super) struct Portfolios {
 }
 
 impl Portfolios {
-    pub fn read(source: &mut Source, table: Option<Table<6>>, unit: MoneyUnit) -> Self {
+    pub fn read(source: &mut Source, table: Option<Table<8>>, market: &Market) -> Self {
+        let (unit, is_export) = (market.unit, source.is_export());
+        let has_three_decimals = market.data.currency.as_ref().is_some_and(|it| it.decimals == 3);
         let mut registry = Registry::read_clients(source);
         let (mut portfolios, mut objects) = (Vec::new(), HashSet::default());
         let mut index = NameIndex::new(PORTFOLIOS.file_name);
         let row_count = table.map(|mut table| {
             table.read_rows(&mut source.errors, |cells| {
-                let [name_cell, owner, collateral, settled_profit, pending_credit, currency] =
-                    cells;
-                let (owner, collateral) =
-                    (registry.register_owner(owner), unit.parse_money(collateral));
-                let [settled_profit, pending_credit] =
-                    [settled_profit, pending_credit].map(parse_profit);
+                let [
+                    name_cell,
+                    owner,
+                    collateral,
+                    settled_profit,
+                    pending_credit,
+                    currency,
+                    unreported,
+                    reported,
+                ] = cells;
+                let owner = registry.register_owner(owner);
+                let collateral = unit.parse_money(collateral).filter(|&(number, _)| {
+                    has_three_decimals || collateral.check_decimal_mark(number).is_some()
+                });
+                let [settled_profit, pending_credit, unreported, reported] =
+                    [settled_profit, pending_credit, unreported, reported]
+                        .map(|cell| parse_profit(cell, unit, is_export));
                 let (is_same_currency, name) = (currency.check_currency(), name_cell.parse_name()?);
                 let portfolio = is_same_currency.and_then(|()| {
                     // The owner is an index in the registry until all identifiers are known.
                     let portfolio =
                         Portfolio::new(name.clone(), ClientId(owner? as u32), collateral?.1);
                     let (settled_profit, pending_credit) = (settled_profit?, pending_credit?);
-                    Some(Portfolio { settled_profit, pending_credit, ..portfolio })
+                    Some(Portfolio {
+                        settled_profit,
+                        pending_credit,
+                        unreported_amount: unreported?,
+                        reported_amount: reported?,
+                        ..portfolio
+                    })
                 });
                 index.insert_value(name_cell, &name, portfolio, &mut portfolios)?;
                 if !objects.insert(get_portfolio_object(&name)) {
@@ -49,6 +68,7 @@ impl Portfolios {
             })
         });
         index.finish_file(source, row_count);
+        registry.report_unregistered_owners(source);
         let (ids, clients) = registry.assign_identifiers();
         for Portfolio { owner, .. } in &mut portfolios {
             *owner = ids[owner.0 as usize];
@@ -57,7 +77,13 @@ impl Portfolios {
     }
 }
 
-/// Profits may have fractions of a minor unit.
-fn parse_profit(cell: Cell) -> Option<Decimal> {
-    if cell.has_column() { cell.to_decimal(cell.parse_money()?) } else { Some(Decimal::ZERO) }
+/// The profits of an export may have fractions of a minor unit.
+fn parse_profit(cell: Cell, unit: MoneyUnit, is_export: bool) -> Option<Decimal> {
+    if !cell.has_column() {
+        Some(Decimal::ZERO)
+    } else if is_export {
+        cell.to_decimal(cell.parse_money()?)
+    } else {
+        Some(unit.parse_money(cell)?.1)
+    }
 }

@@ -16,6 +16,7 @@ pub(super) struct PositionParser<'a> {
     /// Absent if the market has no valid instrument.
     view: Option<&'a MarketView<'a>>,
     portfolios: &'a Portfolios,
+    is_export: bool,
     /// Whether the quantities of sales have a minus sign, in a file with a `side` column.
     are_sales_signed: OnceLock<bool>,
 }
@@ -25,16 +26,18 @@ impl<'a> PositionParser<'a> {
         market: &'a Market,
         view: Option<&'a MarketView<'a>>,
         portfolios: &'a Portfolios,
+        is_export: bool,
     ) -> Self {
-        Self { market, view, portfolios, are_sales_signed: OnceLock::new() }
+        Self { market, view, portfolios, is_export, are_sales_signed: OnceLock::new() }
     }
 
     /// Adds the row's lot to `run`, and returns its quantity as written. A flat position has no lot,
     /// and its instrument may have expired.
     #[inline]
-    pub fn add_lot(&self, cells: [Cell; 13], run: &mut RunBuilder) -> Option<Number> {
+    pub fn add_lot(&self, cells: [Cell; 14], run: &mut RunBuilder) -> Option<Number> {
         let [portfolio, instrument, quantity, price, trade_id, details @ ..] = cells;
-        let [lot_kind, counterparty, side, currency, multiplier, kind, strike, expiry] = details;
+        let [lot_kind, counterparty, credit, side, currency, multiplier, kind, strike, expiry] =
+            details;
         let portfolio = self.portfolios.index.find_index(portfolio);
         let written_quantity = quantity.parse_integer::<i64>();
         if written_quantity == Some(0) {
@@ -53,8 +56,13 @@ impl<'a> PositionParser<'a> {
         self.check_repeated_fields(index, multiplier, expiry)?;
         let market_price = || self.market.data.instruments[index as usize].price;
         let price = price?.map_or_else(market_price, |(_, price)| price);
-        let lot = Lot { kind: lot_kind?, ..Lot::new(index, signed_quantity?, price, trade_id?) };
+        let mut lot =
+            Lot { kind: lot_kind?, ..Lot::new(index, signed_quantity?, price, trade_id?) };
         instrument.check_row_result(lot.validate(self.view?)).and(is_supported)?;
+        if let Some(number) = credit.parse_optional(Cell::parse_money)? {
+            credit
+                .check_row_result(lot.set_pending_credit(credit.to_decimal(number)?, self.view?))?;
+        }
         run.add_row(portfolio?.into(), &lot);
         Some(Number { mantissa: written_quantity?.into(), scale: 0 })
     }
@@ -69,6 +77,9 @@ impl<'a> PositionParser<'a> {
             .find(is_named)
         {
             None => cell.reject("expected booked, cleared, cancelled or migrated"),
+            Some(Cancelled | Migrated) if !self.is_export => cell.reject(
+                "only an export has such lots; remove the row, or keep the export's manifest",
+            ),
             Some(Cleared(_)) => match get_portfolio_object(&counterparty.parse_name()?) {
                 object if self.portfolios.objects.contains(&object) => Some(Cleared(object)),
                 _ => counterparty.reject_with("it has no row in ", PORTFOLIOS.file_name),

@@ -53,7 +53,7 @@ impl RunBuilder {
     }
 
     /// Returns each key as `Some` followed by its group, then `None`.
-    fn encode(self) -> Vec<u8> {
+    pub fn encode(self) -> Vec<u8> {
         let mut groups: Vec<_> = self.0.into_iter().collect();
         groups.sort_unstable_by_key(|&(key, _)| key);
         let mut run = Vec::with_capacity(groups.iter().map(|(_, it)| it.bytes.len() + 20).sum());
@@ -72,6 +72,8 @@ fn append_value(bytes: &mut Vec<u8>, value: &impl BorshSerialize) {
 pub(super) struct SortedRows {
     /// The file's data rows, including those that were not added to a run.
     pub row_count: u64,
+    /// The temporary file, once there is a run.
+    file: Option<Arc<File>>,
     runs: Vec<BufReader<RunReader>>,
     /// The key of each unfinished run's next group, with the run's index.
     next_groups: BinaryHeap<Reverse<(u64, usize)>>,
@@ -88,7 +90,6 @@ impl SortedRows {
         mut report_progress: impl FnMut(u64, u64) -> Result<(), E>,
     ) -> Result<Self, E> {
         let to_error = CsvError::for_io(temporary_directory);
-        let mut file = Arc::new(tempfile::tempfile_in(temporary_directory).map_err(&to_error)?);
         let file_bytes = layout.path.metadata().map_err(CsvError::for_io(&layout.path))?.len();
         let mut read_bytes = 0;
         let sort_chunk = |chunk: Chunk| {
@@ -96,7 +97,7 @@ impl SortedRows {
             let summary = layout.parse_chunk(&chunk, |cells| handle_row(cells, &mut run));
             (run.encode(), summary, chunk.bytes.len() as u64)
         };
-        let (mut sorted, mut summary, mut offset) = (Self::default(), TableSummary::new(), 0);
+        let (mut sorted, mut summary) = (Self::default(), TableSummary::new());
         std::thread::scope(|scope| {
             let (sender, sorts) = mpsc::sync_channel(PARALLEL_CHUNK_COUNT);
             let delimiter = layout.delimiter();
@@ -111,11 +112,7 @@ impl SortedRows {
                 let (run, chunk_summary, chunk_bytes) =
                     sort.join().unwrap_or_else(|panic| resume_unwind(panic));
                 summary.append(chunk_summary);
-                file.write_all(&run).map_err(&to_error)?;
-                let range = offset..offset + run.len() as u64;
-                offset = range.end;
-                let reader = RunReader { file: file.clone(), range };
-                sorted.runs.push(BufReader::with_capacity(RUN_BUFFER_BYTES, reader));
+                sorted.add_run(&run, temporary_directory).map_err(&to_error)?;
                 read_bytes = file_bytes.min(read_bytes + chunk_bytes);
                 report_progress(read_bytes, file_bytes)?;
             }
@@ -126,8 +123,20 @@ impl SortedRows {
         })?;
         sorted.row_count = layout.finish_file(summary, &mut source.errors);
         source.check_row_count(layout.file_name(), Some(sorted.row_count));
-        (0..sorted.runs.len()).try_for_each(|run| sorted.advance_run(run)).map_err(&to_error)?;
         Ok(sorted)
+    }
+
+    /// Adds the result of [`RunBuilder::encode`], before the first merge.
+    pub fn add_run(&mut self, run: &[u8], temporary_directory: &Path) -> io::Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            absent => absent.insert(tempfile::tempfile_in(temporary_directory)?.into()),
+        };
+        file.write_all(run)?;
+        let offset = self.runs.last().map_or(0, |last| last.get_ref().range.end);
+        let reader = RunReader { file: file.clone(), range: offset..offset + run.len() as u64 };
+        self.runs.push(BufReader::with_capacity(RUN_BUFFER_BYTES, reader));
+        self.advance_run(self.runs.len() - 1)
     }
 
     /// Returns the rows of `key`, which must be higher than in the previous call. Beyond

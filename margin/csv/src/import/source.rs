@@ -98,7 +98,8 @@ impl Source {
             self.errors.add_file_error(&self.directory.join(schema.file_name), "missing", message);
             return None;
         };
-        let table = Table::open(path.clone(), schema, self.currency.clone());
+        let export_format = self.manifest.as_ref().map(|manifest| manifest.format_version);
+        let table = Table::open(path.clone(), schema, self.currency.clone(), export_format);
         table.map_err(|cause| self.errors.add_file_error(&path, "header", cause)).ok()
     }
 
@@ -129,6 +130,15 @@ impl Source {
                  added on purpose, change its count in {MANIFEST_FILE_NAME}"
             );
             self.errors.add_file_error(&self.directory.join(file_name), "row count", message);
+        }
+    }
+
+    /// Refuses a currency that a row has stated after the numbers were read in `assumed_code`.
+    pub fn check_final_currency(&mut self, assumed_code: Option<&str>) {
+        if let Some(code) = self.currency.get_code().filter(|&code| Some(code) != assumed_code) {
+            let message =
+                format_args!("only later rows state the currency {code}; add a currency column");
+            self.errors.add_file_error(&self.directory, "late currency", message);
         }
     }
 

@@ -6,14 +6,14 @@ use std::cell::RefCell;
 use std::fmt::Display;
 
 use csv::ByteRecord;
-use selex_margin::{Decimal, Name};
+use selex_margin::{Decimal, MarginError, Name};
 
 use super::header::Field;
 use super::number::{
     DecimalMark, Number, is_fractional_quote, parse_formatted_number, parse_plain_number,
 };
 use super::unit::{BookCurrency, Unit};
-use crate::report::ErrorKind;
+use crate::report::{Cause, ErrorKind};
 use crate::text::unescape_text;
 
 const MAX_QUOTED_CHARACTERS: usize = 70;
@@ -31,14 +31,19 @@ pub(super) struct ColumnFormat {
 pub(super) struct Row<'a> {
     pub record: &'a ByteRecord,
     pub currency: &'a BookCurrency,
+    pub is_export: bool,
     pub errors: &'a RefCell<Vec<(ErrorKind, String)>>,
 }
 
 impl Row<'_> {
     #[cold]
     pub fn reject(&self, cause: &'static str, detail: impl Display) {
-        let kind = ErrorKind { column: "", cause };
-        self.errors.borrow_mut().push((kind, format!("{cause}{detail}")));
+        self.add_error("", cause.into(), format!("{cause}{detail}"));
+    }
+
+    #[cold]
+    fn add_error(&self, column: &'static str, cause: Cause, message: String) {
+        self.errors.borrow_mut().push((ErrorKind { column, cause }, message));
     }
 }
 
@@ -83,23 +88,27 @@ impl<'a> Cell<'a> {
     /// Errors with the same `cause` are of one kind. `detail` follows it in the message.
     #[cold]
     pub fn reject_with<T>(self, cause: &'static str, detail: impl Display) -> Option<T> {
+        self.add_error(cause.into(), format_args!("{cause}{detail}"));
+        None
+    }
+
+    #[cold]
+    fn add_error(self, cause: Cause, message: impl Display) {
         let column = self.format.name;
         let value = if self.is_empty() { "empty".into() } else { quote_value(self.bytes()) };
-        let message = format!("{column} is {value}; {cause}{detail}");
-        self.row.errors.borrow_mut().push((ErrorKind { column, cause }, message));
-        None
+        self.row.add_error(column, cause, format!("{column} is {value}; {message}"));
     }
 
     /// Attributes the error of `result` to this cell.
     #[inline]
-    pub fn check_result<T>(self, result: Result<T, impl Display>) -> Option<T> {
-        result.map_or_else(|error| self.reject_with("", error), Some)
+    pub fn check_result<T>(self, result: Result<T, MarginError>) -> Option<T> {
+        result.map_err(|error| self.add_error((&error).into(), &error)).ok()
     }
 
     /// Attributes the error of `result`, which names its own field, to this cell's row.
     #[inline]
-    pub fn check_row_result<T>(self, result: Result<T, impl Display>) -> Option<T> {
-        result.map_err(|error| self.row.reject("", error)).ok()
+    pub fn check_row_result<T>(self, result: Result<T, MarginError>) -> Option<T> {
+        result.map_err(|error| self.row.add_error("", (&error).into(), error.to_string())).ok()
     }
 
     /// Returns `Some(None)` for an empty cell.
@@ -124,10 +133,6 @@ impl<'a> Cell<'a> {
         }
     }
 
-    pub(super) fn parse_total(self) -> Option<Number> {
-        self.parse_measurement().map(|(number, _)| number)
-    }
-
     /// Parses a number without a unit.
     #[inline]
     pub fn parse_number(self) -> Option<Number> {
@@ -141,21 +146,32 @@ impl<'a> Cell<'a> {
     pub fn parse_integer<T: TryFrom<i128>>(self) -> Option<T> {
         let number = self.parse_number()?;
         let Some(value) = number.rescale(0) else { return self.reject("expected an integer") };
+        self.check_decimal_mark(number)?;
+        T::try_from(value).ok().or_else(|| self.reject("it is out of range"))
+    }
+
+    /// Refuses `1.000` in a column that has no three decimals, unless the file shows its decimal mark.
+    #[inline]
+    pub fn check_decimal_mark(self, number: Number) -> Option<()> {
         if number.scale == 3 && self.format.is_mark_assumed {
             return self.reject("the point may mark thousands or a fraction; write only digits");
         }
-        T::try_from(value).ok().or_else(|| self.reject("it is out of range"))
+        Some(())
     }
 
     /// Parses a price or an amount, which may state the book's currency.
     #[inline]
     pub fn parse_money(self) -> Option<Number> {
         let (number, unit) = self.parse_measurement()?;
-        match unit.map(|unit| (unit.is_currency(), self.row.currency.check_unit(unit))) {
-            Some((false, _)) => self.reject("expected a number or an amount of money"),
-            Some((_, Err(currency))) => self.reject_currency(currency),
-            _ => Some(number),
+        for unit in unit.into_iter().chain(self.format.field.and_then(|field| field.unit)) {
+            if !unit.is_currency() {
+                return self.reject("expected a number or an amount of money");
+            }
+            if let Err(currency) = self.row.currency.check_unit(unit) {
+                return self.reject_currency(currency);
+            }
         }
+        Some(number)
     }
 
     /// Refuses a price whose apostrophe may separate a fraction.
@@ -209,6 +225,11 @@ impl<'a> Cell<'a> {
     pub fn parse_text(self) -> Option<Cow<'a, str>> {
         let text = str::from_utf8(self.bytes()).ok();
         let text = text.or_else(|| self.reject("it is not UTF-8; save the file as UTF-8"))?;
+        if !self.row.is_export && !text.is_ascii() && text.contains(char::REPLACEMENT_CHARACTER) {
+            return self.reject(
+                "it has the replacement character U+FFFD, so the file's encoding is damaged",
+            );
+        }
         Some(unescape_text(text))
     }
 

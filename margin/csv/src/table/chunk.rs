@@ -57,7 +57,11 @@ pub(super) fn read_record(reader: &mut Reader<&[u8]>, record: &mut ByteRecord) -
 
 impl ChunkReader {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = DecodeReaderBytesBuilder::new().strip_bom(true).build(File::open(path)?);
+        // Without `utf8_passthru`, invalid bytes after a UTF-8 byte order mark would be replaced.
+        let file = DecodeReaderBytesBuilder::new()
+            .strip_bom(true)
+            .utf8_passthru(true)
+            .build(File::open(path)?);
         let pending = Chunk { bytes: Vec::new(), first_row: 1 };
         let mut chunks = Self { file, pending, is_at_end: false };
         chunks.fill_pending().map(|()| chunks)
@@ -66,6 +70,12 @@ impl ChunkReader {
     /// Returns the next bytes, which may end within a row.
     pub fn peek_bytes(&self) -> &[u8] {
         &self.pending.bytes
+    }
+
+    /// Returns the next whole rows.
+    pub fn peek_rows(&self, delimiter: u8) -> &[u8] {
+        let bytes = &self.pending.bytes;
+        if self.is_at_end { bytes } else { &bytes[..find_row_boundary(bytes, delimiter)] }
     }
 
     pub fn skip_bytes(&mut self, byte_count: usize) {
@@ -82,8 +92,7 @@ impl ChunkReader {
 
     pub fn read_chunk(&mut self, delimiter: u8) -> io::Result<Option<Chunk>> {
         self.fill_pending()?;
-        let bytes = &self.pending.bytes;
-        match if self.is_at_end { bytes.len() } else { find_row_boundary(bytes, delimiter) } {
+        match self.peek_rows(delimiter).len() {
             0 if self.is_at_end => Ok(None),
             0 => Err(io::Error::other(format!(
                 "row {} exceeds {CHUNK_BYTES} bytes; check for an unclosed quote",
@@ -97,7 +106,7 @@ impl ChunkReader {
 /// Returns the length of a prefix of `bytes` that consists of whole rows, or 0.
 fn find_row_boundary(bytes: &[u8], delimiter: u8) -> usize {
     // The last byte is left out, since it may be the first half of a CRLF.
-    let bytes = &bytes[..bytes.len() - 1];
+    let bytes = &bytes[..bytes.len().saturating_sub(1)];
     if memchr::memchr(b'"', bytes).is_none() {
         return memchr::memrchr2(b'\n', b'\r', bytes).map_or(0, |index| index + 1);
     }

@@ -7,7 +7,9 @@
 use csv::ByteRecord;
 
 use super::chunk::{create_reader, read_record};
-use super::number::{DecimalMark, parse_formatted_number};
+use super::number::is_number;
+use super::shape::has_several_rows;
+use super::title::{find_scale_word, list_currencies};
 use super::unit::Unit;
 use crate::schema::{Column, Schema};
 
@@ -16,19 +18,30 @@ const MAX_TITLE_ROW_COUNT: usize = 50;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_COLUMN_COUNT: usize = 1_000;
 
-/// A column only describes its row if its name ends with one of these words.
+/// A column only describes its row if its name ends with one of these words, and the rest of it
+/// changes no meaning either.
 #[rustfmt::skip]
 const DESCRIPTIVE_WORDS: [&str; 23] = [
     "note", "notes", "comment", "comments", "remark", "remarks", "description", "memo", "name",
     "reference", "source", "exchange", "venue", "trader", "desk", "isin", "lei", "country",
     "region", "email", "time", "timestamp", "row",
 ];
+/// These may precede a descriptive word, as in `firm_name`. Another, as in `side_name`, may name
+/// something that the import would have to read.
+#[rustfmt::skip]
+const QUALIFIERS: [&str; 38] = [
+    "portfolio", "account", "owner", "firm", "member", "client", "customer", "company", "broker",
+    "counterparty", "instrument", "symbol", "contract", "product", "security", "risk", "class",
+    "scenario", "trade", "order", "execution", "booking", "entry", "clearing", "created", "updated",
+    "update", "last", "full", "short", "long", "legal", "entity", "display", "contact", "internal",
+    "external", "data",
+];
 /// A file with several values in such a column has several books.
-const BOOK_DATE_NAMES: [&str; 6] =
-    ["date", "as_of", "as_of_date", "business_date", "report_date", "valuation_date"];
-/// A title with one of these words may change the unit of the numbers below it.
-const SCALE_WORDS: [&str; 7] =
-    ["thousands", "millions", "billions", "000s", "cents", "pence", "percent"];
+#[rustfmt::skip]
+const BOOK_DATE_NAMES: [&str; 11] = [
+    "date", "as_of", "as_of_date", "business_date", "report_date", "valuation_date", "as_of_time",
+    "as_of_timestamp", "report_time", "valuation_time", "snapshot_time",
+];
 
 /// Where a file has one column of its schema.
 #[derive(Clone, Copy)]
@@ -45,6 +58,8 @@ pub(super) struct Header<const COLUMN_COUNT: usize> {
     /// The indexes of the columns that must be empty, since they may change a row's meaning.
     pub unknown_indexes: Vec<usize>,
     pub book_date_indexes: Vec<usize>,
+    /// The codes and symbols that the titles name, each of which must be the book's.
+    pub title_currencies: Vec<String>,
     /// The offset of the first byte after the header.
     pub end: usize,
 }
@@ -64,7 +79,15 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
                 let is_missing = |column: &&Column| find_fields(&row, column).is_empty();
                 let missing: Vec<_> = required.iter().filter(is_missing).collect();
                 if missing.is_empty() {
-                    let header = Self::new(schema, delimiter, row, reader.position().byte())?;
+                    let mut header = Self::new(schema, delimiter, row, reader.position().byte())?;
+                    let field_count = header.count_named_columns();
+                    if titles
+                        .iter()
+                        .chain([&header.names])
+                        .any(|row| has_several_rows(row, delimiter, field_count))
+                    {
+                        return Err("the header or a row above it has an unclosed quote".into());
+                    }
                     titles.iter().try_for_each(|title| header.check_title(schema, title))?;
                     return Ok(header);
                 }
@@ -98,30 +121,43 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
             }
             *field = matches.first().copied();
         }
+        let present = schema.columns.iter().zip(fields).filter(|(_, field)| field.is_some());
+        let present_names: Vec<_> = present.flat_map(|(column, _)| column.iter_names()).collect();
         let (mut unknown_indexes, mut book_date_indexes) = (Vec::new(), Vec::new());
         for (index, name) in names.iter().enumerate() {
             let name = String::from_utf8_lossy(name);
             if BOOK_DATE_NAMES.iter().any(|date_name| is_same_name(date_name, &name)) {
                 book_date_indexes.push(index);
             } else if !fields.iter().flatten().any(|field| field.index == index)
-                && !is_ignored(name.trim(), index, schema.ignored_columns)
+                && !is_ignored(name.trim(), schema.ignored_columns, &present_names)
             {
                 unknown_indexes.push(index);
             }
         }
-        Ok(Self { delimiter, names, fields, unknown_indexes, book_date_indexes, end: end as usize })
+        Ok(Self {
+            delimiter,
+            names,
+            fields,
+            unknown_indexes,
+            book_date_indexes,
+            title_currencies: Vec::new(),
+            end: end as usize,
+        })
     }
 
     /// A row above the header is skipped, so it must be neither data nor a statement of a unit.
-    fn check_title(&self, schema: &Schema<COLUMN_COUNT>, title: &ByteRecord) -> Result<(), String> {
+    fn check_title(
+        &mut self,
+        schema: &Schema<COLUMN_COUNT>,
+        title: &ByteRecord,
+    ) -> Result<(), String> {
         let fields: Vec<_> = title.iter().map(String::from_utf8_lossy).collect();
         let text = fields.join(&char::from(self.delimiter).to_string());
         let mut columns = schema.columns.iter().zip(self.fields).take(schema.required_count);
         let has_required_values = columns.all(|(column, field)| {
             let value = field.and_then(|field| title.get(field.index)).unwrap_or_default();
-            let is_number = |mark| parse_formatted_number(value, mark).is_ok();
             match column.is_number {
-                true => is_number(DecimalMark::Point) || is_number(DecimalMark::Comma),
+                true => is_number(value),
                 false => !value.trim_ascii().is_empty(),
             }
         });
@@ -130,7 +166,9 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
                 "the row {text:?} is above the header; move the header to the top"
             ));
         }
-        match split_words(&text).find(|word| SCALE_WORDS.contains(&&word[..])) {
+        let words = fields.join(" ");
+        self.title_currencies.extend(list_currencies(&words));
+        match find_scale_word(&words) {
             Some(word) => Err(format!(
                 "the title {text:?} may state the unit {word}; write the numbers in full, and \
                  remove the title"
@@ -146,19 +184,25 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
     }
 }
 
-/// A first column without a name has row numbers.
-fn is_ignored(name: &str, index: usize, ignored_columns: &[&str]) -> bool {
-    let last_word = split_words(name).last().unwrap_or_default();
+/// `present_names` are those of the schema's columns that the file has.
+fn is_ignored(name: &str, ignored_columns: &[&str], present_names: &[&str]) -> bool {
+    let is_among = |names: &[&str], name: &str| names.iter().any(|it| is_same_name(it, name));
+    let is_descriptive = |word: &String| DESCRIPTIVE_WORDS.contains(&&word[..]);
+    let is_qualifier = |word: &String| is_descriptive(word) || QUALIFIERS.contains(&&word[..]);
+    let words: Vec<_> = split_words(name).collect();
     name.starts_with('#')
-        || name.is_empty() && index == 0
-        || DESCRIPTIVE_WORDS.contains(&&last_word[..])
-        || ignored_columns.iter().any(|ignored| is_same_name(ignored, name))
+        || is_among(ignored_columns, name)
+        || words.split_last().is_some_and(|(last, stem)| {
+            let is_known = |names| is_among(names, &stem.concat());
+            is_descriptive(last)
+                && (stem.iter().all(is_qualifier)
+                    || is_known(ignored_columns)
+                    || is_known(present_names))
+        })
 }
 
 fn find_fields(names: &ByteRecord, column: &Column) -> Vec<Field> {
-    let is_column = |name: &str| {
-        [column.name].iter().chain(column.aliases).any(|expected| is_same_name(expected, name))
-    };
+    let is_column = |name: &str| column.iter_names().any(|expected| is_same_name(expected, name));
     let fields = names.iter().enumerate().filter_map(|(index, name)| {
         let name = str::from_utf8(name).ok().filter(|name| name.len() <= MAX_NAME_BYTES)?.trim();
         let unit = match split_unit(name) {

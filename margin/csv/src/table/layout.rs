@@ -8,12 +8,14 @@ use std::sync::Arc;
 use csv::ByteRecord;
 
 use super::cell::{Cell, ColumnFormat, Row, quote_value};
-use super::chunk::{Chunk, count_lines, create_reader, read_record};
+use super::chunk::{Chunk, create_reader, read_record};
 use super::header::Header;
 use super::number::{DecimalMark, Number, parse_formatted_number, parse_plain_number};
+use super::shape::{RowShape, UNCLOSED_QUOTE, has_several_rows};
+use super::totals::{is_totals_label, is_totals_row};
 use super::unit::{BookCurrency, Unit};
 use crate::report::{ErrorKind, ErrorReport};
-use crate::schema::{CURRENCY, Schema, is_totals_label};
+use crate::schema::{CURRENCY, POSITIONS, Schema};
 use crate::text::TEXT_PREFIX;
 
 /// Where a file has the columns of its schema, and how it writes numbers.
@@ -21,7 +23,10 @@ pub(crate) struct Layout<const COLUMN_COUNT: usize> {
     pub path: PathBuf,
     schema: &'static Schema<COLUMN_COUNT>,
     header: Header<COLUMN_COUNT>,
-    min_field_count: usize,
+    shape: RowShape,
+    is_export: bool,
+    /// Whether a row that defines a name such as `Total GSI` may be a totals row instead.
+    refuses_totals_labels: bool,
     formats: [ColumnFormat; COLUMN_COUNT],
     first_row: ByteRecord,
     currency: Arc<BookCurrency>,
@@ -34,8 +39,8 @@ pub(crate) struct TableSummary {
     row_count: u64,
     /// The sum of the schema's `total_column`, or `None` after an invalid row.
     sum: Option<Number>,
-    /// The line number and value of the first totals row.
-    stated_total: Option<(u64, Number)>,
+    /// The line number and value of the first totals row, and of the first with another value.
+    stated_totals: Vec<(u64, Number)>,
 }
 
 impl TableSummary {
@@ -47,7 +52,14 @@ impl TableSummary {
         self.errors.append(other.errors);
         self.row_count += other.row_count;
         self.add_value(other.sum);
-        self.stated_total = self.stated_total.or(other.stated_total);
+        other.stated_totals.into_iter().for_each(|(row, total)| self.add_total(|| row, total));
+    }
+
+    fn add_total(&mut self, get_row: impl FnOnce() -> u64, total: Number) {
+        let totals = &mut self.stated_totals;
+        if totals.len() < 2 && !totals.iter().any(|&(_, first)| first.has_same_value(total)) {
+            totals.push((get_row(), total));
+        }
     }
 
     fn add_value(&mut self, value: Option<Number>) {
@@ -56,17 +68,19 @@ impl TableSummary {
 }
 
 impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
-    /// `sample` has the first rows. The first decimal mark in them is that of the file, and the first
-    /// currency becomes that of the book unless it has one.
+    /// `sample` has the first whole rows. The first decimal mark in them is that of the file, and the
+    /// first currency becomes that of the book unless it has one.
     pub(super) fn new(
         path: PathBuf,
         schema: &'static Schema<COLUMN_COUNT>,
         header: Header<COLUMN_COUNT>,
         sample: &[u8],
         currency: Arc<BookCurrency>,
+        export_format: Option<u32>,
     ) -> Self {
         let fields = schema.columns.iter().zip(header.fields);
         let fields: Vec<_> = fields.filter_map(|(column, field)| Some((column, field?))).collect();
+        let mut shape = RowShape::new(&header, fields.clone(), schema.required_count);
         // A conflict is reported for each row, once that is parsed.
         let record_unit = |unit: Unit| _ = currency.check_unit(unit);
         fields.iter().filter_map(|(_, field)| field.unit).for_each(record_unit);
@@ -76,8 +90,11 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             if is_empty_row(&record) || record == header.names {
                 continue;
             }
-            if first_row.is_empty() {
-                first_row = record.clone();
+            if schema.total_column.is_none() || !is_totals_row(&record, &fields) {
+                shape.add_sample(&record);
+                if first_row.is_empty() {
+                    first_row = record.clone();
+                }
             }
             for (column, field) in &fields {
                 let bytes = record.get(field.index).unwrap_or_default().trim_ascii();
@@ -103,8 +120,22 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             mark: inferred_mark.unwrap_or(default_mark),
             is_mark_assumed: inferred_mark.is_none(),
         });
-        let min_field_count = header.count_named_columns();
-        Self { path, schema, header, min_field_count, formats, first_row, currency }
+        // A position only refers to names, so a label that no other file defines is an error anyway.
+        let refuses_totals_labels = schema.total_column.is_some()
+            && schema.file_name != POSITIONS.file_name
+            && export_format.is_none_or(|version| version >= 4);
+        let is_export = export_format.is_some();
+        Self {
+            path,
+            schema,
+            header,
+            shape,
+            is_export,
+            refuses_totals_labels,
+            formats,
+            first_row,
+            currency,
+        }
     }
 
     pub fn file_name(&self) -> &'static str {
@@ -127,7 +158,8 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         mut handle_row: impl FnMut([Cell; COLUMN_COUNT]) -> Option<Number>,
     ) -> TableSummary {
         let mut reader = create_reader(&chunk.bytes, self.header.delimiter);
-        let (mut record, mut previous) = (ByteRecord::new(), ByteRecord::new());
+        let mut record = ByteRecord::new();
+        let field_count = self.header.count_named_columns();
         let (mut summary, errors) = (TableSummary::new(), RefCell::default());
         while read_record(&mut reader, &mut record) {
             let start = record.position().map_or(0, |position| position.byte() as usize);
@@ -137,79 +169,67 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             if is_empty || record == self.header.names {
                 continue;
             }
-            let row = Row { record: &record, currency: &self.currency, errors: &errors };
+            let row = Row {
+                record: &record,
+                currency: &self.currency,
+                is_export: self.is_export,
+                errors: &errors,
+            };
             let cells = self.formats.each_ref().map(|format| Cell::new(&row, format));
-            if let Some(column) = self.schema.total_column.filter(|_| is_totals_row(&record)) {
-                if summary.stated_total.is_none() && !cells[column].is_empty() {
-                    let total = cells[column].parse_total();
-                    summary.stated_total = total.map(|total| (chunk.get_row(start), total));
+            let is_total = |_: &usize| is_totals_row(&record, &self.shape.columns);
+            if !self.is_export && has_several_rows(&record, self.header.delimiter, field_count) {
+                row.reject(UNCLOSED_QUOTE, ", or a quoted field with several rows");
+                summary.row_count += 1;
+                summary.add_value(None);
+            } else if let Some(column) = self.schema.total_column.filter(is_total) {
+                if let Some(Some(total)) = cells[column].parse_optional(Cell::parse_money) {
+                    summary.add_total(|| chunk.get_row(start), total);
                 }
             } else {
                 let is_last = reader.position().byte() as usize == chunk.bytes.len();
                 let is_complete = (!is_last
-                    || self.check_last_row(&row, &chunk.bytes[start..], &previous))
-                    && self.check_fields(&row);
+                    || self.shape.check_last_row(&row, &chunk.bytes[start..]))
+                    && self.check_fields(&row)
+                    && self.check_name(cells[0]);
                 summary.row_count += 1;
                 summary.add_value(if is_complete { handle_row(cells) } else { None });
             }
             for (kind, message) in errors.borrow_mut().drain(..) {
                 summary.errors.add_row_error(&self.path, kind, || (chunk.get_row(start), message));
             }
-            std::mem::swap(&mut record, &mut previous);
         }
         summary
     }
 
-    /// A last row without a line break may be cut short within its last field. That is ruled out if
-    /// the field has a closing character, or is text that is as long as in the previous row.
-    fn check_last_row(&self, row: &Row, bytes: &[u8], previous: &ByteRecord) -> bool {
-        // The parser lets an unclosed quote take all remaining rows as one field.
-        let has_odd_quote_count = memchr::memchr_iter(b'"', bytes).count() % 2 == 1;
-        let is_terminated = matches!(bytes.last(), Some(b'\n' | b'\r'));
-        if has_odd_quote_count && (!is_terminated || count_lines(bytes.trim_ascii()) > 0) {
-            row.reject("the row has an unclosed quote", "");
-            return false;
+    /// Returns whether `name`, the row's first column, cannot be the label of a total.
+    #[inline]
+    fn check_name(&self, name: Cell) -> bool {
+        let is_label = self.refuses_totals_labels && is_totals_label(name.bytes());
+        if is_label {
+            let advice =
+                format_args!("; remove it, or if this is a name, put {TEXT_PREFIX} before it");
+            name.reject_with::<()>("the row may be a total", advice);
         }
-        let index = row.record.len() - 1;
-        let mut columns = self.schema.columns.iter().zip(self.header.fields);
-        let is_number = columns.any(|(column, field)| {
-            column.is_number && field.is_some_and(|field| field.index == index)
-        });
-        let is_shorter = row.record[index].len() < previous.get(index).unwrap_or_default().len();
-        let is_closed = matches!(bytes.last(), Some(b'"' | b'%' | b')'));
-        if !is_terminated && !is_closed && (is_number || is_shorter) {
-            let value = quote_value(&row.record[index]);
-            let detail = format_args!(
-                " after {value}, without a line break; if the row is complete, add the line break"
-            );
-            row.reject("the file may be cut short: it ends", detail);
-            return false;
-        }
-        true
+        !is_label
     }
 
     /// Returns whether the row's fields line up with the header.
     fn check_fields(&self, row: &Row) -> bool {
+        if !self.shape.check_field_count(row) {
+            return false;
+        }
         let (record, names) = (row.record, &self.header.names);
-        let (actual, expected) = (record.len(), self.min_field_count);
-        let has_value = |field: &[u8]| !field.trim_ascii().is_empty();
-        if actual < expected {
-            let detail = format_args!(": it has {actual} fields, and the header has {expected}");
-            row.reject("the row is cut short", detail);
-            return false;
-        }
-        if actual > expected && record.iter().skip(expected).any(has_value) {
-            let detail = format_args!(
-                ": {actual}, and the header has {expected}; quote values that contain the delimiter"
-            );
-            row.reject("the row has too many fields", detail);
-            return false;
-        }
+        let has_value = |&index: &usize| {
+            let value = record.get(index).unwrap_or_default().trim_ascii();
+            // A first column without a name may have row numbers.
+            let is_row_number = index == 0
+                && names[0].trim_ascii().is_empty()
+                && value.iter().all(u8::is_ascii_digit);
+            !value.is_empty() && !is_row_number
+        };
         let unknown_indexes = self.header.unknown_indexes.iter().copied();
-        let unknown_names: Vec<_> = unknown_indexes
-            .filter(|&index| record.get(index).is_some_and(has_value))
-            .map(|index| quote_value(&names[index]))
-            .collect();
+        let unknown_names: Vec<_> =
+            unknown_indexes.filter(has_value).map(|index| quote_value(&names[index])).collect();
         if !unknown_names.is_empty() {
             let detail = format_args!(
                 ": {}; if a column only describes the row, start its name with #",
@@ -241,19 +261,27 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
     /// data rows.
     pub fn finish_file(&self, mut summary: TableSummary, errors: &mut ErrorReport) -> u64 {
         self.check_total(&mut summary);
+        if let Some(name) =
+            self.header.title_currencies.iter().find(|name| !self.currency.has_name(name))
+        {
+            let message = format_args!(
+                "a title may state the currency {name}, but the columns and cells state {}; state the \
+                 currency in a column, or remove the title",
+                self.currency.get_code().unwrap_or("none")
+            );
+            errors.add_file_error(&self.path, "title", message);
+        }
         errors.append(summary.errors);
         summary.row_count
     }
 
     fn check_total(&self, summary: &mut TableSummary) {
-        let (Some(column), Some(sum), Some((row, total))) =
-            (self.schema.total_column, summary.sum, summary.stated_total)
-        else {
-            return;
-        };
-        let scale = sum.scale.max(total.scale);
-        if sum.rescale(scale) != total.rescale(scale) {
-            let kind = ErrorKind { column: self.schema.columns[column].name, cause: "total" };
+        let (Some(column), Some(sum)) = (self.schema.total_column, summary.sum) else { return };
+        for &(row, total) in
+            summary.stated_totals.iter().filter(|(_, total)| !total.has_same_value(sum))
+        {
+            let kind =
+                ErrorKind { column: self.schema.columns[column].name, cause: "total".into() };
             let message = format!(
                 "the totals row has {} {total}, but the rows sum to {sum}; if it is not the total \
                  of the file, remove it, or put {TEXT_PREFIX} before a name that it starts with",
@@ -266,12 +294,4 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
 
 fn is_empty_row(record: &ByteRecord) -> bool {
     record.as_slice().trim_ascii().is_empty()
-}
-
-fn is_totals_row(record: &ByteRecord) -> bool {
-    record
-        .iter()
-        .map(<[u8]>::trim_ascii)
-        .find(|field| !field.is_empty())
-        .is_some_and(is_totals_label)
 }

@@ -6,6 +6,9 @@ mod chunk;
 mod header;
 mod layout;
 mod number;
+mod shape;
+mod title;
+mod totals;
 mod unit;
 
 use std::path::PathBuf;
@@ -16,6 +19,7 @@ pub(crate) use chunk::{Chunk, ChunkReader};
 use header::Header;
 pub(crate) use layout::{Layout, TableSummary};
 pub(crate) use number::Number;
+pub(crate) use totals::is_totals_label;
 pub(crate) use unit::{BookCurrency, Unit};
 
 use crate::report::ErrorReport;
@@ -27,16 +31,18 @@ pub(crate) struct Table<const COLUMN_COUNT: usize> {
 }
 
 impl<const COLUMN_COUNT: usize> Table<COLUMN_COUNT> {
-    /// Reads the header. An error is the cause.
+    /// Reads the header. `export_format` is the format version of an export. An error is the cause.
     pub fn open(
         path: PathBuf,
         schema: &'static Schema<COLUMN_COUNT>,
         currency: Arc<BookCurrency>,
+        export_format: Option<u32>,
     ) -> Result<Self, String> {
         let mut chunks = ChunkReader::open(&path).map_err(|error| error.to_string())?;
         let header = Header::find(schema, chunks.peek_bytes())?;
         chunks.skip_bytes(header.end);
-        let layout = Layout::new(path, schema, header, chunks.peek_bytes(), currency);
+        let sample = chunks.peek_rows(header.delimiter);
+        let layout = Layout::new(path, schema, header, sample, currency, export_format);
         Ok(Self { layout, chunks })
     }
 

@@ -32,6 +32,11 @@ impl Number {
         }
     }
 
+    pub fn has_same_value(self, other: Self) -> bool {
+        let scale = self.scale.max(other.scale);
+        self.rescale(scale) == other.rescale(scale)
+    }
+
     #[inline]
     pub fn checked_add(self, other: Self) -> Option<Self> {
         let scale = self.scale.max(other.scale);
@@ -133,6 +138,13 @@ pub(crate) fn parse_formatted_number(
         }
     };
     Ok((number, unit))
+}
+
+/// Whether `bytes` is a number under either decimal mark.
+pub(super) fn is_number(bytes: &[u8]) -> bool {
+    [DecimalMark::Point, DecimalMark::Comma]
+        .into_iter()
+        .any(|mark| parse_formatted_number(bytes, mark).is_ok())
 }
 
 /// Whether `bytes` may be a price in points and fractions, such as `110'165` for 110 and 16.5/32.

@@ -67,6 +67,11 @@ impl BookCurrency {
         self.code().or_else(|| CURRENCIES.iter().find(has_stated_symbol).map(|&(code, _)| code))
     }
 
+    /// Whether `name` is the code or the symbol of the book's currency.
+    pub(super) fn has_name(&self, name: &str) -> bool {
+        self.get_code().is_some_and(|code| code == name || has_symbol(code, name))
+    }
+
     fn code(&self) -> Option<&str> {
         self.code.get().map(String::as_str)
     }

@@ -1,12 +1,15 @@
 //! What the tests and the fuzz target share.
 
+// Each test binary uses a different part of this module.
+#![allow(dead_code)]
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Mutex;
 
 use selex_margin::{MARKET_OBJECT, Margin, MarketData, MarketView, Portfolio, is_portfolio_object};
 use selex_margin_csv::{CsvError, Import, ImportedClient};
-use selex_types::ClientId;
+use selex_types::{ClientId, Object, ObjectId};
 
 pub const POSITIONS: &str = "portfolio,instrument,quantity\n7,1,-5\n9,0,3\n7,0,1200\n";
 
@@ -20,6 +23,7 @@ pub struct Book {
     pub clients: BTreeMap<ClientId, ImportedClient>,
     pub totals: String,
     pub warnings: String,
+    pub objects: BTreeMap<ObjectId, Object>,
 }
 
 /// Returns `scenarios.csv` with a class for each name, whose shocks are `size` up and down.
@@ -74,5 +78,25 @@ pub fn import_directory(directory: &Path) -> Result<Book, String> {
     }
     let market = MarketData::decode(&objects[&MARKET_OBJECT]).unwrap();
     let warnings = totals.warnings.format_lines().join("\n").replace(&prefix, "");
-    Ok(Book { market, portfolios, margins, clients, totals: totals.to_string(), warnings })
+    Ok(Book { market, portfolios, margins, clients, totals: totals.to_string(), warnings, objects })
+}
+
+#[track_caller]
+pub fn assert_error(result: Result<Book, String>, expected: &str) {
+    let error = result.unwrap_err();
+    assert!(error.contains(expected), "no {expected:?} in {error}");
+}
+
+pub fn import_file(name: &str, text: &str) -> Result<Book, String> {
+    import_files(&[(name, text.as_bytes())])
+}
+
+/// `fields` are the manifest's last lines.
+pub fn import_export(version: u32, fields: &str, files: &[(&str, &[u8])]) -> Result<Book, String> {
+    let root = "0".repeat(64);
+    let manifest = format!(
+        "format_version = {version}\nheight = 1\nsequence = 1\nroot = '{root}'\n\
+         price_version = 0\n{fields}"
+    );
+    import_files(&[files, &[("manifest.toml", manifest.as_bytes())]].concat())
 }

@@ -3,7 +3,9 @@
 use super::trading::Order;
 use super::{Account, Execution};
 use crate::trade_table::TradeRecord;
-use crate::{Decimal, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState};
+use crate::{
+    Decimal, LotCredit, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState,
+};
 
 /// The new terms of a trade.
 #[derive(Clone, Copy)]
@@ -143,8 +145,7 @@ impl Execution<'_> {
     ) -> Result<(), MarginError> {
         let original =
             self.create_order_at_index(record.instrument, record.quantity, Some(record.price))?;
-        let is_pending = record.settlement_count == account.portfolio.summary.settlement_count;
-        let original_credit = if is_pending { record.contract_credit } else { 0 };
+        let original_credit = find_pending_credit(account, trade_id, record);
         let credit = original.compute_total_credit(original_credit);
         let mut balance = self.compute_balance(account);
         balance.remove_trade(original.quote, original.quantity, original.value, credit);
@@ -153,10 +154,7 @@ impl Execution<'_> {
             let contract_credit = self.compute_corrected_credit(original, original_credit, order);
             let credit = order.compute_total_credit(contract_credit);
             balance.add_trade(order.quote, order.quantity, order.value, credit);
-            lots.push(self.create_lot(order, Some(trade_id), kind));
-            let state =
-                if kind == LotKind::Booked { TradeState::Booked } else { TradeState::Cleared };
-            self.retain_trade(account, trade_id, order, contract_credit, state)?;
+            lots.push(self.record_trade(account, trade_id, order, contract_credit, kind)?);
         } else {
             self.retain_trade(account, trade_id, original, 0, TradeState::Cancelled)?;
         }
@@ -183,6 +181,17 @@ impl Execution<'_> {
         }
         (original_credit + (original.value - corrected.value) * sign).clamp(0, credit)
     }
+}
+
+/// Returns the trade's pending credit per contract. Before revision 3, only `record` had it.
+fn find_pending_credit(account: &Account, trade_id: &Name, record: TradeRecord) -> i64 {
+    let credit = account.portfolio.find_lot(trade_id).and_then(|(_, lot)| lot.credit);
+    let credit = credit.unwrap_or(LotCredit {
+        contract_value: record.contract_credit,
+        settlement_count: record.settlement_count,
+    });
+    let is_pending = credit.settlement_count == account.portfolio.summary.settlement_count;
+    if is_pending { credit.contract_value } else { 0 }
 }
 
 /// Returns the status of an amendment if `records` alone show that it changes nothing.

@@ -1,5 +1,7 @@
 //! The operations that move money: deposits, withdrawals, close-out and porting.
 
+use selex_service::Revision;
+
 use super::{Account, Execution};
 use crate::authorization::is_reduce_only;
 use crate::limits::{MAX_COLLATERAL, MAX_RECORD_COUNT};
@@ -52,7 +54,7 @@ impl Execution<'_> {
         source: &mut Account,
         destination: &mut Account,
     ) -> Result<ReplyBody, MarginError> {
-        let (status, [margin, destination_margin]) =
+        let (status, margin, destination_margin) =
             self.move_positions(source, destination, |_, balance| balance.take_positions())?;
         Ok(ReplyBody::CloseOut { status, margin, destination_margin: Some(destination_margin) })
     }
@@ -62,7 +64,7 @@ impl Execution<'_> {
         source: &mut Account,
         destination: &mut Account,
     ) -> Result<ReplyBody, MarginError> {
-        let (status, [source_margin, destination_margin]) =
+        let (status, source_margin, destination_margin) =
             self.move_positions(source, destination, |source, balance| {
                 source.end_pending_credits();
                 balance.funds.reservations.clear();
@@ -78,23 +80,28 @@ impl Execution<'_> {
         source: &mut Account,
         destination: &mut Account,
         take_balance: impl FnOnce(&mut Account, &mut Balance) -> Balance,
-    ) -> Result<(Status, [Margin; 2]), MarginError> {
+    ) -> Result<(Status, Margin, Option<Margin>), MarginError> {
         let lots = source.portfolio.list_netted_lots(&self.market);
         let mut source_balance = self.compute_balance(source);
         let mut destination_balance = self.compute_balance(destination);
-        let has_space = destination.portfolio.get_record_count() + lots.len() <= MAX_RECORD_COUNT;
+        let has_space = MAX_RECORD_COUNT
+            .checked_sub(lots.len())
+            .is_some_and(|max_count| self.fits_record_count(destination, max_count));
         if has_space {
             destination_balance.add_balance(&take_balance(source, &mut source_balance));
         }
-        let margins =
-            [self.compute_margin(&source_balance)?, self.compute_margin(&destination_balance)?];
+        let source_margin = self.compute_margin(&source_balance)?;
+        let destination_margin = match self.compute_margin(&destination_balance) {
+            Err(_) if self.revision >= Revision::R3 => None,
+            result => Some(result?),
+        };
         if !has_space {
-            return Ok((Status::PortfolioFull, margins));
+            return Ok((Status::PortfolioFull, source_margin, destination_margin));
         }
         source.portfolio.close_lots();
         self.write_changes(source, source_balance, &[]);
         self.write_changes(destination, destination_balance, &lots);
-        Ok((Status::Applied, margins))
+        Ok((Status::Applied, source_margin, destination_margin))
     }
 }
 

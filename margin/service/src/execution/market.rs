@@ -9,7 +9,7 @@ use selex_service::{Context, ObjectView, Revision, Timestamp};
 use super::scenarios::{check_omissions, set_risk_class};
 use super::settlement::{finish_settlement, start_settlement};
 use crate::limits::{MAX_LISTED_INSTRUMENT_COUNT, RISK_CLASS_COUNT, SCENARIO_COUNT};
-use crate::market::{Quote, StoredMarket, encode_saved_values};
+use crate::market::{Quote, SavedValues, StoredMarket, encode_saved_values};
 use crate::operation::create_risk_class;
 use crate::{Instrument, MarginError, MarketView, Name, Operation, PriceUpdate, ReplyBody, Status};
 
@@ -87,11 +87,17 @@ pub(super) fn execute_operation(
                 let classes = market.list_risk_classes()?;
                 check_omissions(&classes, &class, shocks_bp.len(), price_band_bp.is_some())?;
             }
-            change_sections(object, max_bytes, |sections| set_risk_class(sections, class))?;
+            change_sections(object, max_bytes, |sections| {
+                set_risk_class(sections, class, context.revision)
+            })?;
             Ok(ReplyBody::SetScenarios { status: Status::Applied })
         }
-        Operation::StartSettlement { settlement_id } => start_settlement(object, *settlement_id),
-        Operation::FinishSettlement { settlement_id } => finish_settlement(object, *settlement_id),
+        Operation::StartSettlement { settlement_id } => {
+            start_settlement(object, *settlement_id, context.revision)
+        }
+        Operation::FinishSettlement { settlement_id } => {
+            finish_settlement(object, *settlement_id, context.revision)
+        }
         _ => unreachable!("every other operation names a portfolio"),
     }
 }
@@ -149,32 +155,33 @@ fn write_quotes(
     let market = MarketView::from_view(object)?;
     let mut header = market.header;
     header.price_time = price_time.unwrap_or(header.price_time);
-    let mut saved_values = market.load_saved_values();
-    if header.settlement.is_open {
+    let mut new_values = SavedValues::new();
+    if header.has_settlement_prices() {
         for &(index, quote) in quotes {
             let previous_value = market.get_quote(index).value;
-            if quote.value != previous_value {
-                saved_values.entry(index).or_insert(previous_value);
+            if quote.value != previous_value && market.find_saved_value(index).is_none() {
+                new_values.insert(index, previous_value);
             }
         }
     }
-    let has_new_saved_values = saved_values.len() > header.saved_value_count as usize;
-    header.saved_value_count = saved_values.len() as u32;
+    header.saved_value_count += new_values.len() as u32;
     let is_patchable = !market.has_format_1() && header.get_object_bytes() <= max_bytes;
     let patches: Option<Vec<_>> =
         quotes.iter().map(|&(index, quote)| market.encode_quote_patch(index, quote)).collect();
     let Some(patches) = patches.filter(|_| is_patchable) else {
         return change_sections(object, max_bytes, |sections| {
             sections.header = header;
-            sections.saved_values = saved_values;
+            sections.saved_values.extend(new_values);
             quotes.iter().for_each(|&(index, quote)| sections.quotes[index as usize] = quote);
             Ok(())
         });
     };
+    let saved_values = (!new_values.is_empty()).then(|| market.load_saved_values());
     header.price_version = header.price_version.wrapping_add(1);
     object.write_at(0, &selex_types::encode(&header));
     patches.iter().for_each(|(offset, bytes)| object.write_at(*offset, bytes));
-    if has_new_saved_values {
+    if let Some(mut saved_values) = saved_values {
+        saved_values.extend(new_values);
         object.resize(header.get_saved_values_offset());
         object.append(&encode_saved_values(&saved_values));
     }
@@ -189,7 +196,12 @@ fn change_sections(
     let mut sections = MarketView::from_view(object)?.load_sections()?;
     change(&mut sections)?;
     sections.header.price_version = sections.header.price_version.wrapping_add(1);
-    sections.write_object(object, max_bytes).map_err(|error| match error {
+    let mut result = sections.write_object(object, max_bytes);
+    if result.is_err() && std::mem::take(&mut sections.header.has_finished_prices) {
+        sections.saved_values.clear();
+        result = sections.write_object(object, max_bytes);
+    }
+    result.map_err(|error| match error {
         MarginError::MarketFull { .. } if !sections.saved_values.is_empty() => {
             MarginError::SettlementPricesFull(sections.header.settlement.id)
         }

@@ -10,7 +10,7 @@ mod settlement;
 mod trading;
 
 use selex_service::{Caller, Context, ObjectView, Revision, Timestamp};
-pub use settlement::SettlementPreview;
+pub use settlement::{SettlementPreview, open_imported_settlement};
 
 use crate::authorization::may_access;
 use crate::cost::Filler;
@@ -39,11 +39,18 @@ pub(crate) fn execute_operation(
         owners,
         body,
         running_time: (context.revision >= Revision::R2).then_some(context.running_time.0),
+        settlement: None,
     };
     if others.is_empty() {
         let body = market::execute_operation(operation, market, context)?;
-        let price_version = get_price_version(operation, &MarketView::from_view(market)?);
-        return Ok(create_reply(price_version, 0, Vec::new(), body));
+        let market = MarketView::from_view(market)?;
+        let has_settlement =
+            context.revision >= Revision::R3 && matches!(operation, Operation::GetMarket {});
+        let reply = create_reply(get_price_version(&body, &market)?, 0, Vec::new(), body);
+        return Ok(Reply {
+            settlement: has_settlement.then_some(market.header.settlement),
+            ..reply
+        });
     }
     let execution = Execution {
         caller: context.caller,
@@ -53,9 +60,9 @@ pub(crate) fn execute_operation(
         logic_version: context.logic_version.0,
         market: MarketView::from_view(market)?,
     };
-    let price_version = get_price_version(operation, &execution.market);
     let mut accounts = execution.open_accounts(operation, others)?;
     let body = execution.dispatch_operation(operation, &mut accounts)?;
+    let price_version = get_price_version(&body, &execution.market)?;
     let owners = accounts.iter().map(|account| account.portfolio.summary.owner.0).collect();
     let record_counts = accounts.iter().map(|account| account.portfolio.get_record_count());
     let spent_ns = cost::estimate_execution_ns(operation, record_counts);
@@ -63,21 +70,23 @@ pub(crate) fn execute_operation(
     Ok(create_reply(price_version, work_result, owners, body))
 }
 
-fn get_price_version(operation: &Operation, market: &MarketView) -> u64 {
-    match operation {
-        Operation::StartSettlement { .. }
-        | Operation::ReportSettlement { .. }
-        | Operation::FinishSettlement { .. } => market.header.settlement.price_version,
+fn get_price_version(body: &ReplyBody, market: &MarketView) -> Result<u64, MarginError> {
+    Ok(match *body {
+        ReplyBody::StartSettlement { settlement_id, .. }
+        | ReplyBody::ReportSettlement { settlement_id, .. }
+        | ReplyBody::FinishSettlement { settlement_id, .. } => {
+            market.find_settlement(settlement_id)?.price_version
+        }
         _ => market.header.price_version,
-    }
+    })
 }
 
 /// One request's execution on portfolios, at one price version.
 struct Execution<'a> {
     caller: Caller,
-    /// The block time, by which reservations expire.
+    /// The block time.
     now: Timestamp,
-    /// The time by which trade identifiers expire.
+    /// The time by which trade identifiers expire. A reservation expires by both.
     running_time: Timestamp,
     revision: Revision,
     logic_version: u32,
@@ -91,6 +100,8 @@ struct Account<'a> {
     trade_table: Option<&'a mut ObjectView>,
     /// The table in which revision 1 retained that identifier, unless it is `trade_table`.
     legacy_trade_table: Option<&'a ObjectView>,
+    /// The table of the request's order identifier, unless it is `trade_table`.
+    order_table: Option<&'a mut ObjectView>,
 }
 
 impl Execution<'_> {
@@ -116,10 +127,14 @@ impl Execution<'_> {
         }
         let names = operation.list_portfolios();
         let (portfolios, tables) = objects.split_at_mut(names.len());
-        let (tables, legacy_tables) = tables.split_at_mut(names.len().min(tables.len()));
+        let table_count = operation.get_trade_id().map_or(0, |_| names.len());
+        let (tables, others) = tables.split_at_mut(table_count);
+        let (legacy_tables, order_tables) = others.split_at_mut(table_count.min(others.len()));
         let (mut tables, mut legacy_tables) = (tables.iter_mut(), legacy_tables.iter());
+        let mut order_tables = order_tables.iter_mut().peekable();
         let accounts = names.into_iter().zip(portfolios).map(|(name, object)| {
             Ok(Account {
+                order_table: order_tables.next_if(|table| table.id().is_table_node_of(object.id())),
                 portfolio: self.open_portfolio(name, object)?,
                 trade_table: tables.next(),
                 legacy_trade_table: legacy_tables.next(),
@@ -145,7 +160,7 @@ impl Execution<'_> {
             let client = self.caller.client;
             return Err(MarginError::AccessDenied { client, portfolio: name.clone() });
         }
-        portfolio.summary.funds.reservations.retain(|reservation| reservation.expiry > self.now);
+        portfolio.summary.funds.reservations.retain(|reservation| !self.is_expired(reservation));
         Ok(portfolio)
     }
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use selex_service::Digest;
+use selex_service::{Digest, Revision};
 
 use super::trading::Order;
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
 use crate::limits::MAX_RESERVATION_COUNT;
-use crate::risk::{Balance, Reservation, ReservationOrigin};
+use crate::order_table::OrderKey;
+use crate::risk::{Balance, Reservation, ReservationLimits, ReservationOrigin};
 use crate::{MarginError, Name, ReplyBody, Status};
 
 fn compute_key(order_id: &Name) -> [u8; 16] {
@@ -21,6 +22,11 @@ fn find_reservation(balance: &Balance, order_id: &Name) -> Option<usize> {
 }
 
 impl Execution<'_> {
+    pub(super) fn is_expired(&self, reservation: &Reservation) -> bool {
+        reservation.expiry <= self.now
+            && reservation.limits.is_none_or(|limits| limits.running_expiry <= self.running_time)
+    }
+
     /// A firm must not end the reservation of a trade that the clearing house is about to clear.
     fn may_change(&self, reservation: &Reservation) -> bool {
         is_clearing_house(self.caller)
@@ -28,29 +34,83 @@ impl Execution<'_> {
     }
 
     /// Deducts `fill` from the reservation of `order_id`, if that has its instrument and side and
-    /// the caller may change it. Returns whether it covers the whole quantity, at its price.
+    /// the caller may change it. Returns it if it covers the whole quantity, at its price.
     pub(super) fn consume_reservation(
         &self,
         balance: &mut Balance,
         order_id: &Name,
         fill: Order,
-    ) -> bool {
-        let Some(index) = find_reservation(balance, order_id) else { return false };
+    ) -> Option<Reservation> {
+        let index = find_reservation(balance, order_id)?;
         let reservation = &mut balance.funds.reservations[index];
         let sign = reservation.quantity.signum();
         if reservation.instrument != fill.instrument
             || fill.quantity.signum() != sign
             || !self.may_change(reservation)
         {
-            return false;
+            return None;
         }
         let is_price_covered = (reservation.value - fill.value) * sign >= 0;
         let remaining = (reservation.quantity - fill.quantity) * sign;
         reservation.quantity = remaining.max(0) * sign;
+        let reservation = *reservation;
         if remaining <= 0 && !self.is_balanced() {
             balance.funds.reservations.remove(index);
         }
-        is_price_covered && remaining >= 0
+        (is_price_covered && remaining >= 0).then_some(reservation)
+    }
+
+    /// Moves the reservation of `order_id` from `balance` to the table, if it is filled.
+    pub(super) fn retain_filled_order(
+        &self,
+        account: &mut Account,
+        balance: &mut Balance,
+        order_id: Option<&Name>,
+    ) -> Result<(), MarginError> {
+        let Some(order_id) = order_id.filter(|_| self.revision >= Revision::R3) else {
+            return Ok(());
+        };
+        let index = find_reservation(balance, order_id);
+        let reservations = &mut balance.funds.reservations;
+        let Some(index) = index.filter(|&index| reservations[index].quantity == 0) else {
+            return Ok(());
+        };
+        let table = account.order_table.as_mut().or(account.trade_table.as_mut());
+        let table = table.expect("the plan names the order's table");
+        let key = OrderKey::new(account.portfolio.get_id(), order_id);
+        let result = key.insert_order(table, reservations.remove(index), self.running_time);
+        result.map_err(|_| MarginError::RetentionFull(account.portfolio.summary.name.clone()))
+    }
+
+    /// Returns the open or filled order of `order_id`, unless it has expired.
+    fn find_order(
+        &self,
+        account: &Account,
+        balance: &Balance,
+        order_id: &Name,
+    ) -> Result<Option<Reservation>, MarginError> {
+        if let Some(index) = find_reservation(balance, order_id) {
+            return Ok(Some(balance.funds.reservations[index]));
+        }
+        let Some(table) = &account.order_table else { return Ok(None) };
+        let key = OrderKey::new(account.portfolio.get_id(), order_id);
+        Ok(key.find_order(table, self.running_time)?.filter(|order| !self.is_expired(order)))
+    }
+
+    /// Returns whether a fill of `order` lowers the requirement, both before and after the fills
+    /// of all open orders.
+    fn lowers_requirement(&self, mut balance: Balance, order: Order) -> Result<bool, MarginError> {
+        let reservations = std::mem::take(&mut balance.funds.reservations);
+        let is_lowered = |mut balance: Balance| -> Result<bool, MarginError> {
+            let previous = self.compute_valuation(&balance)?.get_requirement();
+            balance.add_trade(order.quote, order.quantity, order.value, 0);
+            Ok(self.compute_valuation(&balance)?.get_requirement() < previous)
+        };
+        let mut filled = balance.clone();
+        let fills =
+            reservations.iter().map(|open| (self.market.get_quote(open.instrument), open.quantity));
+        filled.exposure.add_positions(fills);
+        Ok(is_lowered(balance)? && is_lowered(filled)?)
     }
 
     /// `has_price` is false if the order's price is merely the market's.
@@ -68,8 +128,7 @@ impl Execution<'_> {
             quantity: order.quantity,
             is_clearing_house: is_clearing_house(self.caller),
         };
-        if let Some(index) = find_reservation(&balance, order_id) {
-            let reservation = balance.funds.reservations[index];
+        if let Some(reservation) = self.find_order(account, &balance, order_id)? {
             let is_same = reservation.instrument == order.instrument
                 && reservation
                     .origin
@@ -81,6 +140,10 @@ impl Execution<'_> {
                 margin: self.format_margin(&previous),
             });
         }
+        let is_reduce_only = is_reduce_only(self.caller);
+        let may_raise_requirement = is_reduce_only
+            && self.revision >= Revision::R3
+            && !self.lowers_requirement(balance.clone(), order)?;
         let reservations = &mut balance.funds.reservations;
         if reservations.len() >= MAX_RESERVATION_COUNT {
             let Some(filled_index) = reservations.iter().position(|other| other.quantity == 0)
@@ -92,18 +155,22 @@ impl Execution<'_> {
             reservations.remove(filled_index);
         }
         let Order { instrument, quantity, value, .. } = order;
-        let expiry = self.now + Duration::from_millis(duration_ms.into());
+        let duration = Duration::from_millis(duration_ms.into());
+        let expiry = self.now + duration;
+        let limits =
+            ReservationLimits { running_expiry: self.running_time + duration, is_reduce_only };
+        let limits = (self.revision >= Revision::R3).then_some(limits);
         let key = compute_key(order_id);
         let origin = self.is_balanced().then_some(origin);
-        reservations.push(Reservation { key, instrument, quantity, value, expiry, origin });
+        reservations.push(Reservation { key, instrument, quantity, value, expiry, origin, limits });
         let valuation = self.compute_valuation(&balance)?;
         // An order that only lowers the risk reserves nothing, so it passes in deficit too.
         let is_free = valuation.get_committed() <= previous.get_committed();
         let status = if !self.has_space(account, 1)
-            || (account.is_full() && !account.portfolio.is_reduced_by(instrument, quantity))
+            || (self.is_full(account) && !account.portfolio.is_reduced_by(instrument, quantity))
         {
             Status::PortfolioFull
-        } else if is_reduce_only(self.caller) && !is_free {
+        } else if is_reduce_only && (!is_free || may_raise_requirement) {
             Status::ReduceOnly
         } else if !valuation.is_covered() && !is_free {
             Status::InsufficientMargin
@@ -129,6 +196,12 @@ impl Execution<'_> {
         };
         if !self.may_change(&balance.funds.reservations[index]) {
             return Err(MarginError::ReservedByClearingHouse(order_id.clone()));
+        }
+        if self.revision >= Revision::R3
+            && balance.funds.reservations[index].origin.is_none()
+            && !is_clearing_house(self.caller)
+        {
+            return Err(MarginError::UnknownReservationOrigin(order_id.clone()));
         }
         balance.funds.reservations.remove(index);
         let margin = self.compute_margin(&balance)?;

@@ -1,5 +1,7 @@
 //! `set_scenarios`, which adds a risk class or replaces all its parameters.
 
+use selex_service::Revision;
+
 use crate::limits::RISK_CLASS_COUNT;
 use crate::market::StoredMarket;
 use crate::{MarginError, Name, RiskClass};
@@ -39,10 +41,11 @@ fn count_scenarios(class: &RiskClass) -> usize {
 }
 
 /// A book of release 0.1 has all classes, named by their indexes. A new class replaces the last of
-/// those that has no instrument.
+/// those that has no instrument and, from revision 3 on, no scenarios.
 pub(super) fn set_risk_class(
     sections: &mut StoredMarket,
     class: RiskClass,
+    revision: Revision,
 ) -> Result<(), MarginError> {
     let classes = &mut sections.risk_classes;
     if let Some(existing) = classes.iter_mut().find(|existing| existing.name == class.name) {
@@ -52,7 +55,10 @@ pub(super) fn set_risk_class(
     } else {
         let used_mask =
             sections.quotes.iter().fold(0u64, |mask, quote| mask | 1 << quote.risk_class);
-        let is_unused = |index: usize| used_mask >> index & 1 == 0;
+        let is_unused = |index: usize| {
+            used_mask >> index & 1 == 0
+                && (revision < Revision::R3 || count_scenarios(&classes[index]) == 0)
+        };
         let index = (0..RISK_CLASS_COUNT)
             .rfind(|&index| is_unused(index) && classes[index].name == Name::Number(index as u64));
         classes[index.ok_or(MarginError::TooManyRiskClasses)?] = class;

@@ -4,9 +4,10 @@
 //! data. [`PortfolioView::open`] applies it to a portfolio before any later request sees that.
 
 use selex_service::limits::MAX_SHARED_OBJECT_BYTES;
-use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView};
+use selex_service::{Access, AccessMode, Object, ObjectId, ObjectView, Revision};
 
 use super::{Account, Execution};
+use crate::limits::RETAINED_SETTLEMENT_COUNT;
 use crate::portfolio::PortfolioView;
 use crate::risk::Balance;
 use crate::{Decimal, MARKET_OBJECT, MarginError, MarketView, Name, ReplyBody, Settlement, Status};
@@ -15,40 +16,75 @@ use crate::{Decimal, MARKET_OBJECT, MarginError, MarketView, Name, ReplyBody, Se
 pub(super) fn start_settlement(
     object: &mut ObjectView,
     settlement_id: Option<u32>,
+    revision: Revision,
 ) -> Result<ReplyBody, MarginError> {
-    let header = MarketView::from_view(object)?.header;
+    let market = MarketView::from_view(object)?;
+    let header = market.header;
     let latest = header.settlement;
     let next_id = latest.id.wrapping_add(1);
-    let settlement_id = settlement_id.unwrap_or(if latest.is_open { latest.id } else { next_id });
+    let settlement_id = settlement_id.unwrap_or(latest.get_pending_id());
     if settlement_id != next_id {
-        latest.check_id(settlement_id)?;
+        market.find_settlement(settlement_id)?;
         return Ok(ReplyBody::StartSettlement { status: Status::Unchanged, settlement_id });
     }
     if latest.is_open {
         return Err(MarginError::OpenSettlement(latest.id));
     }
     let price_version = header.price_version;
-    write_settlement(object, Settlement { id: settlement_id, price_version, is_open: true })?;
+    write_settlement(
+        object,
+        Settlement { id: settlement_id, price_version, is_open: true },
+        revision,
+    )?;
     Ok(ReplyBody::StartSettlement { status: Status::Applied, settlement_id })
 }
 
 pub(super) fn finish_settlement(
     object: &mut ObjectView,
     settlement_id: u32,
+    revision: Revision,
 ) -> Result<ReplyBody, MarginError> {
-    let latest = MarketView::from_view(object)?.header.settlement;
-    latest.check_id(settlement_id)?;
-    if !latest.is_open {
+    let settlement = MarketView::from_view(object)?.find_settlement(settlement_id)?;
+    if !settlement.is_open {
         return Ok(ReplyBody::FinishSettlement { status: Status::Unchanged, settlement_id });
     }
-    write_settlement(object, Settlement { is_open: false, ..latest })?;
+    write_settlement(object, Settlement { is_open: false, ..settlement }, revision)?;
     Ok(ReplyBody::FinishSettlement { status: Status::Applied, settlement_id })
 }
 
-fn write_settlement(object: &mut ObjectView, settlement: Settlement) -> Result<(), MarginError> {
+/// Returns the imported `market` with settlement 1 open, which started at `price_version`. The
+/// portfolios that are encoded with the result already include it.
+pub fn open_imported_settlement(market: Object, price_version: u64) -> Result<Object, MarginError> {
+    let mut market = create_market_view(market);
+    write_settlement(
+        &mut market,
+        Settlement { id: 1, price_version, is_open: true },
+        Revision::CURRENT,
+    )?;
+    Ok(market.into_object())
+}
+
+fn create_market_view(market: Object) -> ObjectView {
+    ObjectView::new(Access { object: MARKET_OBJECT, mode: AccessMode::Write }, market)
+}
+
+/// A finish cannot tell whether all portfolios have stored the settlement, so it keeps the prices.
+/// The next start needs them no longer: its amounts include those of any skipped settlement.
+fn write_settlement(
+    object: &mut ObjectView,
+    settlement: Settlement,
+    revision: Revision,
+) -> Result<(), MarginError> {
     let mut sections = MarketView::from_view(object)?.load_sections()?;
-    sections.header.settlement = settlement;
-    sections.saved_values.clear();
+    let previous = std::mem::replace(&mut sections.header.settlement, settlement);
+    if revision >= Revision::R3 && settlement.is_open && previous.id != 0 {
+        sections.earlier_price_versions.insert(0, previous.price_version);
+        sections.earlier_price_versions.truncate(RETAINED_SETTLEMENT_COUNT as usize - 1);
+    }
+    sections.header.has_finished_prices = revision >= Revision::R3 && !settlement.is_open;
+    if !sections.header.has_finished_prices {
+        sections.saved_values.clear();
+    }
     sections.write_object(object, MAX_SHARED_OBJECT_BYTES)
 }
 
@@ -58,14 +94,15 @@ impl Execution<'_> {
         account: &mut Account,
         settlement_id: u32,
     ) -> Result<ReplyBody, MarginError> {
-        self.market.header.settlement.check_id(settlement_id)?;
+        self.market.find_settlement(settlement_id)?;
         let balance = self.compute_balance(account);
         // The amount does not depend on the requirement, so it is reported even if that overflows.
         let margin = self.compute_margin(&balance).ok();
         let record = &mut account.portfolio.summary.settlement;
-        let is_repeat = record.reported_id == settlement_id;
-        let amount = record.report_amount(settlement_id);
-        let status = if is_repeat {
+        let earlier_amount = record.find_amount(settlement_id, &self.market);
+        let amount =
+            earlier_amount.unwrap_or_else(|| record.report_amount(settlement_id, self.revision));
+        let status = if earlier_amount.is_some() {
             Status::Unchanged
         } else {
             let has_changes = amount != 0 || account.portfolio.has_newly_settled_credit;
@@ -94,7 +131,7 @@ impl Execution<'_> {
         balance: Balance,
         has_changes: bool,
     ) -> Status {
-        if !has_changes && !account.is_full() {
+        if !has_changes && !account.has_full_record_count() {
             return Status::Unchanged;
         }
         account.portfolio.request_netting();
@@ -113,10 +150,11 @@ pub struct SettlementPreview {
 impl SettlementPreview {
     /// `settlement_id` is the parameter of `start_settlement`.
     pub fn new(market: Object, settlement_id: Option<u32>) -> Result<Self, MarginError> {
-        let access = Access { object: MARKET_OBJECT, mode: AccessMode::Write };
-        let mut market = ObjectView::new(access, market);
-        start_settlement(&mut market, settlement_id)?;
-        let settlement = MarketView::from_view(&market)?.header.settlement;
+        let latest = MarketView::new(&market)?.header.settlement;
+        let settlement_id = settlement_id.unwrap_or(latest.get_pending_id());
+        let mut market = create_market_view(market);
+        start_settlement(&mut market, Some(settlement_id), Revision::CURRENT)?;
+        let settlement = MarketView::from_view(&market)?.find_settlement(settlement_id)?;
         Ok(Self { settlement, market: market.into_object() })
     }
 
@@ -128,8 +166,10 @@ impl SettlementPreview {
     ) -> Result<(Name, Decimal), MarginError> {
         let market = MarketView::new(&self.market)?;
         let mut object = ObjectView::new(Access { object: id, mode: AccessMode::Read }, object);
-        let mut summary = PortfolioView::open(&mut object, &market)?.summary;
-        let amount = summary.settlement.report_amount(self.settlement.id);
+        let summary = PortfolioView::open(&mut object, &market)?.summary;
+        let record = summary.settlement;
+        let amount =
+            record.find_amount(self.settlement.id, &market).unwrap_or(record.unreported_amount);
         Ok((summary.name, market.get_unit().format_amount(amount)))
     }
 }

@@ -1,5 +1,7 @@
 //! Orders, trades and transfers. One function decides them all, so a check and a booking agree.
 
+use selex_service::Revision;
+
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
 use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT};
@@ -7,7 +9,12 @@ use crate::market::Quote;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
 use crate::risk::Balance;
 use crate::trade_table::{TradeKey, TradeRecord};
-use crate::{Decimal, Lot, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState};
+use crate::{
+    Decimal, Lot, LotCredit, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState,
+};
+
+const REJECTION_PRECEDENCE: [Status; 4] =
+    [Status::OutsideBand, Status::PortfolioFull, Status::ReduceOnly, Status::InsufficientMargin];
 
 /// A quantity of a listed instrument at a valid price.
 #[derive(Clone, Copy)]
@@ -51,7 +58,7 @@ struct Decision {
 }
 
 impl Account<'_> {
-    pub(super) fn is_full(&self) -> bool {
+    pub(super) fn has_full_record_count(&self) -> bool {
         self.portfolio.get_record_count() >= FULL_RECORD_COUNT
     }
 }
@@ -85,13 +92,27 @@ impl Execution<'_> {
     pub(super) fn create_lot(&self, order: Order, trade_id: Option<&Name>, kind: LotKind) -> Lot {
         let Order { instrument, quantity, price, .. } = order;
         let kind = if self.is_balanced() { kind } else { LotKind::Unknown };
-        Lot { instrument, quantity, price, trade_id: trade_id.cloned(), kind }
+        Lot { instrument, quantity, price, trade_id: trade_id.cloned(), kind, credit: None }
     }
 
     /// Returns whether the object can take `lot_count` more lots of any size, even if it is full.
     pub(super) fn has_space(&self, account: &Account, lot_count: usize) -> bool {
-        let lot_record_count = MAX_LOT_RECORD_COUNT + usize::from(self.is_balanced());
-        account.portfolio.get_record_count() + lot_count * lot_record_count <= MAX_RECORD_COUNT
+        let lot_record_count = MAX_LOT_RECORD_COUNT
+            + usize::from(self.is_balanced())
+            + usize::from(self.revision >= Revision::R3);
+        self.fits_record_count(account, MAX_RECORD_COUNT - lot_count * lot_record_count)
+    }
+
+    pub(super) fn is_full(&self, account: &Account) -> bool {
+        !self.fits_record_count(account, FULL_RECORD_COUNT - 1)
+    }
+
+    /// From revision 3 on, the records that netting would remove do not count.
+    pub(super) fn fits_record_count(&self, account: &Account, max_count: usize) -> bool {
+        account.portfolio.get_record_count() <= max_count
+            || self.revision >= Revision::R3
+                && account.portfolio.count_netted_records(&self.market, self.running_time)
+                    <= max_count
     }
 
     pub(super) fn is_outside_band(&self, order: Order) -> bool {
@@ -124,16 +145,12 @@ impl Execution<'_> {
                 margin: self.compute_current_margin(account)?,
             });
         }
-        let Decision { status, balance, margin } = self.decide_order(account, order, order_id)?;
+        let Decision { status, mut balance, margin } =
+            self.decide_order(account, order, order_id)?;
         if status == Status::Applied {
-            self.retain_trade(
-                account,
-                trade_id,
-                order,
-                order.compute_contract_credit(),
-                TradeState::Booked,
-            )?;
-            let lot = self.create_lot(order, Some(trade_id), LotKind::Booked);
+            let credit = order.compute_contract_credit();
+            let lot = self.record_trade(account, trade_id, order, credit, LotKind::Booked)?;
+            self.retain_filled_order(account, &mut balance, order_id)?;
             self.write_changes(account, balance, &[lot]);
         }
         Ok(ReplyBody::BookTrade { status, margin })
@@ -200,21 +217,26 @@ impl Execution<'_> {
             .map(|(account, order, order_id)| self.decide_order(account, *order, *order_id));
         let decisions = [first?, second?];
         let margins = decisions.each_ref().map(|decision| decision.margin);
-        let mut statuses = decisions.iter().map(|decision| decision.status);
-        if let Some(status) = statuses.find(|&status| status != Status::Applied) {
+        let mut statuses = decisions.each_ref().map(|decision| decision.status);
+        if self.revision >= Revision::R3 {
+            statuses.sort_by_key(|status| {
+                REJECTION_PRECEDENCE.iter().position(|other| other == status)
+            });
+        }
+        if let Some(status) = statuses.into_iter().find(|&status| status != Status::Applied) {
             return Ok((status, margins));
         }
         let kinds = [1, 0].map(|other| LotKind::Cleared(sides[other].0.portfolio.get_id()));
-        for (((account, order, _), decision), kind) in sides.into_iter().zip(decisions).zip(kinds) {
-            if let Some(trade_id) = trade_id {
-                let credit = order.compute_contract_credit();
-                self.retain_trade(account, trade_id, order, credit, TradeState::Cleared)?;
-            }
-            self.write_changes(
-                account,
-                decision.balance,
-                &[self.create_lot(order, trade_id, kind)],
-            );
+        for (((account, order, order_id), mut decision), kind) in
+            sides.into_iter().zip(decisions).zip(kinds)
+        {
+            let credit = order.compute_contract_credit();
+            let lot = match trade_id {
+                Some(trade_id) => self.record_trade(account, trade_id, order, credit, kind)?,
+                None => self.create_lot(order, None, kind),
+            };
+            self.retain_filled_order(account, &mut decision.balance, order_id)?;
+            self.write_changes(account, decision.balance, &[lot]);
         }
         Ok((Status::Applied, margins))
     }
@@ -227,8 +249,7 @@ impl Execution<'_> {
     ) -> Result<Decision, MarginError> {
         let previous = self.compute_balance(account);
         let mut balance = previous.clone();
-        let is_reserved =
-            order_id.is_some_and(|id| self.consume_reservation(&mut balance, id, order));
+        let reservation = order_id.and_then(|id| self.consume_reservation(&mut balance, id, order));
         let credit = order.compute_total_credit(order.compute_contract_credit());
         balance.add_trade(order.quote, order.quantity, order.value, credit);
         let valuation = self.compute_valuation(&balance)?;
@@ -238,9 +259,13 @@ impl Execution<'_> {
             Status::OutsideBand
         } else if !self.has_space(account, 1) {
             Status::PortfolioFull
-        } else if is_reserved {
-            Status::Applied
-        } else if account.is_full() && !is_reducing() {
+        } else if let Some(reservation) = reservation {
+            let is_refused = is_reduce_only(self.caller)
+                && reservation.limits.is_some_and(|limits| limits.is_reduce_only)
+                && valuation.get_requirement()
+                    >= self.compute_valuation(&previous)?.get_requirement();
+            if is_refused { Status::ReduceOnly } else { Status::Applied }
+        } else if self.is_full(account) && !is_reducing() {
             Status::PortfolioFull
         } else if is_reduce_only(self.caller)
             && valuation.get_committed() >= self.compute_valuation(&previous)?.get_committed()
@@ -290,6 +315,24 @@ impl Execution<'_> {
         let find_lot = || account.portfolio.find_lot(trade_id);
         let record = TradeRecord::find(tables, key, self.running_time)?;
         Ok(record.or_else(|| find_lot().map(|(_, lot)| TradeRecord::from_lot(&lot))))
+    }
+
+    /// Retains a trade that stands, and returns its lot.
+    pub(super) fn record_trade(
+        &self,
+        account: &mut Account,
+        trade_id: &Name,
+        order: Order,
+        contract_credit: i64,
+        kind: LotKind,
+    ) -> Result<Lot, MarginError> {
+        let state = if kind == LotKind::Booked { TradeState::Booked } else { TradeState::Cleared };
+        self.retain_trade(account, trade_id, order, contract_credit, state)?;
+        let credit = (contract_credit > 0 && self.revision >= Revision::R3).then_some(LotCredit {
+            contract_value: contract_credit,
+            settlement_count: account.portfolio.summary.settlement_count,
+        });
+        Ok(Lot { credit, ..self.create_lot(order, Some(trade_id), kind) })
     }
 
     /// A full table is an error, which discards the writes to the other side too.

@@ -2,13 +2,13 @@
 //!
 //! | Section | Contents |
 //! |---|---|
-//! | page 0 | the [`Header`], a [`ClassRecord`] per risk class, and the classes' names |
+//! | page 0 | the [`Header`], a [`ClassRecord`] per risk class, the classes' names, and the price versions of earlier settlements |
 //! | quotes | a [`Quote`] per instrument: all that a valuation reads or a price update writes |
 //! | marks | the value of each instrument of release 0.1 when the rules changed |
 //! | words | in format 3, a [`CompactWord`] per instrument |
 //! | details | the [`Details`] of each instrument after the numbered ones |
 //! | index | a hash table from those instruments' names to their indexes, with linear probing |
-//! | saved values | the [`SavedValues`] of an open settlement |
+//! | saved values | the [`SavedValues`] of the latest settlement |
 //!
 //! The numbered instruments are the first ones, as long as each is named by its index and has a
 //! multiplier of 1.
@@ -34,6 +34,8 @@ pub(super) const COMPACT_FORMAT_VERSION: u32 = 3;
 pub(super) const CLASSES_OFFSET: usize = 64;
 pub(super) const CLASS_BYTES: usize = 44;
 pub(super) const CLASS_NAMES_OFFSET: usize = CLASSES_OFFSET + RISK_CLASS_COUNT * CLASS_BYTES;
+/// The longest names end before it. Objects of earlier releases have an empty list here.
+pub(super) const EARLIER_SETTLEMENTS_OFFSET: usize = PAGE_BYTES - 64;
 pub(super) const QUOTES_OFFSET: usize = PAGE_BYTES;
 pub(super) const QUOTE_BYTES: usize = 16;
 pub(super) const MARK_BYTES: usize = 8;
@@ -57,6 +59,8 @@ pub(crate) struct Header {
     pub wide_count: u32,
     pub settlement: Settlement,
     pub saved_value_count: u32,
+    /// The settlement is finished, and still has its prices for portfolios that have not stored it.
+    pub has_finished_prices: bool,
 }
 
 impl Header {
@@ -76,7 +80,12 @@ impl Header {
             wide_count: 0,
             settlement: Settlement::default(),
             saved_value_count: 0,
+            has_finished_prices: false,
         }
+    }
+
+    pub fn has_settlement_prices(&self) -> bool {
+        self.settlement.is_open || self.has_finished_prices
     }
 
     #[inline]
@@ -212,6 +221,8 @@ pub(crate) struct StoredMarket {
     pub marks: Vec<i64>,
     pub details: Vec<Details>,
     pub saved_values: SavedValues,
+    /// Those of the retained settlements before the latest, newest first.
+    pub earlier_price_versions: Vec<u64>,
 }
 
 /// The sections in which format 3 differs.
@@ -286,6 +297,8 @@ impl StoredMarket {
         append_encoded(&mut bytes, &header);
         bytes.resize(CLASSES_OFFSET, 0);
         self.append_risk_classes(&mut bytes);
+        bytes.resize(EARLIER_SETTLEMENTS_OFFSET, 0);
+        append_encoded(&mut bytes, &self.earlier_price_versions);
         bytes.resize(QUOTES_OFFSET, 0);
         quotes.iter().for_each(|quote| bytes.extend_from_slice(&quote.encode()));
         marks.iter().for_each(|mark| bytes.extend_from_slice(&mark.to_le_bytes()));

@@ -1,6 +1,6 @@
 //! The latest settlement, and its prices.
 //!
-//! The prices are copied on write. While a settlement is open, the object's last section has the
+//! The prices are copied on write. Until the next settlement, the object's last section has the
 //! previous value of each instrument whose price has changed, sorted by the instrument's index.
 
 use std::collections::BTreeMap;
@@ -13,11 +13,11 @@ use crate::MarginError;
 /// An instrument's index and its value, of 8 bytes each.
 pub(super) const SAVED_VALUE_BYTES: usize = 16;
 
-/// The value of one contract at the start of the open settlement, by the instrument's index.
+/// The value of one contract at the start of the latest settlement, by the instrument's index.
 pub(crate) type SavedValues = BTreeMap<u32, i64>;
 
 /// All bytes are 0 before the first settlement, as in the objects of releases that had none.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settlement {
     /// Counts from 1.
     pub id: u32,
@@ -27,11 +27,9 @@ pub struct Settlement {
 }
 
 impl Settlement {
-    pub(crate) fn check_id(self, settlement_id: u32) -> Result<(), MarginError> {
-        if settlement_id != self.id || settlement_id == 0 {
-            return Err(MarginError::UnknownSettlement { settlement_id, count: self.id });
-        }
-        Ok(())
+    /// Returns the identifier of this settlement if it is open, or else that of the next.
+    pub fn get_pending_id(self) -> u32 {
+        self.id.wrapping_add(u32::from(!self.is_open))
     }
 }
 
@@ -41,22 +39,43 @@ pub(crate) fn encode_saved_values(values: &SavedValues) -> Vec<u8> {
 }
 
 impl MarketView<'_> {
-    pub fn get_open_settlement_id(&self) -> Option<u32> {
-        self.header.settlement.is_open.then_some(self.header.settlement.id)
+    pub fn get_open_settlement(&self) -> Option<Settlement> {
+        Some(self.header.settlement).filter(|settlement| settlement.is_open)
     }
 
-    /// Returns the value of one contract of instrument `index` at the start of the open settlement.
+    /// Fails unless the settlement has started and is retained.
+    pub(crate) fn find_settlement(&self, settlement_id: u32) -> Result<Settlement, MarginError> {
+        let latest @ Settlement { id: count, .. } = self.header.settlement;
+        if settlement_id == count && count != 0 {
+            return Ok(latest);
+        }
+        let price_versions = self.list_earlier_price_versions()?;
+        let oldest_id = count - price_versions.len() as u32;
+        match (1..count).rev().zip(price_versions).find(|&(id, _)| id == settlement_id) {
+            Some((id, price_version)) => Ok(Settlement { id, price_version, is_open: false }),
+            None if oldest_id == count => {
+                Err(MarginError::UnknownSettlement { settlement_id, count })
+            }
+            None => Err(MarginError::UnretainedSettlement { settlement_id, oldest_id, count }),
+        }
+    }
+
+    /// Returns the value of one contract of instrument `index` at the start of the latest settlement.
     pub(crate) fn get_settlement_value(&self, index: u32) -> i64 {
+        self.find_saved_value(index).unwrap_or_else(|| self.get_quote(index).value)
+    }
+
+    pub(crate) fn find_saved_value(&self, index: u32) -> Option<i64> {
         let (mut start, mut end) = (0, self.header.saved_value_count);
         while start < end {
             let middle = start.midpoint(end);
             match self.read_saved_value(middle) {
-                (saved_index, value) if saved_index == index => return value,
+                (saved_index, value) if saved_index == index => return Some(value),
                 (saved_index, _) if saved_index < index => start = middle + 1,
                 _ => end = middle,
             }
         }
-        self.get_quote(index).value
+        None
     }
 
     pub(crate) fn load_saved_values(&self) -> SavedValues {

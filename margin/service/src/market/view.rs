@@ -12,7 +12,8 @@ use selex_types::prefetch;
 use super::compact::{CompactWord, compute_migrated_floor};
 use super::layout::{
     CLASS_BYTES, CLASS_NAMES_OFFSET, CLASSES_OFFSET, COMPACT_FORMAT_VERSION, ClassRecord,
-    DETAILS_BYTES, FORMAT_VERSION, MARK_BYTES, QUOTE_BYTES, QUOTES_OFFSET, SLOT_BYTES, WORD_BYTES,
+    DETAILS_BYTES, EARLIER_SETTLEMENTS_OFFSET, FORMAT_VERSION, MARK_BYTES, QUOTE_BYTES,
+    QUOTES_OFFSET, SLOT_BYTES, WORD_BYTES,
 };
 use super::{Details, Header, Quote, StoredMarket};
 use crate::error::check_version;
@@ -252,9 +253,7 @@ impl<'a> MarketView<'a> {
         let names: Vec<(Name, Option<Name>)> = if self.has_format_1() {
             (0..RISK_CLASS_COUNT as u64).map(|class| (class.into(), None)).collect()
         } else {
-            let byte_count = self.header.get_object_bytes();
-            Vec::deserialize(&mut &self.pages[0][CLASS_NAMES_OFFSET..])
-                .map_err(|_| MarginError::InvalidObject { format: FORMAT, byte_count })?
+            self.read_list(CLASS_NAMES_OFFSET)?
         };
         let classes = names.into_iter().enumerate().map(|(index, (name, offset_group))| {
             let ClassRecord { shocks, price_band_bp: band, .. } = self.get_class(index);
@@ -277,7 +276,24 @@ impl<'a> MarketView<'a> {
             marks: (0..self.header.mark_count).map(|index| self.get_mark(index)).collect(),
             details: indexes.filter_map(|index| self.get_details(index)).collect(),
             saved_values: self.load_saved_values(),
+            earlier_price_versions: self.list_earlier_price_versions()?,
         })
+    }
+
+    /// See [`StoredMarket::earlier_price_versions`].
+    pub(super) fn list_earlier_price_versions(&self) -> Result<Vec<u64>, MarginError> {
+        if self.has_format_1() {
+            Ok(Vec::new())
+        } else {
+            self.read_list(EARLIER_SETTLEMENTS_OFFSET)
+        }
+    }
+
+    /// Decodes the list at `offset` of page 0.
+    fn read_list<T: BorshDeserialize>(&self, offset: usize) -> Result<Vec<T>, MarginError> {
+        let byte_count = self.header.get_object_bytes();
+        Vec::deserialize(&mut &self.pages[0][offset..])
+            .map_err(|_| MarginError::InvalidObject { format: FORMAT, byte_count })
     }
 
     /// Returns `None` for a numbered instrument.

@@ -17,11 +17,14 @@ pub(crate) use summary::Summary;
 pub(crate) use view::PortfolioView;
 
 use self::record::Record;
+use self::settlement::SettlementRecord;
 use crate::error::check_range;
 use crate::limits::{
-    MAX_IMPORTED_RECORD_COUNT, MAX_NAME_BYTES, MAX_PORTFOLIO_ID, MAX_QUANTITY, MAX_RECORD_COUNT,
+    MAX_CONTRACT_AMOUNT, MAX_IMPORTED_RECORD_COUNT, MAX_NAME_BYTES, MAX_PORTFOLIO_ID, MAX_QUANTITY,
+    MAX_RECORD_COUNT,
 };
 use crate::risk::{Balance, Exposure, Funds};
+use crate::unit::VALUE_PER_AMOUNT;
 use crate::{Decimal, Margin, MarginError, MarketView, Name};
 
 /// Part of a position. The position in an instrument is the sum of its lots' quantities.
@@ -35,6 +38,16 @@ pub struct Lot {
     pub trade_id: Option<Name>,
     /// A lot without a `trade_id` is stored as [`LotKind::Unknown`].
     pub kind: LotKind,
+    /// Absent before revision 3, when only the trade table had it.
+    pub credit: Option<LotCredit>,
+}
+
+/// What a trade added to its portfolio's pending credit, and its cancellation takes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LotCredit {
+    pub(crate) contract_value: i64,
+    /// The credit is pending while the portfolio's count stays the same.
+    pub(crate) settlement_count: u32,
 }
 
 /// What a lot knows of its trade, which decides how the trade may be cancelled or corrected.
@@ -57,7 +70,37 @@ impl Lot {
     /// Returns a lot of [`LotKind::Unknown`].
     #[inline]
     pub fn new(instrument: u32, quantity: i64, price: Decimal, trade_id: Option<Name>) -> Self {
-        Self { instrument, quantity, price, trade_id, kind: LotKind::Unknown }
+        Self { instrument, quantity, price, trade_id, kind: LotKind::Unknown, credit: None }
+    }
+
+    /// Returns the part of [`Portfolio::pending_credit`] that is from this lot, if there is one.
+    #[inline]
+    pub fn get_pending_credit(&self, market: &MarketView) -> Option<Decimal> {
+        self.compute_credit().map(|credit| market.get_unit().format_value(credit))
+    }
+
+    /// The inverse of [`Self::get_pending_credit`], for a valid lot.
+    pub fn set_pending_credit(
+        &mut self,
+        credit: Decimal,
+        market: &MarketView,
+    ) -> Result<(), MarginError> {
+        let total = market.get_unit().convert_profit("pending_credit", credit)?;
+        let max_value = 2 * MAX_CONTRACT_AMOUNT * VALUE_PER_AMOUNT;
+        let contract_value =
+            (total / i128::from(self.quantity.abs())).clamp(0, max_value.into()) as i64;
+        let has_credit = contract_value > 0 && self.trade_id.is_some();
+        self.credit = has_credit.then_some(LotCredit { contract_value, settlement_count: 0 });
+        if self.compute_credit().unwrap_or(0) != total {
+            return Err(MarginError::InvalidLotCredit(credit));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn compute_credit(&self) -> Option<i128> {
+        self.credit
+            .map(|credit| i128::from(credit.contract_value) * i128::from(self.quantity.abs()))
     }
 
     pub fn validate(&self, market: &MarketView) -> Result<(), MarginError> {
@@ -106,14 +149,33 @@ pub struct Portfolio {
     pub settled_profit: Decimal,
     /// The gain of trades at better prices than the market's, which counts from the next settlement.
     pub pending_credit: Decimal,
+    /// The part of the collateral that the next report of a settlement returns.
+    pub unreported_amount: Decimal,
+    /// The part that the open settlement has reported, and that a repeat returns.
+    pub reported_amount: Decimal,
     pub lots: Vec<Lot>,
+    /// The lots that were closed out or ported. They only retain their trade identifiers.
+    pub closed_lots: Vec<Lot>,
+    /// Whether the trade table has the identifiers of all lots, so that netting need not keep them.
+    pub has_retained_trades: bool,
 }
 
 impl Portfolio {
     /// Returns a portfolio without lots.
     pub fn new(name: Name, owner: ClientId, collateral: Decimal) -> Self {
         let (settled_profit, pending_credit) = (Decimal::ZERO, Decimal::ZERO);
-        Self { name, owner, collateral, settled_profit, pending_credit, lots: Vec::new() }
+        Self {
+            name,
+            owner,
+            collateral,
+            settled_profit,
+            pending_credit,
+            unreported_amount: Decimal::ZERO,
+            reported_amount: Decimal::ZERO,
+            lots: Vec::new(),
+            closed_lots: Vec::new(),
+            has_retained_trades: false,
+        }
     }
 
     /// Validates and encodes the portfolio, whose object is [`crate::get_portfolio_object`].
@@ -135,8 +197,23 @@ impl Portfolio {
         check_portfolio_name(&self.name)?;
         let funds = self.compute_funds(market)?;
         let mut records = create_records(self.lots.len());
+        for lot in &self.closed_lots {
+            lot.validate(market)?;
+            record::append_lot(&mut records, lot);
+        }
+        let closed_record_count = records.len() as u32;
         self.lots.iter().for_each(|lot| record::append_lot(&mut records, lot));
-        encode_records(self.name.clone(), self.owner, funds, records, max_record_count)
+        let imported_count = if self.has_retained_trades { 0 } else { records.len() };
+        let unreported_amount =
+            market.get_unit().convert_collateral("unreported_amount", self.unreported_amount)?;
+        let reported_amount =
+            market.get_unit().convert_collateral("reported_amount", self.reported_amount)?;
+        let summary = Summary {
+            closed_record_count,
+            settlement: SettlementRecord::new(market, unreported_amount, reported_amount),
+            ..Summary::new(self.name.clone(), self.owner, funds, imported_count)
+        };
+        encode_records(summary, records, max_record_count)
     }
 
     /// Decodes object `id`, which must not be empty. The lots of release 0.1 keep their prices, and
@@ -151,15 +228,30 @@ impl Portfolio {
         let migrated = lots.iter_mut().take(view.count_migrated_lots(market));
         migrated.filter(|lot| lot.trade_id.is_some()).for_each(|lot| lot.kind = LotKind::Migrated);
         let cost = sum_costs(&lots, market)?;
-        lots.iter_mut().for_each(|lot| lot.price = unit.format_number(lot.price));
-        let Summary { name, owner, funds, .. } = view.summary;
+        let mut closed_lots: Vec<_> =
+            view.iter_closed_lots().map(|lot| Lot { credit: None, ..lot }).collect();
+        let Summary { name, owner, funds, settlement, settlement_count, .. } = view.summary;
+        for lot in lots.iter_mut().chain(&mut closed_lots) {
+            lot.price = unit.format_number(lot.price);
+            let is_pending = |credit: &LotCredit| {
+                credit.settlement_count == settlement_count && lot.kind != LotKind::Cancelled
+            };
+            lot.credit = lot
+                .credit
+                .filter(is_pending)
+                .map(|credit| LotCredit { settlement_count: 0, ..credit });
+        }
         Ok(Self {
             name,
             owner,
             collateral: unit.format_amount(funds.collateral),
             settled_profit: unit.format_value(funds.cost_basis - cost - funds.pending_credit),
             pending_credit: unit.format_value(funds.pending_credit),
+            unreported_amount: unit.format_amount(settlement.unreported_amount),
+            reported_amount: unit.format_amount(settlement.get_open_amount(market)),
             lots,
+            closed_lots,
+            has_retained_trades: false,
         })
     }
 
@@ -195,8 +287,11 @@ impl Portfolio {
         if pending_credit < 0 {
             return Err(MarginError::NegativeCredit(self.pending_credit));
         }
+        if self.lots.iter().filter_map(Lot::compute_credit).sum::<i128>() > pending_credit {
+            return Err(MarginError::ExcessLotCredit(self.pending_credit));
+        }
         Ok(Funds {
-            collateral: unit.convert_collateral(self.collateral)?,
+            collateral: unit.convert_collateral("collateral", self.collateral)?,
             cost_basis: sum_costs(&self.lots, market)? + settled_profit + pending_credit,
             pending_credit,
             reservations: Vec::new(),
@@ -222,7 +317,8 @@ pub(crate) fn encode_settled_portfolio(
     let valuation = balance.compute_valuation(market, LogicVersion::INITIAL.0)?;
     let requirement = valuation.format_margin(market.get_unit()).requirement;
     balance.funds.collateral = choose_collateral(requirement.get_mantissa());
-    encode_records(name, owner, balance.funds, records, MAX_IMPORTED_RECORD_COUNT)
+    let summary = Summary::new(name, owner, balance.funds, records.len());
+    encode_records(summary, records, MAX_IMPORTED_RECORD_COUNT)
 }
 
 /// Leaves space for the summary too.
@@ -231,18 +327,16 @@ fn create_records(lot_count: usize) -> Vec<Record> {
 }
 
 fn encode_records(
-    name: Name,
-    owner: ClientId,
-    funds: Funds,
+    summary: Summary,
     records: Vec<Record>,
     max_record_count: usize,
 ) -> Result<Bytes, MarginError> {
     let record_count = records.len();
     if record_count > max_record_count {
-        return Err(MarginError::TooManyLots { portfolio: name, record_count });
+        return Err(MarginError::TooManyLots { portfolio: summary.name, record_count });
     }
     let mut bytes = records.into_flattened();
-    bytes.extend(Summary::new(name, owner, funds, record_count).encode());
+    bytes.extend(summary.encode());
     Ok(bytes.into())
 }
 

@@ -4,7 +4,7 @@ use selex_service::Timestamp;
 
 use super::record::{self, Record};
 use super::summary::Summary;
-use crate::limits::{MAX_QUANTITY, NETTING_RECORD_COUNT, SPARED_RECORD_COUNT};
+use crate::limits::{MAX_QUANTITY, NETTING_RECORD_COUNT};
 use crate::{Lot, MarketView};
 
 /// Netting rewrites the whole object, so at least this many records are appended between two.
@@ -32,11 +32,13 @@ pub(super) fn create_netted_lots(
 }
 
 /// Returns the records that replace `records`, and adjusts the counts of `summary` to them.
+/// The newest `spared_count` stay as they are, if the others free enough space.
 pub(super) fn net_records(
     records: &[Record],
     summary: &mut Summary,
     market: &MarketView,
     now: Timestamp,
+    spared_count: usize,
 ) -> Vec<Record> {
     let closed_end = summary.closed_record_count as usize;
     let protected_end =
@@ -65,7 +67,7 @@ pub(super) fn net_records(
         newer.iter().for_each(|(_, lot)| netted.extend_from_slice(lot));
         netted
     };
-    let mut netted = net_lots_before(records.len().saturating_sub(SPARED_RECORD_COUNT));
+    let mut netted = net_lots_before(records.len().saturating_sub(spared_count));
     if output.len() + netted.len() + MIN_INTERVAL_RECORD_COUNT > NETTING_RECORD_COUNT {
         netted = net_lots_before(records.len());
     }

@@ -3,7 +3,7 @@
 //! | Bytes | Field |
 //! |---|---|
 //! | 0..4 | the instrument's index |
-//! | 4 | the kind: without a trade identifier, with a number, with a text, or a continuation |
+//! | 4 | the kind: without a trade identifier, with a number, with a text, a continuation, or a credit |
 //! | 5 | the price's scale |
 //! | 6 | the length of a text |
 //! | 7 | the [`LotKind`] |
@@ -16,21 +16,25 @@
 //!
 //! A cleared lot has its counterparty in bytes 24..32 of its last continuation, which is an
 //! additional one unless the text leaves those bytes free.
+//!
+//! A lot with a [`LotCredit`] ends with a record that has its value in bytes 8..16, and its
+//! settlement count in bytes 16..20.
 
 use std::iter::Peekable;
 
 use selex_service::ObjectId;
 
-use crate::{Decimal, Lot, LotKind, Name};
+use crate::{Decimal, Lot, LotCredit, LotKind, Name};
 
 pub(crate) const RECORD_BYTES: usize = 32;
-/// The most records of one lot, without the one that its counterparty may add.
+/// The most records of one lot, without those that its counterparty and its credit may add.
 pub(crate) const MAX_LOT_RECORD_COUNT: usize = 3;
 pub(super) const KIND_OFFSET: usize = 4;
 pub(super) const KIND_WITHOUT_ID: u8 = 0;
 const KIND_NUMBER: u8 = 1;
 const KIND_TEXT: u8 = 2;
 const KIND_CONTINUATION: u8 = 3;
+const KIND_CREDIT: u8 = 4;
 pub(super) const LOT_KIND_OFFSET: usize = 7;
 const LOT_UNKNOWN: u8 = 0;
 const LOT_BOOKED: u8 = 1;
@@ -45,7 +49,7 @@ pub(crate) type Record = [u8; RECORD_BYTES];
 
 #[inline]
 pub(super) fn is_lot(record: &Record) -> bool {
-    record[KIND_OFFSET] != KIND_CONTINUATION
+    record[KIND_OFFSET] < KIND_CONTINUATION
 }
 
 #[inline]
@@ -128,6 +132,13 @@ pub(super) fn append_lot(records: &mut Vec<Record>, lot: &Lot) {
         last[COUNTERPARTY_OFFSET..].copy_from_slice(&counterparty.0.to_le_bytes());
         records.push(last);
     }
+    if let Some(credit) = lot.credit {
+        let mut record = Record::default();
+        record[KIND_OFFSET] = KIND_CREDIT;
+        record[8..16].copy_from_slice(&credit.contract_value.to_le_bytes());
+        record[16..20].copy_from_slice(&credit.settlement_count.to_le_bytes());
+        records.push(record);
+    }
 }
 
 /// Decodes the lot of `record`, taking its continuations from `following`.
@@ -146,7 +157,9 @@ pub(super) fn decode_lot<'a>(
     let (inline_text, remaining_text) = text.split_at_mut(INLINE_TEXT_BYTES);
     inline_text.copy_from_slice(&words[3]);
     let mut last_word = [0; 8];
-    let continuations = std::iter::from_fn(|| following.next_if(|next| !is_lot(next)).copied());
+    let continuations = std::iter::from_fn(|| {
+        following.next_if(|next| next[KIND_OFFSET] == KIND_CONTINUATION).copied()
+    });
     for (part, mut continuation) in
         remaining_text.chunks_exact_mut(RECORD_BYTES - 1).zip(continuations)
     {
@@ -165,5 +178,10 @@ pub(super) fn decode_lot<'a>(
         LOT_MIGRATED => LotKind::Migrated,
         _ => LotKind::Unknown,
     };
-    Lot { instrument, quantity, price, trade_id, kind }
+    let credit =
+        following.next_if(|next| next[KIND_OFFSET] == KIND_CREDIT).map(|record| LotCredit {
+            contract_value: i64::from_le_bytes(record.as_chunks().0[1]),
+            settlement_count: u32::from_le_bytes(record.as_chunks().0[4]),
+        });
+    Lot { instrument, quantity, price, trade_id, kind, credit }
 }

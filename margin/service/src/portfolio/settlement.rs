@@ -1,38 +1,71 @@
 //! A portfolio's part of a settlement.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use selex_service::Revision;
 
 use super::PortfolioView;
 use crate::MarketView;
+use crate::limits::RETAINED_SETTLEMENT_COUNT;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SettlementRecord {
     /// The latest settlement that the collateral includes.
     settled_id: u32,
     /// What settlements have added to the collateral since the latest report.
-    unreported_amount: i128,
+    pub unreported_amount: i128,
     /// The settlement of the latest report.
-    pub reported_id: u32,
+    reported_id: u32,
     reported_amount: i128,
+    /// The settlement and the amount of each earlier report that is retained, unless that was 0.
+    #[borsh(skip)]
+    pub(super) earlier_reports: Vec<(u32, i128)>,
 }
 
 impl SettlementRecord {
-    /// Returns the amount of the latest settlement, which is the same in every call.
-    pub fn report_amount(&mut self, settlement_id: u32) -> i128 {
-        if self.reported_id != settlement_id {
-            self.reported_id = settlement_id;
-            self.reported_amount = std::mem::take(&mut self.unreported_amount);
+    /// Returns the record of an imported portfolio, which includes the open settlement of `market`.
+    pub fn new(market: &MarketView, unreported_amount: i128, reported_amount: i128) -> Self {
+        let settled_id = market.header.settlement.id;
+        let reported_id = if reported_amount == 0 { 0 } else { settled_id };
+        Self { settled_id, unreported_amount, reported_id, reported_amount, ..Self::default() }
+    }
+
+    /// Returns the amount of a retained settlement, unless it is the latest and has no report yet.
+    pub fn find_amount(&self, settlement_id: u32, market: &MarketView) -> Option<i128> {
+        let latest = (self.reported_id, self.reported_amount);
+        let report =
+            self.earlier_reports.iter().chain([&latest]).find(|report| report.0 == settlement_id);
+        report
+            .map(|report| report.1)
+            .or((settlement_id != market.header.settlement.id).then_some(0))
+    }
+
+    /// Makes the unreported amount that of the latest settlement, and returns it.
+    pub fn report_amount(&mut self, settlement_id: u32, revision: Revision) -> i128 {
+        if revision >= Revision::R3 {
+            self.earlier_reports.push((self.reported_id, self.reported_amount));
+            self.earlier_reports.retain(|&(id, amount)| {
+                amount != 0 && settlement_id - id < RETAINED_SETTLEMENT_COUNT
+            });
         }
+        self.reported_id = settlement_id;
+        self.reported_amount = std::mem::take(&mut self.unreported_amount);
         self.reported_amount
+    }
+
+    /// Returns what the open settlement has reported, or 0.
+    pub fn get_open_amount(&self, market: &MarketView) -> i128 {
+        market.get_open_settlement().and_then(|open| self.find_amount(open.id, market)).unwrap_or(0)
     }
 }
 
 impl PortfolioView<'_> {
-    /// Applies the open settlement, unless the portfolio includes it. Every write stores the
+    /// Applies the latest settlement, unless the portfolio includes it. Every write stores the
     /// result, so the lots and the funds here are those at the settlement's start.
     pub(super) fn apply_open_settlement(&mut self, market: &MarketView) {
         let settlement = market.header.settlement;
-        if settlement.is_open && self.summary.settlement.settled_id != settlement.id {
+        if market.header.has_settlement_prices()
+            && self.summary.settlement.settled_id != settlement.id
+        {
             self.has_newly_settled_credit = self.summary.funds.pending_credit != 0;
             let amount = self.settle_profit(|index| market.get_settlement_value(index));
             let record = &mut self.summary.settlement;

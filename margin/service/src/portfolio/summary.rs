@@ -4,6 +4,7 @@
 //! The encoded summary is padded to whole records, and ends with the format version and its padded
 //! length, of 4 bytes each. Format 3 has an extension before the padding. A summary whose extension
 //! is empty has format 2, so requests of revision 1 write the bytes that they always did.
+//! Format 4 likewise has a second extension, which only revision 3 fills.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{ClientId, ObjectView, Timestamp};
@@ -12,12 +13,13 @@ use super::record::{RECORD_BYTES, Record};
 use super::settlement::SettlementRecord;
 use crate::error::check_version;
 use crate::limits::NETTING_RECORD_COUNT;
-use crate::risk::{Funds, ReservationOrigin};
+use crate::risk::{Funds, ReservationLimits, ReservationOrigin};
 use crate::{MarginError, Name};
 
 const FORMAT: &str = "portfolio";
 const BASE_FORMAT_VERSION: u32 = 2;
 const EXTENDED_FORMAT_VERSION: u32 = 3;
+const SECOND_EXTENSION_FORMAT_VERSION: u32 = 4;
 const FOOTER_BYTES: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -48,6 +50,13 @@ struct Extension {
     settlement: SettlementRecord,
 }
 
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct SecondExtension {
+    /// Those of the newest reservations.
+    reservation_limits: Vec<ReservationLimits>,
+    earlier_reports: Vec<(u32, i128)>,
+}
+
 /// A summary as it was found in an object.
 pub(super) struct StoredSummary {
     pub summary: Summary,
@@ -75,7 +84,11 @@ impl Summary {
         let mut bytes = Vec::with_capacity(4 * RECORD_BYTES);
         selex_types::append_encoded(&mut bytes, self);
         let (extension, mut version) = (self.get_extension(), BASE_FORMAT_VERSION);
-        if extension != Extension::default() {
+        let second = self.get_second_extension();
+        if second != SecondExtension::default() {
+            selex_types::append_encoded(&mut bytes, &(extension, second));
+            version = SECOND_EXTENSION_FORMAT_VERSION;
+        } else if extension != Extension::default() {
             selex_types::append_encoded(&mut bytes, &extension);
             version = EXTENDED_FORMAT_VERSION;
         }
@@ -87,7 +100,7 @@ impl Summary {
 
     fn get_extension(&self) -> Extension {
         let origins = self.funds.reservations.iter().filter_map(|reservation| reservation.origin);
-        Extension { reservation_origins: origins.collect(), settlement: self.settlement }
+        Extension { reservation_origins: origins.collect(), settlement: self.settlement.clone() }
     }
 
     fn set_extension(&mut self, extension: Extension) {
@@ -95,6 +108,22 @@ impl Summary {
         let origins = extension.reservation_origins.into_iter().rev();
         for (reservation, origin) in self.funds.reservations.iter_mut().rev().zip(origins) {
             reservation.origin = Some(origin);
+        }
+    }
+
+    fn get_second_extension(&self) -> SecondExtension {
+        let limits = self.funds.reservations.iter().filter_map(|reservation| reservation.limits);
+        SecondExtension {
+            reservation_limits: limits.collect(),
+            earlier_reports: self.settlement.earlier_reports.clone(),
+        }
+    }
+
+    fn set_second_extension(&mut self, extension: SecondExtension) {
+        self.settlement.earlier_reports = extension.earlier_reports;
+        let limits = extension.reservation_limits.into_iter().rev();
+        for (reservation, limits) in self.funds.reservations.iter_mut().rev().zip(limits) {
+            reservation.limits = Some(limits);
         }
     }
 
@@ -117,17 +146,20 @@ impl Summary {
             let summary = Self::new(name, owner, funds, record_count);
             return Ok(StoredSummary { summary, record_count, has_format_1: true });
         }
-        let is_extended = version != BASE_FORMAT_VERSION;
-        if is_extended {
-            check_version(FORMAT, version, EXTENDED_FORMAT_VERSION)?;
+        if ![BASE_FORMAT_VERSION, EXTENDED_FORMAT_VERSION].contains(&version) {
+            check_version(FORMAT, version, SECOND_EXTENSION_FORMAT_VERSION)?;
         }
         let offset = object.len().checked_sub(byte_count as usize).ok_or_else(invalid)?;
         let mut bytes = vec![0; byte_count as usize];
         object.read_at(offset, &mut bytes);
         let mut remaining = &bytes[..];
         let mut summary = Self::deserialize(&mut remaining).map_err(|_| invalid())?;
-        if is_extended {
+        if version >= EXTENDED_FORMAT_VERSION {
             summary.set_extension(Extension::deserialize(&mut remaining).map_err(|_| invalid())?);
+        }
+        if version >= SECOND_EXTENSION_FORMAT_VERSION {
+            let extension = SecondExtension::deserialize(&mut remaining).map_err(|_| invalid())?;
+            summary.set_second_extension(extension);
         }
         Ok(StoredSummary { summary, record_count: offset / RECORD_BYTES, has_format_1: false })
     }

@@ -9,7 +9,7 @@ use super::record::{
     self, KIND_OFFSET, KIND_WITHOUT_ID, LOT_CANCELLED, LOT_KIND_OFFSET, RECORD_BYTES, Record,
 };
 use super::summary::{StoredSummary, Summary};
-use crate::limits::{NETTING_RECORD_COUNT, TRADE_RETENTION};
+use crate::limits::{MAX_RECORD_COUNT, NETTING_RECORD_COUNT, SPARED_RECORD_COUNT, TRADE_RETENTION};
 use crate::risk::{Exposure, Funds};
 use crate::{Decimal, Lot, MarginError, MarketView, Name};
 
@@ -17,13 +17,13 @@ use crate::{Decimal, Lot, MarginError, MarketView, Name};
 pub(crate) struct PortfolioView<'a> {
     object: &'a mut ObjectView,
     pub summary: Summary,
-    /// The open settlement has paid a credit that the object still stores as pending.
+    /// The latest settlement has paid a credit that the object still stores as pending.
     pub has_newly_settled_credit: bool,
     record_count: usize,
 }
 
 impl<'a> PortfolioView<'a> {
-    /// Applies the open settlement, if there is one.
+    /// Applies the latest settlement, if there is one.
     ///
     /// The lots of release 0.1 had no profit or loss, so their cost is their value at the marks.
     pub fn open(object: &'a mut ObjectView, market: &MarketView) -> Result<Self, MarginError> {
@@ -49,6 +49,15 @@ impl<'a> PortfolioView<'a> {
 
     pub fn get_record_count(&self) -> usize {
         self.record_count
+    }
+
+    /// Returns the fewest records that netting can leave at running time `now`.
+    pub fn count_netted_records(&self, market: &MarketView, now: Timestamp) -> usize {
+        net_records(&self.copy_records(), &mut self.summary.clone(), market, now, 0).len()
+    }
+
+    fn copy_records(&self) -> Vec<Record> {
+        self.iter_pages(0).flatten().copied().collect()
     }
 
     /// Iterates over the records from index `first`, by page.
@@ -80,6 +89,16 @@ impl<'a> PortfolioView<'a> {
         std::iter::from_fn(move || {
             let mut lots = records.by_ref().filter(|record| record::is_lot(record));
             let first = lots.nth(std::mem::take(&mut offset))?;
+            Some(record::decode_lot(first, &mut records))
+        })
+    }
+
+    /// Iterates over the closed lots that still retain a trade identifier.
+    pub fn iter_closed_lots(&self) -> impl Iterator<Item = Lot> {
+        let closed_count = self.summary.closed_record_count as usize;
+        let mut records = self.iter_pages(0).flatten().take(closed_count).peekable();
+        std::iter::from_fn(move || {
+            let first = records.find(|record| record::has_trade_id(record))?;
             Some(record::decode_lot(first, &mut records))
         })
     }
@@ -192,10 +211,14 @@ impl<'a> PortfolioView<'a> {
         }
         let mut records = Vec::new();
         lots.iter().for_each(|lot| record::append_lot(&mut records, lot));
-        if self.record_count + records.len() >= self.summary.netting_record_count as usize {
-            let mut all_records: Vec<Record> = self.iter_pages(0).flatten().copied().collect();
+        let record_count = self.record_count + records.len();
+        if record_count >= self.summary.netting_record_count as usize
+            || record_count > MAX_RECORD_COUNT
+        {
+            let mut all_records = self.copy_records();
             all_records.append(&mut records);
-            records = net_records(&all_records, &mut self.summary, market, now);
+            records =
+                net_records(&all_records, &mut self.summary, market, now, SPARED_RECORD_COUNT);
             self.record_count = 0;
         }
         self.object.resize(self.record_count * RECORD_BYTES);

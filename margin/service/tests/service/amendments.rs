@@ -136,13 +136,15 @@ fn decoded_objects_encode_to_the_same_margins_and_trades() {
 }
 
 #[test]
-fn retention_counts_running_time_and_reservations_count_block_time() {
+fn retention_and_reservations_count_running_time() {
     let mut fixture = Fixture::with_empty_portfolios();
     assert_eq!(fixture.book_with_id(1, 10, 100), "applied");
     fixture.set_lots(1_000, Vec::new());
     let order = json!({"portfolio": 1, "order_id": 1, "instrument": 0, "quantity": 5});
     assert_eq!(fixture.call(FIRM, "reserve_margin", order)["margin"]["reserved"], 50);
     fixture.time = fixture.time + 3 * TRADE_RETENTION;
+    assert_eq!(fixture.get_margin(1)["reserved"], 50);
+    fixture.advance_time(std::time::Duration::from_secs(60));
     assert_eq!(fixture.get_margin(1)["reserved"], 0);
     assert_eq!(fixture.book_with_id(1, 10, 100), "duplicate_trade");
 }

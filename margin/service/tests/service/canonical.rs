@@ -1,10 +1,11 @@
 //! Which payloads count as the same request when an idempotency key is repeated.
 
-use selex_margin::Operation;
-use selex_service::Service;
+use selex_margin::{Name, Operation, get_portfolio_object};
+use selex_service::{Context, Revision, Sequence, Service, add_key_tables, run_request};
+use selex_types::{Failure, IdempotencyKey};
 use serde_json::{Value, json};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, HOUSE, parse};
 
 /// Returns the canonical payload of each operation that has a decimal, with `number` for each.
 fn canonicalize_with_number(number: Value) -> Vec<Vec<u8>> {
@@ -46,4 +47,32 @@ fn order_of_prices_matters_only_within_one_instrument() {
     };
     assert_eq!(canonicalize_prices([(0, 5), (1, 6)]), canonicalize_prices([(1, 6), (0, 5)]));
     assert_ne!(canonicalize_prices([(0, 5), (0, 6)]), canonicalize_prices([(0, 6), (0, 5)]));
+}
+
+#[test]
+fn keyed_repeat_may_name_its_portfolio_by_its_object() {
+    let name: Name = parse("GSI-HOUSE-01");
+    let number = Name::from(get_portfolio_object(&name).0);
+    for (first_revision, repeated_name) in
+        [(Revision::CURRENT, number), (Revision::R2, name.clone())]
+    {
+        let mut fixture = Fixture::with_futures();
+        let (key, client) = (IdempotencyKey::from_text("key"), HOUSE.client);
+        let mut send_deposit = |revision, portfolio, amount| {
+            let payload = Operation::AdjustCollateral { portfolio, amount: parse(amount) }.encode();
+            let mut plan = fixture.service.plan_for_revision(&payload, revision).unwrap();
+            add_key_tables(&mut plan, client, key, revision).unwrap();
+            let inputs = plan.accesses.iter().map(|it| fixture.objects.get(&it.object).cloned());
+            let inputs: Vec<_> = inputs.map(Option::unwrap_or_default).collect();
+            let context = Context::new(Sequence(1), fixture.time, HOUSE);
+            let context = Context { revision, idempotency_key: Some(key.0), ..context };
+            let (outcome, outputs) =
+                run_request(&fixture.service, &context, &payload, &plan, &inputs);
+            fixture.objects.extend(plan.iter_writes().zip(outputs));
+            outcome.result
+        };
+        let reply = send_deposit(first_revision, name.clone(), "5.00").unwrap();
+        let expected = Err(Failure::Repeated { sequence: Sequence(1), reply });
+        assert_eq!(send_deposit(Revision::CURRENT, repeated_name, "5.0"), expected);
+    }
 }

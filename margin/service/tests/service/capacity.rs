@@ -166,9 +166,53 @@ fn largest_values_give_an_error_until_the_price_falls() {
     fixture.assert_error(FIRM, "get_group_margin", group, "risk class A is too large to margin");
     fixture.set_portfolio(&Portfolio::new(16.into(), HOUSE.client, 0.into()));
     let close_out = json!({"portfolio": 1, "destination": 16});
-    fixture.assert_error(HOUSE, "close_out", close_out.clone(), "too large to margin");
+    let reply = fixture.clone().call(HOUSE, "close_out", close_out.clone());
+    assert_fields(&reply, json!({"status": "applied", "destination_margin": null}));
     fixture.set_price(0, 0);
     fixture.call(HOUSE, "set_price_floor", json!({"instrument": 0, "price_floor": 1}));
     let reply = fixture.call(HOUSE, "close_out", close_out);
     assert_eq!(reply["margin"]["unrealized_profit"], format!("245760{}", "0".repeat(24)));
+}
+
+#[test]
+fn lots_that_net_or_are_closed_do_not_fill_a_portfolio() {
+    let market = create_market(vec![create_class("A", 1_000)], &vec![(100, 0); 70_000]);
+    let mut fixture = Fixture::new(&market);
+    fixture.set_lots(1 << 40, vec![create_lot(0, 1, 100, None); 230_000]);
+    assert_eq!(fixture.book_trade(FIRM, 1, (0, 1, 100)), "applied");
+
+    fixture.set_lots(0, vec![create_lot(0, 1, 100, None); 195_000]);
+    let lots = (0..70_000).map(|instrument| create_lot(instrument, 1, 100, None)).collect();
+    fixture.set_portfolio(&Portfolio { lots, ..Portfolio::new(2.into(), FIRM.client, 0.into()) });
+    for (source, destination) in [(1, 2), (2, 1)] {
+        let request = json!({"source": source, "destination": destination});
+        assert_eq!(fixture.call(HOUSE, "port_portfolio", request)["status"], "applied");
+    }
+    assert_eq!(fixture.get_portfolio(1).lots.iter().map(|lot| lot.quantity).sum::<i64>(), 265_000);
+}
+
+#[test]
+fn full_seller_takes_precedence_over_the_margin_of_the_buyer() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.set_lots(0, vec![create_lot(0, -limits::MAX_QUANTITY, 100, None); 230_000]);
+    let trade = json!({
+        "buyer": 2, "seller": 1, "trade_id": 1, "instrument": 0, "quantity": 1_000, "price": 100
+    });
+    assert_eq!(fixture.call(HOUSE, "clear_trade", trade)["status"], "portfolio_full");
+}
+
+#[test]
+fn portfolio_that_is_too_large_to_margin_is_closed_out_and_ported() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.set_lots(0, vec![create_lot(0, limits::MAX_QUANTITY, 100, None); 30]);
+    fixture.set_price(0, limits::MAX_CONTRACT_AMOUNT);
+    for (name, request) in [
+        ("close_out", json!({"portfolio": 1, "destination": 2})),
+        ("port_portfolio", json!({"source": 2, "destination": 3})),
+    ] {
+        let reply = fixture.call(HOUSE, name, request);
+        assert_eq!(reply["status"], "applied");
+        assert_eq!(reply.get("destination_margin"), Some(&json!(null)));
+    }
+    assert_eq!([1, 2, 3].map(|id| fixture.get_portfolio(id).lots.len()), [0, 0, 30]);
 }

@@ -112,6 +112,7 @@ impl Fixture {
             price: parse(price),
             trade_id: Some(parse(trade_id)),
             kind: LotKind::Unknown,
+            credit: None,
         });
         let portfolio = Portfolio::new(parse("GSI-HOUSE-01"), FIRM.client, parse("25000000.00"));
         fixture.set_portfolio(&Portfolio { lots: lots.into(), ..portfolio });

@@ -17,6 +17,7 @@ mod omissions;
 mod release_1;
 mod release_2;
 mod requests;
+mod reservation_limits;
 mod reservations;
 mod settlement;
 mod trade_tables;

@@ -108,3 +108,30 @@ fn hundred_thousand_named_instruments_fit_and_are_found() {
     market.instruments.extend((100_000..393_100).map(create_instrument));
     assert!(matches!(market.encode(), Err(MarginError::MarketFull { .. })));
 }
+
+#[test]
+fn market_with_the_longest_names_is_listed() {
+    let create_long_class = |index| RiskClass {
+        offset_group: Some(parse(&"G".repeat(32))),
+        price_band_bp: Some(1_000),
+        ..create_class(&format!("C{index:031}"), 1_000)
+    };
+    let market = create_market((0..64).map(create_long_class).collect(), &[(100, 0)]);
+    let currency = Some(Currency::from_code("USD").unwrap());
+    let reply =
+        Fixture::new(&MarketData { currency, ..market }).call(FIRM, "get_market", json!({}));
+    assert_eq!(reply["risk_classes"].as_array().unwrap().len(), 64);
+}
+
+#[test]
+fn new_class_replaces_only_one_without_scenarios() {
+    let create_numbered_class =
+        |index: u8| create_class(&index.to_string(), if index == 5 { 0 } else { 1_000 });
+    let classes = (0..64).map(create_numbered_class).collect();
+    let mut fixture = Fixture::new(&create_market(classes, &[(100, 0)]));
+    let create_request = |name| json!({"risk_class": name, "shocks_bp": [1, -1]});
+    fixture.call(HOUSE, "set_scenarios", create_request("A"));
+    let reply = fixture.call(FIRM, "get_market", json!({}));
+    assert_eq!(reply["risk_classes"].as_array().unwrap().len(), 64);
+    fixture.assert_error(HOUSE, "set_scenarios", create_request("B"), "classes are in use");
+}

@@ -155,7 +155,7 @@ fn other_identifiers_and_roles_are_refused() {
         fixture.assert_error(FIRM, name, fields.clone(), "clearing_house role");
         fixture.call(HOUSE, name, fields);
     }
-    for (name, fields) in [0, 1, 4].into_iter().flat_map(create_requests) {
+    for (name, fields) in [0, 4].into_iter().flat_map(create_requests) {
         fixture.assert_error(HOUSE, name, fields, "the number of settlements so far is 2");
     }
     start_settlement(&mut fixture);
@@ -183,4 +183,47 @@ fn largest_market_is_settled_and_refuses_only_prices_that_it_cannot_save() {
     assert_eq!(report_settlement(&mut fixture, 1, 1)["amount"], 50);
     finish_settlement(&mut fixture, 1);
     assert_eq!(fixture.call(PUBLISHER, "update_prices", create_update(4))["status"], "applied");
+}
+
+#[test]
+fn early_finish_undoes_no_part_of_the_settlement() {
+    let mut fixture = create_book();
+    start_settlement(&mut fixture);
+    report_settlement(&mut fixture, 1, 1);
+    finish_settlement(&mut fixture, 1);
+    fixture.set_price(0, 110);
+    assert_fields(&fixture.get_margin(3), json!({"collateral": 950, "unrealized_profit": -50}));
+    assert_eq!(report_amounts(&mut fixture, 1), [50, 0, -50]);
+}
+
+#[test]
+fn latest_eight_settlements_can_be_reported() {
+    let mut fixture = create_book();
+    for id in 1..=9 {
+        start_settlement(&mut fixture);
+        report_amounts(&mut fixture, id);
+        finish_settlement(&mut fixture, id);
+        fixture.set_price(0, 105 + id / 2 * (id / 2));
+    }
+    for (id, amount) in (2..).zip([0, 10, 0, 30, 0, 50, 0, 70]) {
+        let expected = json!({"status": "unchanged", "amount": amount, "price_version": id});
+        assert_fields(&report_settlement(&mut fixture, 1, id), expected);
+    }
+    let request = json!({"portfolio": 1, "settlement_id": 1});
+    fixture.assert_error(HOUSE, "report_settlement", request, "must be from 2 to 9");
+}
+
+#[test]
+fn cancellation_takes_back_the_credit_of_an_old_or_exported_trade() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    clear_trade(&mut fixture, "first", [1, 3], 98);
+    let exported = fixture.export_and_import();
+    fixture.advance_time(std::time::Duration::from_secs(25 * 3_600));
+    let mut settled = fixture.clone();
+    settled.settle_portfolio(1);
+    for mut fixture in [fixture, exported, settled.export_and_import(), settled] {
+        let trade = json!({"portfolio": 1, "counterparty": 3, "trade_id": "first"});
+        let margin = fixture.call(HOUSE, "cancel_trade", trade)["margin"].take();
+        assert_fields(&margin, json!({"equity": 1_000, "pending_credit": 0}));
+    }
 }

@@ -1,0 +1,50 @@
+//! The filled orders that a portfolio retains until their expiry, so that a repeat reserves nothing.
+//! They share the portfolio's growing table with its trades.
+
+use std::time::Duration;
+
+use selex_service::{Digest, ObjectId, ObjectView, RetentionTable, TableFull, Timestamp};
+
+use crate::limits::MAX_RESERVATION_MS;
+use crate::risk::Reservation;
+use crate::{MarginError, Name};
+
+/// No trade's record starts with these bytes, which would be a quantity of 0.
+pub(crate) const ORDER_PREFIX: [u8; 2] = [0; 2];
+/// A growing table needs one retention per key, so it is that of the longest reservation.
+const RETENTION: Duration = Duration::from_millis(MAX_RESERVATION_MS as u64);
+
+/// The digest of a portfolio's object and an order's identifier.
+#[derive(Clone, Copy)]
+pub(crate) struct OrderKey(Digest);
+
+impl OrderKey {
+    pub fn new(portfolio: ObjectId, order_id: &Name) -> Self {
+        Self(Digest::of_value("selex margin filled order", &(portfolio, order_id)))
+    }
+
+    pub fn get_table(self, portfolio: ObjectId) -> ObjectId {
+        ObjectId::table(portfolio, self.0)
+    }
+
+    /// The result may have expired.
+    pub fn find_order(
+        self,
+        table: &ObjectView,
+        now: Timestamp,
+    ) -> Result<Option<Reservation>, MarginError> {
+        let Some(value) = RetentionTable::find_value(table, self.0, now) else { return Ok(None) };
+        let (_prefix, order, origin, limits): ([u8; 2], _, _, _) = selex_types::decode(&value)?;
+        Ok(Some(Reservation { origin, limits, ..order }))
+    }
+
+    pub fn insert_order(
+        self,
+        table: &mut ObjectView,
+        order: Reservation,
+        now: Timestamp,
+    ) -> Result<(), TableFull> {
+        let value = selex_types::encode(&(ORDER_PREFIX, order, order.origin, order.limits));
+        RetentionTable::insert_value(table, self.0, &value, now, RETENTION)
+    }
+}

@@ -19,7 +19,7 @@ mod worker_process;
 pub use arguments::{ReplicaArguments, WorkerArguments};
 pub use coordinator::run_replica;
 pub use creation::*;
-pub use migration::migrate_process;
+pub use migration::{MigratedData, migrate_process};
 pub use monitoring::{HealthReport, MonitoringServer};
 pub use selex_faults::{FaultSwitch, Faults};
 pub use supervisor::*;

@@ -4,6 +4,8 @@
 //! only ever extended (docs/upgrades.md). What remains is to prove that the data opens, before a
 //! start depends on it. Opening a store also takes away other users' access to it.
 
+use std::path::{Path, PathBuf};
+
 use anyhow::Context;
 use selex_config::{ClusterDirectory, ProcessId};
 use selex_store::{CheckpointStore, ObjectStore};
@@ -12,22 +14,39 @@ use selex_types::Sequence;
 use crate::creation::find_data_directories;
 use crate::layout::{CHECKPOINT_DIRECTORY, OBJECT_DIRECTORY};
 
-/// Migrates the data of `process`, and returns its checkpoint's last request if it has a checkpoint.
-/// It fails while the process runs, and can be repeated after any failure.
+/// What [`migrate_process`] has found.
+pub enum MigratedData {
+    /// The process has no such store, so nothing was checked there.
+    Absent(PathBuf),
+    /// The checkpoint's last request, if the process has a checkpoint.
+    Ready(Option<Sequence>),
+}
+
+/// Migrates the data of `process`. `data_directory` overrides its setting. It fails while the process
+/// runs, and can be repeated after any failure.
 pub fn migrate_process(
     directory: &ClusterDirectory,
     process: ProcessId,
-) -> anyhow::Result<Option<Sequence>> {
+    data_directory: Option<&Path>,
+) -> anyhow::Result<MigratedData> {
     let bucket_count = directory.load_cluster()?.parameters.bucket_count;
     directory.load_process_key(process)?;
-    let [coordinator_path, worker_path] = find_data_directories(directory, process, None)?;
-    let checkpoint_path = coordinator_path.map(|path| path.join(CHECKPOINT_DIRECTORY));
-    let object_path = worker_path.map(|path| path.join(OBJECT_DIRECTORY));
-    if let Some(path) = object_path.filter(|path| path.exists()) {
+    let [coordinator_path, worker_path] =
+        find_data_directories(directory, process, data_directory)?;
+    let mut checkpoint_path = coordinator_path.map(|path| path.join(CHECKPOINT_DIRECTORY));
+    let mut object_path = worker_path.map(|path| path.join(OBJECT_DIRECTORY));
+    let absent_paths =
+        [&mut checkpoint_path, &mut object_path].map(|path| path.take_if(|path| !path.exists()));
+    if let Some(path) = object_path {
         ObjectStore::open(&path, bucket_count)?;
     }
-    let Some(path) = checkpoint_path.filter(|path| path.exists()) else { return Ok(None) };
-    let Some(checkpoint) = CheckpointStore::open(&path)?.load()? else { return Ok(None) };
-    checkpoint.snapshot.decode_client_tables().context("cannot read the clients")?;
-    Ok(Some(checkpoint.snapshot.position().sequence))
+    let mut sequence = None;
+    if let Some(path) = checkpoint_path
+        && let Some(checkpoint) = CheckpointStore::open(&path)?.load()?
+    {
+        checkpoint.snapshot.decode_client_tables().context("cannot read the clients")?;
+        sequence = Some(checkpoint.snapshot.position().sequence);
+    }
+    let absent_path = absent_paths.into_iter().flatten().next();
+    Ok(absent_path.map_or(MigratedData::Ready(sequence), MigratedData::Absent))
 }

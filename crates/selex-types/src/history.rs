@@ -305,12 +305,32 @@ pub struct HistoryInventory {
     pub first: Sequence,
     pub last: Sequence,
     /// The epochs of its [`HistoryItem::EpochCheckpoint`] items.
+    #[borsh(deserialize_with = "decode_epochs")]
     pub epochs: BTreeSet<u64>,
     /// The last record that an archiver has, if one is attached.
     pub archived_sequence: Option<Sequence>,
 }
 
+fn decode_epochs(reader: &mut impl std::io::Read) -> std::io::Result<BTreeSet<u64>> {
+    let (count, limit) =
+        (u32::deserialize_reader(reader)? as usize, HistoryInventory::MAX_EPOCH_COUNT);
+    if count > limit {
+        return Err(std::io::Error::other(format!(
+            "the inventory has {count} epochs; the limit is {limit}"
+        )));
+    }
+    let epochs: Vec<u64> =
+        (0..count).map(|_| u64::deserialize_reader(reader)).collect::<Result<_, _>>()?;
+    if !epochs.is_sorted_by(|left, right| left < right) {
+        return Err(std::io::Error::other("the inventory's epochs are not in ascending order"));
+    }
+    Ok(epochs.into_iter().collect())
+}
+
 impl HistoryInventory {
+    /// Bounds the memory for a peer's inventory. It is a replacement each day for 44 years.
+    pub const MAX_EPOCH_COUNT: usize = 16_384;
+
     /// Returns whether the replica has passed the record `sequence`, and does not have it.
     pub fn lacks_record(&self, sequence: Sequence) -> bool {
         (self.first_missing..self.first).contains(&sequence)

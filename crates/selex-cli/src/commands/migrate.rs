@@ -1,15 +1,34 @@
 //! `selex migrate`: brings the data of a cluster directory's stopped processes to the current format.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, ensure};
 use selex_config::ProcessId;
-use selex_replica::migrate_process;
-use selex_types::WorkerId;
+use selex_replica::{MigratedData, migrate_process};
 use selex_types::limits::MAX_WORKER_COUNT;
+use selex_types::{ReplicaId, WorkerId};
 
 use crate::connection::ClusterArgument;
 use crate::output::print_line;
 
-pub fn run_command(cluster: ClusterArgument) -> anyhow::Result<()> {
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// Migrate only this replica's coordinator, or its --worker [default: all processes]
+    #[arg(long, value_name = "ID")]
+    replica: Option<ReplicaId>,
+    /// Migrate only this worker of --replica
+    #[arg(long, value_name = "ID", requires = "replica")]
+    worker: Option<WorkerId>,
+    /// The data is here, as with the same flag of `selex replica` and `selex worker`
+    #[arg(long, env = "SELEX_DATA_DIRECTORY", value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+}
+
+pub fn run_command(
+    Arguments { cluster, replica, worker, data_directory }: Arguments,
+) -> anyhow::Result<()> {
     let directory = cluster.get_directory();
     let replicas = directory.load_cluster()?.membership.quorums().all();
     // A machine has the directories of its own processes only.
@@ -21,21 +40,32 @@ pub fn run_command(cluster: ClusterArgument) -> anyhow::Result<()> {
                 .chain(workers.clone())
                 .map(move |worker| ProcessId { replica, worker })
         })
+        .filter(|&process| replica.is_none_or(|replica| process == ProcessId { replica, worker }))
         .filter(|&process| directory.get_settings_path(process).exists())
         .collect();
     ensure!(
         !processes.is_empty(),
-        "{} has no replica's or worker's directory",
+        "{} has no directory of a replica or worker to migrate",
         directory.path().display()
     );
+    ensure!(
+        data_directory.is_none() || processes.len() == 1,
+        "--data-directory or SELEX_DATA_DIRECTORY is for one process, but {} has {}; select one with --replica",
+        directory.path().display(),
+        processes.len()
+    );
     for process in processes {
-        let sequence = migrate_process(&directory, process)
+        let data = migrate_process(&directory, process, data_directory.as_deref())
             .with_context(|| format!("cannot migrate {process}"))?;
-        match sequence {
-            Some(sequence) => print_line(format_args!(
+        match data {
+            MigratedData::Ready(Some(sequence)) => print_line(format_args!(
                 "{process}: ready, with a checkpoint at sequence {sequence}"
             ))?,
-            None => print_line(format_args!("{process}: ready"))?,
+            MigratedData::Absent(path) => print_line(format_args!(
+                "{process}: no data in {}; if it is elsewhere, pass --data-directory",
+                path.display()
+            ))?,
+            MigratedData::Ready(None) => print_line(format_args!("{process}: ready"))?,
         }
     }
     Ok(())

@@ -68,7 +68,7 @@ pub enum Command<A: Application> {
     /// Abort a request that hangs the service while a replica is down or faulty
     Abort(abort::Arguments),
     /// Bring the data of stopped processes from an earlier release's formats to the current ones
-    Migrate(crate::connection::ClusterArgument),
+    Migrate(migrate::Arguments),
     /// Add a separate worker to a replica
     AddWorker(add_worker::Arguments),
     /// Verify all stored data on the replicas now, and wait until the damage is repaired

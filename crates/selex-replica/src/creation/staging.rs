@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use selex_config::ClusterDirectory;
 
 /// `PATH.partial`, locked while it is written. It is deleted on drop, or by the next attempt if
@@ -17,13 +18,19 @@ pub struct StagingDirectory {
 impl StagingDirectory {
     const MARKER_FILE_NAME: &str = "INCOMPLETE";
 
-    /// `path` must be absent or an empty directory.
+    /// `path` must be absent, or an empty directory that is no mount point.
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         let final_path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
         ensure!(
             is_absent_or_empty(&final_path),
             "{} exists and is not an empty directory; it is never overwritten",
             path.display()
+        );
+        ensure!(
+            !is_mount_point(&final_path),
+            "{} is a mount point, which a finished directory cannot replace; name a directory in it, such as {}",
+            path.display(),
+            path.join("selex").display()
         );
         let staging_path = final_path.with_added_extension("partial");
         let lock = Self::prepare_directory(&staging_path)
@@ -73,4 +80,9 @@ impl Drop for StagingDirectory {
 
 pub(super) fn is_absent_or_empty(path: &Path) -> bool {
     !path.exists() || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none())
+}
+
+fn is_mount_point(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }

@@ -5,6 +5,12 @@ use std::path::Path;
 use procfs::{Current, Meminfo};
 use rustix::process::{Resource, getrlimit};
 
+/// What a worker uses beyond its cache under a light load: the prefaulted buffers, the cache of shared
+/// objects, the allocator's headroom, and a coordinator with a small state.
+const MIN_OVERHEAD_BYTES: u64 = 1 << 30;
+/// The same under full load, with as many unwritten outputs as admission allows.
+const FULL_LOAD_OVERHEAD_BYTES: u64 = 2 << 30;
+
 /// Refuses a cache that would get the process killed once it is full, which may be hours later.
 pub fn check_cache_size(cache_bytes: u64) -> anyhow::Result<()> {
     let process_limits = [
@@ -16,11 +22,28 @@ pub fn check_cache_size(cache_bytes: u64) -> anyhow::Result<()> {
     let limits = (process_limits.into_iter())
         .filter_map(|(limit_bytes, origin)| Some((limit_bytes?, origin.to_owned())))
         .chain(read_cgroup_limits(Path::new("/sys/fs/cgroup"), &cgroups));
-    if let Some((limit_bytes, origin)) = limits.min() {
-        anyhow::ensure!(
-            cache_bytes < limit_bytes,
-            "cache_bytes is {cache_bytes}, but the process's memory limit is {limit_bytes} bytes \
-             ({origin}); lower cache_bytes, or raise the limit"
+    limits
+        .min()
+        .map_or(Ok(()), |(limit_bytes, origin)| check_limit(cache_bytes, limit_bytes, &origin))
+}
+
+fn check_limit(cache_bytes: u64, limit_bytes: u64, origin: &str) -> anyhow::Result<()> {
+    let describe_shortage = |overhead_bytes: u64| {
+        format!(
+            "{overhead_bytes} bytes more than cache_bytes, which is {cache_bytes}, but the process's \
+             memory limit is {limit_bytes} bytes ({origin}); raise the limit, or lower cache_bytes"
+        )
+    };
+    let remaining_bytes = limit_bytes.saturating_sub(cache_bytes);
+    anyhow::ensure!(
+        remaining_bytes >= MIN_OVERHEAD_BYTES,
+        "a worker needs {}",
+        describe_shortage(MIN_OVERHEAD_BYTES)
+    );
+    if remaining_bytes < FULL_LOAD_OVERHEAD_BYTES {
+        tracing::warn!(
+            "under full load, a worker needs {}",
+            describe_shortage(FULL_LOAD_OVERHEAD_BYTES)
         );
     }
     Ok(())
@@ -46,6 +69,14 @@ fn read_cgroup_limits(mount_point: &Path, cgroups: &str) -> Vec<(u64, String)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn limit_must_cover_the_cache_and_the_rest_of_the_process() {
+        let cache_bytes = selex_config::WorkerSettings::default().cache_bytes;
+        let error = check_limit(cache_bytes, 512 << 20, "memory.max").unwrap_err().to_string();
+        assert!(error.contains("memory limit is 536870912 bytes (memory.max)"), "{error}");
+        check_limit(cache_bytes, 2 << 30, "memory.max").unwrap();
+    }
 
     #[test]
     fn limits_of_ancestors_apply_in_both_cgroup_versions() {

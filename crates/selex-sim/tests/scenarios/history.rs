@@ -62,21 +62,31 @@ fn start_with_retention(max_age: Duration) -> Cluster {
 fn flood_history(cluster: &mut Cluster, duration: Duration) -> bool {
     let (end, mut is_refused) = (cluster.now() + duration, false);
     while cluster.now() < end {
-        let profile = ClientProfile {
-            name: "x".repeat(60_000),
-            key: create_client_key(CLIENT).public_key(),
-            roles: 0,
-            is_administrator: false,
-            weight: 1,
-            object_quota: 0,
-        };
-        let handle = cluster
-            .submit_admin(ADMINISTRATOR, AdminCommand::AddClient { client: CLIENT, profile });
-        cluster.run_for(30 * MILLISECOND);
-        let refusals = &cluster.get_submission(handle).refusals;
-        is_refused = refusals.iter().any(|(_, reason)| *reason == Refusal::ArchiverBehind);
-        cluster.abandon_request(handle);
+        is_refused = send_failing_command(cluster, ADMINISTRATOR, 60_000, 30 * MILLISECOND);
     }
+    is_refused
+}
+
+/// Returns whether the command was refused within `timeout` for the sender's share of the history.
+fn send_failing_command(
+    cluster: &mut Cluster,
+    sender: ClientId,
+    name_bytes: usize,
+    timeout: Duration,
+) -> bool {
+    let profile = ClientProfile {
+        name: "x".repeat(name_bytes),
+        key: create_client_key(CLIENT).public_key(),
+        roles: 0,
+        is_administrator: false,
+        weight: 1,
+        object_quota: 0,
+    };
+    let handle = cluster.submit_admin(sender, AdminCommand::AddClient { client: CLIENT, profile });
+    cluster.run_for(timeout);
+    let refusals = &cluster.get_submission(handle).refusals;
+    let is_refused = refusals.iter().any(|(_, reason)| *reason == Refusal::ArchiverBehind);
+    cluster.abandon_request(handle);
     is_refused
 }
 
@@ -242,4 +252,25 @@ fn new_members_offer_a_checkpoint_that_each_earlier_membership_verifies() {
             );
         }
     }
+}
+
+#[test]
+fn small_administrative_commands_of_an_ordinary_client_count_against_its_share() {
+    let history_retention = HistoryRetention { max_bytes: Some(200_000), ..Default::default() };
+    let mut cluster = Cluster::start(Options { history_retention, ..Options::new(1) });
+    acknowledge_archive(&mut cluster, Some(Sequence(0)));
+    let is_refused =
+        (0..60).any(|_| send_failing_command(&mut cluster, CLIENT, 1500, 250 * MILLISECOND));
+    assert!(is_refused, "{:?}", get_history_status(&cluster));
+}
+
+/// An open bug: without an archiver, no share limits a client's records.
+#[test]
+#[should_panic(expected = "the flood has displaced")]
+fn one_client_cannot_displace_the_records_of_others_without_an_archiver() {
+    let mut cluster = start_with_retention(3600 * SECOND);
+    cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
+    flood_history(&mut cluster, 12 * SECOND);
+    let first_sequence = get_history_status(&cluster).first_sequence;
+    assert_eq!(first_sequence, Sequence(1), "the flood has displaced another client's record");
 }

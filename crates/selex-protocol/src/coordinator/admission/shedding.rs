@@ -87,7 +87,7 @@ impl Admission {
         record: &ClientRecord,
         request: &PlannedRequest,
     ) -> Option<Refusal> {
-        if is_over_history_share(context, request) {
+        if is_over_history_share(context, record, request) {
             return Some(Refusal::ArchiverBehind);
         }
         let demand = self.compute_demand(context, record, request);
@@ -127,10 +127,15 @@ impl Admission {
 }
 
 /// Returns whether the client has used up its share of the records that an archiver lacks.
-fn is_over_history_share(context: &Context, request: &PlannedRequest) -> bool {
+fn is_over_history_share(
+    context: &Context,
+    record: &ClientRecord,
+    request: &PlannedRequest,
+) -> bool {
     let body = &request.request.body;
     context.conditions.over_share_clients.contains(&body.id.client)
         && (matches!(body.command, Command::Service(_))
+            || !record.profile.is_administrator
             || request.byte_count > MAX_EXEMPT_COMMAND_BYTES)
 }
 

@@ -35,7 +35,7 @@ impl History {
 
     /// Returns the last record that may be released for its age.
     pub(super) fn get_last_expirable_sequence(&self) -> Sequence {
-        match self.index.get_archived_sequence() {
+        match self.index.get_archived_sequence().or(self.passed_archived_sequence) {
             Some(archived) => archived,
             None if self.inventories.is_archiver_detached(None) => Sequence(u64::MAX),
             None => Sequence(0),
@@ -48,9 +48,10 @@ impl History {
         self.index.get_unarchived_bytes() + queued_bytes as u64
     }
 
-    pub(super) fn set_archived_sequence(&mut self, sequence: Option<Sequence>) {
+    pub(super) fn set_archived_sequence(&mut self, mut sequence: Option<Sequence>) {
         // An archiver that lacks a released record has a gap, which no share can prevent anymore.
-        let sequence = sequence.filter(|&last| last >= self.index.get_released_sequence());
+        let released = self.index.get_released_sequence();
+        self.passed_archived_sequence = sequence.take_if(|last| *last < released);
         let was_attached = self.index.get_archived_sequence().is_some();
         self.index.set_archived_sequence(sequence);
         self.shares.update_shares(self.get_unarchived_bytes(), self.get_max_bytes());

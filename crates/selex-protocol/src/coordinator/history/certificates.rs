@@ -81,6 +81,11 @@ impl CertificateFetcher {
             let lacking = inventories.find_peers(|inventory| inventory.lacks_epoch(epoch));
             let lacking = lacking.union(get_failed(epoch));
             if self.absences.entry(epoch).or_default().check_absence(self.quorums, lacking, now) {
+                tracing::warn!(
+                    epoch,
+                    ?lacking,
+                    "continuing without a certificate of an epoch, which these peers lack too"
+                );
                 self.absent_epochs.insert(epoch);
             }
         }

@@ -231,10 +231,12 @@ impl HistoryIndex {
         self.epoch_checkpoints.keys().copied()
     }
 
-    /// Releases the oldest chunk if `is_expired` holds for it. Returns whether it did.
-    pub fn release_oldest_chunk(&mut self, is_expired: impl Fn(ChunkRange) -> bool) -> bool {
-        let oldest = self.chunks.values().next().copied();
-        let Some(chunk) = oldest.filter(|chunk| is_expired(chunk.range)) else { return false };
+    /// Releases and returns the oldest chunk, if `is_expired` holds for it.
+    pub fn release_oldest_chunk(
+        &mut self,
+        is_expired: impl Fn(ChunkRange) -> bool,
+    ) -> Option<StoredChunk> {
+        let chunk = self.chunks.values().next().copied().filter(|chunk| is_expired(chunk.range))?;
         let last = chunk.range.end.sequence;
         self.remove_chunk(chunk);
         self.released_sequence = self.released_sequence.max(last);
@@ -243,7 +245,12 @@ impl HistoryIndex {
             let location = checkpoint.remove();
             self.free_location(location);
         }
-        true
+        Some(chunk)
+    }
+
+    /// Makes the released records after `sequence` a gap.
+    pub fn reset_released_sequence(&mut self, sequence: Sequence) {
+        self.released_sequence = sequence;
     }
 
     /// Returns the segments without items. The caller removes them before it writes more.

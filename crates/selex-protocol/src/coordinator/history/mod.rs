@@ -16,6 +16,7 @@ mod index;
 mod inventories;
 mod reading;
 mod refilling;
+mod releasing;
 mod serving;
 mod shares;
 mod sources;
@@ -42,6 +43,7 @@ pub(super) use feed::ChangeQuery;
 use index::HistoryIndex;
 use inventories::PeerInventories;
 pub use reading::{HistoryRead, HistoryReadOutput};
+use releasing::Releases;
 use serving::ReadLimits;
 use shares::ClientShares;
 
@@ -81,6 +83,7 @@ pub(super) struct History {
     retention: HistoryRetention,
     free_bytes: u64,
     index: HistoryIndex,
+    releases: Releases,
     certified: Option<Box<CheckpointHeader>>,
     /// The requests after this one are executed again after a restart.
     restart_sequence: Sequence,
@@ -107,6 +110,8 @@ pub(super) struct History {
     has_unwritten_epoch: bool,
     /// An archiver has attached or detached since this replica started.
     has_archiver_reported: bool,
+    /// The position of an archiver that lacks records which this replica has released.
+    passed_archived_sequence: Option<Sequence>,
 
     read_limits: ReadLimits,
     feed: ChangeFeed,
@@ -136,6 +141,7 @@ impl History {
             retention: config.history_retention,
             free_bytes,
             index,
+            releases: Releases::default(),
             certified: None,
             restart_sequence: Sequence(0),
             queued_chunks: VecDeque::new(),
@@ -153,6 +159,7 @@ impl History {
             certificates: CertificateFetcher::new(config.cluster, quorums, peers),
             has_unwritten_epoch: false,
             has_archiver_reported: false,
+            passed_archived_sequence: None,
             read_limits: ReadLimits::default(),
             feed: ChangeFeed::new(service),
             next_tick_at: LocalTime::default(),
@@ -317,28 +324,6 @@ impl History {
     fn queue_epoch_checkpoint(&mut self, header: Box<CheckpointHeader>) {
         self.has_unwritten_epoch = true;
         self.next_write.permanent_items.push(HistoryItem::EpochCheckpoint(header));
-    }
-
-    fn release_expired_chunks(&mut self) {
-        let Some(position) = self.get_certified_position() else { return };
-        let max_bytes = self.get_max_bytes();
-        let last_expirable = self.get_last_expirable_sequence();
-        loop {
-            let is_too_large = self.index.get_byte_count() > max_bytes;
-            let is_released = self.index.release_oldest_chunk(|range| {
-                let is_too_old = position.time.duration_since(range.time) > self.retention.max_age;
-                let is_expired = is_too_old && range.end.sequence <= last_expirable;
-                range.end.sequence <= position.sequence && (is_too_large || is_expired)
-            });
-            if !is_released {
-                break;
-            }
-        }
-        let released = self.index.get_released_sequence();
-        if let Some(archived) = self.index.get_archived_sequence().filter(|&last| last < released) {
-            tracing::error!(%archived, %released, "released records that no archiver has fetched");
-            self.set_archived_sequence(None);
-        }
     }
 
     fn start_write(&mut self, outbox: &mut Outbox) {

@@ -93,6 +93,7 @@ impl History {
 
     pub(super) fn advance_refill(&mut self, outbox: &mut Outbox, now: LocalTime) {
         self.inventories.remove_expired(now);
+        self.review_evictions();
         let Some((base, last)) = self.find_latest_range() else { return };
         if now >= self.next_inventory_at {
             self.next_inventory_at = now + INVENTORY_INTERVAL;
@@ -100,7 +101,12 @@ impl History {
                 first_missing: self.index.find_first_missing(base.sequence),
                 first: base.sequence.next(),
                 last,
-                epochs: self.index.iter_epochs().collect(),
+                epochs: self
+                    .index
+                    .iter_epochs()
+                    .rev()
+                    .take(HistoryInventory::MAX_EPOCH_COUNT)
+                    .collect(),
                 archived_sequence: self.index.get_archived_sequence(),
             };
             outbox.broadcast(PeerMessage::HistoryInventory(inventory), false);

@@ -24,6 +24,8 @@ pub enum Behavior {
     Withholding,
     /// Sends wrong records, and checkpoints that other keys have signed.
     Corrupting,
+    /// Sends right records, and checkpoints that other keys have signed.
+    Unverifiable,
 }
 
 #[derive(Clone)]
@@ -205,7 +207,8 @@ impl Fixture {
                 self.history.handle_response(&mut self.outbox, sender, (last, chunks.collect()));
             }
             PeerMessage::EpochCheckpointRequest { epoch } => {
-                let header = self.create_header(epoch, is_corrupting.into(), [Duration::ZERO; 2]);
+                let key_set = u8::from(*behavior != Behavior::Correct);
+                let header = self.create_header(epoch, key_set, [Duration::ZERO; 2]);
                 self.history.handle_checkpoint(&mut self.outbox, sender, header.into());
             }
             _ => {}

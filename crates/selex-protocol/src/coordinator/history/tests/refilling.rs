@@ -1,4 +1,6 @@
-use selex_types::{HistoryItem, QueryResponse, SecretKey, Sequence};
+use selex_types::{
+    HistoryInventory, HistoryItem, QueryResponse, SecretKey, Sequence, decode, encode,
+};
 
 use super::create_chunk;
 use super::fixture::{Behavior, Fixture, SECOND};
@@ -102,4 +104,42 @@ fn history_stays_complete_during_its_own_write_but_not_after_a_state_sync() {
         fixture.certify_checkpoint(SECOND, SECOND);
         assert_eq!(fixture.history.is_complete(), is_own);
     }
+}
+
+#[test]
+fn peer_with_an_unverifiable_certificate_counts_as_lacking_it() {
+    for (unverifiable_count, is_complete) in [(9, true), (6, true), (5, false)] {
+        let mut fixture = Fixture::new(5, 1, 2);
+        let (unverifiable, silent) = fixture.peers.split_at_mut(unverifiable_count);
+        unverifiable.iter_mut().for_each(|peer| peer.behavior = Behavior::Unverifiable);
+        silent.iter_mut().for_each(|peer| peer.behavior = Behavior::Silent);
+        fixture.run_for(2 * ABSENCE_TIMEOUT);
+        assert_eq!(fixture.history.is_complete(), is_complete, "{unverifiable_count} peers");
+        assert!(!fixture.history.index.has_epoch(1));
+        if unverifiable_count < 9 {
+            fixture.peers[8].behavior = Behavior::Correct;
+            fixture.run_for(SECOND);
+            assert!(fixture.history.is_complete() && fixture.history.index.has_epoch(1));
+        }
+    }
+}
+
+/// An open bug beyond f faults: this looks like an epoch that never had a certificate.
+#[test]
+#[should_panic(expected = "complete without the certificate")]
+fn history_is_incomplete_while_only_a_silent_peer_has_a_certificate() {
+    let mut fixture = Fixture::new(5, 1, 2);
+    fixture.peers[..8].iter_mut().for_each(|peer| peer.inventory.epochs = [2].into());
+    fixture.peers[8].behavior = Behavior::Silent;
+    fixture.run_for(2 * ABSENCE_TIMEOUT);
+    assert!(!fixture.history.is_complete(), "the history is complete without the certificate");
+}
+
+#[test]
+fn inventory_with_too_many_epochs_is_not_decoded() {
+    let mut inventory = Fixture::new(1, 1, 0).peers.remove(0).inventory;
+    inventory.epochs = (1..=HistoryInventory::MAX_EPOCH_COUNT as u64).collect();
+    assert_eq!(decode::<HistoryInventory>(&encode(&inventory)).unwrap(), inventory);
+    inventory.epochs.insert(0);
+    assert!(decode::<HistoryInventory>(&encode(&inventory)).is_err());
 }

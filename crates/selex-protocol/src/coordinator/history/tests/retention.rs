@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use selex_types::Sequence;
 
-use super::fixture::{Fixture, SECOND};
+use super::fixture::{Behavior, Fixture, SECOND};
 
 const TWO_DAYS: Duration = Duration::from_secs(48 * 3600);
 
@@ -57,4 +57,26 @@ fn stale_inventories_do_not_undo_a_detachment() {
     let mut fixture = create_complete_fixture();
     fixture.history.acknowledge_archive(None);
     assert_eq!(report_archiver(&mut fixture, &[20; 9]), None);
+}
+
+#[test]
+fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
+    let mut fixture = create_complete_fixture();
+    fixture.history.acknowledge_archive(Some(Sequence(15)));
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    let byte_count = fixture.history.get_status().byte_count;
+    let chunk_bytes = fixture.chunks[0].records.len() as u64;
+    fixture.history.retention.max_bytes = Some(byte_count - 2 * chunk_bytes);
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    let fetched_bytes = fixture.outbox.counters.fetched_history_bytes;
+    assert_eq!((report_archiver(&mut fixture, &[]), fixture.get_first_sequence()), (None, 31));
+    assert_eq!(fixture.outbox.counters.fetched_history_bytes, fetched_bytes);
+
+    fixture.history.retention.max_bytes = None;
+    fixture.peers.iter_mut().for_each(|peer| peer.behavior = Behavior::Withholding);
+    fixture.run_for(SECOND);
+    assert!(!fixture.history.is_complete());
+    fixture.peers.iter_mut().for_each(|peer| peer.behavior = Behavior::Correct);
+    fixture.run_until_complete();
+    assert_eq!((report_archiver(&mut fixture, &[]), fixture.get_first_sequence()), (Some(15), 11));
 }

@@ -50,6 +50,10 @@ impl BlockStore {
         self.blocks.get(&digest).map(|(block, _)| block)
     }
 
+    pub fn is_logged(&self, digest: Digest) -> bool {
+        matches!(self.blocks.get(&digest), Some((_, Retention::Logged)))
+    }
+
     /// Iterates over the block `digest` and its ancestors, until one is absent.
     pub fn iterate_ancestry(&self, digest: Digest) -> impl Iterator<Item = (Digest, &BlockBody)> {
         let find = |digest| Some((digest, self.get(digest)?));

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use selex_types::limits::MEMBERSHIP_ACTIVATION_DELAY;
+use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
 use selex_types::{Block, Digest, Height, ReplicaId};
 
 use crate::block::BlockBody;
@@ -14,8 +14,11 @@ use crate::fetcher::Fetch;
 use crate::log::Log;
 use crate::{BlockId, DELIVERY_WINDOW, Error};
 
-/// Bytes of final blocks that may wait for delivery. Beyond it, only a checkpoint helps.
-const MAX_BACKLOG_BYTES: usize = 1 << 30;
+/// Bytes of final blocks that may wait for delivery and are not in the log. Beyond it, the newest are
+/// evicted, and fetched again when delivery nears them. No checkpoint may cover them yet.
+pub const MAX_BACKLOG_BYTES: usize = 1 << 30;
+/// An evicted block is fetched once it is this near to delivery. That many fit in the backlog.
+const REFETCH_DISTANCE: u64 = (MAX_BACKLOG_BYTES / MAX_BLOCK_BYTES / 2) as u64;
 /// Finalized digests without a block that are remembered, and gaps that are fetched at once.
 const MAX_FETCH_COUNT: usize = 4;
 
@@ -23,11 +26,12 @@ pub struct Chain {
     pub store: BlockStore,
     delivered: BlockId,
     acknowledged_height: Height,
-    /// The undelivered final blocks that are in the store, with their sizes.
-    backlog: BTreeMap<Height, (BlockId, usize)>,
-    backlog_bytes: usize,
-    /// Blocks up to this height were dropped from the backlog, and are not fetched again.
-    discarded_height: Height,
+    /// The undelivered final blocks that have arrived. All but the `evicted` are in the store.
+    backlog: BTreeMap<Height, BlockId>,
+    /// The sizes of those in the store that were not in the log when they became final.
+    evictable: BTreeMap<Height, usize>,
+    evictable_bytes: usize,
+    evicted: BTreeMap<Height, Digest>,
     /// The highest absent block of each gap in the backlog.
     gaps: BTreeMap<Height, Digest>,
     /// Finalized digests whose blocks, and so heights, are unknown. Oldest first.
@@ -48,8 +52,9 @@ impl Chain {
             delivered: start,
             acknowledged_height: start.height,
             backlog: BTreeMap::new(),
-            backlog_bytes: 0,
-            discarded_height: Height(0),
+            evictable: BTreeMap::new(),
+            evictable_bytes: 0,
+            evicted: BTreeMap::new(),
             gaps: BTreeMap::new(),
             unresolved: VecDeque::new(),
         }
@@ -58,7 +63,8 @@ impl Chain {
     /// Accepts any block from a peer or the local proposer, and returns its digest.
     pub fn add_block(&mut self, sender: ReplicaId, block: BlockBody) -> Digest {
         let digest = block.compute_digest();
-        let fills_gap = self.gaps.get(&block.height) == Some(&digest);
+        let fills_gap =
+            self.gaps.get(&block.height).or(self.evicted.get(&block.height)) == Some(&digest);
         self.store.insert_candidate(sender, digest, block);
         if let Some(index) = self.unresolved.iter().position(|&other| other == digest) {
             self.unresolved.drain(..=index);
@@ -90,40 +96,57 @@ impl Chain {
             let (id, parent, size) = (block.to_id(digest), block.parent, block.get_memory_bytes());
             self.store.retain_block(digest);
             self.gaps.remove(&id.height);
-            self.backlog.insert(id.height, (id, size));
-            self.backlog_bytes += size;
+            self.evicted.remove(&id.height);
+            self.backlog.insert(id.height, id);
+            // After a stop of all replicas, the logs have the only copies.
+            if !self.store.is_logged(digest) {
+                self.evictable.insert(id.height, size);
+                self.evictable_bytes += size;
+            }
             let parent_height = Height(id.height.0 - 1);
-            if self.is_needed(parent_height) {
+            if parent_height > self.delivered.height && !self.backlog.contains_key(&parent_height) {
                 self.gaps.insert(parent_height, parent);
             }
             digest = parent;
         }
-        while self.backlog_bytes > MAX_BACKLOG_BYTES
-            && let Some(discarded) = self.pop_backlog()
+        while self.evictable_bytes > MAX_BACKLOG_BYTES
+            && let Some((height, size)) = self.evictable.pop_last()
         {
-            self.store.remove(discarded.digest);
-            self.discarded_height = discarded.height;
-            self.gaps.retain(|&height, _| height > discarded.height);
+            let digest = self.backlog[&height].digest;
+            self.evictable_bytes -= size;
+            self.store.remove(digest);
+            self.evicted.insert(height, digest);
         }
     }
 
     fn is_needed(&self, height: Height) -> bool {
-        height > self.delivered.height.max(self.discarded_height)
-            && !self.backlog.contains_key(&height)
+        height > self.delivered.height
+            && (!self.backlog.contains_key(&height) || self.evicted.contains_key(&height))
     }
 
     fn pop_backlog(&mut self) -> Option<BlockId> {
-        let (_, (id, size)) = self.backlog.pop_first()?;
-        self.backlog_bytes -= size;
+        let (height, id) = self.backlog.pop_first()?;
+        self.evictable_bytes -= self.evictable.remove(&height).unwrap_or(0);
+        self.evicted.remove(&height);
         Some(id)
+    }
+
+    /// Returns the first consecutive evicted blocks within [`REFETCH_DISTANCE`].
+    fn find_refetch(&self) -> Option<Fetch> {
+        let limit = Height(self.delivered.height.0 + REFETCH_DISTANCE);
+        let limit = self.gaps.keys().next().map_or(limit, |&gap| gap.min(limit));
+        let first_height = self.evicted.keys().next()?.0;
+        let blocks = (1..).zip(self.evicted.range(..=limit));
+        let (block_count, (_, &digest)) = blocks
+            .take_while(|(count, (height, _))| height.0 + 1 == first_height + count)
+            .last()?;
+        Some(Fetch { digest, block_count })
     }
 
     /// Returns the next block for the application, and logs it for delivery after a restart.
     pub fn deliver_next(&mut self, log: &mut Log) -> Result<Option<Block>, Error> {
         let height = self.delivered.height.next();
-        if height.0 > self.acknowledged_height.0 + DELIVERY_WINDOW
-            || !self.backlog.contains_key(&height)
-        {
+        if height.0 > self.acknowledged_height.0 + DELIVERY_WINDOW || self.is_needed(height) {
             return Ok(None);
         }
         let id = self.pop_backlog().expect("the backlog has the next height");
@@ -189,28 +212,29 @@ impl Chain {
     pub fn list_fetches(&self) -> impl Iterator<Item = Fetch> {
         let gaps = self.gaps.iter().take(MAX_FETCH_COUNT).map(|(&height, &digest)| {
             let below = self.backlog.range(..height).next_back().map(|(&below, _)| below);
-            let floor = below.unwrap_or(self.delivered.height.max(self.discarded_height));
+            let floor = below.unwrap_or(self.delivered.height);
             Fetch { digest, block_count: height.0 - floor.0 }
         });
-        self.unresolved.iter().map(|&digest| Fetch { digest, block_count: 1 }).chain(gaps)
+        self.unresolved
+            .iter()
+            .map(|&digest| Fetch { digest, block_count: 1 })
+            .chain(self.find_refetch())
+            .chain(gaps)
     }
 
     /// Returns the absent block that delivery waits for, or the nearest known descendant of it.
     pub fn get_first_absent(&self) -> Option<Digest> {
-        self.gaps.values().next().or(self.unresolved.back()).copied()
-    }
-
-    pub fn has_discarded_backlog(&self) -> bool {
-        self.discarded_height > self.delivered.height
+        let gap = self.gaps.values().next().or(self.unresolved.back()).copied();
+        self.find_refetch().map(|fetch| fetch.digest).or(gap)
     }
 
     pub fn has_all_blocks(&self) -> bool {
-        self.gaps.is_empty() && !self.has_discarded_backlog()
+        self.gaps.is_empty() && self.evicted.is_empty()
     }
 
     /// Returns the final block at `height`, if it is the last delivered one or in the backlog.
     pub fn find_final_block(&self, height: Height) -> Option<BlockId> {
-        let undelivered = self.backlog.get(&height).map(|&(id, _)| id);
+        let undelivered = self.backlog.get(&height).copied();
         undelivered.or((height == self.delivered.height).then_some(self.delivered))
     }
 

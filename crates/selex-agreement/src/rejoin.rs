@@ -36,7 +36,10 @@ impl Rejoin {
         if let Self::Probing { nonce, answers, .. } = self
             && *nonce == answered_nonce
         {
-            answers.entry(sender).or_insert(position);
+            // A peer's view may rest on its own unsynced vote. If a restart loses that, the view
+            // never gets a certificate, and the peer answers with a lower one.
+            let lowest = answers.entry(sender).or_insert(position);
+            *lowest = position.min(*lowest);
         }
     }
 

@@ -341,11 +341,8 @@ impl Node {
 
     pub fn get_status(&self) -> Status {
         let header = self.create_header();
-        let needs_checkpoint = self.chain.has_discarded_backlog()
-            || self
-                .chain
-                .get_first_absent()
-                .is_some_and(|digest| self.fetcher.is_exhausted(digest));
+        let needs_checkpoint =
+            self.chain.get_first_absent().is_some_and(|digest| self.fetcher.is_exhausted(digest));
         Status {
             is_voting: self.may_sign() && self.chain.has_all_blocks() && !needs_checkpoint,
             epoch: header.position.epoch,

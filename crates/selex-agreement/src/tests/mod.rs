@@ -3,6 +3,7 @@
 //! replica signs conflicting votes.
 
 mod application;
+mod chain;
 mod clocks;
 mod cluster;
 mod dependencies;

@@ -220,3 +220,20 @@ async fn replica_delivers_no_block_on_its_own_unsynced_finalize_vote() {
         assert!(cluster.get_applied_height(1) >= height);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn rolling_restart_during_a_disk_stall_resumes_ordering() {
+    // The stall begins in every phase of a view.
+    for offset_ms in 0..12 {
+        let mut cluster = Cluster::start(4, 1).await;
+        cluster.crash_instance(3);
+        cluster.run_for(millis(500 + 2 * offset_ms)).await;
+        cluster.instances[2].disk.0.lock().latency = millis(100_000);
+        for index in 0..3 {
+            cluster.run_for(millis(1000)).await;
+            cluster.instances[index].disk.0.lock().latency = millis(1);
+            cluster.restart_instance(index);
+        }
+        cluster.wait_for_recovery(millis(5000)).await;
+    }
+}

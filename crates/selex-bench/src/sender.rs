@@ -137,7 +137,13 @@ impl RequestSender {
                     let attempt = call.prepared.get_attempt().map(|request| {
                         (request.body.id, request.body.get_deadline().unwrap_or_default())
                     });
-                    failure = Some(CallFailure { timeout_at, attempt, is_final: error.is_final() });
+                    // The checker verifies the claim about this request, whatever its key's outcome.
+                    let is_final = error.is_final()
+                        || matches!(
+                            error,
+                            CallError::OutcomeUnknown(Uncertainty::KeyNotLookedUp { .. })
+                        );
+                    failure = Some(CallFailure { timeout_at, attempt, is_final });
                     (None, None)
                 }
                 None => (None, Some(error)),
@@ -273,6 +279,8 @@ fn is_caused_by_timeout(error: &CallError) -> bool {
         error,
         CallError::Overloaded { .. }
             | CallError::Expired { .. }
-            | CallError::OutcomeUnknown(Uncertainty::Timeout { .. })
+            | CallError::OutcomeUnknown(
+                Uncertainty::Timeout { .. } | Uncertainty::KeyNotLookedUp { .. }
+            )
     )
 }

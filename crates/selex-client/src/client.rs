@@ -15,8 +15,8 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use crate::driver::{Command, Driver, Shared};
 use crate::waiter::get_ordering_timeout;
 use crate::{
-    CallError, ClusterStatus, Identity, PreparedRequest, QueryError, Rejection, Statistics,
-    Uncertainty, Waiter,
+    CallContext, CallError, ClusterStatus, Identity, PreparedRequest, QueryError, Rejection,
+    Statistics, Uncertainty, Waiter,
 };
 
 /// What a submission needs besides its command.
@@ -124,11 +124,21 @@ impl Client {
 
     /// Sends `request`, and retries until it is answered or `timeout` has passed. It is never
     /// ordered later. [`Duration::MAX`] never passes. Dropping the future ends the retries, and the
-    /// request then expires within 10 s.
+    /// request then expires within 10 s. With an idempotency key, an error describes
+    /// [all calls with that key](CallError::widen_to_key).
     pub async fn send_request(
         &self,
         request: &PreparedRequest,
         timeout: Duration,
+    ) -> Result<Accepted, CallError> {
+        self.send_request_with(request, CallContext::new(timeout)).await
+    }
+
+    /// Does what [`Self::send_request`] does, for a caller in another thread or process.
+    pub async fn send_request_with(
+        &self,
+        mut request: &PreparedRequest,
+        context: CallContext,
     ) -> Result<Accepted, CallError> {
         // Replicas would close the connection, which other requests share.
         let byte_count = request.get_command().map_or(0, get_encoded_length);
@@ -137,16 +147,25 @@ impl Client {
                 format!("it has {byte_count} bytes; the payload limit is {MAX_PAYLOAD_BYTES}");
             return Err(Rejection::Invalid(cause).into());
         }
-        let (mut request, started_at) = (request.get_current(), Instant::now());
-        self.sign_request(request, timeout);
         loop {
-            request.record_call(started_at);
-            let (sender, receiver) = oneshot::channel();
-            let waiter = Waiter::for_sending(sender, timeout, started_at);
-            let command = Command::Send(request.clone(), waiter);
-            let result = self.wait_for_result(command, receiver).await;
-            let Some(successor) = request.get_successor() else { return result };
-            request = successor;
+            request = self.select_request(request)?;
+            // A sample from after `now` would make the deadline late.
+            let sample = *self.shared.time_sample.lock();
+            let (now, (sender, receiver)) = (Instant::now(), oneshot::channel());
+            if request.is_session_exhausted() && request.try_renumber_after(None, now) {
+                continue;
+            }
+            request.record_call(context.started_at);
+            let mut waiter = Waiter::from_context(sender, context.clone());
+            waiter.guard = request.start_call();
+            waiter.check_caller();
+            if let Some((sample, lifetime)) = sample.zip(waiter.get_lifetime(now)) {
+                request.sign_attempt(sample.get_time(now), lifetime);
+            }
+            match self.wait_for_result(Command::Send(request.clone(), waiter), receiver).await {
+                Err(_) if request.get_successor().is_some() => {}
+                result => return result.map_err(|error| widen_error(request, error)),
+            }
         }
     }
 
@@ -159,7 +178,30 @@ impl Client {
     ) -> Result<Accepted, CallError> {
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter::for_resolving(sender, timeout, Instant::now());
-        self.wait_for_result(Command::Send(request.get_current().clone(), waiter), receiver).await
+        let command = Command::Send(self.select_request(request)?.clone(), waiter);
+        let result = self.wait_for_result(command, receiver).await;
+        // A keyed request moves without proof that it had no effect.
+        let has_moved = request.get_successor().is_some();
+        result.map_err(|error| if has_moved { widen_error(request, error) } else { error })
+    }
+
+    /// Returns what stands for `request` in this client's cluster.
+    fn select_request<'a>(
+        &self,
+        request: &'a PreparedRequest,
+    ) -> Result<&'a PreparedRequest, CallError> {
+        let request = request.get_current();
+        if request.is_for_cluster(self.cluster) {
+            Ok(request)
+        } else if request.has_idempotency_key() && !request.is_restored() {
+            request.move_to_cluster(self.cluster, Instant::now());
+            self.select_request(request)
+        } else if request.get_encoded_attempt().is_some() {
+            Err(Uncertainty::ClusterMismatch { cluster: self.cluster }.into())
+        } else {
+            let cause = format!("its identity is for another cluster than {}", self.cluster);
+            Err(Rejection::Invalid(cause).into())
+        }
     }
 
     /// Signs `request` on the calling thread for a call with `timeout` that starts now or soon, if
@@ -224,6 +266,10 @@ impl Client {
     pub fn get_statistics(&self) -> Statistics {
         *self.shared.statistics.lock()
     }
+}
+
+fn widen_error(request: &PreparedRequest, error: CallError) -> CallError {
+    if request.has_idempotency_key() { error.widen_to_key() } else { error }
 }
 
 pub(crate) async fn send_query(

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use selex_types::{ClientId, Failure, ObjectId, ReplicaId, Sequence};
+use selex_types::{ClientId, ClusterId, Failure, ObjectId, ReplicaId, Sequence};
 
 /// Why a call has no reply.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,11 +42,14 @@ pub enum CallError {
 }
 
 impl CallError {
-    /// Turns the error of one request with an idempotency key into that of the key. The request's
-    /// expiry says nothing about an earlier request with the same key, which may have taken effect.
+    /// Turns the error of one request with an idempotency key into that of the key. That it was not
+    /// ordered says nothing about an earlier request with the same key, which may have taken effect.
     pub fn widen_to_key(self) -> Self {
         match self {
             Self::Expired { cause, .. } => Uncertainty::KeyNotLookedUp { cause }.into(),
+            Self::Unauthorized { .. } => {
+                Uncertainty::KeyNotLookedUp { cause: self.to_string() }.into()
+            }
             error => error,
         }
     }
@@ -106,6 +109,14 @@ pub enum Uncertainty {
          read the state to learn whether it did earlier"
     )]
     SessionExpired,
+    /// The request was sent to another cluster. A restore keeps its effect, but not its session.
+    #[error(
+        "the request was sent to another cluster than {cluster}; if this one was restored from it,          read the state to learn whether it took effect"
+    )]
+    ClusterMismatch {
+        /// The client's cluster.
+        cluster: ClusterId,
+    },
     /// See [`Failure::OutcomeLost`]. It takes more than f faults.
     #[error("{}", Failure::OutcomeLost)]
     OutcomeLost {
@@ -114,11 +125,11 @@ pub enum Uncertainty {
     },
     /// See [`CallError::widen_to_key`].
     #[error(
-        "the request expired, but an earlier one with its idempotency key may have taken effect, so \
-         repeat it with that key; {cause}"
+        "the request was not ordered, but an earlier one with its idempotency key may have taken \
+         effect, so repeat it with that key; {cause}"
     )]
     KeyNotLookedUp {
-        /// The `cause` of [`CallError::Expired`].
+        /// Why the request was not ordered.
         cause: String,
     },
     /// The request changed nothing, but the cluster cannot look up its idempotency key.

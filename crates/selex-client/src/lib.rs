@@ -40,4 +40,4 @@ pub use feed::{ChangeFeed, WatchError};
 pub use identity::{Identity, PreparedRequest};
 pub use status::{ClusterStatus, Health, ReplicaReport, ReplicaState};
 pub use tracker::{Statistics, Tracker};
-pub use waiter::{CallResult, ResultSender, Waiter};
+pub use waiter::{CallContext, CallResult, ResultSender, Waiter};

@@ -1,12 +1,12 @@
 //! One outstanding request: who waits for it, and what each replica has said.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use selex_types::{Answer, Digest, Failure, Quorums, Refusal, ReplicaId, ReplicaSet};
 
 use crate::identity::Attempt;
-use crate::tracker::{FlowId, MIN_RETRY_DELAY};
+use crate::tracker::{FlowId, LinkProbe, MIN_RETRY_DELAY};
 use crate::{
     Accepted, CallError, CallResult, PreparedRequest, Rejection, ResultSender, Uncertainty, Waiter,
 };
@@ -19,6 +19,7 @@ pub(crate) struct Pending<S> {
     /// The replicas that have answered `Expired` for that attempt.
     pub expired: ReplicaSet,
     pub expiry_polled_at: Option<Instant>,
+    pub link_probe: LinkProbe,
     pub waiters: Vec<Waiter<S>>,
     pub submitted_at: Instant,
     /// The congestion window in which the request still counts.
@@ -73,6 +74,7 @@ impl<S: ResultSender> Pending<S> {
             expires_at,
             expired: ReplicaSet::EMPTY,
             expiry_polled_at: None,
+            link_probe: LinkProbe::default(),
             waiters: Vec::with_capacity(1),
             submitted_at: now,
             answers: Vec::new(),
@@ -114,10 +116,15 @@ impl<S: ResultSender> Pending<S> {
     }
 
     /// Returns the latest time at which a new attempt may expire. A refused key gets no new attempt,
-    /// so that the refusal becomes final.
+    /// so that the refusal becomes final. Neither does a request that must leave its session.
     pub fn get_order_by(&self, quorums: Quorums) -> Option<Instant> {
-        let is_renewable = !self.request.is_restored() && !self.is_unauthorized(quorums);
+        let is_renewable = self.request.is_renewable() && !self.is_unauthorized(quorums);
         self.waiters.iter().filter_map(|waiter| waiter.order_by).max().filter(|_| is_renewable)
+    }
+
+    /// Returns the longest lifetime of the next attempt.
+    pub fn get_max_lifetime(&self) -> Duration {
+        self.link_probe.extend_lifetime(self.request.get_max_lifetime())
     }
 
     /// Returns when to ask whether the last attempt has expired.
@@ -211,6 +218,10 @@ impl<S: ResultSender> Pending<S> {
         } else if self.awaiting_archiver.len() >= quorums.weak() {
             "the replicas refuse this client until the archiver has fetched its earlier requests; \
              the cluster's operator must start `selex archive`, or run `selex archive --detach`"
+        } else if self.request.is_session_exhausted() {
+            "the replies after a request that this program keeps have filled its reply quota"
+        } else if self.link_probe.is_link_slow() {
+            "the link to the replicas was too slow for it"
         } else if self.was_refused(quorums) {
             "the cluster was overloaded or catching up"
         } else {
@@ -255,11 +266,14 @@ impl<S: ResultSender> Pending<S> {
             }
             Answer::Invalid(cause) => Err(Rejection::Invalid(cause).into()),
             Answer::NumberReused => {
-                self.request.expire_session();
+                self.request.renumber_request(now);
                 Err(Rejection::NumberReused.into())
             }
             Answer::Acknowledged | Answer::SessionExpired => {
-                self.request.expire_session();
+                match self.request.has_idempotency_key() {
+                    true => self.request.renumber_request(now),
+                    false => self.request.expire_session(),
+                }
                 Err(Uncertainty::SessionExpired.into())
             }
             // The process that signed it may have sent its command again in a new session.

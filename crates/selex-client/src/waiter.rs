@@ -1,16 +1,18 @@
 //! One caller that waits for a request, and the part of its timeout in which it may be ordered.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
+use crate::identity::{CallGuard, SHORT_ATTEMPT_LIFETIME};
 use crate::{Accepted, CallError};
 
 /// An attempt expires this long before its call's timeout, or a quarter of a short timeout before
 /// it. That leaves time to execute the request, or to learn that it has expired.
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 /// Stands for a timeout that never passes, which an `Instant` cannot represent.
-const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// The result of one call.
 pub type CallResult = Result<Accepted, CallError>;
@@ -35,6 +37,25 @@ impl ResultSender for oneshot::Sender<CallResult> {
     }
 }
 
+/// When a call starts and ends, for a caller in another thread or process.
+#[derive(Clone)]
+pub struct CallContext {
+    /// When the caller made the call. `timeout` counts from here.
+    pub started_at: Instant,
+    /// [`Duration::MAX`] never passes.
+    pub timeout: Duration,
+    /// Checked before each signature. Once it returns true, no attempt is signed that expires later
+    /// than 1 s after `started_at`. The call still waits for its outcome.
+    pub is_cancelled: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+}
+
+impl CallContext {
+    /// Returns the context of a call that starts now.
+    pub fn new(timeout: Duration) -> Self {
+        Self { started_at: Instant::now(), timeout, is_cancelled: None }
+    }
+}
+
 /// A call's timeout, and the destination of its result.
 pub struct Waiter<S> {
     pub(crate) sender: S,
@@ -42,6 +63,8 @@ pub struct Waiter<S> {
     pub(crate) ends_at: Instant,
     /// No attempt that is signed for this call expires later. `None` if it signs none.
     pub(crate) order_by: Option<Instant>,
+    is_cancelled: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+    pub(crate) guard: Option<CallGuard>,
 }
 
 impl<S> Waiter<S> {
@@ -53,7 +76,26 @@ impl<S> Waiter<S> {
 
     /// Returns a waiter for [`Client::resolve_request`](crate::Client::resolve_request).
     pub fn for_resolving(sender: S, timeout: Duration, now: Instant) -> Self {
-        Self { sender, timeout, ends_at: now + timeout.min(MAX_TIMEOUT), order_by: None }
+        let ends_at = now + timeout.min(MAX_TIMEOUT);
+        Self { sender, timeout, ends_at, order_by: None, is_cancelled: None, guard: None }
+    }
+
+    pub(crate) fn from_context(sender: S, context: CallContext) -> Self {
+        let CallContext { started_at, timeout, is_cancelled } = context;
+        Self { is_cancelled, ..Self::for_sending(sender, timeout, started_at) }
+    }
+
+    /// Limits `order_by` if the caller has gone. Read the clock before it, and sign after it.
+    pub(crate) fn check_caller(&mut self)
+    where
+        S: ResultSender,
+    {
+        if self.sender.is_closed() {
+            self.order_by = None;
+        } else if self.is_cancelled.take_if(|is_cancelled| is_cancelled()).is_some() {
+            let started_at = self.ends_at - self.timeout.min(MAX_TIMEOUT);
+            self.order_by = self.order_by.min(Some(started_at + SHORT_ATTEMPT_LIFETIME));
+        }
     }
 
     /// Returns whether a call that has not started has used over an eighth of its timeout.

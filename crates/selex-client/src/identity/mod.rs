@@ -3,8 +3,8 @@
 mod request;
 mod session;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
@@ -12,11 +12,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use selex_types::{AdminCommand, ClientId, ClusterId, Command, RequestOptions, SecretKey};
+use selex_types::{
+    AdminCommand, ClientId, ClusterId, Command, RequestNumber, RequestOptions, SecretKey,
+};
 
 pub use self::request::PreparedRequest;
-pub(crate) use self::request::{Attempt, MIN_DEADLINE_EXTENSION};
+pub(crate) use self::request::{Attempt, MIN_DEADLINE_EXTENSION, SHORT_ATTEMPT_LIFETIME};
 use self::request::{Contents, MAX_ATTEMPT_LIFETIME};
+pub(crate) use self::session::CallGuard;
 use self::session::{Session, Signer};
 
 /// A registered client with its key. Clones share one session.
@@ -30,19 +33,46 @@ pub struct Identity {
 
 struct Sessions {
     current: Option<Arc<Session>>,
+    /// Earlier sessions, whose last replies no request has acknowledged.
+    retired: VecDeque<Arc<Session>>,
+    /// The same client in the cluster to which one of its requests has last moved.
+    counterpart: Option<Identity>,
     /// Draws each session's first number.
     random: StdRng,
+}
+
+impl Sessions {
+    fn allocate_number(
+        &mut self,
+        signer: &Arc<Signer>,
+        now: Instant,
+    ) -> (Arc<Session>, RequestNumber) {
+        // One last request acknowledges a retired session's replies, which frees their quota.
+        if let Some(session) = self.retired.pop_front().filter(|session| session.is_open(now)) {
+            if session.has_held_numbers() {
+                self.retired.push_back(session);
+            } else if let Some(number) = session.allocate_number(now) {
+                return (session, number);
+            }
+        }
+        loop {
+            if let Some(session) = &self.current
+                && let Some(number) = session.allocate_number(now)
+            {
+                return (session.clone(), number);
+            }
+            let session = Session::open(signer.clone(), self.random.random::<u64>() >> 2, now);
+            self.retired.extend(self.current.replace(session));
+        }
+    }
 }
 
 impl Identity {
     /// Returns the identity of `client`, whose requests are signed with `key` and valid only in
     /// `cluster`.
     pub fn new(cluster: ClusterId, client: ClientId, key: SecretKey) -> Self {
-        // Processes that start together have nearby identifiers, and so get different tags. The odd
-        // stride gives the identities of one process different tags too.
-        static TAG_OFFSET: AtomicU64 = AtomicU64::new(0);
-        let tag = u64::from(std::process::id()) + TAG_OFFSET.fetch_add(389, Ordering::Relaxed);
-        Self::with_random(cluster, client, key, tag, StdRng::from_os_rng())
+        let mut random = StdRng::from_os_rng();
+        Self::with_random(cluster, client, key, random.random(), random)
     }
 
     /// Returns an identity whose sessions and numbers follow from `seed`, for simulations.
@@ -72,14 +102,26 @@ impl Identity {
             is_key_accepted,
             max_attempt_lifetime: Mutex::new(MAX_ATTEMPT_LIFETIME),
         };
-        let sessions = Sessions { current: None, random };
+        let sessions =
+            Sessions { current: None, retired: VecDeque::new(), counterpart: None, random };
         Self { signer: Arc::new(signer), secret_key, sessions: Arc::new(Mutex::new(sessions)) }
     }
 
     /// Makes the requests of all clones expire within 1 s, instead of 10 s, once their call is
-    /// dropped. A call that takes longer signs its request again twice a second.
+    /// dropped. A call that takes longer signs its request again twice a second. Only if a request needs
+    /// over 0.5 s to reach the replicas and return, it may last as long again as its call has.
     pub fn shorten_attempts(&self) {
-        *self.signer.max_attempt_lifetime.lock() = Duration::from_secs(1);
+        *self.signer.max_attempt_lifetime.lock() = SHORT_ATTEMPT_LIFETIME;
+    }
+
+    /// Returns the identity with the same client and key in another `cluster`.
+    fn get_counterpart(&self, cluster: ClusterId) -> Self {
+        let counterpart = &mut self.sessions.lock().counterpart;
+        counterpart.take_if(|identity| identity.signer.cluster != cluster);
+        let identity =
+            counterpart.get_or_insert_with(|| Self::new(cluster, self.client_id(), self.get_key()));
+        *identity.signer.max_attempt_lifetime.lock() = *self.signer.max_attempt_lifetime.lock();
+        identity.clone()
     }
 
     pub(crate) fn get_key(&self) -> SecretKey {
@@ -114,23 +156,8 @@ impl Identity {
         options: RequestOptions,
         now: Instant,
     ) -> PreparedRequest {
-        let sessions = &mut *self.sessions.lock();
-        loop {
-            if let Some(session) = &sessions.current
-                && let Some(number) = session.allocate_number(now)
-            {
-                let (identity, session) = (self.clone(), session.clone());
-                return PreparedRequest::new(Contents {
-                    identity,
-                    session,
-                    number,
-                    options,
-                    command,
-                });
-            }
-            let first_number = sessions.random.random::<u64>() >> 2;
-            sessions.current = Some(Session::open(self.signer.clone(), first_number, now));
-        }
+        let (session, number) = self.sessions.lock().allocate_number(&self.signer, now);
+        PreparedRequest::new(Contents { identity: self.clone(), session, number, options, command })
     }
 }
 
@@ -159,6 +186,24 @@ mod tests {
         assert_eq!([get_acknowledged(), get_acknowledged()], [first, first]);
         drop(held);
         assert_eq!(get_acknowledged().0, first.0 + 3);
+    }
+
+    #[test]
+    fn blocked_session_is_left_and_acknowledged_once_its_request_is_dropped() {
+        let (identity, mut now) = (create_identity(), Instant::now());
+        let held = identity.prepare_request(Bytes::new());
+        let session = sign_body(&held).id.session;
+        let mut sign_next_body = || {
+            now += Duration::from_millis(1);
+            let command = Command::Service(Bytes::new());
+            sign_body(&identity.prepare_command(command, RequestOptions::default(), now))
+        };
+        let retained_count = (0..2000).filter(|_| sign_next_body().id.session == session).count();
+        assert!(retained_count < 1000, "{retained_count}");
+        drop(held);
+        let [first, second] = [(); 2].map(|()| sign_next_body());
+        assert_eq!((first.id.session, first.acknowledged), (session, first.id.number));
+        assert_ne!(second.id.session, session);
     }
 
     #[test]

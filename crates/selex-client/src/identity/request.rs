@@ -7,17 +7,19 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use selex_types::{
-    CallProgress, ClientMessage, Command, Digest, Request, RequestId, RequestNumber,
+    CallProgress, ClientMessage, ClusterId, Command, Digest, Request, RequestId, RequestNumber,
     RequestOptions, RequestTerms, Timestamp, decode, encode,
 };
 
 use super::Identity;
-use super::session::Session;
+use super::session::{CallGuard, Session};
 use crate::tracker::FlowId;
 
 /// By default, the longest time from signing an attempt to its deadline. A longer call signs further attempts,
 /// so the cluster does little work for a caller that has gone.
 pub(super) const MAX_ATTEMPT_LIFETIME: Duration = Duration::from_secs(10);
+/// The same after [`Identity::shorten_attempts`].
+pub(crate) const SHORT_ATTEMPT_LIFETIME: Duration = Duration::from_secs(1);
 /// The same for a key that the cluster may refuse. A refusal is final only once the attempt expires.
 const MAX_UNCONFIRMED_ATTEMPT_LIFETIME: Duration = Duration::from_secs(2);
 /// A new attempt is signed only if it extends the deadline by more than this.
@@ -26,8 +28,8 @@ pub(crate) const MIN_DEADLINE_EXTENSION: Duration = Duration::from_millis(50);
 /// A request with a number in its session. Sending it any number of times executes it at most once,
 /// and gives the same reply.
 ///
-/// Replicas retain its reply, and those of all later requests of the session, until every clone is
-/// dropped. Retained replies count against the client's quota, so drop it when it is settled.
+/// Replicas retain its reply, and the later ones of its session, until every clone is dropped. They
+/// count against the client's quota, so drop it when it is settled.
 #[derive(Clone)]
 pub struct PreparedRequest(Arc<Prepared>);
 
@@ -39,7 +41,7 @@ struct Prepared {
     attempt: Mutex<Option<Attempt>>,
     was_sent: AtomicBool,
     first_called_at: OnceLock<Instant>,
-    /// The same command in a new session, once this request is proven never to take effect.
+    /// The same command in a new session, once that cannot give it a second effect.
     successor: OnceLock<PreparedRequest>,
 }
 
@@ -116,13 +118,27 @@ impl PreparedRequest {
     /// Signs an attempt that expires at most `lifetime` after `time`, the cluster's current time,
     /// unless the latest attempt lasts at least half as long.
     pub fn sign_attempt(&self, time: Timestamp, lifetime: Duration) {
-        let Some(contents) = &self.0.contents else { return };
-        let lifetime = lifetime.min(*contents.session.signer.max_attempt_lifetime.lock());
-        let lifetime = match contents.session.signer.is_key_accepted.load(Ordering::Relaxed) {
+        self.extend_attempt(time, lifetime.min(self.get_max_lifetime()));
+    }
+
+    /// Returns the longest lifetime of an attempt on a fast link.
+    pub(crate) fn get_max_lifetime(&self) -> Duration {
+        let Some(Contents { session, .. }) = &self.0.contents else { return Duration::ZERO };
+        let lifetime = *session.signer.max_attempt_lifetime.lock();
+        match session.signer.is_key_accepted.load(Ordering::Relaxed) {
             true => lifetime,
             false => lifetime.min(MAX_UNCONFIRMED_ATTEMPT_LIFETIME),
-        };
+        }
+    }
+
+    /// Does what [`Self::sign_attempt`] does, without the identity's limit on `lifetime`.
+    pub(crate) fn extend_attempt(&self, time: Timestamp, lifetime: Duration) {
+        let Some(contents) = &self.0.contents else { return };
         let mut latest = self.0.attempt.lock();
+        // Block time lags, so even an attempt without a lifetime could be ordered.
+        if lifetime.is_zero() || self.get_successor().is_some() {
+            return;
+        }
         let tolerance = MIN_DEADLINE_EXTENSION.max(lifetime / 2);
         if latest.as_ref().is_none_or(|attempt| attempt.deadline + tolerance < time + lifetime) {
             *latest = Some(contents.sign_attempt(time + lifetime, time));
@@ -174,7 +190,39 @@ impl PreparedRequest {
     }
 
     pub(crate) fn has_idempotency_key(&self) -> bool {
-        self.get_attempt().is_some_and(|attempt| attempt.body.get_idempotency_key().is_some())
+        let options = self.0.contents.as_ref().map(|contents| contents.options);
+        let options = options.or_else(|| Some(self.get_attempt()?.body.get_options()));
+        options.is_some_and(|options| options.idempotency_key.is_some())
+    }
+
+    /// Returns whether its signatures are valid in `cluster`.
+    pub(crate) fn is_for_cluster(&self, cluster: ClusterId) -> bool {
+        match &self.0.contents {
+            Some(contents) => contents.session.signer.cluster == cluster,
+            None => (self.get_attempt())
+                .is_some_and(|attempt| attempt.is_signed_by(cluster, attempt.body.key)),
+        }
+    }
+
+    pub(crate) fn start_call(&self) -> Option<CallGuard> {
+        self.0.contents.as_ref().map(|contents| contents.session.start_call(contents.number))
+    }
+
+    /// Records that f + 1 replicas have refused the request for the reply quota.
+    pub(crate) fn record_quota_refusal(&self, now: Instant) {
+        if let Some(contents) = &self.0.contents {
+            contents.session.record_quota_refusal(now);
+        }
+    }
+
+    /// Returns whether only another session can get the request ordered.
+    pub(crate) fn is_session_exhausted(&self) -> bool {
+        self.0.contents.as_ref().is_some_and(|contents| contents.session.is_exhausted())
+    }
+
+    /// Returns whether a call may sign a further attempt.
+    pub(crate) fn is_renewable(&self) -> bool {
+        !self.is_restored() && !self.is_session_exhausted() && self.get_successor().is_none()
     }
 
     pub(crate) fn is_restored(&self) -> bool {
@@ -193,14 +241,33 @@ impl PreparedRequest {
         }
     }
 
-    /// Numbers the command again in a new session, after f + 1 replicas have answered that the
-    /// session was evicted before this request.
+    /// Numbers the command again in a new session, since the cluster refuses this one. The request
+    /// must have an idempotency key, or be proven never to take effect.
     pub(crate) fn renumber_request(&self, now: Instant) {
         self.expire_session();
+        self.create_successor(Identity::clone, now);
+    }
+
+    /// Numbers the command again and returns true, unless an attempt was signed with a later deadline
+    /// than the one that is proven to have expired.
+    pub(crate) fn try_renumber_after(&self, deadline: Option<Timestamp>, now: Instant) -> bool {
+        let latest = self.0.attempt.lock();
+        let is_expired = latest.as_ref().map(|attempt| attempt.deadline) <= deadline;
+        if is_expired {
+            self.create_successor(Identity::clone, now);
+        }
+        is_expired
+    }
+
+    /// Numbers a command with an idempotency key again in `cluster`.
+    pub(crate) fn move_to_cluster(&self, cluster: ClusterId, now: Instant) {
+        self.create_successor(|identity| identity.get_counterpart(cluster), now);
+    }
+
+    fn create_successor(&self, get_identity: impl FnOnce(&Identity) -> Identity, now: Instant) {
         if let Some(Contents { identity, options, command, .. }) = &self.0.contents {
-            self.0
-                .successor
-                .get_or_init(|| identity.prepare_command(command.clone(), *options, now));
+            let prepare = || get_identity(identity).prepare_command(command.clone(), *options, now);
+            self.0.successor.get_or_init(prepare);
         }
     }
 

@@ -1,6 +1,6 @@
 //! A session: numbers and signs requests, and tracks which replies replicas must retain.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -16,6 +16,11 @@ use selex_types::{
 /// Replicas evict idle sessions, and a request in an evicted session has an unknown outcome. So an
 /// idle session is not used again.
 const MAX_SESSION_IDLE_TIME: Duration = Duration::from_secs(20);
+/// A session is *blocked* once its lowest held number has had no call in progress for this long.
+/// None of its later replies can then be acknowledged.
+const BLOCKING_TIMEOUT: Duration = Duration::from_millis(500);
+/// A blocked session takes no further request once it retains this many replies without need.
+const MAX_RELEASED_COUNT: u64 = 256;
 /// The low bits of a session identifier, which hold [`Signer::tag`].
 const TAG_BITS: u32 = 10;
 
@@ -48,48 +53,111 @@ pub(super) struct Session {
     /// Chosen with the first signature, because it needs the cluster's time.
     id: OnceLock<SessionId>,
     numbers: Mutex<Numbers>,
+    /// It was blocked when the reply quota refused one of its requests.
+    is_exhausted: AtomicBool,
+}
+
+/// Marks a number as that of a call in progress.
+pub(crate) struct CallGuard {
+    session: Arc<Session>,
+    number: RequestNumber,
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        if let Some(call_count) = self.session.numbers.lock().held.get_mut(&self.number.0) {
+            *call_count -= 1;
+        }
+    }
 }
 
 struct Numbers {
     next: u64,
-    /// The numbers of the live [`super::PreparedRequest`] values.
-    held: BTreeSet<u64>,
+    /// The numbers of the live [`super::PreparedRequest`] values, each with its calls in progress.
+    held: BTreeMap<u64, u32>,
+    /// The lowest held number, and when it was first seen without a call.
+    blocker: Option<(u64, Instant)>,
     last_used: Instant,
     is_expired: bool,
 }
 
 impl Numbers {
     fn get_lowest_held(&self) -> u64 {
-        self.held.first().copied().unwrap_or(self.next)
+        self.held.keys().next().copied().unwrap_or(self.next)
+    }
+
+    fn check_blocked(&mut self, now: Instant) -> bool {
+        self.blocker = match self.held.first_key_value() {
+            Some((&number, 0)) => {
+                self.blocker.filter(|blocker| blocker.0 == number).or(Some((number, now)))
+            }
+            _ => None,
+        };
+        self.blocker.is_some_and(|(_, since)| since + BLOCKING_TIMEOUT <= now)
+    }
+
+    fn is_open(&self, now: Instant) -> bool {
+        !self.is_expired && now < self.last_used + MAX_SESSION_IDLE_TIME
     }
 }
 
 impl Session {
     /// Two machines may choose the same identifier. With a random `first_number`, replicas then
-    /// expire one side's requests, instead of merging two equal requests into one.
+    /// refuse one side's requests, instead of merging two equal requests into one.
     pub fn open(signer: Arc<Signer>, first_number: u64, now: Instant) -> Arc<Self> {
         let numbers = Numbers {
             next: first_number,
-            held: BTreeSet::new(),
+            held: BTreeMap::new(),
+            blocker: None,
             last_used: now,
             is_expired: false,
         };
-        Arc::new(Self { signer, id: OnceLock::new(), numbers: Mutex::new(numbers) })
+        let (id, is_exhausted) = Default::default();
+        Arc::new(Self { signer, id, numbers: Mutex::new(numbers), is_exhausted })
     }
 
     /// Returns the next number, unless a new session is needed.
     pub fn allocate_number(&self, now: Instant) -> Option<RequestNumber> {
         let numbers = &mut *self.numbers.lock();
-        let is_usable = !numbers.is_expired
-            && numbers.next - numbers.get_lowest_held() < SESSION_WINDOW
-            && now.saturating_duration_since(numbers.last_used) < MAX_SESSION_IDLE_TIME;
+        if numbers.held.is_empty() {
+            self.is_exhausted.store(false, Ordering::Relaxed);
+        }
+        let unacknowledged_count = numbers.next - numbers.get_lowest_held();
+        let released_count = unacknowledged_count - numbers.held.len() as u64;
+        let is_usable = numbers.is_open(now)
+            && unacknowledged_count < SESSION_WINDOW
+            && !self.is_exhausted()
+            && (!numbers.check_blocked(now) || released_count < MAX_RELEASED_COUNT);
         is_usable.then(|| {
             let number = numbers.next;
             numbers.next += 1;
-            numbers.held.insert(number);
+            numbers.held.insert(number, 0);
             numbers.last_used = now;
             RequestNumber(number)
         })
+    }
+
+    /// Returns whether the replicas probably still have the session.
+    pub fn is_open(&self, now: Instant) -> bool {
+        self.numbers.lock().is_open(now)
+    }
+
+    pub fn has_held_numbers(&self) -> bool {
+        !self.numbers.lock().held.is_empty()
+    }
+
+    pub fn start_call(self: &Arc<Self>, number: RequestNumber) -> CallGuard {
+        *self.numbers.lock().held.get_mut(&number.0).expect("a request holds its number") += 1;
+        CallGuard { session: self.clone(), number }
+    }
+
+    /// In a blocked session, waiting for the quota would not help.
+    pub fn record_quota_refusal(&self, now: Instant) {
+        self.is_exhausted.fetch_or(self.numbers.lock().check_blocked(now), Ordering::Relaxed);
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted.load(Ordering::Relaxed)
     }
 
     /// Returns the lowest number whose reply is still needed.

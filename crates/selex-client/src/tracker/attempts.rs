@@ -39,7 +39,9 @@ impl<S: ResultSender> Tracker<S> {
         waiter: Waiter<S>,
         now: Instant,
     ) {
-        if waiter.order_by.is_none_or(|order_by| order_by <= now) {
+        if waiter.order_by.is_none_or(|order_by| order_by <= now)
+            || request.get_successor().is_some()
+        {
             return self.fail_unsent_call(waiter);
         }
         self.unsigned_count += 1;
@@ -60,18 +62,20 @@ impl<S: ResultSender> Tracker<S> {
     pub(super) fn end_unsigned_calls(&mut self, now: Instant) {
         while let Some(entry) = self.unsigned.first_entry().filter(|entry| entry.key().0 <= now) {
             // Another call may have signed the request since, so its outcome is decided anew.
-            let (request, waiter) = entry.remove();
-            self.submit_request(request, Waiter { order_by: None, ..waiter }, now);
+            let (request, mut waiter) = entry.remove();
+            waiter.order_by = None;
+            self.submit_request(request, waiter, now);
         }
     }
 
     fn fail_unsent_call(&self, waiter: Waiter<S>) {
-        let cause = match waiter.order_by.is_some() || self.clock.get_median().is_none() {
+        let cause = match self.clock.get_median().is_none() {
             true => format!(
                 "it was not sent, because fewer than {} replicas are serving; {}",
                 self.quorums.strong(),
                 self.describe_connectivity()
             ),
+            false if waiter.order_by.is_some() => "its time ran out before it was sent".into(),
             false => "it was not sent".into(),
         };
         waiter.sender.send_result(Err(CallError::Expired { timeout: waiter.timeout, cause }));
@@ -80,9 +84,12 @@ impl<S: ResultSender> Tracker<S> {
     /// Signs a new attempt if the calls need one, and returns whether the deadline is later now.
     pub(super) fn renew_attempt(&self, pending: &mut Pending<S>, now: Instant) -> bool {
         let time = self.get_cluster_time(now);
+        pending.waiters.iter_mut().for_each(Waiter::check_caller);
         if let Some(time) = time {
             if let Some(order_by) = pending.get_order_by(self.quorums).filter(|&end| end > now) {
-                pending.request.sign_attempt(time, order_by - now);
+                pending
+                    .request
+                    .extend_attempt(time, pending.get_max_lifetime().min(order_by - now));
             }
             if !pending.over_quota.is_empty() {
                 pending.request.update_acknowledgement(time);
@@ -102,8 +109,10 @@ impl<S: ResultSender> Tracker<S> {
     ) {
         let Some(pending) = self.pending.get_mut(&digest) else { return };
         if deadline < pending.attempt.deadline {
-            return;
+            let Pending { link_probe, submitted_at, .. } = &mut **pending;
+            return link_probe.record_echo(replica, deadline, self.quorums, *submitted_at, now);
         }
+        pending.link_probe.record_late_response();
         pending.expired.insert(replica);
         if pending.expired.len() >= self.quorums.weak() {
             self.modify_request(digest, now, |this, pending| {
@@ -127,6 +136,7 @@ impl<S: ResultSender> Tracker<S> {
 
     /// Ends the calls unless one of them has time for a new attempt.
     fn end_expired_calls(&self, pending: &mut Pending<S>, now: Instant) {
+        pending.waiters.iter_mut().for_each(Waiter::check_caller);
         let order_by = pending.get_order_by(self.quorums);
         if order_by.is_some_and(|order_by| order_by > now + MIN_DEADLINE_EXTENSION) {
             return;
@@ -135,6 +145,10 @@ impl<S: ResultSender> Tracker<S> {
         let cause = pending.describe_expiry(self.quorums);
         if is_unauthorized {
             pending.request.set_key_accepted(false);
+        } else if pending.request.is_session_exhausted()
+            && !pending.request.try_renumber_after(Some(pending.attempt.deadline), now)
+        {
+            return;
         }
         for Waiter { sender, timeout, .. } in pending.waiters.drain(..) {
             sender.send_result(Err(match is_unauthorized {

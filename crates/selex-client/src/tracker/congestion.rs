@@ -41,7 +41,13 @@ struct Window {
 impl<S: ResultSender> Tracker<S> {
     /// Sends `request` once the cluster's time is known and its identity's congestion window allows
     /// it, and delivers its result to `waiter`.
-    pub fn submit_request(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
+    pub fn submit_request(
+        &mut self,
+        request: PreparedRequest,
+        mut waiter: Waiter<S>,
+        now: Instant,
+    ) {
+        waiter.guard = waiter.guard.or_else(|| request.start_call());
         let Congestion { windows, queues, queue_timeout } = &mut self.congestion;
         let is_full = |flow: &FlowId| {
             queues.contains_key(flow)
@@ -127,7 +133,6 @@ impl<S: ResultSender> Tracker<S> {
                 window.limited_until = Some(now + MAX_OVERLOAD_BACKOFF);
             }
             match calls.pop_front_if(|_| window.open_count < window.limit) {
-                Some((_, waiter)) if waiter.sender.is_closed() => {}
                 Some((request, waiter)) => self.send_request(request, waiter, now),
                 None if calls.is_empty() => drop(self.congestion.queues.remove(&flow)),
                 None => return,

@@ -10,7 +10,7 @@
 //! | `UnknownRequest` | submit to that replica at once, the first time |
 //! | `Overloaded` from f + 1 | halve the identity's congestion window |
 //! | `Overloaded` or `Throttled` from 2f + 1 and from every shedding replica | end the calls with little time left, and back off |
-//! | `ReplyQuotaExceeded` from f + 1 | send the session's requests in the order of their numbers |
+//! | `ReplyQuotaExceeded` from f + 1 | send the session's requests in the order of their numbers, or move them if a kept request blocks it |
 //! | any other refusal | submit to that replica again, with backoff |
 //! | `Expired` from f + 1 replicas | sign a new attempt if a call has time left, else end it |
 //!
@@ -19,6 +19,7 @@
 mod attempts;
 mod budget;
 mod congestion;
+mod link_probe;
 mod quota;
 mod timeouts;
 
@@ -34,6 +35,7 @@ use selex_types::{
 use self::budget::RetryBudget;
 use self::congestion::Congestion;
 pub(crate) use self::congestion::FlowId;
+pub(crate) use self::link_probe::LinkProbe;
 use crate::clock::{ClusterClock, TimeSample};
 use crate::pending::Pending;
 use crate::{CallResult, PreparedRequest, ResultSender, Waiter};
@@ -157,7 +159,11 @@ impl<S: ResultSender> Tracker<S> {
         frames.map(move |(recipients, frame)| (recipients.intersection(connected), frame))
     }
 
-    fn send_request(&mut self, request: PreparedRequest, waiter: Waiter<S>, now: Instant) {
+    fn send_request(&mut self, request: PreparedRequest, mut waiter: Waiter<S>, now: Instant) {
+        if waiter.sender.is_closed() {
+            return;
+        }
+        waiter.check_caller();
         let time = self.get_cluster_time(now);
         if let Some((time, lifetime)) = time.zip(waiter.get_lifetime(now)) {
             request.sign_attempt(time, lifetime);
@@ -288,6 +294,11 @@ impl<S: ResultSender> Tracker<S> {
         now: Instant,
     ) {
         let Some(pending) = self.pending.get_mut(&digest) else { return };
+        if now + pending.get_max_lifetime() / 2 > pending.expires_at
+            && now > pending.submitted_at + pending.get_max_lifetime() / 2
+        {
+            pending.link_probe.record_late_response();
+        }
         if pending.record_refusal(replica, reason) {
             let recipient = ReplicaSet::single(replica);
             self.outbox.push((recipient, pending.encode_submission(now)));
@@ -327,15 +338,27 @@ impl<S: ResultSender> Tracker<S> {
         now: Instant,
         modify: impl FnOnce(&mut Self, &mut Pending<S>),
     ) {
-        let Some(mut pending) = self.remove_request(digest) else { return };
+        if let Some(id) = self.modify_or_remove_request(digest, now, modify) {
+            self.send_deferred_requests(id, digest, now);
+        }
+    }
+
+    /// Applies `modify` to a request, and returns its identifier if no caller waits for it anymore.
+    fn modify_or_remove_request(
+        &mut self,
+        digest: Digest,
+        now: Instant,
+        modify: impl FnOnce(&mut Self, &mut Pending<S>),
+    ) -> Option<RequestId> {
+        let mut pending = self.remove_request(digest)?;
         modify(self, &mut pending);
         if pending.waiters.is_empty() {
             self.record_abandonment(&pending, now);
-            self.send_deferred_requests(pending.attempt.id, digest, now);
-        } else {
-            update_timer(&mut self.timers, &mut pending, self.quorums);
-            self.pending.insert(digest, pending);
+            return Some(pending.attempt.id);
         }
+        update_timer(&mut self.timers, &mut pending, self.quorums);
+        self.pending.insert(digest, pending);
+        None
     }
 }
 

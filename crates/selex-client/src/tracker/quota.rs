@@ -17,6 +17,7 @@ impl<S: ResultSender> Tracker<S> {
     pub(super) fn handle_quota_refusal(&mut self, digest: Digest, now: Instant) {
         self.modify_request(digest, now, |this, pending| {
             this.quota_queue.insert((pending.attempt.id, digest));
+            pending.request.record_quota_refusal(now);
             if pending.request.can_acknowledge_more(&pending.attempt) {
                 pending.retry_due_at = pending.retry_due_at.min(Some(now + MIN_RETRY_DELAY));
             }
@@ -37,10 +38,18 @@ impl<S: ResultSender> Tracker<S> {
     /// in flight thus doubles with each round trip, until it reaches the free quota.
     pub(super) fn send_deferred_requests(&mut self, id: RequestId, digest: Digest, now: Instant) {
         self.quota_queue.remove(&(id, digest));
-        for _ in 0..2 {
-            let Some(entry) = self.find_oldest_queued(id) else { return };
+        let mut sent_count = 0;
+        while sent_count < 2
+            && let Some(entry) = self.find_oldest_queued(id)
+        {
             self.quota_queue.remove(&entry);
-            self.modify_request(entry.1, now, |this, pending| this.send_retry(pending, now));
+            self.modify_or_remove_request(entry.1, now, |this, pending| {
+                this.end_timed_out_calls(pending, now);
+                if !pending.waiters.is_empty() {
+                    this.send_retry(pending, now);
+                    sent_count += 1;
+                }
+            });
         }
     }
 

@@ -371,3 +371,68 @@ fn restored_request_of_a_closed_session_has_an_unknown_outcome() {
     let error = fixture.take_error(0).unwrap();
     assert!(matches!(error, CallError::OutcomeUnknown(_)), "{error}");
 }
+
+#[test]
+fn cancelled_calls_that_wait_for_the_reply_quota_are_not_sent() {
+    let mut fixture = Fixture::new();
+    fixture.identity.shorten_attempts();
+    let first = fixture.submit_request();
+    fixture.deliver_refusals(0..4, first, Refusal::ReplyQuotaExceeded);
+    (0..200).for_each(|_| _ = fixture.submit_request());
+    fixture.advance_clock(2400);
+    fixture.receivers.clear();
+    assert_eq!(count_submissions(fixture.advance_clock(2000)), 0);
+    assert!(fixture.tracker.pending.is_empty() && fixture.tracker.quota_queue.is_empty());
+}
+
+#[test]
+fn call_that_is_cancelled_or_has_timed_out_before_its_submission_is_not_signed() {
+    for is_cancelled in [true, false] {
+        let mut fixture = Fixture::new();
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter::for_sending(sender, SECOND, fixture.now);
+        match is_cancelled {
+            true => drop(receiver),
+            false => fixture.now += 2 * SECOND,
+        }
+        let request = fixture.identity.prepare_request(Bytes::new());
+        fixture.tracker.submit_request(request.clone(), waiter, fixture.now);
+        assert_eq!(request.get_attempt(), None);
+    }
+}
+
+/// Returns the longest lifetime of an attempt within 20 s, if replicas order none and the link has
+/// `round_trip`. The client's time lags by one way, so that is an attempt's age on arrival.
+fn measure_attempt_lifetime(round_trip: Duration) -> Duration {
+    let mut fixture = Fixture::new();
+    fixture.identity.shorten_attempts();
+    let (started_at, digest) = (fixture.now, fixture.submit_request());
+    let mut expiries = BTreeSet::from([(round_trip.max(SECOND), SECOND)]);
+    let mut max_lifetime = Duration::ZERO;
+    for _ in 0..20_000 {
+        let messages = fixture.advance_clock(1);
+        let time = fixture.now - started_at;
+        for message in messages {
+            let deadline = match message {
+                ClientMessage::Submit(request, _) => request.body.get_deadline().unwrap(),
+                ClientMessage::Poll { deadline, .. } => deadline,
+                _ => continue,
+            };
+            let deadline = deadline.duration_since(Timestamp(0));
+            max_lifetime = max_lifetime.max(deadline.saturating_sub(time));
+            expiries.insert((deadline.max(time + round_trip), deadline));
+        }
+        for (_, deadline) in expiries.extract_if(..=(time, Duration::MAX), |_| true) {
+            fixture.deliver_expiry(0..4, digest, deadline);
+        }
+    }
+    max_lifetime
+}
+
+#[test]
+fn only_a_slow_link_lengthens_attempts() {
+    let lifetimes = [10, 1200, 3000].map(|ms| measure_attempt_lifetime(Duration::from_millis(ms)));
+    assert_eq!(lifetimes[0], SECOND);
+    assert!((2 * SECOND..=5 * SECOND).contains(&lifetimes[1]), "{lifetimes:?}");
+    assert!((4 * SECOND..=12 * SECOND).contains(&lifetimes[2]), "{lifetimes:?}");
+}

@@ -40,7 +40,7 @@ impl<S: ResultSender> Tracker<S> {
         }
     }
 
-    fn end_timed_out_calls(&self, pending: &mut Pending<S>, now: Instant) {
+    pub(super) fn end_timed_out_calls(&self, pending: &mut Pending<S>, now: Instant) {
         let is_overloaded = pending.was_refused(self.quorums)
             && pending.get_answered().len() < self.quorums.max_faults().max(1);
         let key_note = match pending.is_unauthorized(self.quorums) {
@@ -116,6 +116,13 @@ impl<S: ResultSender> Tracker<S> {
         self.outbox.push((recipients, pending.encode_submission(now)));
         if pending.polled_at.is_some() {
             self.outbox.push((recipients, pending.attempt.encode_poll()));
+        }
+        if is_extended
+            && let Some(deadline) = pending.link_probe.start_probe(pending.get_max_lifetime(), now)
+        {
+            let (id, request_digest) = (pending.attempt.id, pending.attempt.digest);
+            let probe = ClientMessage::Poll { id, request_digest, deadline };
+            self.outbox.push((recipients, encode(&probe)));
         }
     }
 

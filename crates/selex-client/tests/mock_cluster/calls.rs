@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use selex_client::{CallError, Rejection, Uncertainty};
+use selex_client::{CallError, Identity, PreparedRequest, Rejection, Uncertainty};
 use selex_types::ClientMessage::{Poll, Submit};
 use selex_types::*;
 
@@ -149,10 +149,9 @@ async fn call_without_the_clusters_time_sends_nothing_and_is_final() {
 async fn answers_map_to_errors_and_an_expired_session_is_replaced() {
     let (sequence, failure) = (Sequence(1), Failure::UnknownObject(ObjectId(9)));
     let failed = Answer::Ordered { sequence, result: Err(failure.clone()) };
-    let cases: [(Answer, CallError, bool); 6] = [
+    let cases: [(Answer, CallError, bool); 5] = [
         (failed, Rejection::Failed { sequence, failure }.into(), false),
         (Answer::Invalid("bad".into()), Rejection::Invalid("bad".into()).into(), false),
-        (Answer::NumberReused, Rejection::NumberReused.into(), true),
         (
             Answer::Ordered { sequence, result: Err(Failure::OutcomeLost) },
             Uncertainty::OutcomeLost { sequence }.into(),
@@ -244,4 +243,86 @@ async fn request_moves_to_a_new_session_only_if_a_weak_quorum_has_closed_its_own
         }
         assert_eq!(sessions.lock().len(), expected_session_count);
     }
+}
+
+fn create_keyed_options() -> RequestOptions {
+    RequestOptions { idempotency_key: Some(IdempotencyKey::from_text("a")), ..Default::default() }
+}
+
+#[tokio::test]
+async fn request_that_was_sent_to_another_cluster_is_not_reported_as_rejected() {
+    let cluster = MockCluster::start(|_, message| match message {
+        Submit(request, _) if request.is_signed_by(CLUSTER, request.body.key) => {
+            reply_with("right")
+        }
+        _ => Response::Answers(vec![Answer::Invalid("signature".into())]),
+    })
+    .await;
+    let identity = Identity::new(ClusterId([4; 16]), ClientId(5), SecretKey::generate());
+    let [unkeyed, keyed] = [RequestOptions::default(), create_keyed_options()].map(|options| {
+        let request = identity.prepare_request_with("payload".into(), options);
+        request.sign_attempt(get_cluster_time(), LONG_TIMEOUT);
+        request
+    });
+    for request in [PreparedRequest::restore(unkeyed.get_attempt().unwrap()), unkeyed] {
+        let sent = cluster.client.send_request(&request, LONG_TIMEOUT).await.unwrap_err();
+        let resolved = cluster.client.resolve_request(&request, LONG_TIMEOUT).await.unwrap_err();
+        assert!(!sent.is_final() && !resolved.is_final(), "{sent}; {resolved}");
+    }
+    assert_eq!(cluster.client.send_request(&keyed, LONG_TIMEOUT).await.unwrap().reply, "right");
+}
+
+#[tokio::test]
+async fn request_that_cannot_take_effect_twice_moves_to_a_new_session() {
+    for (answer, options) in [
+        (Answer::SessionExpired, create_keyed_options()),
+        (Answer::Acknowledged, create_keyed_options()),
+        (Answer::NumberReused, RequestOptions::default()),
+    ] {
+        let mut first_session = None;
+        let cluster = MockCluster::start(move |_, message| {
+            let Submit(request, _) = message else { return Response::Nothing };
+            let session = request.body.id.session;
+            match *first_session.get_or_insert(session) == session {
+                true => Response::Answers(vec![answer.clone()]),
+                false => reply_with("right"),
+            }
+        })
+        .await;
+        let result = cluster.client.call_with(&cluster.identity, "payload".into(), options).await;
+        assert_eq!(result.unwrap().reply, "right");
+    }
+}
+
+#[tokio::test]
+async fn keyed_call_that_was_not_ordered_has_an_unknown_outcome() {
+    for refusal in [Refusal::Unauthorized, Refusal::ArchiverBehind] {
+        let cluster =
+            MockCluster::start(move |_, message| expire_or(message, Response::Refusal(refusal)))
+                .await;
+        let request = cluster.identity.prepare_request_with("".into(), create_keyed_options());
+        let error = cluster.client.send_request(&request, Duration::from_secs(2)).await;
+        assert!(!error.as_ref().unwrap_err().is_final(), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn calls_leave_a_session_that_a_kept_request_holds_at_the_reply_quota() {
+    let cluster = MockCluster::start(|_, message| match message {
+        Submit(request, _) if request.body.id.number.0 < request.body.acknowledged.0 + 8 => {
+            reply_with("right")
+        }
+        Submit(..) => Response::Refusal(Refusal::ReplyQuotaExceeded),
+        _ => expire_or(message, Response::Nothing),
+    })
+    .await;
+    cluster.identity.shorten_attempts();
+    let kept = cluster.identity.prepare_request("".into());
+    cluster.client.send_request(&kept, LONG_TIMEOUT).await.unwrap();
+    for result in join_all((0..20).map(|_| cluster.call(LONG_TIMEOUT))).await {
+        result.unwrap();
+    }
+    let id = kept.get_attempt().unwrap().body.id;
+    cluster.client.send_request(&kept, LONG_TIMEOUT).await.unwrap();
+    assert_eq!(kept.get_attempt().unwrap().body.id, id);
 }

@@ -3,10 +3,14 @@ from typing import final
 
 from typing_extensions import Self
 
-__all__ = ["Call", "Completions", "Connection", "Request"]
+__all__ = ["Call", "Completions", "Connection", "Deadline", "Request"]
 
 @final
 class Request: ...
+
+@final
+class Deadline:
+    def __new__(cls, timeout: float) -> Self: ...
 
 @final
 class Call:
@@ -26,9 +30,9 @@ class Connection:
         program: str | PathLike[str] | None,
     ) -> Self: ...
     def prepare_request(self, operation: str, idempotency_key: str | None) -> Request: ...
-    def call(self, request: Request, timeout: float) -> str: ...
+    def call(self, request: Request, deadline: Deadline) -> str: ...
     def start_call(
-        self, request: Request, timeout: float, completions: Completions, call_id: int
+        self, request: Request, deadline: Deadline, completions: Completions, call_id: int
     ) -> Call: ...
     def start_fetch(
         self, position: str | None, timeout: float, completions: Completions, call_id: int

@@ -28,8 +28,8 @@ _REPEATABLE_ERRORS = {
 class PreparedRequest(Generic[_T_co]):
     """A request, which executes at most once however often it is passed to `call`.
 
-    Replicas retain its reply, and all later ones, while this object exists. Do not keep it once
-    it is settled.
+    Replicas retain its reply, and the later ones of its session, while this object exists. Do not
+    keep it once it is settled.
     """
 
     def __init__(self, native: _native.Request, decode_reply: Callable[[Any], _T_co]) -> None:
@@ -40,9 +40,6 @@ class PreparedRequest(Generic[_T_co]):
     def _decode_outcome(self, outcome: str) -> _T_co:
         fields = _codec.parse_outcome(outcome)
         kind = fields.get("error")
-        if not self._is_held_by_caller and kind not in _REPEATABLE_ERRORS:
-            # A stored exception refers to this object, and must not keep the reply retained.
-            del self._native
         match kind:
             case None:
                 return self._decode_reply(fields["reply"])
@@ -56,8 +53,13 @@ class PreparedRequest(Generic[_T_co]):
                 raise errors.SelexError(f"the request took effect, but: {fields['message']}")
 
     def _attach_to(self, error: errors.OutcomeUnknownError) -> errors.OutcomeUnknownError:
-        error.request, self._is_held_by_caller = self, True
+        error._request, self._is_held_by_caller = self, True
         return error
+
+    def _finish_call(self) -> None:
+        if not self._is_held_by_caller:
+            # A stored traceback refers to this object, and must not keep the reply retained.
+            del self._native
 
 
 def _keep_reply(fields: dict[str, Any]) -> Any:
@@ -105,8 +107,12 @@ class _BaseClient:
             else:
                 text, decode_reply = _codec.encode_operation(operation), _codec.decode_reply
             native = self._connection.prepare_request(text, idempotency_key)
-        except ValueError as error:
-            raise errors.RejectedError(f"{operation!r} is invalid: {error}") from None
+        except (ValueError, LookupError, OSError) as error:
+            is_unknown_name = isinstance(error, LookupError)
+            if isinstance(error, ValueError) or (is_unknown_name and idempotency_key is None):
+                raise errors.RejectedError(f"{operation!r} is invalid: {error}") from None
+            # Another client may have sent the same operation with this key.
+            raise errors.ConfigurationError(f"cannot send {operation!r}: {error}") from None
         return PreparedRequest(native, decode_reply)
 
     def close(self) -> None:
@@ -166,9 +172,12 @@ class Client(_BaseClient):
         The request never takes effect after that. Repeats with the same `idempotency_key` within
         24 hours have one effect, and get the same reply, also from other processes.
         """
+        deadline = _native.Deadline(self._get_timeout(timeout))
         prepared = self._ensure_prepared(request, idempotency_key)
-        outcome = self._connection.call(prepared._native, self._get_timeout(timeout))
-        return prepared._decode_outcome(outcome)
+        try:
+            return prepared._decode_outcome(self._connection.call(prepared._native, deadline))
+        finally:
+            prepared._finish_call()
 
     def fetch_changes(
         self,
@@ -284,11 +293,16 @@ class AsyncClient(_BaseClient):
         idempotency_key: str | None = None,
     ) -> Any:
         """Like `Client.call`. Cancellation ends the retries, and leaves the outcome unknown."""
+        deadline = _native.Deadline(self._get_timeout(timeout))
         prepared = self._ensure_prepared(request, idempotency_key)
-        outcome = await _wait_for_outcome(
-            partial(self._connection.start_call, prepared._native, self._get_timeout(timeout))
-        )
-        return prepared._decode_outcome(outcome)
+
+        def start_call(completions: _native.Completions, call_id: int) -> _native.Call:
+            return self._connection.start_call(prepared._native, deadline, completions, call_id)
+
+        try:
+            return prepared._decode_outcome(await _wait_for_outcome(start_call))
+        finally:
+            prepared._finish_call()
 
     async def fetch_changes(
         self,

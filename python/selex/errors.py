@@ -11,7 +11,10 @@ class SelexError(Exception):
 
 
 class ConfigurationError(SelexError):
-    """The cluster directory, the key file or the program is missing or invalid."""
+    """The cluster directory, the key file or the program is missing or invalid.
+
+    A call that raises it sent nothing. That says nothing about earlier calls with its key.
+    """
 
 
 class RejectedError(SelexError):
@@ -37,7 +40,19 @@ class HistoryDiscardedError(SelexError):
 class OutcomeUnknownError(SelexError):
     """The request may have taken effect. Pass `request` to `call` to find out safely."""
 
-    request: "PreparedRequest[Any]"
+    _request: "PreparedRequest[Any] | None" = None
+
+    @property
+    def request(self) -> "PreparedRequest[Any]":
+        if self._request is None:
+            raise AttributeError(
+                "a pickled error has no request; repeat the operation with its idempotency key"
+            )
+        return self._request
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # The request belongs to this process's session.
+        return type(self), self.args, {**vars(self), "_request": None}
 
 
 class OverloadedError(OutcomeUnknownError):

@@ -1,19 +1,55 @@
 //! Converts between JSON and a service's payloads and replies.
 
-use std::io::{BufRead, BufReader, Write};
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Mutex;
 
+use pyo3::PyErr;
+use pyo3::exceptions::{PyLookupError, PyOSError, PyValueError};
 use selex_config::ClusterDirectory;
 use selex_margin::{Operation, Reply};
 use selex_types::Failure;
-use serde_json::{Value, json};
+use serde_json::json;
+use serde_json::value::RawValue;
+
+pub struct CodecError {
+    kind: CodecErrorKind,
+    pub message: String,
+}
+
+enum CodecErrorKind {
+    /// Every client fails to convert the input.
+    Invalid,
+    /// This client's directory lacks the key file of a client name.
+    UnresolvedName,
+    ProgramFailed,
+}
+
+impl CodecErrorKind {
+    fn with_message(self, message: impl ToString) -> CodecError {
+        CodecError { kind: self, message: message.to_string() }
+    }
+}
+
+impl From<CodecError> for PyErr {
+    fn from(CodecError { kind, message }: CodecError) -> Self {
+        match kind {
+            CodecErrorKind::Invalid => PyValueError::new_err(message),
+            CodecErrorKind::UnresolvedName => PyLookupError::new_err(message),
+            CodecErrorKind::ProgramFailed => PyOSError::new_err(message),
+        }
+    }
+}
 
 pub enum Codec {
     Margin(ClusterDirectory),
     /// The `codec` command of any service's program.
-    Program(Mutex<CodecProcess>),
+    Program(Box<Mutex<CodecProgram>>),
 }
 
 impl Codec {
@@ -21,32 +57,30 @@ impl Codec {
         let Some(program) = program else {
             return Ok(Self::Margin(ClusterDirectory::new(cluster_directory)));
         };
-        let process = CodecProcess::spawn(program, cluster_directory);
-        let process =
-            process.map_err(|error| format!("cannot run {}: {error}", program.display()))?;
-        Ok(Self::Program(Mutex::new(process)))
+        let program = CodecProgram::start(program, cluster_directory)
+            .map_err(|error| format!("cannot run {}: {error}", program.display()))?;
+        Ok(Self::Program(Box::new(Mutex::new(program))))
     }
 
-    pub fn encode_operation(&self, json: &str) -> Result<Vec<u8>, String> {
+    pub fn encode_operation(&self, json: &str) -> Result<Vec<u8>, CodecError> {
         match self {
             Self::Margin(directory) => {
                 let mut operation: Operation =
                     serde_json::from_str(json).map_err(describe_error)?;
                 operation
                     .resolve_owner(|name| directory.find_client_id(name))
-                    .map_err(describe_error)?;
+                    .map_err(|error| CodecErrorKind::UnresolvedName.with_message(error))?;
                 Ok(operation.encode().into())
             }
             Self::Program(process) => {
-                let operation: Value = json.parse().map_err(describe_error)?;
-                let payload = run_conversion(process, &json!({"encode": operation}))?;
-                hex::decode(payload.as_str().unwrap_or_default()).map_err(describe_error)
+                let payload = run_conversion(process, &format!(r#"{{"encode":{json}}}"#))?;
+                hex::decode(payload.trim_matches('"')).map_err(describe_error)
             }
         }
     }
 
     /// Returns JSON.
-    pub fn decode_reply(&self, payload: &[u8], reply: &[u8]) -> Result<String, String> {
+    pub fn decode_reply(&self, payload: &[u8], reply: &[u8]) -> Result<String, CodecError> {
         match self {
             Self::Margin(_) => {
                 let reply = Reply::decode(reply).map_err(describe_error)?;
@@ -54,7 +88,7 @@ impl Codec {
             }
             Self::Program(process) => {
                 let fields = json!({"payload": hex::encode(payload), "reply": hex::encode(reply)});
-                Ok(run_conversion(process, &json!({"decode": fields}))?.to_string())
+                run_conversion(process, &json!({"decode": fields}).to_string())
             }
         }
     }
@@ -67,37 +101,78 @@ impl Codec {
     }
 }
 
-fn describe_error(error: impl ToString) -> String {
-    error.to_string()
+fn describe_error(error: impl ToString) -> CodecError {
+    CodecErrorKind::Invalid.with_message(error)
 }
 
-fn run_conversion(process: &Mutex<CodecProcess>, conversion: &Value) -> Result<Value, String> {
-    let line = process.lock().expect("no holder of the lock panics").exchange_line(conversion);
-    let result = line.and_then(|line| Ok(serde_json::from_str(&line)?));
-    result.map_err(|error| format!("the program's codec command failed: {error}"))?
+/// Returns JSON text. Parsing it here would round an integer of over 64 bits.
+fn run_conversion(program: &Mutex<CodecProgram>, conversion: &str) -> Result<String, CodecError> {
+    let output = program.lock().expect("no holder of the lock panics").run_conversion(conversion);
+    let (variant, value) = output.map_err(|error| {
+        CodecErrorKind::ProgramFailed
+            .with_message(format!("the program's codec command failed: {error}"))
+    })?;
+    let kind = match variant.as_str() {
+        "Ok" => return Ok(value.get().into()),
+        "Err" => CodecErrorKind::Invalid,
+        "UnresolvedName" => CodecErrorKind::UnresolvedName,
+        _ => CodecErrorKind::ProgramFailed,
+    };
+    Err(kind.with_message(serde_json::from_str(value.get()).unwrap_or(value.to_string())))
 }
 
-pub struct CodecProcess {
+/// The variant and the value in one line of the `codec` command.
+type CodecOutput = (String, Box<RawValue>);
+
+pub struct CodecProgram {
+    command: Command,
+    process: CodecProcess,
+}
+
+impl CodecProgram {
+    fn start(program: &Path, cluster_directory: &Path) -> io::Result<Self> {
+        let mut command = Command::new(program);
+        command.args(["codec", "--cluster"]).arg(cluster_directory).stdout(Stdio::piped());
+        // Relative paths must keep their meaning for a restart.
+        command.current_dir(std::env::current_dir()?);
+        // In a group of its own, it survives a Ctrl-C that the interpreter handles.
+        command.process_group(0);
+        Ok(Self { process: CodecProcess::spawn(&mut command)?, command })
+    }
+
+    /// Restarts a process that has ended, once.
+    fn run_conversion(&mut self, conversion: &str) -> io::Result<CodecOutput> {
+        self.process.exchange_line(conversion).or_else(|_| {
+            self.process = CodecProcess::spawn(&mut self.command)?;
+            self.process.exchange_line(conversion)
+        })
+    }
+}
+
+struct CodecProcess {
     child: Child,
+    /// Unlike a pipe, it raises no SIGPIPE once the process has ended.
+    input: UnixStream,
     output: BufReader<ChildStdout>,
 }
 
 impl CodecProcess {
-    fn spawn(program: &Path, cluster_directory: &Path) -> std::io::Result<Self> {
-        let mut command = Command::new(program);
-        command.args(["codec", "--cluster"]).arg(cluster_directory);
-        // In a group of its own, it survives a Ctrl-C that the interpreter handles.
-        std::os::unix::process::CommandExt::process_group(&mut command, 0);
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    fn spawn(command: &mut Command) -> io::Result<Self> {
+        let (input, child_input) = UnixStream::pair()?;
+        let child = command.stdin(OwnedFd::from(child_input)).spawn();
+        // Closes this process's copy of `child_input`.
+        command.stdin(Stdio::null());
+        let mut child = child?;
         let output = BufReader::new(child.stdout.take().expect("the output is a pipe"));
-        Ok(Self { child, output })
+        Ok(Self { child, input, output })
     }
 
-    fn exchange_line(&mut self, conversion: &Value) -> std::io::Result<String> {
-        let input = self.child.stdin.as_mut().expect("the input is a pipe");
-        input.write_all(format!("{conversion}\n").as_bytes())?;
+    fn exchange_line(&mut self, conversion: &str) -> io::Result<CodecOutput> {
+        self.input.write_all(format!("{conversion}\n").as_bytes())?;
         let mut line = String::new();
-        self.output.read_line(&mut line).map(|_| line)
+        self.output.read_line(&mut line)?;
+        let mut fields: BTreeMap<_, _> = serde_json::from_str(&line)?;
+        fields.pop_first().ok_or(io::ErrorKind::InvalidData.into())
     }
 }
 

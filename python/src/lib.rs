@@ -10,12 +10,13 @@ mod completions;
 mod request;
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-use selex_client::{ChangeFeed, Client, ClientOptions, Identity};
+use selex_client::{CallContext, ChangeFeed, Client, ClientOptions, Identity};
 use selex_types::{IdempotencyKey, RequestOptions};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
@@ -71,45 +72,40 @@ impl Connection {
         let idempotency_key =
             idempotency_key.map(IdempotencyKey::parse).transpose().map_err(convert_error)?;
         self.use_session(|Session { identity, codec, .. }| {
-            let payload =
-                bytes::Bytes::from(codec.encode_operation(operation).map_err(convert_error)?);
+            let payload = bytes::Bytes::from(codec.encode_operation(operation)?);
             let options = RequestOptions { idempotency_key, ..Default::default() };
             let prepared = identity.prepare_request_with(payload.clone(), options);
-            Ok(Request {
-                prepared,
-                payload,
-                has_key: idempotency_key.is_some(),
-                codec: codec.clone(),
-            })
+            Ok(Request { prepared, payload, codec: codec.clone() })
         })?
     }
 
     /// Sends `request`, and returns its outcome.
-    fn call(&self, python: Python<'_>, request: &Request, timeout: f64) -> PyResult<String> {
-        let timeout = convert_timeout(timeout)?;
+    fn call(&self, python: Python<'_>, request: &Request, deadline: &Deadline) -> PyResult<String> {
         let client = self.use_session(|session| session.client.clone())?;
-        wait_for_future(python, request.send(&client, timeout))
+        wait_for_future(python, request.send(&client, deadline.0.clone()))
     }
 
     /// Sends `request` in the background, and adds its outcome to `completions` under `call_id`.
     fn start_call(
         &self,
         request: &Request,
-        timeout: f64,
+        deadline: &Deadline,
         completions: &Completions,
         call_id: u64,
     ) -> PyResult<Call> {
-        let (request, timeout) = (request.clone(), convert_timeout(timeout)?);
+        let (request, is_cancelled) = (request.clone(), Arc::<AtomicBool>::default());
+        let (mut context, flag) = (deadline.0.clone(), is_cancelled.clone());
+        context.is_cancelled = Some(Arc::new(move || flag.load(Ordering::Relaxed)));
         self.use_session(|session| {
             let client = session.client.clone();
             // Reports the call as stopped if the runtime drops it.
             let mut completion = Completion::new(completions, call_id);
             let task = session.runtime.spawn(async move {
-                let outcome = request.send(&client, timeout).await;
+                let outcome = request.send(&client, context).await;
                 drop(request);
                 completion.set_outcome(outcome);
             });
-            Call(task.abort_handle())
+            Call { task: task.abort_handle(), is_cancelled }
         })
     }
 
@@ -131,7 +127,8 @@ impl Connection {
                 .get_or_init(|| ChangeFeed::connect(&session.client, &session.identity));
             let fetch = fetch_changes(feed.clone(), position, timeout);
             let mut completion = Completion::new(completions, call_id);
-            Call(tokio::spawn(async move { completion.set_outcome(fetch.await) }).abort_handle())
+            let task = tokio::spawn(async move { completion.set_outcome(fetch.await) });
+            Call { task: task.abort_handle(), is_cancelled: Arc::default() }
         })
     }
 
@@ -165,12 +162,29 @@ impl Drop for Connection {
 }
 
 #[pyclass(frozen, module = "selex._native")]
-struct Call(AbortHandle);
+struct Call {
+    task: AbortHandle,
+    /// The runtime aborts `task` only after all tasks that are queued before it.
+    is_cancelled: Arc<AtomicBool>,
+}
 
 #[pymethods]
 impl Call {
     fn cancel(&self) {
-        self.0.abort();
+        self.is_cancelled.store(true, Ordering::Relaxed);
+        self.task.abort();
+    }
+}
+
+/// A timeout that has started.
+#[pyclass(frozen, module = "selex._native")]
+struct Deadline(CallContext);
+
+#[pymethods]
+impl Deadline {
+    #[new]
+    fn new(timeout: f64) -> PyResult<Self> {
+        Ok(Self(CallContext::new(convert_timeout(timeout)?)))
     }
 }
 
@@ -188,5 +202,5 @@ fn convert_error(error: impl ToString) -> PyErr {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Call, Completions, Connection, Request};
+    use super::{Call, Completions, Connection, Deadline, Request};
 }

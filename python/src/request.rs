@@ -2,11 +2,10 @@
 
 use selex_types::Failure;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use selex_client::{CallError, Client, PreparedRequest, Rejection};
+use selex_client::{CallContext, CallError, Client, PreparedRequest, Rejection};
 use serde_json::json;
 
 use crate::codec::Codec;
@@ -16,21 +15,21 @@ use crate::codec::Codec;
 pub struct Request {
     pub prepared: PreparedRequest,
     pub payload: Bytes,
-    pub has_key: bool,
     pub codec: Arc<Codec>,
 }
 
 impl Request {
     /// Returns an object with `reply`, or one with `error`, `message` and `sequence`.
-    pub async fn send(&self, client: &Client, timeout: Duration) -> String {
-        let error = match client.send_request(&self.prepared, timeout).await {
+    pub async fn send(&self, client: &Client, context: CallContext) -> String {
+        let error = match client.send_request_with(&self.prepared, context).await {
             Ok(accepted) => {
                 return match self.codec.decode_reply(&self.payload, &accepted.reply) {
                     Ok(reply) => format!(r#"{{"reply":{reply}}}"#),
-                    Err(cause) => json!({"error": "unreadable", "message": cause}).to_string(),
+                    Err(cause) => {
+                        json!({"error": "unreadable", "message": cause.message}).to_string()
+                    }
                 };
             }
-            Err(error) if self.has_key => error.widen_to_key(),
             Err(error) => error,
         };
         let CallError::Rejected(Rejection::Failed { sequence, failure }) = error else {

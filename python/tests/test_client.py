@@ -3,11 +3,15 @@
 import asyncio
 import contextlib
 import os
+import pickle
 import re
+import shutil
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from traceback import walk_tb
 
 import pytest
 from harness import SELEX, Cluster
@@ -243,3 +247,80 @@ def test_lying_replica_changes_no_reply(cluster: Cluster, client: selex.Client) 
     cluster.set_faults(2, wrong_result=True)
     assert [client.call(read).margin for read in reads] == expected
     cluster.set_faults(2)
+
+
+def test_timeout_starts_before_the_operation_is_encoded(
+    cluster: Cluster, client: selex.Client
+) -> None:
+    class SlowAmount:
+        def __index__(self) -> int:
+            time.sleep(1.1)
+            return 1
+
+    deposit = selex.AdjustCollateral(portfolio=0, amount=SlowAmount())  # type: ignore[arg-type]
+
+    async def send_deposit() -> None:
+        async with selex.AsyncClient(cluster.directory, cluster.get_key_path()) as other:
+            await other.call(deposit, timeout=1)
+
+    collateral = get_collateral(client)
+    with pytest.raises(selex.ExpiredError):
+        client.call(deposit, timeout=1)
+    with pytest.raises(selex.ExpiredError):
+        asyncio.run(send_deposit())
+    assert get_collateral(client) == collateral
+
+
+def test_traceback_of_a_cancelled_call_holds_no_request(cluster: Cluster) -> None:
+    async def cancel_call() -> BaseException:
+        async with selex.AsyncClient(cluster.directory, cluster.get_key_path()) as client:
+            call = client.call(selex.GetMargin(portfolio=0))
+            call.send(None)
+            with pytest.raises(asyncio.CancelledError) as cancellation:
+                call.throw(asyncio.CancelledError())
+            return cancellation.value
+
+    for frame, _ in walk_tb(asyncio.run(cancel_call()).__traceback__):
+        for value in frame.f_locals.values():
+            referents = [value, getattr(value, "_native", None), *getattr(value, "args", ())]
+            assert not any(isinstance(referent, selex._native.Request) for referent in referents)
+
+
+def test_local_failure_of_a_keyed_repeat_is_no_rejection(
+    cluster: Cluster, client: selex.Client, tmp_path: Path
+) -> None:
+    operation = {"operation": "open_portfolio", "portfolio": "NAMED", "owner": "firm-100"}
+    client.call(operation, idempotency_key="open")
+    shutil.copy(cluster.directory / "cluster.toml", tmp_path)
+    for program in (None, SELEX):
+        with selex.Client(tmp_path, cluster.get_key_path(), program=program) as other:
+            with pytest.raises(selex.ConfigurationError, match="firm-100"):
+                other.call(operation, idempotency_key="open")
+            with pytest.raises(selex.RejectedError, match="firm-100"):
+                other.call(operation)
+
+
+def test_killed_codec_process_is_restarted_without_sigpipe(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    program, pid_path = tmp_path / "program", tmp_path / "pid"
+    program.write_text(f'#!/bin/sh\necho $$ > "{pid_path}"\nexec "{SELEX}" "$@"\n')
+    program.chmod(0o700)
+    signals: list[int] = []
+    handler = signal.signal(signal.SIGPIPE, lambda number, _: signals.append(number))
+    with selex.Client(cluster.directory, cluster.get_key_path(), program=program) as client:
+        reply = client.call(DEPOSIT, idempotency_key="codec")
+        process_id = int(pid_path.read_text())
+        os.kill(process_id, signal.SIGKILL)
+        os.waitid(os.P_PID, process_id, os.WEXITED | os.WNOWAIT)
+        assert client.call(DEPOSIT, idempotency_key="codec") == reply
+    signal.signal(signal.SIGPIPE, handler)
+    assert not signals
+
+
+def test_unknown_outcome_survives_pickling(cluster: Cluster, client: selex.Client) -> None:
+    with cluster.pause_replicas([0, 1]), pytest.raises(selex.OutcomeUnknownError) as unknown:
+        client.call(selex.GetMargin(portfolio=0), timeout=0.3)
+    copy = pickle.loads(pickle.dumps(unknown.value))
+    assert (type(copy), str(copy)) == (type(unknown.value), str(unknown.value))
+    assert hasattr(unknown.value, "request") and not hasattr(copy, "request")

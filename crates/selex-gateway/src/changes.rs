@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -13,6 +14,7 @@ use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
+use crate::socket::Caller;
 
 /// Each polls all replicas several times a second.
 const MAX_CONCURRENT_POLL_COUNT: usize = 16;
@@ -103,6 +105,7 @@ struct Change {
 )]
 pub(crate) async fn get_changes(
     State(changes): State<Arc<Changes>>,
+    Extension(caller): Extension<Caller>,
     parameters: Result<Query<Parameters>, QueryRejection>,
 ) -> Result<JsonResponse, ErrorBody> {
     let parameters =
@@ -113,7 +116,8 @@ pub(crate) async fn get_changes(
             .with_message(format!("{MAX_CONCURRENT_POLL_COUNT} calls are waiting for changes"))
     })?;
     let feed = changes.feed.get_or_init(|| ChangeFeed::connect(&changes.client, &changes.identity));
-    match feed.fetch_changes_from(position, changes.timeout).await {
+    let fetch = feed.fetch_changes_from(position, changes.timeout);
+    match caller.run_until_disconnected(fetch).await.ok_or_else(ErrorBody::for_disconnect)? {
         Ok(batch) => {
             let body = batch.format_json(feed.cluster_id()).into();
             Ok(JsonResponse { status: StatusCode::OK.as_u16(), body })

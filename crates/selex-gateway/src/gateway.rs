@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::routing::{get, post};
-use axum::{Router, middleware};
-use selex_client::{CallError, Client, Identity, PreparedRequest};
+use axum::{Extension, Router, middleware};
+use selex_client::{CallContext, CallError, Client, Identity, PreparedRequest, Uncertainty};
 use selex_config::ClusterDirectory;
 use selex_types::{Digest, IdempotencyKey, RequestOptions};
 use tokio::sync::Semaphore;
@@ -20,6 +20,7 @@ use crate::changes::{Changes, get_changes};
 use crate::documentation::create_documentation_routes;
 use crate::monitoring::{Monitoring, get_metrics, measure_call};
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
+use crate::socket::Caller;
 use crate::stored_keys::{Progress, StoredKeys};
 use crate::{Api, Server, StartError, Token, encode_for_cluster};
 
@@ -80,7 +81,37 @@ impl Gateway {
             .layer(middleware::from_fn_with_state(access, check_access))
             .with_state(Arc::new(gateway))
             .merge(create_documentation_routes::<A>()?);
-        Server::bind(options.address, router.merge(monitoring.create_probe_routes())).await
+        let router = router.merge(monitoring.create_probe_routes());
+        let mut server = Server::bind(options.address, router).await?;
+        server.request_timeout = timeout;
+        Ok(server)
+    }
+
+    async fn send_operation<A: Api>(
+        &self,
+        mut operation: A::Operation,
+        key: Option<&HeaderValue>,
+        context: CallContext,
+    ) -> Result<JsonResponse, ErrorBody> {
+        let idempotency_key = key.map(parse_key).transpose()?;
+        let payload = encode_for_cluster::<A>(&mut operation, &self.directory).map_err(
+            |cause| match key {
+                Some(_) => {
+                    ErrorCode::OutcomeUnknown.with_message(Uncertainty::KeyNotLookedUp { cause })
+                }
+                None => ErrorCode::Invalid.with_message(cause),
+            },
+        )?;
+        let timeout = context.timeout.saturating_sub(context.started_at.elapsed());
+        if let Some(key) = key
+            && let Some(response) = self.repeat_stored_call::<A>(key, &operation, timeout).await
+        {
+            return Ok(response);
+        }
+        let options = RequestOptions { idempotency_key, ..Default::default() };
+        let request = self.identity.prepare_request_with(payload.clone(), options);
+        let result = self.client.send_request_with(&request, context).await;
+        Ok(JsonResponse::from_result::<A>(&operation, &payload, result))
     }
 
     /// Returns the outcome of `key`'s use through a gateway of release 0.1, if that had an effect or
@@ -147,31 +178,23 @@ impl Gateway {
 )]
 async fn call_operation<A: Api>(
     State(gateway): State<Arc<Gateway>>,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: OperationBody<Box<serde_json::value::RawValue>>,
 ) -> Result<JsonResponse, ErrorBody> {
-    let mut operation = body.parse_operation::<A>()?;
+    let operation = body.parse_operation::<A>()?;
     let _permit = gateway.call_permits.try_acquire().map_err(|_| {
         ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
     })?;
-    let payload = encode_for_cluster::<A>(&mut operation, &gateway.directory)
-        .map_err(|cause| ErrorCode::Invalid.with_message(cause))?;
     let timeout = headers.get("request-timeout").map(parse_timeout).transpose()?;
-    let (timeout, started_at) =
-        (timeout.unwrap_or(Duration::MAX).min(gateway.timeout), Instant::now());
-    let key = headers.get("idempotency-key");
-    let options =
-        RequestOptions { idempotency_key: key.map(parse_key).transpose()?, ..Default::default() };
-    if let Some(key) = key
-        && let Some(response) = gateway.repeat_stored_call::<A>(key, &operation, timeout).await
-    {
-        return Ok(response);
-    }
-    let request = gateway.identity.prepare_request_with(payload.clone(), options);
-    let result =
-        gateway.client.send_request(&request, timeout.saturating_sub(started_at.elapsed())).await;
-    let result = if key.is_some() { result.map_err(CallError::widen_to_key) } else { result };
-    Ok(JsonResponse::from_result::<A>(&operation, &payload, result))
+    let observed_caller = caller.clone();
+    let context = CallContext {
+        started_at: caller.received_at,
+        timeout: timeout.unwrap_or(Duration::MAX).min(gateway.timeout),
+        is_cancelled: Some(Arc::new(move || observed_caller.is_disconnected())),
+    };
+    let call = gateway.send_operation::<A>(operation, headers.get("idempotency-key"), context);
+    caller.run_until_disconnected(call).await.ok_or_else(ErrorBody::for_disconnect)?
 }
 
 fn parse_timeout(value: &HeaderValue) -> Result<Duration, ErrorBody> {
@@ -185,7 +208,7 @@ fn parse_timeout(value: &HeaderValue) -> Result<Duration, ErrorBody> {
 }
 
 fn parse_key(value: &HeaderValue) -> Result<IdempotencyKey, ErrorBody> {
-    // HTTP libraries send text as UTF-8 or as Latin-1. Either must equal the key of the command line.
+    // HTTP libraries send text as UTF-8 or as Latin-1. Bytes that are valid as both name one key.
     let decode_latin1 = |_| value.as_bytes().iter().copied().map(char::from).collect();
     let text = String::from_utf8(value.as_bytes().into()).unwrap_or_else(decode_latin1);
     IdempotencyKey::parse(&text).map_err(|cause| ErrorCode::Invalid.with_message(cause))

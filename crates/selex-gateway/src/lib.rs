@@ -15,6 +15,7 @@ mod gateway;
 mod monitoring;
 mod response;
 mod server;
+mod socket;
 mod stored_keys;
 
 pub use access::Token;

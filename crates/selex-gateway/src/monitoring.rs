@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -17,6 +17,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use selex_client::Client;
 use tokio::sync::Mutex;
+
+use crate::socket::Caller;
 
 /// Also how long a result is reused, so that probes cannot load the cluster.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -92,7 +94,7 @@ pub(crate) async fn get_metrics(State(monitoring): State<Arc<Monitoring>>) -> Re
     ([(header::CONTENT_TYPE, OPENMETRICS_TYPE)], text).into_response()
 }
 
-/// Records a call's end when it is dropped, which a disconnect does before there is a status.
+/// Records a call's end when it is dropped. One that a disconnect has ended has no status.
 struct ActiveCall {
     monitoring: Arc<Monitoring>,
     started_at: Instant,
@@ -113,13 +115,15 @@ impl Drop for ActiveCall {
 
 pub(crate) async fn measure_call(
     State(monitoring): State<Arc<Monitoring>>,
+    Extension(caller): Extension<Caller>,
     request: Request,
     next: Next,
 ) -> Response {
     monitoring.active_calls.inc();
     let mut call = ActiveCall { monitoring, started_at: Instant::now(), status: None };
     let response = next.run(request).await;
-    call.status = Some(response.status());
+    let is_abandoned = response.status().is_server_error() && caller.is_disconnected();
+    call.status = (!is_abandoned).then(|| response.status());
     drop(call);
     response
 }

@@ -67,6 +67,12 @@ pub(crate) struct ErrorBody {
 }
 
 impl ErrorBody {
+    pub fn for_disconnect() -> Self {
+        ErrorCode::OutcomeUnknown.with_message(
+            "outcome unknown: the connection's input ended; keep it open until the response",
+        )
+    }
+
     fn from_call_error<A: Api>(operation: &A::Operation, error: CallError) -> Self {
         let code = match &error {
             CallError::Rejected(Rejection::Failed { sequence, failure }) => {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::serve::Listener;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
@@ -17,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
 use crate::StartError;
+use crate::socket::{Caller, SocketIo};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 10_000;
@@ -25,18 +27,23 @@ const MAX_CONNECTION_COUNT: usize = 10_000;
 const OPEN_FILE_DIVISOR: u64 = 2;
 /// How long a connection may take to send the headers of its next request.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a shutdown waits for responses to be sent, beyond the timeout of their requests.
+const SHUTDOWN_MARGIN: Duration = Duration::from_secs(2);
 
 pub struct Server {
     listener: TcpListener,
     local_address: SocketAddr,
     router: Router,
+    /// The longest time that a handler takes.
+    pub(crate) request_timeout: Duration,
 }
 
 impl Server {
     pub(crate) async fn bind(address: SocketAddr, router: Router) -> Result<Self, StartError> {
         let convert_error = |cause| StartError::Bind { address, cause };
         let listener = TcpListener::bind(address).await.map_err(convert_error)?;
-        Ok(Self { local_address: listener.local_addr().map_err(convert_error)?, listener, router })
+        let local_address = listener.local_addr().map_err(convert_error)?;
+        Ok(Self { local_address, listener, router, request_timeout: Duration::ZERO })
     }
 
     pub fn local_address(&self) -> SocketAddr {
@@ -57,14 +64,14 @@ impl Server {
         Ok(())
     }
 
-    /// Serves until `shutdown` completes and the requests in progress are answered.
+    /// Serves until `shutdown` completes and the requests in progress are answered or overdue.
     pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) {
         let max_count = limit_by_open_files(MAX_CONNECTION_COUNT, OPEN_FILE_DIVISOR);
         let permits = Arc::new(Semaphore::new(max_count));
         let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
         // `axum::serve` gives hyper no timer, and so has no header timeout.
         let mut builder = http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+        builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).half_close(true);
         loop {
             let accept = async {
                 (permits.clone().acquire_owned().await, Listener::accept(&mut self.listener).await)
@@ -75,13 +82,24 @@ impl Server {
             };
             // A socket that refuses the option is already closed.
             let _ = socket.set_nodelay(true);
-            let service = TowerToHyperService::new(self.router.clone());
-            let connection = builder.serve_connection(TokioIo::new(socket), service);
-            let connection = connections.watch(connection);
+            let (socket, router) =
+                (Arc::new(socket), TowerToHyperService::new(self.router.clone()));
+            let io = TokioIo::new(SocketIo::new(socket.clone()));
+            let service = service_fn(move |mut request: hyper::Request<_>| {
+                let response = Caller::new(socket.clone()).map(|caller| {
+                    request.extensions_mut().insert(caller);
+                    router.call(request)
+                });
+                async { response?.await.map_err(std::io::Error::other) }
+            });
+            let connection = connections.watch(builder.serve_connection(io, service));
             tokio::spawn(async move { drop((connection.await, permit)) });
         }
         drop(self.listener);
-        connections.shutdown().await;
+        let timeout = self.request_timeout.saturating_add(SHUTDOWN_MARGIN);
+        if tokio::time::timeout(timeout, connections.shutdown()).await.is_err() {
+            tracing::warn!(?timeout, "closing connections that have not read their responses");
+        }
     }
 }
 
@@ -114,5 +132,27 @@ mod tests {
         // A reset closes the connection too.
         let _ = socket.read_to_end(&mut Vec::new()).await;
         assert!(started_at.elapsed() >= HEADER_TIMEOUT);
+    }
+
+    #[tokio::test]
+    async fn unread_response_holds_neither_its_connection_nor_the_shutdown() {
+        const RESPONSE_BYTES: usize = 64 << 20;
+        for is_shut_down in [false, true] {
+            let router =
+                Router::new().route("/", axum::routing::get(async || vec![0_u8; RESPONSE_BYTES]));
+            let server = Server::bind(([127, 0, 0, 1], 0).into(), router).await.unwrap();
+            let mut socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
+            let (shutdown, signal) = tokio::sync::oneshot::channel::<()>();
+            let task = tokio::spawn(server.serve_until(async { drop(signal.await) }));
+            socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            socket.read_u8().await.unwrap();
+            let _shutdown = Some(shutdown).filter(|_| !is_shut_down);
+            tokio::time::pause();
+            let timeout = if is_shut_down { SHUTDOWN_MARGIN } else { crate::socket::WRITE_TIMEOUT };
+            tokio::time::sleep(10 * timeout).await;
+            tokio::time::resume();
+            assert_eq!(task.is_finished(), is_shut_down);
+            assert!(is_shut_down || socket.read_exact(&mut vec![0; RESPONSE_BYTES]).await.is_err());
+        }
     }
 }

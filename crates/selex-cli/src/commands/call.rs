@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use selex_client::{CallError, Rejection};
+use selex_client::{CallError, Rejection, Uncertainty};
 use selex_gateway::encode_for_cluster;
 use selex_types::{Failure, IdempotencyKey, RequestOptions};
 use serde_json::Value;
@@ -51,7 +51,12 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
     let Arguments { cluster, caller, json, idempotency_key, operation } = arguments;
     let (mut operation, directory) = (operation.into(), cluster.get_directory());
     let payload =
-        encode_for_cluster::<A>(&mut operation, &directory).map_err(anyhow::Error::msg)?;
+        encode_for_cluster::<A>(&mut operation, &directory).map_err(
+            |cause| match idempotency_key {
+                Some(_) => Outcome::Unknown.with_message(Uncertainty::KeyNotLookedUp { cause }),
+                None => anyhow::Error::msg(cause),
+            },
+        )?;
     block_on(async {
         let (connection, identity) =
             caller.connect(directory, A::get_default_caller(&operation))?;
@@ -66,10 +71,7 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
                 "the request was executed, but its reply is unreadable: {cause}"
             ))
         })?;
-        let printing = match json {
-            true => print_line(serde_json::to_string(&reply)?),
-            false => print_value("", &serde_json::to_value(&reply)?),
-        };
+        let printing = print_reply(&reply, json);
         if A::is_rejected(&reply) {
             return Err(Outcome::Rejected.with_message("rejected: the request changed nothing"));
         }
@@ -85,7 +87,6 @@ fn convert_error<A: Application>(
     error: CallError,
 ) -> anyhow::Error {
     let has_key = options.idempotency_key.is_some();
-    let error = if has_key { error.widen_to_key() } else { error };
     match &error {
         CallError::Rejected(Rejection::NumberReused | Rejection::Failed { failure: Failure::IdempotencyKeyQuotaExceeded, .. })
         | CallError::Expired { .. } => Outcome::NeverTakesEffect.with_message(error),
@@ -93,13 +94,19 @@ fn convert_error<A: Application>(
             Outcome::Rejected.with_message(format!("rejected: {}", A::describe_failure(operation, failure)))
         }
         CallError::Rejected(Rejection::Invalid(_)) => Outcome::Rejected.with_message(error),
-        // An earlier use of the idempotency key may have taken effect before a revocation.
-        CallError::Unauthorized { .. } if has_key => Outcome::Unknown.with_message(error),
         CallError::Unauthorized { .. } => Outcome::NeverTakesEffect.with_message(error),
         CallError::Overloaded { .. } | CallError::OutcomeUnknown(_) if has_key => Outcome::Unknown.with_message(error),
         CallError::Overloaded { .. } | CallError::OutcomeUnknown(_) => Outcome::Unknown.with_message(format!(
             "{error}. A second call is a new request; only one with --idempotency-key can be repeated safely"
         )),
+    }
+}
+
+fn print_reply(reply: &impl serde::Serialize, is_json: bool) -> anyhow::Result<()> {
+    // A `Value` cannot hold an integer of over 64 bits, but JSON text can.
+    match serde_json::to_value(reply) {
+        Ok(value) if !is_json => print_value("", &value),
+        _ => print_line(serde_json::to_string(reply)?),
     }
 }
 

@@ -1,14 +1,13 @@
 //! `selex codec`: converts between JSON and the service's bytes, for clients in other languages.
 //!
-//! Each line of standard input gets one line of standard output, which is `{"Ok": VALUE}` or
-//! `{"Err": MESSAGE}`. The forms of a line are those of [`Conversion`].
+//! Each line of standard input gets one line of standard output, which is an [`Output`]. The forms
+//! of a line are those of [`Conversion`].
 
 use std::io::stdin;
 
 use selex_config::ClusterDirectory;
 use selex_gateway::encode_for_cluster;
-use serde::Deserialize;
-use serde_json::Value;
+use serde::{Deserialize, Serialize};
 
 use crate::Api;
 use crate::connection::ClusterArgument;
@@ -28,6 +27,18 @@ enum Conversion<T> {
     },
 }
 
+/// `{"Ok": VALUE}`, `{"Err": MESSAGE}` or `{"UnresolvedName": MESSAGE}`.
+#[derive(Serialize)]
+enum Output<T> {
+    #[serde(rename = "Ok")]
+    Payload(String),
+    #[serde(rename = "Ok")]
+    Reply(T),
+    Err(String),
+    /// The operation may be valid, but the cluster directory lacks the key file of a client name.
+    UnresolvedName(String),
+}
+
 pub fn run_command<A: Api>(cluster: ClusterArgument) -> anyhow::Result<()> {
     let directory = cluster.get_directory();
     stdin().lines().try_for_each(|line| {
@@ -35,14 +46,14 @@ pub fn run_command<A: Api>(cluster: ClusterArgument) -> anyhow::Result<()> {
     })
 }
 
-fn convert_line<A: Api>(line: &str, directory: &ClusterDirectory) -> Result<Value, String> {
-    match serde_json::from_str(&A::normalize_json(line)?).map_err(|error| error.to_string())? {
-        Conversion::Encode(mut operation) => {
-            Ok(hex::encode(encode_for_cluster::<A>(&mut operation, directory)?).into())
+fn convert_line<A: Api>(line: &str, directory: &ClusterDirectory) -> Output<A::Reply> {
+    let parse_line = |line: String| serde_json::from_str(&line).map_err(|error| error.to_string());
+    match A::normalize_json(line).and_then(parse_line) {
+        Ok(Conversion::Encode(mut operation)) => encode_for_cluster::<A>(&mut operation, directory)
+            .map_or_else(Output::UnresolvedName, |payload| Output::Payload(hex::encode(payload))),
+        Ok(Conversion::Decode { payload, reply }) => {
+            A::decode_reply(&payload, &reply).map_or_else(Output::Err, Output::Reply)
         }
-        Conversion::Decode { payload, reply } => {
-            serde_json::to_value(A::decode_reply(&payload, &reply)?)
-                .map_err(|error| error.to_string())
-        }
+        Err(message) => Output::Err(message),
     }
 }

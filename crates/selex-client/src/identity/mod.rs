@@ -4,8 +4,9 @@ mod request;
 mod session;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
@@ -71,8 +72,12 @@ impl Identity {
     /// Returns the identity of `client`, whose requests are signed with `key` and valid only in
     /// `cluster`.
     pub fn new(cluster: ClusterId, client: ClientId, key: SecretKey) -> Self {
-        let mut random = StdRng::from_os_rng();
-        Self::with_random(cluster, client, key, random.random(), random)
+        // The random start separates containers, and the process identifier forks. The odd stride
+        // gives the identities of one process different tags too.
+        static NEXT_TAG: LazyLock<AtomicU64> =
+            LazyLock::new(|| AtomicU64::new(rand::random::<u32>().into()));
+        let tag = u64::from(std::process::id()) + NEXT_TAG.fetch_add(389, Ordering::Relaxed);
+        Self::with_random(cluster, client, key, tag, StdRng::from_os_rng())
     }
 
     /// Returns an identity whose sessions and numbers follow from `seed`, for simulations.
@@ -163,6 +168,8 @@ impl Identity {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use selex_types::limits::SESSION_WINDOW;
     use selex_types::{RequestBody, Timestamp};
 

@@ -1,12 +1,19 @@
-//! The gateway's documentation and its sessions.
+//! The gateway's documentation, sessions and connections.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::thread::sleep;
+use std::time::Duration;
 
 use futures::StreamExt;
+use rustix::process::Signal;
 use selex_client::{Client, ClientOptions};
 use selex_margin::Operation;
+use selex_types::ReplicaId;
 use serde_json::{Value, json};
 
-use crate::common::Workspace;
 use crate::common::gateway::Gateway;
+use crate::common::{Workspace, wait_until};
 
 #[test]
 fn every_operation_has_a_working_example_in_the_document_and_on_the_page() {
@@ -59,4 +66,84 @@ async fn call_after_the_eviction_of_the_session_takes_effect_once() {
     // A client keeps at most 1,024 sessions.
     futures::stream::iter(0..1100).for_each_concurrent(32, call_in_new_session).await;
     assert_eq!(deposit_collateral(), collateral + 1);
+}
+
+/// Returns the connection, on which `suffix` follows the request.
+fn write_deposit(gateway: &Gateway, headers: &str, suffix: &str) -> TcpStream {
+    let body = json!({"operation": "adjust_collateral", "portfolio": 0, "amount": 1}).to_string();
+    let request = format!(
+        "POST /v1/call HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n{headers}\
+         Content-Length: {}\r\n\r\n{body}{suffix}",
+        body.len()
+    );
+    let mut socket = TcpStream::connect(&gateway.address).unwrap();
+    socket.write_all(request.as_bytes()).unwrap();
+    socket
+}
+
+fn read_status(mut socket: TcpStream) -> u16 {
+    let mut start = [0; "HTTP/1.1 200".len()];
+    socket.read_exact(&mut start).unwrap();
+    str::from_utf8(&start["HTTP/1.1 ".len()..]).unwrap().parse().unwrap()
+}
+
+fn get_collateral(gateway: &Gateway) -> i64 {
+    let read = json!({"operation": "get_margin", "portfolio": 0});
+    gateway.post_operation(&read, &[]).1["margin"]["collateral"].as_i64().unwrap()
+}
+
+#[test]
+fn paused_gateway_sends_nothing_for_a_caller_that_has_left_or_timed_out() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    let collateral = get_collateral(&gateway);
+    gateway.send_signal(Signal::STOP);
+    sleep(Duration::from_millis(200));
+    drop(write_deposit(&gateway, "", ""));
+    let waiting = write_deposit(&gateway, "Request-Timeout: 1\r\n", "");
+    sleep(Duration::from_millis(1300));
+    gateway.send_signal(Signal::CONT);
+    assert_eq!(read_status(waiting), 503);
+    assert_eq!([get_collateral(&gateway), get_collateral(&gateway)], [collateral; 2]);
+}
+
+#[test]
+fn disconnect_behind_unread_bytes_ends_the_call() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 600");
+    let collateral = get_collateral(&gateway);
+    (0..2).for_each(|replica| cluster.pause(ReplicaId(replica)).unwrap());
+    (0..2).for_each(|replica| cluster.wait_until_paused(ReplicaId(replica)).unwrap());
+    drop(write_deposit(&gateway, "", "\r\n"));
+    wait_until("the disconnect", || {
+        gateway.get_page("/metrics").1.contains("selex_gateway_abandoned_calls_total 1")
+    });
+    (0..2).for_each(|replica| cluster.resume(ReplicaId(replica)).unwrap());
+    assert_eq!([get_collateral(&gateway), get_collateral(&gateway)], [collateral; 2]);
+}
+
+#[test]
+fn caller_that_shuts_down_its_sending_side_gets_its_response() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    // Such a call has one attempt, which may expire on a busy machine. Each must get a response.
+    wait_until("an accepted deposit", || {
+        let socket = write_deposit(&gateway, "", "");
+        socket.shutdown(Shutdown::Write).unwrap();
+        read_status(socket) == 200
+    });
+}
+
+#[test]
+fn keyed_repeat_with_a_name_that_only_this_machine_lacks_has_an_unknown_outcome() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "");
+    let operation = json!({"operation": "open_portfolio", "portfolio": "A", "owner": "remote"});
+    assert_eq!(gateway.post_operation(&operation, &[]).0, 400);
+    assert_eq!(gateway.post_operation(&operation, &[("Idempotency-Key", "a")]).0, 504);
+    let arguments = "call open_portfolio A --owner remote --idempotency-key a";
+    assert_eq!(workspace.create_command(arguments).output().unwrap().status.code(), Some(5));
 }

@@ -43,6 +43,11 @@ impl Gateway {
         (status, body.parse().unwrap())
     }
 
+    pub fn send_signal(&self, signal: rustix::process::Signal) {
+        let process = rustix::process::Pid::from_child(&self.process.0);
+        rustix::process::kill_process(process, signal).unwrap();
+    }
+
     pub fn count_open_files(&self) -> usize {
         std::fs::read_dir(format!("/proc/{}/fd", self.process.0.id())).unwrap().count()
     }

@@ -16,10 +16,11 @@ use crate::connection_limit::ConnectionPermit;
 use crate::endpoint::HANDSHAKE_TIMEOUT;
 use crate::liveness::Liveness;
 use crate::queue::{Overflow, Queue};
+use crate::socket::Socket;
 use crate::writer::Writer;
 use crate::{FrameReceiver, FrameSender, Purpose};
 
-pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<Socket>>;
 
 /// The bounds of one connection or link.
 #[derive(Clone, Copy, Debug)]
@@ -93,7 +94,7 @@ impl Connection {
 
     /// Makes the calling task's runtime poll the socket, in place of the one that accepted it.
     pub(crate) fn move_to_current_runtime(&mut self) -> std::io::Result<()> {
-        let socket = self.stream.get_mut().0.get_mut();
+        let socket = &mut self.stream.get_mut().0.get_mut().0;
         *socket = TcpStream::from_std(socket2::SockRef::from(&*socket).try_clone()?.into())?;
         Ok(())
     }

@@ -16,11 +16,11 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::connection::Stream;
+use crate::dialing::{CONNECT_TIMEOUT, connect_to_any, resolve_address};
+use crate::socket::Socket;
 use crate::{Connection, TransportError, tls};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// TCP retransmits a lost SYN after 1 s and then backs off, so a new attempt is faster.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// rustls reads 4 KiB at a time. This buffer turns those reads into few system calls.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -80,12 +80,23 @@ impl Endpoint {
         expected_key: PublicKey,
         purpose: Purpose,
     ) -> Result<Connection, TransportError> {
-        let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address))
+        self.connect_with_scale(address, expected_key, purpose, 1).await
+    }
+
+    /// Does what [`Self::connect`] does, with its timeouts multiplied by `timeout_scale`.
+    pub(crate) async fn connect_with_scale(
+        &self,
+        address: &str,
+        expected_key: PublicKey,
+        purpose: Purpose,
+        timeout_scale: u32,
+    ) -> Result<Connection, TransportError> {
+        let addresses = resolve_address(address).await?;
+        let socket = connect_to_any(&addresses, CONNECT_TIMEOUT * timeout_scale).await?;
+        let timeout = HANDSHAKE_TIMEOUT * timeout_scale;
+        tokio::time::timeout(timeout, self.run_handshake(socket, expected_key, purpose))
             .await
-            .map_err(|_| TransportError::HandshakeTimeout(CONNECT_TIMEOUT))??;
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, self.run_handshake(socket, expected_key, purpose))
-            .await
-            .map_err(|_| TransportError::HandshakeTimeout(HANDSHAKE_TIMEOUT))?
+            .map_err(|_| TransportError::HandshakeTimeout(timeout))?
     }
 
     async fn run_handshake(
@@ -122,10 +133,10 @@ impl Endpoint {
     }
 }
 
-pub(crate) fn prepare_socket(socket: TcpStream) -> std::io::Result<BufReader<TcpStream>> {
+pub(crate) fn prepare_socket(socket: TcpStream) -> std::io::Result<BufReader<Socket>> {
     socket.set_nodelay(true)?;
     // Unsent data stays in the send queue, where priorities and the age limit still apply.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(256 << 10)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, Socket(socket)))
 }

@@ -14,6 +14,7 @@
 
 mod connection;
 mod connection_limit;
+mod dialing;
 mod endpoint;
 mod error;
 mod frame;
@@ -25,6 +26,7 @@ mod liveness;
 mod mesh;
 mod queue;
 mod receiver;
+mod socket;
 mod tls;
 mod writer;
 

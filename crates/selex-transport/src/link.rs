@@ -17,6 +17,8 @@ use crate::{Connection, Endpoint, FrameReceiver, FrameSender, Limits, Purpose, T
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// After a timeout, the next attempt allows a round trip as long as the idle timeout.
+const RETRY_TIMEOUT_SCALE: u32 = 2;
 
 #[derive(Debug)]
 pub enum LinkEvent {
@@ -58,8 +60,12 @@ impl Link {
         let (endpoint, address) = (endpoint.clone(), address.to_owned());
         Self::spawn(limits, |driver| async move {
             let mut backoff = Backoff::new(MIN_BACKOFF, MAX_BACKOFF);
+            let mut timeout_scale = 1;
             while driver.queue.has_senders() {
-                let result = endpoint.connect(&address, key, purpose).await;
+                let result =
+                    endpoint.connect_with_scale(&address, key, purpose, timeout_scale).await;
+                let has_timed_out = matches!(result, Err(TransportError::HandshakeTimeout(_)));
+                timeout_scale = if has_timed_out { RETRY_TIMEOUT_SCALE } else { 1 };
                 let connected_at = Instant::now();
                 match result {
                     Ok(connection) => driver.run_connection(connection).await,

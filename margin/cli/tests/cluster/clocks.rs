@@ -5,10 +5,14 @@ use std::process::{Command, Stdio};
 
 use crate::common::{ChildGuard, Workspace};
 
-/// Compiles `clock_step.c`, and returns the path for `LD_PRELOAD`.
 pub fn build_clock_library(workspace: &Workspace) -> PathBuf {
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/clock_step.c");
-    let library = workspace.get_path("clock_step.so");
+    build_library(workspace, "clock_step")
+}
+
+/// Compiles `NAME.c`, and returns the path for `LD_PRELOAD`.
+pub fn build_library(workspace: &Workspace, name: &str) -> PathBuf {
+    let source = &format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = workspace.get_path(format!("{name}.so"));
     let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
     assert!(status.unwrap().success());
     library

@@ -11,6 +11,7 @@ mod deployment;
 mod faulty_peer;
 mod gateway;
 mod host;
+mod host_names;
 mod idempotency;
 mod import_export;
 mod lifecycle;

@@ -1,0 +1,87 @@
+//! Opens a TCP connection to a host name or an address.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::TransportError;
+
+/// TCP retransmits a lost SYN after 1 s and then backs off, so a new attempt is faster.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long an address is tried before the next one is tried too, as in RFC 8305.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+
+/// Takes as long as the system's resolver does, which has its own timeouts.
+pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = address.parse() {
+        return Ok(vec![address]);
+    }
+    // Tokio's blocking pool would panic if it cannot create a thread, and its shutdown would wait
+    // for the lookup.
+    let (address, (sender, receiver)) = (address.to_owned(), oneshot::channel());
+    let resolve = move || sender.send(address.to_socket_addrs().map(Vec::from_iter));
+    std::thread::Builder::new().name("resolver".into()).spawn(resolve)?;
+    receiver.await.map_err(io::Error::other)?
+}
+
+/// Returns the first connection that succeeds. Each address gets `timeout`.
+pub(crate) async fn connect_to_any(
+    addresses: &[SocketAddr],
+    timeout: Duration,
+) -> Result<TcpStream, TransportError> {
+    let (mut untried, mut attempts) = (addresses.iter(), FuturesUnordered::new());
+    let mut last_error = io::Error::other("the host name has no address").into();
+    loop {
+        attempts.extend(untried.next().map(|&address| connect_to_address(address, timeout)));
+        tokio::select! {
+            result = attempts.next() => match result {
+                Some(Ok(socket)) => return Ok(socket),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = sleep(NEXT_ADDRESS_DELAY), if untried.len() > 0 => {}
+        }
+    }
+}
+
+async fn connect_to_address(
+    address: SocketAddr,
+    timeout: Duration,
+) -> Result<TcpStream, TransportError> {
+    let second_attempt = async {
+        sleep(CONNECT_TIMEOUT).await;
+        TcpStream::connect(address).await
+    };
+    tokio::select! {
+        biased;
+        result = TcpStream::connect(address) => Ok(result?),
+        () = sleep(timeout) => Err(TransportError::HandshakeTimeout(timeout)),
+        result = second_attempt => Ok(result?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn address_that_drops_packets_does_not_hide_the_next() {
+        // A listener with a full backlog drops each SYN.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listeners =
+            [socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+        let socket = connect_to_any(&addresses, Duration::from_secs(20)).await.unwrap();
+        assert_eq!(socket.peer_addr().unwrap(), addresses[1]);
+    }
+}

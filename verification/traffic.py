@@ -119,10 +119,10 @@ class Traffic:
         return self.routes.prepare_attempt(call.route, call.client, call.operation, key)
 
     def _prepare_repeat(self, call: Call, route: str) -> Attempt:
-        """May put the key in quotes, and append a zero to a decimal."""
+        """May pad the key or put it in quotes, and append a zero to a decimal."""
         if call.is_notation_fixed:
             return self._prepare_attempt(call)
-        key = self.generator.choice([call.idempotency_key, f'"{call.idempotency_key}"'])
+        key = self.generator.choice(["{}", '"{}"', "{}  "]).format(call.idempotency_key)
         decimals = {
             name: call.operation[name] + self.generator.choice(["", "0"])
             for name in ("price", "amount")

@@ -188,9 +188,9 @@ class Client(_BaseClient):
     ) -> ChangeBatch:
         """Returns this client's next changes as soon as there are any, or none after `timeout`.
 
-        `from_position` is an earlier `next_position`. Unlike `from_sequence`, it detects every
-        restore. Without either, it returns no changes, and the present position. It raises
-        `TimeoutError` if too few replicas answer.
+        `from_position` is an earlier `next_position`. Unlike a stored `from_sequence`, it also
+        works in a restored cluster. Without either, it returns no changes, and the present
+        position. It raises `TimeoutError` if too few replicas answer.
         """
         completions, poller = _native.Completions(), select.poll()
         poller.register(completions, select.POLLIN)

@@ -95,17 +95,19 @@ impl AdministratorArguments {
 
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {
         let config = self.cluster.get_directory().load_cluster_for_client()?;
+        // It stores each new membership for the next command, while the runtime lasts.
+        let client = Client::open(self.cluster.get_directory().path(), ClientOptions::default())?;
+        tokio::spawn(async move { (std::future::pending::<()>().await, client) });
         Ok(RemoteCluster::connect(&config, &self.load_key()?.key).with_timeout(self.get_timeout()))
     }
 
     /// Returns a client whose connections may send an administrator's queries.
     pub fn create_client(&self) -> anyhow::Result<Client> {
-        let config = self.cluster.get_directory().load_cluster_for_client()?;
         let options = ClientOptions {
             administrator_key: Some(self.load_key()?.key),
             ..ClientOptions::default()
         };
-        Ok(Client::with_options(config.id, config.membership, options))
+        Ok(Client::open(self.cluster.get_directory().path(), options)?)
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -146,7 +148,7 @@ impl CheckpointArguments {
     }
 }
 
-/// A client of the cluster in a directory. On drop, it stores a newer membership there.
+/// A client of the cluster in a directory. It stores each newer membership there, at the latest on drop.
 pub struct Connection {
     pub client: Client,
     pub directory: ClusterDirectory,
@@ -158,7 +160,7 @@ impl Connection {
     pub fn open(directory: ClusterDirectory, timeout: Duration) -> anyhow::Result<Self> {
         let cluster = directory.load_cluster_for_client()?;
         let options = ClientOptions { timeout, ..ClientOptions::default() };
-        let client = Client::with_options(cluster.id, cluster.membership.clone(), options);
+        let client = Client::open(directory.path(), options)?;
         Ok(Self { client, directory, cluster })
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use selex_config::SourceCluster;
 use selex_transport::Endpoint;
 use selex_types::limits::{MAX_CLIENT_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 use selex_types::{
@@ -65,6 +66,7 @@ pub struct Client {
     shared: Arc<Shared>,
     timeout: Duration,
     cluster: ClusterId,
+    pub(crate) source_clusters: Arc<[SourceCluster]>,
 }
 
 impl Client {
@@ -89,12 +91,23 @@ impl Client {
         let endpoint = Endpoint::new(cluster, options.administrator_key.as_ref());
         tokio::spawn(Driver::new(endpoint, shared.clone()).handle_commands(receiver));
         tokio::spawn(crate::refresh::follow_membership(commands.downgrade(), shared.clone()));
-        Self { commands, shared, timeout: options.timeout, cluster }
+        Self {
+            commands,
+            shared,
+            timeout: options.timeout,
+            cluster,
+            source_clusters: Arc::default(),
+        }
     }
 
     /// Returns the identifier of the cluster that this client calls.
     pub fn cluster_id(&self) -> ClusterId {
         self.cluster
+    }
+
+    /// Returns the clusters from which this one was restored. Only [`Self::open`] knows them.
+    pub fn get_source_clusters(&self) -> &[SourceCluster] {
+        &self.source_clusters
     }
 
     /// Sends `payload` to the service as a new request. To be able to resolve a timeout, use

@@ -12,7 +12,8 @@ impl Client {
     pub fn open(cluster_directory: &Path, options: ClientOptions) -> Result<Self, ConfigError> {
         let directory = ClusterDirectory::new(cluster_directory);
         let cluster = directory.load_cluster_for_client()?;
-        let client = Self::with_options(cluster.id, cluster.membership, options);
+        let mut client = Self::with_options(cluster.id, cluster.membership, options);
+        client.source_clusters = cluster.restored_from.into();
         let mut changes = client.watch_membership();
         tokio::spawn(async move {
             while changes.changed().await.is_ok() {

@@ -37,6 +37,9 @@ impl Queries {
             // A caller that is gone needs no response.
             let _ = responder.send(match response {
                 QueryResponse::Unauthorized => Err(QueryError::Unauthorized { replica }),
+                QueryResponse::NotReady => {
+                    Err(QueryError::Unreachable { replica, cause: "it is catching up".into() })
+                }
                 response => Ok(response),
             });
         }

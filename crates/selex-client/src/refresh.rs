@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use selex_types::{Membership, Query, QueryResponse};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 
 use crate::client::send_query;
 use crate::clock::REFRESH_INTERVAL;
@@ -15,7 +16,10 @@ use crate::driver::{Command, Shared};
 
 /// The shortest time between two checks while a connection keeps failing.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
-const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The least time that a check waits for the replicas beyond the first 2f + 1.
+const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Recovers from dropped queries.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Checks at the start, periodically and after connection failures, until the client is dropped.
 pub(crate) async fn follow_membership(
@@ -42,7 +46,12 @@ async fn find_newer_membership(
     let ask = |replica| send_query(commands, replica, Query::Membership, QUERY_TIMEOUT);
     let mut responses: FuturesUnordered<_> = current.quorums().all().iter().map(ask).collect();
     let mut reports = Vec::new();
-    while let Some(response) = responses.next().await {
+    let started_at = Instant::now();
+    let mut deadline = started_at + QUERY_TIMEOUT;
+    while let Ok(Some(response)) = timeout_at(deadline, responses.next()).await {
+        if responses.len() == current.quorums().max_faults() {
+            deadline = Instant::now() + started_at.elapsed().max(MIN_STRAGGLER_TIMEOUT);
+        }
         if let Ok(QueryResponse::Membership(report)) = response
             && report.epoch > current.epoch
             && report.members.len() == current.members.len()

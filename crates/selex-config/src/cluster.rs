@@ -1,7 +1,7 @@
 //! The public cluster file.
 
 use selex_types::limits::MAX_BUCKET_COUNT;
-use selex_types::{ClusterId, ExecutionMode, Member, Membership, Parameters, ReplicaId};
+use selex_types::{ClusterId, ExecutionMode, Member, Membership, Parameters, ReplicaId, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
@@ -16,6 +16,18 @@ pub struct ClusterConfig {
     pub parameters: Parameters,
     /// A trusted starting point. Clients and replicas learn later memberships from the cluster.
     pub membership: Membership,
+    /// The clusters from which this one was restored, directly or not, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restored_from: Vec<SourceCluster>,
+}
+
+/// A cluster from which another was restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SourceCluster {
+    pub id: ClusterId,
+    /// The last of its requests that the restore kept.
+    pub sequence: Sequence,
 }
 
 impl ClusterConfig {

@@ -42,7 +42,7 @@ pub(crate) struct Parameters {
     /// An earlier `next_position`. Without a parameter, the response has no changes, and the
     /// present position.
     from_position: Option<String>,
-    /// The first request to cover, instead of `from_position`. It does not detect every restore.
+    /// The first request to cover, instead of `from_position`. A restored cluster refuses it.
     from_sequence: Option<u64>,
 }
 
@@ -125,9 +125,11 @@ pub(crate) async fn get_changes(
         Err(error @ WatchError::Unauthorized(_)) => {
             Err(ErrorCode::Unauthorized.with_message(error))
         }
-        Err(error @ (WatchError::ClusterMismatch { .. } | WatchError::UnknownSequence(_))) => {
-            Err(ErrorCode::ForeignPosition.with_message(error))
-        }
+        Err(
+            error @ (WatchError::ClusterMismatch { .. }
+            | WatchError::UnknownSequence(_)
+            | WatchError::AmbiguousSequence { .. }),
+        ) => Err(ErrorCode::ForeignPosition.with_message(error)),
         Err(error @ WatchError::Discarded { .. }) => Err(ErrorCode::Discarded.with_message(error)),
         Err(error @ WatchError::Timeout(_)) => Err(ErrorCode::OutcomeUnknown.with_message(error)),
     }

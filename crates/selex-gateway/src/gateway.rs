@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, HeaderValue};
@@ -26,6 +26,7 @@ use crate::{Api, Server, StartError, Token, encode_for_cluster};
 
 const MAX_BODY_BYTES: usize = 512 << 10;
 const MAX_CONCURRENT_CALL_COUNT: usize = 8192;
+const CLUSTER_TIME_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct GatewayOptions {
     pub address: SocketAddr,
@@ -64,8 +65,12 @@ impl Gateway {
         };
         let GatewayOptions { timeout, directory, stored_key_retention, .. } = options;
         let scope = (client.cluster_id(), identity.client_id());
-        let stored_keys =
-            StoredKeys::load(&options.stored_key_directory, scope, stored_key_retention)?;
+        let stored_keys = StoredKeys::load(
+            &options.stored_key_directory,
+            scope,
+            client.get_source_clusters(),
+            stored_key_retention,
+        )?;
         // A caller may disconnect long before `timeout`, and must not leave its request queued.
         identity.shorten_attempts();
         let monitoring = Monitoring::new(client.clone());
@@ -122,8 +127,24 @@ impl Gateway {
         operation: &A::Operation,
         timeout: Duration,
     ) -> Option<JsonResponse> {
-        let record =
-            self.stored_keys.find_record(key.as_bytes(), self.client.get_cluster_time())?;
+        let started_at = Instant::now();
+        // Only the cluster's time shows whether a record has expired.
+        let record = loop {
+            let time = self.client.get_cluster_time();
+            let record = self.stored_keys.find_record(key.as_bytes(), time)?;
+            if time.is_some() {
+                break record;
+            }
+            if started_at.elapsed() >= timeout {
+                let cause = "fewer than 2f + 1 replicas are serving".into();
+                return Some(
+                    ErrorCode::OutcomeUnknown
+                        .with_message(Uncertainty::KeyNotLookedUp { cause })
+                        .into(),
+                );
+            }
+            tokio::time::sleep(CLUSTER_TIME_POLL_INTERVAL).await;
+        };
         let payload = A::encode_original_operation(operation);
         let Some(payload) =
             payload.filter(|bytes| Digest::of_bytes(bytes) == record.payload_digest)
@@ -135,7 +156,11 @@ impl Gateway {
             Progress::Settled(response) => return Some(response.clone()),
             Progress::Prepared(request) => PreparedRequest::restore((**request).clone()),
         };
-        match self.client.resolve_request(&request, timeout).await {
+        match self
+            .client
+            .resolve_request(&request, timeout.saturating_sub(started_at.elapsed()))
+            .await
+        {
             // A request in the old format can no longer be ordered.
             Err(CallError::Expired { .. }) => None,
             result => Some(JsonResponse::from_result::<A>(operation, &payload, result)),

@@ -15,13 +15,15 @@ use hyper_util::service::TowerToHyperService;
 use selex_filesystem::{limit_by_open_files, raise_open_file_limit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::StartError;
 use crate::socket::{Caller, SocketIo};
 
-/// Further connections wait in the listen backlog.
+/// A further connection evicts an idle one, or waits in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 10_000;
+/// A connection is idle once no handler has run for it for this long.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 /// Connections take at most half of the limit on open files. The rest is for the connections to the
 /// replicas, and for files.
 const OPEN_FILE_DIVISOR: u64 = 2;
@@ -34,6 +36,7 @@ pub struct Server {
     listener: TcpListener,
     local_address: SocketAddr,
     router: Router,
+    max_connection_count: usize,
     /// The longest time that a handler takes.
     pub(crate) request_timeout: Duration,
 }
@@ -43,7 +46,13 @@ impl Server {
         let convert_error = |cause| StartError::Bind { address, cause };
         let listener = TcpListener::bind(address).await.map_err(convert_error)?;
         let local_address = listener.local_addr().map_err(convert_error)?;
-        Ok(Self { local_address, listener, router, request_timeout: Duration::ZERO })
+        Ok(Self {
+            local_address,
+            listener,
+            router,
+            max_connection_count: MAX_CONNECTION_COUNT,
+            request_timeout: Duration::ZERO,
+        })
     }
 
     pub fn local_address(&self) -> SocketAddr {
@@ -66,17 +75,21 @@ impl Server {
 
     /// Serves until `shutdown` completes and the requests in progress are answered or overdue.
     pub async fn serve_until(mut self, shutdown: impl Future<Output = ()>) {
-        let max_count = limit_by_open_files(MAX_CONNECTION_COUNT, OPEN_FILE_DIVISOR);
-        let permits = Arc::new(Semaphore::new(max_count));
+        let max_count = limit_by_open_files(self.max_connection_count, OPEN_FILE_DIVISOR);
+        let (permits, eviction) = (Arc::new(Semaphore::new(max_count)), Arc::new(Notify::new()));
         let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
         // `axum::serve` gives hyper no timer, and so has no header timeout.
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).half_close(true);
         loop {
             let accept = async {
-                (permits.clone().acquire_owned().await, Listener::accept(&mut self.listener).await)
+                let (socket, _) = Listener::accept(&mut self.listener).await;
+                if permits.available_permits() == 0 {
+                    eviction.notify_one();
+                }
+                (permits.clone().acquire_owned().await, socket)
             };
-            let (permit, (socket, _)) = tokio::select! {
+            let (permit, socket) = tokio::select! {
                 accepted = accept => accepted,
                 () = &mut shutdown => break,
             };
@@ -85,20 +98,50 @@ impl Server {
             let (socket, router) =
                 (Arc::new(socket), TowerToHyperService::new(self.router.clone()));
             let io = TokioIo::new(SocketIo::new(socket.clone()));
+            let (activity, is_active) = watch::channel(false);
             let service = service_fn(move |mut request: hyper::Request<_>| {
+                let activity = activity.clone();
+                activity.send_replace(true);
                 let response = Caller::new(socket.clone()).map(|caller| {
                     request.extensions_mut().insert(caller);
                     router.call(request)
                 });
-                async { response?.await.map_err(std::io::Error::other) }
+                async move {
+                    let response = response?.await;
+                    activity.send_replace(false);
+                    response.map_err(std::io::Error::other)
+                }
             });
             let connection = connections.watch(builder.serve_connection(io, service));
-            tokio::spawn(async move { drop((connection.await, permit)) });
+            let eviction = wait_for_eviction(is_active, eviction.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = connection => {}
+                    () = eviction => {}
+                }
+                drop(permit);
+            });
         }
         drop(self.listener);
         let timeout = self.request_timeout.saturating_add(SHUTDOWN_MARGIN);
         if tokio::time::timeout(timeout, connections.shutdown()).await.is_err() {
             tracing::warn!(?timeout, "closing connections that have not read their responses");
+        }
+    }
+}
+
+/// Completes when an idle connection is notified through `eviction`, or has closed.
+async fn wait_for_eviction(mut is_active: watch::Receiver<bool>, eviction: Arc<Notify>) {
+    while is_active.wait_for(|is_active| !is_active).await.is_ok() {
+        let notification = async {
+            tokio::time::sleep(MIN_IDLE_TIME).await;
+            eviction.notified().await;
+        };
+        tokio::select! {
+            biased;
+            _ = is_active.changed() => {}
+            () = notification => return,
         }
     }
 }
@@ -132,6 +175,17 @@ mod tests {
         // A reset closes the connection too.
         let _ = socket.read_to_end(&mut Vec::new()).await;
         assert!(started_at.elapsed() >= HEADER_TIMEOUT);
+    }
+
+    #[tokio::test]
+    async fn idle_connection_does_not_keep_a_caller_out() {
+        let mut server = Server::bind(([127, 0, 0, 1], 0).into(), Router::new()).await.unwrap();
+        server.max_connection_count = 1;
+        let _idle = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
+        let mut socket = tokio::net::TcpStream::connect(server.local_address()).await.unwrap();
+        tokio::spawn(server.serve_until(std::future::pending()));
+        socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        tokio::time::timeout(HEADER_TIMEOUT / 2, socket.read_u8()).await.unwrap().unwrap();
     }
 
     #[tokio::test]

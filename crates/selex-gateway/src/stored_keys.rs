@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use selex_types::{ClientId, ClusterId, Digest, Request, Timestamp, decode};
+use selex_config::SourceCluster;
+use selex_types::{ClientId, ClusterId, Digest, Request, Sequence, Timestamp, decode};
 
 use crate::StartError;
 use crate::response::JsonResponse;
@@ -35,8 +36,19 @@ pub(crate) enum Progress {
     Settled(JsonResponse),
 }
 
+impl Progress {
+    /// Returns the request's sequence number, if the stored response has one.
+    fn get_sequence(&self) -> Option<Sequence> {
+        let Self::Settled(response) = self else { return None };
+        let body: serde_json::Value = serde_json::from_slice(&response.body).ok()?;
+        body["sequence"].as_u64().map(Sequence)
+    }
+}
+
 pub(crate) struct StoredKeys {
     scope: (ClusterId, ClientId),
+    /// A record's digest covers the cluster of its time, which may since have been restored.
+    source_clusters: Vec<SourceCluster>,
     retention: Duration,
     records: BTreeMap<Digest, Record>,
 }
@@ -46,6 +58,7 @@ impl StoredKeys {
     pub fn load(
         directory: &Path,
         scope: (ClusterId, ClientId),
+        source_clusters: &[SourceCluster],
         retention: Duration,
     ) -> Result<Self, StartError> {
         let mut records = BTreeMap::<Digest, Record>::new();
@@ -60,14 +73,22 @@ impl StoredKeys {
                 }
             }
         }
-        Ok(Self { scope, retention, records })
+        Ok(Self { scope, source_clusters: source_clusters.into(), retention, records })
     }
 
     /// Returns the record of `key`, unless its retention has passed at `cluster_time`. That time is
-    /// immune to steps of this machine's clock.
+    /// immune to steps of this machine's clock. A key whose effect a restore has lost has no record.
     pub fn find_record(&self, key: &[u8], cluster_time: Option<Timestamp>) -> Option<&Record> {
-        let record =
-            self.records.get(&Digest::of_value("selex idempotency key", &(self.scope, key)))?;
+        let (cluster, client) = self.scope;
+        let find_in_cluster = |cluster: ClusterId| {
+            self.records.get(&Digest::of_value("selex idempotency key", &(cluster, client, key)))
+        };
+        let find_in_source = |source: &SourceCluster| {
+            find_in_cluster(source.id)
+                .filter(|record| record.progress.get_sequence() <= Some(source.sequence))
+        };
+        let record = find_in_cluster(cluster)
+            .or_else(|| self.source_clusters.iter().find_map(find_in_source))?;
         let age = cluster_time.unwrap_or_default().duration_since(record.created_at);
         (age <= self.retention).then_some(record)
     }
@@ -118,7 +139,7 @@ mod tests {
 
     fn encode_batch(key: &[u8], created_at_us: u64) -> Bytes {
         let key = Digest::of_value("selex idempotency key", &(SCOPE, key));
-        let settled = (1_u8, 200_u16, "{}");
+        let settled = (1_u8, 200_u16, r#"{"sequence":7}"#);
         let body = encode(&(VERSION, vec![(key, Digest::ZERO, created_at_us, settled)]));
         encode(&(MAGIC, Digest::of_bytes(&body), body))
     }
@@ -139,11 +160,24 @@ mod tests {
     }
 
     #[test]
+    fn key_survives_a_restore_that_keeps_its_effect() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("0000000000.keys"), encode_batch(b"a", 1)).unwrap();
+        for (sequence, is_found) in [(6, false), (7, true)] {
+            let sources = [SourceCluster { id: SCOPE.0, sequence: Sequence(sequence) }];
+            let scope = (ClusterId([2; 16]), SCOPE.1);
+            let keys = StoredKeys::load(directory.path(), scope, &sources, Duration::MAX).unwrap();
+            assert_eq!(keys.find_record(b"a", None).is_some(), is_found);
+        }
+    }
+
+    #[test]
     fn newest_use_of_a_key_is_found_until_its_retention_has_passed() {
         let directory = tempfile::tempdir().unwrap();
         let batches = [100, 120, 100].map(|created_at_us| encode_batch(b"a", created_at_us));
         std::fs::write(directory.path().join("0000000000.keys"), batches.concat()).unwrap();
-        let keys = StoredKeys::load(directory.path(), SCOPE, Duration::from_micros(100)).unwrap();
+        let keys =
+            StoredKeys::load(directory.path(), SCOPE, &[], Duration::from_micros(100)).unwrap();
         let is_found =
             |key, time_us: Option<u64>| keys.find_record(key, time_us.map(Timestamp)).is_some();
         assert!(is_found(b"a", Some(220)) && is_found(b"a", None));

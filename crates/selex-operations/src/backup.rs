@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use selex_config::ClusterConfig;
+use selex_config::{ClusterConfig, SourceCluster};
 use selex_replica::StagingDirectory;
 use selex_types::limits::MAX_SHARED_OBJECT_BYTES;
 use selex_types::{
@@ -78,7 +78,9 @@ pub async fn create_backup(
     let mut file = ValueWriter::create(&path.join(CHECKPOINT_FILE_NAME), CHECKPOINT_FORMAT)?;
     file.write_value(&(&header, checkpoint.snapshot.partitions()))?;
     file.finish()?;
-    staging.directory().save_cluster(&create_cluster_config(&header, cluster.id()))?;
+    let mut config = create_cluster_config(&header, cluster.id());
+    config.restored_from.clone_from(&cluster.restored_from);
+    staging.directory().save_cluster(&config)?;
     staging.publish()?;
     Ok(CreatedBackup { checkpoint: checkpoint.clone(), lost_objects })
 }
@@ -87,6 +89,7 @@ pub async fn create_backup(
 pub struct Backup {
     directory: PathBuf,
     cluster: ClusterId,
+    pub(crate) restored_from: Vec<SourceCluster>,
     checkpoint: StableCheckpoint,
 }
 
@@ -103,7 +106,12 @@ impl Backup {
         let checkpoint = header.into_checkpoint(file.read_value()?);
         let checkpoint = checkpoint.map_err(|error| file.reject_file(error))?;
         file.check_end()?;
-        Ok(Self { directory: directory.into(), cluster: trusted.id, checkpoint })
+        Ok(Self {
+            directory: directory.into(),
+            cluster: trusted.id,
+            restored_from: trusted.restored_from,
+            checkpoint,
+        })
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
-use selex_config::{ClusterDirectory, ConfigError};
+use selex_config::{ClusterDirectory, ConfigError, SourceCluster};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
 use selex_types::{ClientId, ClientRecord, Digest, ObjectVersion, SecretKey};
 
@@ -38,6 +38,12 @@ pub fn restore_cluster(
 ) -> Result<ClusterDirectory> {
     let parameters = state.backup.checkpoint().snapshot.control().parameters.clone();
     let mut builder = ClusterBuilder::create(directory, topology, parameters)?;
+    let mut config = builder.directory().load_cluster()?;
+    config.restored_from.clone_from(&state.backup.restored_from);
+    config
+        .restored_from
+        .push(SourceCluster { id: state.backup.cluster(), sequence: state.get_sequence() });
+    builder.directory().save_cluster(&config)?;
     builder.set_rules(state.replayer.get_rules().clone());
     for (client, record) in iter_clients(state) {
         let key = key_source.map(|source| find_client_key(source, &record)).transpose()?;

@@ -47,7 +47,12 @@ impl TrustAnchor {
 /// Returns the cluster file as of a checkpoint.
 pub(crate) fn create_cluster_config(header: &CheckpointHeader, id: ClusterId) -> ClusterConfig {
     let parameters = header.manifest.control.parameters.clone();
-    ClusterConfig { id, parameters, membership: header.membership().clone() }
+    ClusterConfig {
+        id,
+        parameters,
+        membership: header.membership().clone(),
+        restored_from: Vec::new(),
+    }
 }
 
 /// Returns `trusted` if it is given. Otherwise returns the cluster file that a backup or an archive

@@ -166,4 +166,6 @@ pub enum QueryResponse {
     ScrubStarted {
         request_number: u64,
     },
+    /// Replaces a refusal while the replica catches up, since its state may be outdated.
+    NotReady,
 }

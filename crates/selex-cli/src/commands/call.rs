@@ -122,3 +122,11 @@ fn print_value(name: &str, value: &Value) -> anyhow::Result<()> {
         _ => print_row(value),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn reply_with_an_integer_of_over_64_bits_is_printed() {
+        super::print_reply(&[u128::MAX], false).unwrap();
+    }
+}

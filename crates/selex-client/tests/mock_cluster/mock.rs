@@ -17,6 +17,7 @@ pub enum Response {
     Answers(Vec<Answer>),
     Refusal(Refusal),
     Query(QueryResponse),
+    DelayedQuery(Duration, QueryResponse),
     Disconnect,
 }
 
@@ -125,6 +126,14 @@ async fn serve_connection(connection: Connection, index: usize, behavior: Behavi
                 .for_each(|answer| send(ServerMessage::Reply { request_digest, answer })),
             Response::Refusal(reason) => send(ServerMessage::Refusal { request_digest, reason }),
             Response::Query(response) => send(ServerMessage::QueryResponse { query_id, response }),
+            Response::DelayedQuery(delay, response) => {
+                let (sender, frame) =
+                    (sender.clone(), encode(&ServerMessage::QueryResponse { query_id, response }));
+                tokio::spawn(async move {
+                    tokio::time::sleep(delay).await;
+                    sender.send(frame, Priority::Immediate)
+                });
+            }
             Response::Disconnect => return,
         }
     }

@@ -155,7 +155,12 @@ async fn membership_of_a_weak_quorum_is_adopted_and_stored() {
         checkpoint_interval_ms: 1000,
         service: Default::default(),
     };
-    let config = ClusterConfig { id: CLUSTER, parameters, membership: cluster.membership.clone() };
+    let config = ClusterConfig {
+        id: CLUSTER,
+        parameters,
+        membership: cluster.membership.clone(),
+        restored_from: Vec::new(),
+    };
     directory.save_cluster(&config).unwrap();
     let client = Client::open(path.path(), ClientOptions::default()).unwrap();
     // The second matching reply comes from the new member.
@@ -164,4 +169,17 @@ async fn membership_of_a_weak_quorum_is_adopted_and_stored() {
     while directory.load_cluster_for_client().unwrap().membership != membership {
         tokio::time::sleep(std::time::Duration::from_millis(5)).await;
     }
+}
+
+#[tokio::test]
+async fn membership_is_adopted_through_a_slow_link() {
+    let next = Arc::new(OnceLock::<Membership>::new());
+    let (reported, delay) = (next.clone(), std::time::Duration::from_millis(1200));
+    let cluster = MockCluster::start(move |_, _| {
+        Response::DelayedQuery(delay, QueryResponse::Membership(reported.get().unwrap().clone()))
+    })
+    .await;
+    next.set(Membership { epoch: 1, ..cluster.membership.clone() }).unwrap();
+    let mut changes = cluster.client.watch_membership();
+    tokio::time::timeout(LONG_TIMEOUT, changes.changed()).await.unwrap().unwrap();
 }

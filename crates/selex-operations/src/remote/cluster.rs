@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::RwLock;
-use selex_config::ClusterConfig;
+use selex_config::{ClusterConfig, SourceCluster};
 use selex_transport::{Endpoint, Purpose};
 use selex_types::{
     CheckpointHeader, ClientMessage, ClusterId, Member, Membership, Query, QueryResponse, Quorums,
@@ -24,6 +24,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub struct RemoteCluster {
     id: ClusterId,
+    pub(crate) restored_from: Vec<SourceCluster>,
     pub(super) endpoint: Endpoint,
     pub(super) timeout: Duration,
     coordinators: Arc<RwLock<Coordinators>>,
@@ -49,7 +50,13 @@ impl RemoteCluster {
         let channels = membership.members.iter().map(|member| dial_member(&endpoint, member));
         let coordinators = Coordinators { channels: channels.collect(), membership };
         let coordinators = Arc::new(RwLock::new(coordinators));
-        Self { id: config.id, endpoint, timeout: DEFAULT_TIMEOUT, coordinators }
+        Self {
+            id: config.id,
+            restored_from: config.restored_from.clone(),
+            endpoint,
+            timeout: DEFAULT_TIMEOUT,
+            coordinators,
+        }
     }
 
     /// Sets how long to try for a checkpoint's tables, and for each object. The default is 30 s.

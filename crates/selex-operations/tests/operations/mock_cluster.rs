@@ -75,7 +75,7 @@ impl MockCluster {
     pub fn get_config(&self) -> ClusterConfig {
         let ledger = &self.lock_state().ledger;
         let ControlState { parameters, membership, .. } = ledger.control.clone();
-        ClusterConfig { id: ledger.cluster, parameters, membership }
+        ClusterConfig { id: ledger.cluster, parameters, membership, restored_from: Vec::new() }
     }
 
     pub fn connect(&self) -> RemoteCluster {

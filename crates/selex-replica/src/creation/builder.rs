@@ -45,6 +45,7 @@ impl ClusterBuilder {
             id: ClusterId::generate(),
             parameters,
             membership,
+            restored_from: Vec::new(),
         })?;
         let workers: Vec<_> = topology.replicas.iter().map(|r| r.list_initial_workers()).collect();
         Ok(Self {

@@ -99,6 +99,7 @@ async fn start_workers(administrator: &SecretKey) -> (tempfile::TempDir, [TestWo
     let (peer_address, client_address) = Default::default();
     let member = Member { key: PublicKey([0; 32]), peer_address, client_address };
     let cluster = ClusterConfig {
+        restored_from: Vec::new(),
         id: CLUSTER,
         parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),
         membership: Membership { epoch: 0, first_height: Height(1), members: vec![member; 4] },

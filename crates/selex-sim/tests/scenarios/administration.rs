@@ -86,3 +86,21 @@ fn certificate_with_the_vote_of_a_replaced_key_is_adopted() {
     cluster.wait_for_checkpoint();
     assert!(cluster.get_status(paused).counters.state_sync_count > 0);
 }
+
+#[test]
+fn restarted_replica_does_not_refuse_a_key_that_it_has_yet_to_register_again() {
+    let mut cluster = start_cluster(1);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.wait_for_checkpoint();
+    let key = create_client_key(ClientId(77)).public_key();
+    let command = AdminCommand::RekeyClient { client: CLIENT, key };
+    run_command(&mut cluster, ADMINISTRATOR, command).unwrap();
+    cut_power(&mut cluster);
+    for _ in 0..2000 {
+        let query = Query::Changes { client: CLIENT, after: Sequence(u64::MAX) };
+        let response = cluster.query_replica(ReplicaId(0), Some(key), query);
+        assert_ne!(response, QueryResponse::Unauthorized);
+        assert_ne!(response, QueryResponse::ChangesDiscarded);
+        cluster.run_for(MILLISECOND);
+    }
+}

@@ -129,6 +129,7 @@ fn restored_cluster_refuses_a_position_of_its_source() {
     workspace.run_command("backup --output backup");
     let lost_sequence = make_deposit(&workspace, 0);
     let (_, old_position) = read_next_change(&workspace, "1");
+    workspace.assert_error("watch --as firm-100 --from-sequence 100", "has not ordered request");
     drop(cluster);
     destroy_replicas(&workspace);
 
@@ -143,8 +144,9 @@ fn restored_cluster_refuses_a_position_of_its_source() {
         let (status, body) = gateway.get_page(&format!("/v1/changes?from_{kind}={start}"));
         assert!(status == 409 && body.contains(expected_message), "{status}: {body}");
     };
-    assert_refused("sequence", &(lost_sequence + 1).to_string(), "has not ordered request");
+    assert_refused("sequence", &(lost_sequence + 1).to_string(), "this cluster was restored");
     assert_eq!(make_deposit(&workspace, 0), lost_sequence);
+    assert_refused("sequence", &(lost_sequence + 1).to_string(), "this cluster was restored");
     assert_refused("position", &old_position, "not from this cluster");
     assert_eq!(read_next_change(&workspace, find_position(&output)).0, lost_sequence);
     for query in ["from_position=1@2", "from_position=1&from_sequence=1"] {
@@ -219,4 +221,20 @@ fn sigterm_ends_a_watcher_whose_reader_is_blocked() {
     assert_eq!(lines, expected_lines[..lines.len()]);
     let (next_sequence, _) = read_next_change(&workspace, find_position(&message));
     assert_eq!(next_sequence, expected_lines[lines.len()]["sequence"]);
+}
+
+#[test]
+fn running_watcher_stores_a_new_membership() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let directory = selex_config::ClusterDirectory::new(workspace.get_path("firm"));
+    directory.save_cluster(&workspace.get_directory().load_cluster().unwrap()).unwrap();
+    let arguments = "watch --cluster firm --key-file cluster/clients/firm-100.key";
+    let _watcher = ChildGuard(workspace.create_command(arguments).spawn().unwrap());
+    workspace.wait_until_healthy();
+    workspace.run_command("replace --replica 1 --output new");
+    let _replacement = workspace.start_process("replica --cluster new --replica 1");
+    wait_until("the stored membership", || {
+        directory.load_cluster_for_client().unwrap().membership.epoch == 1
+    });
 }

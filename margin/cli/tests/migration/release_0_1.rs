@@ -43,6 +43,10 @@ fn stopped_cluster_continues_with_everything_that_it_accepted() {
     assert_same_positions(&workspace);
     workspace.assert_error("call --key-file firm-500.key open_portfolio 9", "unauthorized");
 
+    // That release's replies name no owners, so a feed cannot describe its writes.
+    let range = format!("--from-sequence {last_deposit} --until-sequence {last_deposit}");
+    workspace.assert_error(&format!("watch --as firm-100 {range}"), "no longer retain");
+
     // The old lots are marked at the prices in force now, and the new rules apply to what follows.
     let margin = &workspace.call_operation("get_margin 1")["margin"];
     let old_margin = &read_old_reply(&workspace, "margin_1")["margin"];
@@ -74,7 +78,6 @@ fn stopped_cluster_continues_with_everything_that_it_accepted() {
 fn key_that_the_old_gateway_stored_has_no_second_effect() {
     let (workspace, _lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
     workspace.run_command("migrate");
-    let _cluster = workspace.start_cluster();
     let arguments = "--timeout 60 --state-directory gateway --stored-key-retention 3000000000";
     let gateway = Gateway::start(&workspace, "clearing-house-1", arguments);
     let post_deposit = |amount: i64| {
@@ -82,6 +85,11 @@ fn key_that_the_old_gateway_stored_has_no_second_effect() {
             serde_json::json!({"operation": "adjust_collateral", "portfolio": 3, "amount": amount});
         gateway.post_operation(&deposit, &[("Idempotency-Key", "deposit-17")])
     };
+    // Without the cluster's time, the key may have expired.
+    let read = serde_json::json!({"operation": "get_margin", "portfolio": 3});
+    let headers = [("Idempotency-Key", "deposit-17"), ("Request-Timeout", "0.2")];
+    assert_eq!(gateway.post_operation(&read, &headers).0, 504);
+    let _cluster = workspace.start_cluster();
     let expected = read_old_reply(&workspace, "keyed_deposit");
     // The old gateway may have been killed before it stored the response.
     let (status, reply) = post_deposit(1000);
@@ -91,6 +99,34 @@ fn key_that_the_old_gateway_stored_has_no_second_effect() {
         workspace.call_operation("get_margin 3")["margin"]["collateral"],
         expected["margin"]["collateral"]
     );
+}
+
+#[test]
+fn key_that_the_old_gateway_stored_has_no_second_effect_after_two_restores() {
+    let (workspace, lock) = (unpack_fixture(RELEASE), lock_addresses(RELEASE));
+    workspace.run_command("migrate");
+    let mut processes = (workspace.start_cluster(), Some(lock));
+    let get_collateral =
+        || workspace.call_operation("get_margin 3")["margin"]["collateral"].clone();
+    let expected = get_collateral();
+    for index in 0..2 {
+        workspace.run_command(&format!("backup --output backup-{index}"));
+        drop(processes);
+        let [new, old] =
+            ["cluster".into(), format!("old-{index}")].map(|name| workspace.get_path(name));
+        std::fs::rename(&new, &old).unwrap();
+        workspace.run_command(&format!("restore --backup backup-{index} --replicas 4"));
+        std::fs::rename(old.join("clients"), new.join("clients")).unwrap();
+        processes = (workspace.start_cluster(), None);
+    }
+    let arguments = "--timeout 60 --state-directory gateway --stored-key-retention 3000000000";
+    let gateway = Gateway::start(&workspace, "clearing-house-1", arguments);
+    let deposit =
+        serde_json::json!({"operation": "adjust_collateral", "portfolio": 3, "amount": 1000});
+    let (status, body) = gateway.post_operation(&deposit, &[("Idempotency-Key", "deposit-17")]);
+    // Without a stored response, only the old cluster's session had the outcome.
+    assert!(status == 200 || status == 504 && body.to_string().contains("restored"), "{body}");
+    assert_eq!(get_collateral(), expected);
 }
 
 #[test]

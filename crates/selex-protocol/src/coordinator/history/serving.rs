@@ -86,7 +86,7 @@ impl History {
             Some(header) if self.find_next_available(first) == first => {
                 self.feed.handle_query(outbox, &self.index, (query, header.sequence()), now);
             }
-            _ => outbox.respond_to_query(query.requester, QueryResponse::ChangesDiscarded),
+            _ => query.send_refusal(outbox, QueryResponse::ChangesDiscarded),
         }
     }
 

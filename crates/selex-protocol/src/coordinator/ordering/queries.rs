@@ -9,7 +9,7 @@ use crate::coordinator::history::ChangeQuery;
 
 impl OrderingHalf {
     pub(super) fn authorize_query(&mut self, requester: Requester, query: Query) {
-        let state = &self.context.state;
+        let (state, is_ready) = (&self.context.state, self.context.is_ready());
         let event = match query {
             Query::Status | Query::Membership => Some(OrderingEvent::Query(requester, query)),
             Query::Changes { client, after } => (state.registry.get(client))
@@ -22,6 +22,7 @@ impl OrderingHalf {
                         roles,
                         after,
                         applied,
+                        is_ready,
                     })
                 }),
             _ => (requester.key)
@@ -31,7 +32,9 @@ impl OrderingHalf {
         match event {
             Some(event) => self.outbox.send_to_tracking(event),
             None => {
-                let (query_id, response) = (requester.query_id, QueryResponse::Unauthorized);
+                let query_id = requester.query_id;
+                let response =
+                    if is_ready { QueryResponse::Unauthorized } else { QueryResponse::NotReady };
                 let message = ServerMessage::QueryResponse { query_id, response };
                 self.outbox.send_to_client(requester.connection, message);
             }

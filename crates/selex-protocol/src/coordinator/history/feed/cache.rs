@@ -17,28 +17,38 @@ pub(super) const MAX_CACHE_BYTES: usize = 128 << 20;
 pub(in super::super) struct ChunkChanges {
     range: ChunkRange,
     changes: Vec<(ClientId, Change)>,
+    /// The last write of release 0.1, whose replies do not suffice to describe a change.
+    last_legacy_write: Option<Sequence>,
     byte_count: usize,
 }
 
 impl ChunkChanges {
     pub fn describe_chunk(service: &dyn Service, chunk: &HistoryChunk) -> Self {
-        let mut changes = Vec::new();
+        let (mut changes, mut last_legacy_write) = (Vec::new(), None);
         for record in chunk.iter_records().flatten() {
             let (sequence, time) = (record.sequence, record.time);
+            if record.request.body.is_legacy_format() && !record.outcome.write_digests.is_empty() {
+                last_legacy_write = Some(sequence);
+            }
             let descriptions = describe_changes(service, &record).into_iter();
             changes.extend(
                 descriptions
                     .map(|(client, json)| (client, Change { sequence, time, json: json.into() })),
             );
         }
-        Self::new(chunk.range, changes)
+        Self { last_legacy_write, ..Self::new(chunk.range, changes) }
     }
 
     /// `changes` are in the order of their requests.
     pub fn new(range: ChunkRange, mut changes: Vec<(ClientId, Change)>) -> Self {
         changes.sort_by_key(|&(client, _)| client);
         let change_bytes: usize = changes.iter().map(|(_, change)| get_change_bytes(change)).sum();
-        Self { range, changes, byte_count: size_of::<Self>() + change_bytes }
+        Self {
+            range,
+            changes,
+            last_legacy_write: None,
+            byte_count: size_of::<Self>() + change_bytes,
+        }
     }
 
     fn iter_changes(&self, query: ChangeQuery) -> impl Iterator<Item = &Change> {
@@ -89,6 +99,11 @@ impl ChangeCache {
     /// Returns where the consecutive cached chunks after the request `after` end, within one response.
     pub fn find_cached_end(&self, index: &HistoryIndex, after: Sequence) -> Sequence {
         self.iter_chunks(index, after).last().map_or(after, |chunk| chunk.range.end.sequence)
+    }
+
+    /// Returns whether a batch after the request `after` would omit a change.
+    pub fn has_legacy_write(&self, index: &HistoryIndex, after: Sequence) -> bool {
+        self.iter_chunks(index, after).any(|chunk| chunk.last_legacy_write > Some(after))
     }
 
     pub fn create_batch(&self, index: &HistoryIndex, query: ChangeQuery) -> ChangeBatch {
@@ -143,6 +158,7 @@ mod tests {
         let create_position =
             |number| HistoryPosition { sequence: Sequence(number), digest: Digest::ZERO };
         let chunks = [1, 2].map(|number| ChunkChanges {
+            last_legacy_write: None,
             range: ChunkRange {
                 base: create_position(number - 1),
                 end: create_position(number),
@@ -152,8 +168,14 @@ mod tests {
             byte_count: 0,
         });
         let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };
-        let query =
-            ChangeQuery { requester, client, roles: 0, after: Sequence(0), applied: Sequence(1) };
+        let query = ChangeQuery {
+            requester,
+            client,
+            roles: 0,
+            after: Sequence(0),
+            applied: Sequence(1),
+            is_ready: true,
+        };
         let batch = collect_batch(query, chunks.iter());
         assert_eq!((batch.changes.len(), batch.through), (1, Sequence(1)));
     }

@@ -49,6 +49,16 @@ pub(crate) struct ChangeQuery {
     /// The request as of which the client's key and `roles` were read. The response ends there at
     /// the latest, since the client may lose its access while the query waits.
     pub applied: Sequence,
+    /// Whether the replica had caught up at `applied`.
+    pub is_ready: bool,
+}
+
+impl ChangeQuery {
+    /// A refusal ends the client's feed, so it must not rest on an outdated state.
+    pub fn send_refusal(&self, outbox: &mut Outbox, refusal: QueryResponse) {
+        let response = if self.is_ready { refusal } else { QueryResponse::NotReady };
+        outbox.respond_to_query(self.requester, response);
+    }
 }
 
 struct Watcher {
@@ -104,7 +114,7 @@ impl ChangeFeed {
     ) {
         let caller = Caller { client: query.client, roles: query.roles };
         if call_service(|| self.service.authorize_watch(caller)).is_err() {
-            return outbox.respond_to_query(query.requester, QueryResponse::Unauthorized);
+            return query.send_refusal(outbox, QueryResponse::Unauthorized);
         }
         let watcher = self.watchers.entry(query.client).or_insert_with(|| Watcher {
             rate_limiter: RateLimiter::new(Duration::from_secs(1)),
@@ -224,6 +234,10 @@ impl ChangeFeed {
             }
             self.response_limiter.charge_cost(now, TURN_COST);
             for query in waiting_queries.drain(..) {
+                if self.cache.has_legacy_write(index, query.after) {
+                    query.send_refusal(outbox, QueryResponse::ChangesDiscarded);
+                    continue;
+                }
                 let batch = self.cache.create_batch(index, query);
                 let byte_count = batch.changes.iter().map(get_change_bytes).sum::<usize>() as u32;
                 rate_limiter.charge_cost(now, RESPONSE_BYTE_COST * byte_count);

@@ -4,22 +4,28 @@
 //! up to the last request through which f + 1 of them report the same changes. One of those is
 //! correct, so the batch has no false change and omits none.
 
+mod poll;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use selex_types::{
-    Change, ChangeBatch, ClientId, ClusterId, FeedPosition, Query, QueryResponse, Sequence,
-};
-use tokio::time::{Instant, sleep, timeout_at};
+use parking_lot::Mutex;
+use selex_types::{ChangeBatch, ClientId, ClusterId, FeedPosition, Query, QueryResponse, Sequence};
+use tokio::time::{Instant, timeout_at};
 
+use self::poll::ChangePoll;
+use crate::waiter::MAX_TIMEOUT;
 use crate::{Client, ClientOptions, Identity, QueryError};
 
-/// Replicas certify new requests about once a second. A round without progress waits as long for
-/// the replicas beyond the first 2f + 1.
+/// Replicas certify new requests about once a second.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica may queue a query for older changes behind those of other clients.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// One per caller that follows the feed from its own position.
+const MAX_SUSPENDED_POLL_COUNT: usize = 16;
 
 /// Why no changes were confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +55,19 @@ pub enum WatchError {
          printed"
     )]
     UnknownSequence(Sequence),
+    /// The position names no cluster, and both this cluster and the one from which it was restored
+    /// may have numbered the request before it.
+    #[error(
+        "this cluster was restored, and gave the numbers after {restored_sequence} to new requests; \
+         if yours is from before the restore, undo the changes after that request and resume at the \
+         position that it printed, or else at position {position}"
+    )]
+    AmbiguousSequence {
+        /// The last request that the restore kept.
+        restored_sequence: Sequence,
+        /// The requested position, if it is from this cluster.
+        position: FeedPosition,
+    },
     /// The position is older than the history that the replicas retain.
     #[error(
         "the replicas no longer retain request {first_missing}; watch from the present, then read \
@@ -68,6 +87,17 @@ pub enum WatchError {
 pub struct ChangeFeed {
     connections: Client,
     client: ClientId,
+    /// Another cluster may have used the numbers after it.
+    restored_sequence: Option<Sequence>,
+    state: Arc<Mutex<FeedState>>,
+}
+
+#[derive(Default)]
+struct FeedState {
+    /// The polls of calls that have reached their timeouts, oldest first.
+    suspended_polls: VecDeque<ChangePoll>,
+    /// The `through` of the last batch that was returned.
+    last_position: Option<Sequence>,
 }
 
 impl ChangeFeed {
@@ -77,7 +107,9 @@ impl ChangeFeed {
         let options =
             ClientOptions { administrator_key: Some(identity.get_key()), ..Default::default() };
         let connections = Client::with_options(client.cluster_id(), membership, options);
-        Self { connections, client: identity.client_id() }
+        let restored_sequence =
+            client.get_source_clusters().iter().map(|source| source.sequence).min();
+        Self { connections, client: identity.client_id(), restored_sequence, state: Arc::default() }
     }
 
     /// Returns the cluster to name in the [`FeedPosition`] of a change or a batch.
@@ -87,15 +119,16 @@ impl ChangeFeed {
 
     /// Returns a position that no later request precedes, from which to follow new changes.
     pub async fn fetch_position(&self, timeout: Duration) -> Result<Sequence, WatchError> {
-        let deadline = Instant::now() + timeout;
+        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        let mut poll = ChangePoll::new(self.connections.clone(), self.client, Sequence(u64::MAX));
+        let quorum = self.get_quorums().strong();
         while Instant::now() < deadline {
-            let batches = self.collect_batches(Sequence(u64::MAX), deadline).await?;
-            let mut positions: Vec<_> = batches.iter().map(|batch| batch.through).collect();
+            poll.run_round(deadline, |poll| poll.iter_batches().count() >= quorum).await?;
+            let mut positions: Vec<_> = poll.iter_batches().map(|batch| batch.through).collect();
             positions.sort_unstable();
-            if positions.len() >= self.get_quorums().strong() {
-                return Ok(positions[positions.len() / 2]);
+            if positions.len() >= quorum {
+                return Ok(*self.state.lock().last_position.insert(positions[positions.len() / 2]));
             }
-            sleep(POLL_INTERVAL).await;
         }
         Err(WatchError::Timeout(timeout))
     }
@@ -108,7 +141,9 @@ impl ChangeFeed {
         after: Sequence,
         timeout: Duration,
     ) -> Result<ChangeBatch, WatchError> {
-        self.fetch_changes_from(Some(FeedPosition { after, cluster: None }), timeout).await
+        let is_own = self.state.lock().last_position == Some(after);
+        let position = FeedPosition { after, cluster: is_own.then(|| self.cluster_id()) };
+        self.fetch_changes_from(Some(position), timeout).await
     }
 
     /// Does what [`Self::fetch_changes`] does, and refuses a `position` of another cluster. Without
@@ -123,33 +158,67 @@ impl ChangeFeed {
             return Ok(ChangeBatch { changes: Vec::new(), through });
         };
         self.check_cluster(position)?;
-        let (mut after, quorum) = (position.after, self.get_quorums().weak());
-        let (deadline, mut is_reachable) = (Instant::now() + timeout, false);
+        let batch = self.wait_for_changes(position, timeout).await?;
+        self.state.lock().last_position = Some(batch.through);
+        Ok(batch)
+    }
+
+    async fn wait_for_changes(
+        &self,
+        position: FeedPosition,
+        timeout: Duration,
+    ) -> Result<ChangeBatch, WatchError> {
+        let (mut after, deadline) = (position.after, Instant::now() + timeout.min(MAX_TIMEOUT));
+        let mut poll = self.resume_poll(after);
+        let is_done = |poll: &ChangePoll| {
+            poll.has_enough_responses() && poll.find_confirmed_batch().is_some()
+        };
         while Instant::now() < deadline {
-            let batches = self.collect_batches(after, deadline).await?;
-            is_reachable |= batches.len() >= quorum;
+            poll.run_round(deadline, is_done).await?;
             let behind_count =
-                batches.iter().filter(|batch| batch.through < position.after).count();
-            if position.cluster.is_none() && behind_count >= quorum {
+                poll.iter_batches().filter(|batch| batch.through < position.after).count();
+            if position.cluster.is_none() && behind_count >= self.get_quorums().weak() {
                 self.check_sequence(position.after, deadline).await?;
             }
-            match confirm_batch(&batches, after, quorum) {
-                Some(batch) if !batch.changes.is_empty() => return Ok(batch),
-                Some(batch) => after = batch.through,
-                None => drop(timeout_at(deadline, sleep(POLL_INTERVAL)).await),
+            if (poll.has_enough_responses() || deadline <= Instant::now())
+                && let Some(batch) = poll.find_confirmed_batch()
+            {
+                if !batch.changes.is_empty() {
+                    return Ok(batch.clone());
+                }
+                after = batch.through;
+                poll = self.resume_poll(after);
             }
         }
+        let is_reachable = after > position.after || poll.is_idle();
+        let polls = &mut self.state.lock().suspended_polls;
+        polls.drain(..polls.len().saturating_sub(MAX_SUSPENDED_POLL_COUNT - 1));
+        polls.push_back(poll);
         let batch = ChangeBatch { changes: Vec::new(), through: after };
         if is_reachable { Ok(batch) } else { Err(WatchError::Timeout(timeout)) }
     }
 
-    /// Fails if `position` names another cluster.
+    /// Returns the poll that an earlier call has left at the position `after`, or else a new one.
+    fn resume_poll(&self, after: Sequence) -> ChangePoll {
+        let polls = &mut self.state.lock().suspended_polls;
+        let index = polls.iter().position(|poll| poll.is_resumable(after));
+        let poll = index.and_then(|index| polls.remove(index)).map(ChangePoll::resume);
+        poll.unwrap_or_else(|| ChangePoll::new(self.connections.clone(), self.client, after))
+    }
+
+    /// Fails if `position` is from another cluster, or may be from one that this one was restored from.
     pub fn check_cluster(&self, position: FeedPosition) -> Result<(), WatchError> {
         let cluster = self.cluster_id();
-        if position.cluster.is_some_and(|named| named != cluster) {
-            return Err(WatchError::ClusterMismatch { position, cluster });
+        match (position.cluster, self.restored_sequence) {
+            (Some(named), _) if named != cluster => {
+                Err(WatchError::ClusterMismatch { position, cluster })
+            }
+            (None, Some(restored_sequence)) if position.after > restored_sequence => {
+                let position = FeedPosition::new(cluster, position.after);
+                Err(WatchError::AmbiguousSequence { restored_sequence, position })
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Fails if 2f + 1 replicas are ready and have not applied the request `sequence`. At least
@@ -194,97 +263,5 @@ impl ChangeFeed {
 
     fn get_quorums(&self) -> selex_types::Quorums {
         self.connections.watch_membership().borrow().quorums()
-    }
-
-    /// Asks all replicas. It waits for 2f + 1, so that faulty ones cannot keep the batches short.
-    async fn collect_batches(
-        &self,
-        after: Sequence,
-        mut deadline: Instant,
-    ) -> Result<Vec<ChangeBatch>, WatchError> {
-        let quorums = self.get_quorums();
-        let mut responses = self.query_replicas(Query::Changes { client: self.client, after });
-        let (mut batches, mut refusal_count, mut discarded_count) = (Vec::new(), 0, 0);
-        while let Ok(Some(response)) = timeout_at(deadline, responses.next()).await {
-            match response {
-                Ok(QueryResponse::Changes(batch)) => batches.push(batch),
-                Ok(QueryResponse::ChangesDiscarded) => discarded_count += 1,
-                Err(QueryError::Unauthorized { .. }) => refusal_count += 1,
-                _ => continue,
-            }
-            if refusal_count == quorums.strong() {
-                return Err(WatchError::Unauthorized(self.client));
-            }
-            if discarded_count == quorums.strong() {
-                return Err(WatchError::Discarded { first_missing: after.next() });
-            }
-            if batches.len() + refusal_count + discarded_count >= quorums.strong() {
-                let is_idle = batches.len() >= quorums.strong()
-                    && batches.iter().all(|batch| batch.through <= after);
-                if is_idle || confirm_batch(&batches, after, quorums.weak()).is_some() {
-                    break;
-                }
-                deadline = deadline.min(Instant::now() + POLL_INTERVAL);
-            }
-        }
-        Ok(batches)
-    }
-}
-
-/// Returns the longest batch beyond `after` on which `quorum` of `batches` agree.
-fn confirm_batch(batches: &[ChangeBatch], after: Sequence, quorum: usize) -> Option<ChangeBatch> {
-    let is_confirmed = |batch: &&ChangeBatch| {
-        let agrees = |other: &&ChangeBatch| {
-            let is_covered = |change: &&Change| change.sequence <= batch.through;
-            other.through >= batch.through
-                && other.changes.iter().take_while(is_covered).eq(&batch.changes)
-        };
-        batch.through > after && batches.iter().filter(agrees).count() >= quorum
-    };
-    batches.iter().filter(is_confirmed).max_by_key(|batch| batch.through).cloned()
-}
-
-#[cfg(test)]
-mod tests {
-    use selex_types::Timestamp;
-
-    use super::*;
-
-    fn create_batch(changes: &[(u64, &str)], through: u64) -> ChangeBatch {
-        let create_change = |&(sequence, json): &(u64, &str)| Change {
-            sequence: Sequence(sequence),
-            time: Timestamp(0),
-            json: json.into(),
-        };
-        ChangeBatch {
-            changes: changes.iter().map(create_change).collect(),
-            through: Sequence(through),
-        }
-    }
-
-    #[test]
-    fn batch_ends_where_a_quorum_still_agrees() {
-        let shorter = create_batch(&[(3, "a")], 5);
-        let batches =
-            [create_batch(&[(3, "a"), (7, "b")], 9), shorter.clone(), create_batch(&[], 2)];
-        assert_eq!(confirm_batch(&batches, Sequence(2), 2), Some(shorter));
-        assert_eq!(confirm_batch(&batches, Sequence(2), 3), None);
-    }
-
-    #[test]
-    fn one_replica_cannot_add_alter_omit_or_skip_a_change() {
-        let correct = create_batch(&[(3, "a"), (7, "b")], 9);
-        for wrong in [
-            create_batch(&[(3, "a"), (5, "c"), (7, "b")], 9),
-            create_batch(&[(3, "a"), (7, "b"), (12, "c")], 9),
-            create_batch(&[(3, "a"), (7, "c")], 9),
-            create_batch(&[(7, "b")], 9),
-            create_batch(&[(3, "a"), (7, "b")], 99),
-        ] {
-            let batch = confirm_batch(&[wrong.clone(), correct.clone()], Sequence(0), 2);
-            assert!(batch.is_none_or(|batch| batch == correct), "{wrong:?}");
-            let batches = [wrong, correct.clone(), correct.clone()];
-            assert_eq!(confirm_batch(&batches, Sequence(0), 2).as_ref(), Some(&correct));
-        }
     }
 }

@@ -6,7 +6,8 @@
 
 **Cause:** Unterminated text passed if it was as long as in the row before.
 
-**Fix:** A last value that is read needs a line break or a closing character.
+**Fix:** A last value that is read needs a line break or a closing character, unless the value itself rules out a cut, as a name from
+another file does if it starts no longer one.
 
 A cut exactly between two rows is **not fixed**: the result has the same bytes as a valid smaller book, so no rule can refuse one and import
 the other. Requiring a row count would refuse every ordinary file. Exports have one.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::IDEMPOTENCY_KEY_RETENTION;
-use crate::{LogicVersion, Revision, Timestamp};
+use crate::{ClientRecord, LogicVersion, Revision, Timestamp};
 
 /// A longer interval between two blocks is a stop, a stall or a step of the block clock.
 const MAX_RUNNING_TIME_STEP: Duration = Duration::from_secs(1);
@@ -145,6 +145,22 @@ impl Rules {
     /// Returns the running time of the requests in the latest block, which has `block_time`.
     pub fn get_running_time(&self, block_time: Timestamp) -> Timestamp {
         if self.revision >= Revision::R2 { self.running_time } else { block_time }
+    }
+
+    /// Returns the running time of a request of the current revision in a state with `clients`.
+    pub fn compute_upgraded_running_time<'a>(
+        &self,
+        clients: impl Iterator<Item = &'a ClientRecord>,
+        block_time: Timestamp,
+    ) -> Timestamp {
+        if self.revision >= Revision::R2 {
+            return self.running_time;
+        }
+        // Stored expiry times are block times. The present one already includes the stop for the
+        // upgrade, and any error of the system clocks at the start after it.
+        let sessions = clients.flat_map(|record| record.sessions.iter());
+        let last_request_time = sessions.map(|(_, session)| session.last_used).max();
+        self.running_time.max(last_request_time.unwrap_or(block_time))
     }
 
     /// Writes the fields that a state of `self.revision` stores.

@@ -27,6 +27,8 @@ pub(crate) struct Column {
     pub name: &'static str,
     pub aliases: &'static [&'static str],
     pub is_number: bool,
+    /// Whether a value that is cut short is either invalid or means the same.
+    pub detects_truncation: bool,
 }
 
 impl Column {
@@ -36,18 +38,23 @@ impl Column {
     }
 
     const fn new_text(name: &'static str, aliases: &'static [&'static str]) -> Self {
-        Self { name, aliases, is_number: false }
+        Self { name, aliases, is_number: false, detects_truncation: false }
     }
 
     const fn new_number(name: &'static str, aliases: &'static [&'static str]) -> Self {
-        Self { name, aliases, is_number: true }
+        Self { name, aliases, is_number: true, detects_truncation: false }
+    }
+
+    const fn with_truncation_detected(self) -> Self {
+        Self { detects_truncation: true, ..self }
     }
 }
 
 const PORTFOLIO: Column = Column::new_text("portfolio", &["account"]);
 const INSTRUMENT: Column = Column::new_text("instrument", &["symbol", "contract", "ticker"]);
 const RISK_CLASS: Column = Column::new_text("risk_class", &[]);
-pub(crate) const CURRENCY: Column = Column::new_text("currency", &["ccy"]);
+pub(crate) const CURRENCY: Column =
+    Column::new_text("currency", &["ccy"]).with_truncation_detected();
 pub(crate) const MULTIPLIER: Column =
     Column::new_number("multiplier", &["contract_multiplier", "point_value"]);
 const TYPE: Column = Column::new_text("type", &["instrument_type", "security_type"]);
@@ -83,15 +90,16 @@ pub(crate) static CLOSED_LOTS: Schema<14> =
 const LOTS: Schema<14> = Schema {
     file_name: "positions.csv",
     columns: [
-        PORTFOLIO,
-        INSTRUMENT,
+        PORTFOLIO.with_truncation_detected(),
+        INSTRUMENT.with_truncation_detected(),
         Column::new_number("quantity", &["qty"]),
         Column::new_number("price", &["trade_price", "average_price"]),
         Column::new_text("trade_id", &[]),
         Column::new_text("lot_kind", &[]),
         Column::new_text("counterparty", &[]),
         Column::new_number("pending_credit", &[]),
-        Column::new_text("side", &["buy_sell", "b_s", "long_short", "direction"]),
+        Column::new_text("side", &["buy_sell", "b_s", "long_short", "direction"])
+            .with_truncation_detected(),
         CURRENCY,
         MULTIPLIER,
         TYPE,
@@ -108,7 +116,7 @@ pub(crate) static PRICES: Schema<9> = Schema {
     columns: [
         INSTRUMENT,
         Column::new_number("price", &["settlement_price"]),
-        RISK_CLASS,
+        RISK_CLASS.with_truncation_detected(),
         MULTIPLIER,
         Column::new_number("price_floor", &[]),
         CURRENCY,

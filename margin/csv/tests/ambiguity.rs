@@ -224,3 +224,17 @@ fn errors_of_the_service_are_reported_by_kind() {
     let text = format!("portfolio,instrument,quantity,price\n{rows}7,0,1,9000000000000\n");
     assert_error(import_file("positions.csv", &text), "row 7: price is 9000000000000");
 }
+
+#[test]
+fn last_name_needs_no_line_break_unless_it_starts_a_longer_one() {
+    let import_last_name = |name| {
+        let positions = format!("quantity,instrument,portfolio\n5,0,{name}");
+        let portfolios = PORTFOLIOS.replace('9', "79");
+        import_files(&[
+            ("positions.csv", positions.as_bytes()),
+            ("portfolios.csv", portfolios.as_bytes()),
+        ])
+    };
+    assert_eq!(import_last_name("79").unwrap().portfolios["79"].lots.len(), 1);
+    assert_error(import_last_name("7"), "may be cut short");
+}

@@ -11,28 +11,40 @@ use std::time::Duration;
 
 use fixture::{FIRM, Fixture, HOUSE};
 use requests::{Request, create_book, generate_request};
-use selex_margin::MARKET_OBJECT;
+use selex_margin::{MARKET_OBJECT, create_firm_template};
 use selex_margin_csv::Exporter;
 use selex_types::{
-    ControlState, ExecutionMode, Height, Membership, ObjectEntry, Parameters, Revision, Sequence,
-    Snapshot, Timestamp,
+    ClientRecord, ControlState, ExecutionMode, Height, Membership, ObjectEntry, Parameters,
+    Revision, SecretKey, Sequence, Session, SessionId, Snapshot, Timestamp,
 };
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
-fn copy_through_files(source: &Fixture) -> Fixture {
+fn export_files(source: &Fixture) -> TempDir {
     let parameters = Parameters::new(ExecutionMode::Selective, 1, Default::default());
     let membership = Membership { epoch: 0, first_height: Height(0), members: Vec::new() };
     let mut control = ControlState::new(parameters, membership);
-    control.rules.running_time = source.running_time;
-    let snapshot = Snapshot::create_genesis(control, Sequence(0), [], []);
+    control.rules.revision = source.revision;
+    if source.revision >= Revision::R2 {
+        control.rules.running_time = source.running_time;
+    }
+    let profile =
+        create_firm_template(FIRM.client).into_profile(SecretKey::generate().public_key());
+    let mut firm = ClientRecord::new(profile);
+    firm.sessions.get_or_insert_with(SessionId(1), Session::default).last_used = source.time;
+    let snapshot = Snapshot::create_genesis(control, Sequence(0), [(FIRM.client, firm)], []);
     let objects = source.objects.iter().filter(|(id, _)| Exporter::needs_object(**id));
     let objects = objects.map(|(&id, it)| (ObjectEntry::new(id, Sequence(0), it), it.clone()));
     let (directory, market) = (tempfile::tempdir().unwrap(), &source.objects[&MARKET_OBJECT]);
     let mut exporter = Exporter::create(directory.path(), &snapshot, market).unwrap();
     exporter.write_objects(&objects.collect::<Vec<_>>()).unwrap();
     exporter.finish().unwrap();
+    directory
+}
+
+fn copy_through_files(source: &Fixture) -> Fixture {
     let mut copy = source.clone();
-    copy.objects = common::import_directory(directory.path()).unwrap().objects;
+    copy.objects = common::import_directory(export_files(source).path()).unwrap().objects;
     copy.running_time = Timestamp(0);
     copy
 }
@@ -96,4 +108,15 @@ fn many_imported_lots_net_and_keep_their_identifiers() {
         assert_eq!(fixture.book_trade(FIRM, 1, (0, 1, 100)), "applied");
         assert_eq!(fixture.book_with_id("T20270108-000000", 1, 100), "duplicate_trade");
     }
+}
+
+#[test]
+fn retention_of_an_upgraded_state_counts_from_its_last_request() {
+    let mut source = Fixture::with_empty_portfolios();
+    source.revision = Revision::R1;
+    source.book_with_id(1, 1, 100);
+    source.advance_time(Duration::from_secs(3_600));
+    let text = std::fs::read_to_string(export_files(&source).path().join("retained_trades.csv"));
+    // A table rounds an expiry up to the next minute.
+    assert!(text.as_ref().unwrap().ends_with(&format!(",{}\n", 23 * 3_600 + 60)), "{text:?}");
 }

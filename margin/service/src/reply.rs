@@ -206,7 +206,8 @@ pub enum ReplyBody {
     },
 }
 
-/// A portfolio is covered if `excess` is not negative, and in deficit otherwise.
+/// A portfolio is covered if `excess` is not negative, and in deficit if `equity` is below
+/// `requirement`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -259,7 +260,7 @@ pub struct Trade {
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     Applied,
-    /// A portfolio would be in deficit without improving, or the amount is not withdrawable.
+    /// A portfolio would be uncovered without improving, or the amount is not withdrawable.
     InsufficientMargin,
     /// The source's net position is smaller than the quantity, or has the opposite sign.
     InsufficientPosition,

@@ -17,9 +17,9 @@ pub fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
         reply_count += 1;
         price_versions.insert(reply.price_version);
         if let ReplyBody::GetMargin { margin, .. } = reply.body
-            && !margin.is_covered()
+            && let deficit @ 1.. = margin.requirement.get_mantissa() - margin.equity.get_mantissa()
         {
-            deficits.push((margin.excess.get_mantissa(), reply));
+            deficits.push((deficit, reply));
         }
         Ok(())
     };
@@ -29,7 +29,7 @@ pub fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
         let create_operation = |portfolio| Operation::GetMargin { portfolio };
         sweep.call_portfolios(min_sequence, create_operation, handle_reply).await
     });
-    deficits.sort_by_key(|(excess, _)| *excess);
+    deficits.sort_by_key(|&(deficit, _)| -deficit);
     if !arguments.json && !deficits.is_empty() {
         print_row([&"PORTFOLIO", &"OWNER", &"EXCESS", &"EQUITY", &"REQUIREMENT"])?;
     }

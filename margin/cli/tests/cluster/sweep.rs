@@ -230,3 +230,16 @@ fn settle_names_its_settlement_and_can_be_repeated_after_the_next() {
         assert_first_settlement(&workspace.run_command(&format!("settle --json {arguments}")));
     }
 }
+
+#[test]
+fn reservation_is_no_deficit() {
+    let workspace = create_balanced_book();
+    let _cluster = workspace.start_cluster();
+    workspace.call_operation(
+        "reserve_margin P0 --order-id 1 --instrument ES --quantity 40 --duration-ms 3600000",
+    );
+    workspace.call_operation("update_prices ES=6300.00");
+    let reply = workspace.call_operation("get_margin P0");
+    assert!(reply["margin"]["excess"].as_str().unwrap().starts_with('-'), "{reply}");
+    assert_eq!(workspace.run_command("deficits"), "");
+}

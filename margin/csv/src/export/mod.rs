@@ -13,7 +13,7 @@ use selex_margin::{
     Lot, LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio,
     decode_retained_trades, is_portfolio_object, is_trade_table,
 };
-use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot};
+use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot, Timestamp};
 
 use crate::schema::{
     CLIENTS, CLOSED_LOTS, CURRENCY, EXPORTED_KEY_COLUMN, ExportManifest, FORMAT_VERSION,
@@ -30,6 +30,7 @@ pub struct Exporter<'a> {
     directory: PathBuf,
     threads: ThreadPool,
     formatter: ObjectFormatter<'a>,
+    clients: ClientTable,
     files: ObjectFiles,
 }
 
@@ -68,7 +69,13 @@ impl<'a> Exporter<'a> {
         snapshot: &'a Snapshot,
         market: &'a Object,
     ) -> Result<Self, CsvError> {
-        let formatter = ObjectFormatter::new(snapshot, market);
+        let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
+        let records = clients.values().map(AsRef::as_ref);
+        let running_time = snapshot
+            .control()
+            .rules
+            .compute_upgraded_running_time(records, snapshot.position().time);
+        let formatter = ObjectFormatter::new(snapshot, market, running_time);
         let formatter = formatter.map_err(CsvError::for_object(MARKET_OBJECT))?;
         let columns = [&PORTFOLIOS.list_columns(5)[..], &MARGIN_COLUMNS].concat();
         let mut columns = add_currency_column(columns, &formatter.market);
@@ -78,6 +85,7 @@ impl<'a> Exporter<'a> {
             directory: directory.into(),
             threads: ThreadPoolBuilder::new().num_threads(FORMATTING_THREAD_COUNT).build()?,
             formatter,
+            clients,
             files: ObjectFiles {
                 portfolios: RowFile::create(directory, PORTFOLIOS.file_name, &columns)?,
                 positions: RowFile::create(directory, POSITIONS.file_name, &lot_columns)?,
@@ -116,7 +124,6 @@ impl<'a> Exporter<'a> {
     /// Returns the warnings.
     pub fn finish(mut self) -> Result<ErrorReport, CsvError> {
         let ObjectFormatter { snapshot, market, .. } = &self.formatter;
-        let clients: ClientTable = snapshot.decode_client_tables()?.into_iter().flatten().collect();
         self.files.write_pending()?;
         let ObjectFiles { portfolios, positions, closed_lots, trades, warnings, .. } = self.files;
         let mut row_counts = BTreeMap::from([
@@ -128,7 +135,7 @@ impl<'a> Exporter<'a> {
         for (file_name, (columns, rows)) in [
             (PRICES.file_name, format_prices(market)),
             (SCENARIOS.file_name, format_scenarios(market)),
-            (CLIENTS.file_name, format_clients(&clients)),
+            (CLIENTS.file_name, format_clients(&self.clients)),
         ] {
             let mut file = RowFile::create(&self.directory, file_name, &columns)?;
             file.write_rows(&rows)?;
@@ -170,6 +177,7 @@ struct ObjectRows {
 
 struct ObjectFormatter<'a> {
     snapshot: &'a Snapshot,
+    running_time: Timestamp,
     market: MarketData,
     view: MarketView<'a>,
     /// Each instrument's name as a cell.
@@ -177,11 +185,21 @@ struct ObjectFormatter<'a> {
 }
 
 impl<'a> ObjectFormatter<'a> {
-    fn new(snapshot: &'a Snapshot, object: &'a Object) -> Result<Self, MarginError> {
+    fn new(
+        snapshot: &'a Snapshot,
+        object: &'a Object,
+        running_time: Timestamp,
+    ) -> Result<Self, MarginError> {
         let market = MarketData::decode(object)?;
         let names = market.instruments.iter().map(|instrument| &instrument.name);
         let instrument_cells = names.map(NameCell::new).collect();
-        Ok(Self { snapshot, market, view: MarketView::new(object)?, instrument_cells })
+        Ok(Self {
+            snapshot,
+            running_time,
+            market,
+            view: MarketView::new(object)?,
+            instrument_cells,
+        })
     }
 
     fn format_portfolio(&self, id: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
@@ -241,7 +259,7 @@ impl<'a> ObjectFormatter<'a> {
 
     fn format_trades(&self, table: ObjectId, object: &Object) -> Result<ObjectRows, MarginError> {
         let mut trades = Rows::default();
-        let now = self.snapshot.control().rules.get_running_time(self.snapshot.position().time);
+        let now = self.running_time;
         for trade in decode_retained_trades(table, object, now)? {
             let states = TRADE_STATES.iter().filter(|(state, _)| *state == trade.state);
             trades.add_text(&hex::encode([&table.0.to_be_bytes()[..], &trade.key].concat()));

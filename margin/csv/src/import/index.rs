@@ -59,6 +59,14 @@ impl NameIndex {
 
     #[inline]
     pub fn find_index(&self, cell: Cell) -> Option<u32> {
+        if cell.may_be_truncated() {
+            let name = cell.parse_name()?.to_string().into_bytes();
+            if self.indexes.keys().any(|other| other.len() > name.len() && other.starts_with(&name))
+            {
+                return cell
+                    .reject("the file may be cut short within it; if not, add a line break");
+            }
+        }
         let entry = match self.indexes.get(cell.bytes()) {
             Some(entry) => Some(entry),
             None => self.indexes.get(cell.parse_name()?.to_string().as_bytes()),

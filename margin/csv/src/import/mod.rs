@@ -70,7 +70,6 @@ impl Import {
         let prices = source.open_table(&PRICES);
         let portfolios = source.open_table(&PORTFOLIOS);
         let positions = source.open_table(&POSITIONS);
-        let currency_code = source.currency.get_code().map(str::to_owned);
         let market = Market::read(&mut source, prices);
         let market_object = market.encode_object(&mut source);
         let portfolios = Portfolios::read(&mut source, portfolios, &market);
@@ -105,7 +104,6 @@ impl Import {
                 &mut report_progress,
             )
         });
-        source.check_final_currency(currency_code.as_deref());
         let Portfolios { portfolios, clients, .. } = portfolios;
         let import = Self {
             clients,

@@ -133,15 +133,6 @@ impl Source {
         }
     }
 
-    /// Refuses a currency that a row has stated after the numbers were read in `assumed_code`.
-    pub fn check_final_currency(&mut self, assumed_code: Option<&str>) {
-        if let Some(code) = self.currency.get_code().filter(|&code| Some(code) != assumed_code) {
-            let message =
-                format_args!("only later rows state the currency {code}; add a currency column");
-            self.errors.add_file_error(&self.directory, "late currency", message);
-        }
-    }
-
     /// Returns the CSV files that the import has not opened.
     pub fn list_unused_files(&self) -> Vec<PathBuf> {
         let is_csv =

@@ -32,6 +32,8 @@ pub(super) struct Row<'a> {
     pub record: &'a ByteRecord,
     pub currency: &'a BookCurrency,
     pub is_export: bool,
+    /// Whether the file ends with the last field, without a line break or a quote.
+    pub is_unterminated: bool,
     pub errors: &'a RefCell<Vec<(ErrorKind, String)>>,
 }
 
@@ -73,6 +75,13 @@ impl<'a> Cell<'a> {
     #[inline]
     pub fn is_empty(self) -> bool {
         self.bytes().is_empty()
+    }
+
+    /// Whether the end of the file may have cut the cell short.
+    #[inline]
+    pub fn may_be_truncated(self) -> bool {
+        self.row.is_unterminated
+            && self.format.field.is_some_and(|field| field.index + 1 == self.row.record.len())
     }
 
     /// Whether the file has the cell's column.
@@ -169,6 +178,10 @@ impl<'a> Cell<'a> {
             }
             if let Err(currency) = self.row.currency.check_unit(unit) {
                 return self.reject_currency(currency);
+            }
+            if let Some(code) = self.row.currency.find_late_code() {
+                let detail = format_args!("{code}; add a currency column");
+                return self.reject_with("only later rows state the currency ", detail);
             }
         }
         Some(number)

@@ -169,10 +169,13 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
             if is_empty || record == self.header.names {
                 continue;
             }
+            let is_last = reader.position().byte() as usize == chunk.bytes.len();
             let row = Row {
                 record: &record,
                 currency: &self.currency,
                 is_export: self.is_export,
+                is_unterminated: is_last
+                    && !matches!(chunk.bytes.last(), Some(b'\n' | b'\r' | b'"')),
                 errors: &errors,
             };
             let cells = self.formats.each_ref().map(|format| Cell::new(&row, format));
@@ -186,7 +189,6 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
                     summary.add_total(|| chunk.get_row(start), total);
                 }
             } else {
-                let is_last = reader.position().byte() as usize == chunk.bytes.len();
                 let is_complete = (!is_last
                     || self.shape.check_last_row(&row, &chunk.bytes[start..]))
                     && self.check_fields(&row)

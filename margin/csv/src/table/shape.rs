@@ -6,7 +6,7 @@ use super::cell::{Row, quote_value};
 use super::chunk::count_lines;
 use super::header::{Field, Header};
 use super::number::is_number;
-use crate::schema::{CURRENCY, Column};
+use crate::schema::Column;
 
 pub(super) const UNCLOSED_QUOTE: &str = "the row has an unclosed quote";
 
@@ -52,7 +52,7 @@ impl RowShape {
     }
 
     /// A last row without a line break may be cut short within its last field. That is harmless only
-    /// if the field has a closing character, is not read, or is a currency code.
+    /// if the field has a closing character, is not read, or shows it by its value.
     pub fn check_last_row(&self, row: &Row, bytes: &[u8]) -> bool {
         // The parser lets an unclosed quote take all remaining rows as one field.
         let has_odd_quote_count = memchr::memchr_iter(b'"', bytes).count() % 2 == 1;
@@ -66,7 +66,7 @@ impl RowShape {
         let is_complete = column.is_none_or(|(column, _)| match bytes.last() {
             Some(b'\n' | b'\r' | b'"') => true,
             Some(b'%' | b')') => column.is_number,
-            _ => column.name == CURRENCY.name,
+            _ => column.detects_truncation,
         });
         if !is_complete {
             let value = quote_value(&row.record[index]);

@@ -20,10 +20,14 @@ pub(crate) fn is_totals_label(field: &[u8]) -> bool {
 /// Whether `record` has a totals label, and names nothing in its other text columns.
 #[inline]
 pub(super) fn is_totals_row(record: &ByteRecord, columns: &[(&Column, Field)]) -> bool {
+    let is_name =
+        |(column, _): &&(&Column, Field)| !column.is_number && column.name != CURRENCY.name;
+    // Otherwise only its multiplier distinguishes an instrument from a total.
+    let has_several_names = || columns.iter().filter(is_name).count() > 1;
     let mut label_count = 0;
     for (column, field) in columns {
         let cell = record.get(field.index).unwrap_or_default().trim_ascii();
-        let has_sum = column.is_number && column.name != MULTIPLIER.name;
+        let has_sum = column.is_number && (column.name != MULTIPLIER.name || has_several_names());
         if has_sum || matches!(cell, b"" | b"-") || column.name == CURRENCY.name {
             continue;
         } else if is_totals_label(cell) {

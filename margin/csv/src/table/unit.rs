@@ -58,6 +58,8 @@ fn normalize_currency_code(code: &str) -> String {
 pub(crate) struct BookCurrency {
     code: OnceLock<String>,
     symbol: OnceLock<&'static str>,
+    /// The currency in which the numbers are read.
+    assumed_code: OnceLock<Option<String>>,
 }
 
 impl BookCurrency {
@@ -65,6 +67,17 @@ impl BookCurrency {
     pub fn get_code(&self) -> Option<&str> {
         let has_stated_symbol = |(_, symbol): &&(_, &str)| self.symbol.get() == Some(symbol);
         self.code().or_else(|| CURRENCIES.iter().find(has_stated_symbol).map(|&(code, _)| code))
+    }
+
+    /// Returns [`Self::get_code`], and records that all numbers are read in it.
+    pub fn assume_code(&self) -> Option<&str> {
+        self.assumed_code.get_or_init(|| self.get_code().map(str::to_owned)).as_deref()
+    }
+
+    /// Returns the code if it has changed since [`Self::assume_code`].
+    pub(super) fn find_late_code(&self) -> Option<&str> {
+        let assumed = self.assumed_code.get()?.as_deref();
+        self.get_code().filter(|&code| Some(code) != assumed)
     }
 
     /// Whether `name` is the code or the symbol of the book's currency.

@@ -188,19 +188,15 @@ impl ReplicatedState {
         if revision <= rules.revision {
             return;
         }
-        let previous_revision = std::mem::replace(&mut rules.revision, revision);
         rules.logic_version = rules.logic_version.max(LogicVersion::INITIAL);
-        if previous_revision < Revision::R2 && revision >= Revision::R2 {
-            // Stored expiry times are block times. The present one already includes the stop for
-            // the upgrade, and any error of the system clocks at the start after it.
-            let sessions = self.registry.iter().flat_map(|(_, record)| record.sessions.iter());
-            let last_request_time = sessions.map(|(_, session)| session.last_used).max();
-            rules.running_time =
-                rules.running_time.max(last_request_time.unwrap_or(self.position.time));
+        if rules.revision < Revision::R2 && revision >= Revision::R2 {
+            let clients = self.registry.iter().map(|(_, record)| record);
+            rules.running_time = rules.compute_upgraded_running_time(clients, self.position.time);
             // A table rounds an expiry up to the next minute.
             rules.legacy_key_expiry =
                 rules.running_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_mins(1);
         }
+        rules.revision = revision;
     }
 
     /// Returns the running time of the last applied block's requests.

@@ -63,6 +63,9 @@ pub enum Outage {
     /// Some objects may then have no holder that runs.
     #[error("more than f replicas have no worker or are not ready")]
     TooFewWorkers,
+    /// The work that no stable checkpoint covers has reached its limit.
+    #[error("requests are refused, because too much work waits for a stable checkpoint")]
+    CheckpointBacklog,
     /// Blocks are ordered, but requests wait and none has finished.
     #[error("requests are waiting, and none is finishing")]
     NotFinishing,

@@ -223,13 +223,15 @@ pub struct PersistJob {
 }
 
 /// The free space on a worker's disk, relative to a reserve that grows with its store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum DiskSpace {
     Sufficient,
     /// Less than twice the reserve. No outdated copies are added.
     Low,
-    /// Less than the reserve. Outdated copies are deleted.
+    /// Less than the reserve. Outdated copies are deleted, and no lease keeps superseded versions.
     Critical,
+    /// Only what deleting and compacting need. No version is written.
+    Full,
 }
 
 /// What a task took in its worker.

@@ -104,6 +104,8 @@ pub(crate) struct PreparedCheckpoint {
 pub(super) struct BuiltSnapshot {
     pub previous: Arc<Snapshot>,
     pub snapshot: Arc<Snapshot>,
+    /// The size of the client tables that it does not share with `previous`.
+    pub session_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -143,14 +145,20 @@ impl Job {
         Self(Box::new(move || {
             let Interval { records, writes, sizes, .. } = interval;
             let (chunks, end) = records.finish(HistoryPosition::from_manifest(previous.manifest()));
+            let tables = cut.client_tables.into_iter();
+            let tables: Vec<_> = tables.map(|(index, table)| (index, encode(&table))).collect();
+            let session_bytes = tables.iter().map(|(_, table)| table.len()).sum();
             let snapshot = previous.create_successor(
                 cut.position,
                 end.digest,
                 cut.control,
                 previous.add_size_classes(writes, sizes),
-                cut.client_tables.iter().map(|(index, table)| (*index, encode(table))),
+                tables,
             );
-            Output::Built(BuiltSnapshot { previous, snapshot: Arc::new(snapshot) }, chunks)
+            Output::Built(
+                BuiltSnapshot { previous, snapshot: Arc::new(snapshot), session_bytes },
+                chunks,
+            )
         }))
     }
 

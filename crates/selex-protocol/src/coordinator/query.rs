@@ -60,12 +60,11 @@ impl TrackingHalf {
     }
 
     pub(super) fn update_monitors(&mut self) {
-        let pooled_count = self.ordering.pooled_request_count;
-        let waiting_count = pooled_count + self.tracker.get_log().uncertified_count;
         self.progress.handle_tick(
             &self.context,
             &self.outbox,
-            waiting_count,
+            self.tracker.get_log(),
+            self.ordering.pooled_request_count,
             self.ordering.is_saturated,
         );
         self.traffic.handle_tick(&self.context);

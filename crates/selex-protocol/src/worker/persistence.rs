@@ -348,6 +348,11 @@ impl Persister {
                     self.start_acquisition(context, fetcher, entry);
                 }
             }
+            if self.store.is_disk_full() {
+                // Versions that are already stored still finish their jobs.
+                let lane = &mut self.lanes[priority as usize];
+                lane.unchecked.append(&mut lane.queued);
+            }
             // Later checkpoints must not take the budget from the fetches that an earlier one awaits.
             let is_behind = priority == PersistPriority::Substitute
                 && !self.lanes[priority as usize].missing.is_empty();
@@ -430,6 +435,9 @@ impl Persister {
     }
 
     fn can_write(&self, priority: PersistPriority) -> bool {
+        if self.store.is_disk_full() {
+            return false;
+        }
         let unwritten_bytes = self.store.get_unwritten_bytes(priority);
         if priority == PersistPriority::Maintainer {
             let patch_bytes = self.unwritten_patch_count * self.mean_bytes;

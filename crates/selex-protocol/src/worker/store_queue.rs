@@ -71,6 +71,10 @@ impl<T> StoreQueue<T> {
         self.unwritten_bytes[priority as usize]
     }
 
+    pub fn is_disk_full(&self) -> bool {
+        self.reported_space == Some(DiskSpace::Full)
+    }
+
     /// Returns whether the disk's budget allows another background write.
     pub fn has_background_capacity(&self) -> bool {
         self.budget.has_capacity(sum_background_bytes(self.unwritten_bytes))

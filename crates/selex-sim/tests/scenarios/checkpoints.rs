@@ -1,10 +1,14 @@
 //! What checkpoints guarantee to be on disk, and what they discard.
 
+use selex_client::PreparedRequest;
 use selex_sim::byzantine::{
     Behavior, FalseClaims, Rewritten, Sender, Traffic, Withhold, send_at_once,
 };
 use selex_sim::{Conditions, Operation, RequestHandle};
-use selex_types::{Certificate, CheckpointVote, FaultKind, PeerMessage, SyncRequest, SyncResponse};
+use selex_types::{
+    Certificate, CheckpointVote, DiskSpace, FaultKind, PeerMessage, Sequence, SyncRequest,
+    SyncResponse, WorkerId,
+};
 
 use crate::*;
 
@@ -172,4 +176,115 @@ fn slow_disks_do_not_make_every_replica_hold_every_change() {
     assert!(fetch_count < (NON_MAINTAINER_COUNT - 1) * WRITE_COUNT, "{fetch_count} fetches");
     let stable_count = cluster.get_status(ReplicaId(0)).counters.stable_checkpoint_count;
     assert!(stable_count >= 5, "{stable_count} stable checkpoints");
+}
+
+#[test]
+fn lease_ends_when_it_keeps_versions_on_a_nearly_full_disk() {
+    let mut cluster = Cluster::start(Options { max_standby_count: 0, ..Options::new(1) });
+    let maintainer = cluster.rank_replicas(OBJECT)[0];
+    let initial_count = cluster.count_stored_versions(maintainer);
+    let request_lease = |cluster: &mut Cluster, height| {
+        query_as_administrator(cluster, maintainer, Query::LeaseObjects(height))
+            == QueryResponse::LeaseObjects { is_granted: true }
+    };
+    let height = cluster.get_status(maintainer).stable_height;
+    assert!(request_lease(&mut cluster, height));
+    cluster.set_disk_space(maintainer, WorkerId(0), DiskSpace::Critical);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(4 * SECOND);
+    assert_eq!(cluster.count_stored_versions(maintainer), initial_count);
+    assert!(!request_lease(&mut cluster, height));
+    // Without writes, a lease costs no space.
+    let height = cluster.get_status(maintainer).stable_height;
+    for _ in 0..2 {
+        assert!(request_lease(&mut cluster, height));
+        cluster.run_for(4 * SECOND);
+    }
+}
+
+#[test]
+fn restarted_worker_prunes_without_a_new_checkpoint() {
+    let mut cluster = start_cluster(1);
+    let maintainer = cluster.rank_replicas(OBJECT)[0];
+    let lease = Query::LeaseObjects(cluster.get_status(maintainer).stable_height);
+    query_as_administrator(&mut cluster, maintainer, lease);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(4 * SECOND);
+    cluster.set_history_stalled(true);
+    cluster.call_operation(CLIENT, Operation::read(OBJECT)).unwrap();
+    cluster.crash_worker(maintainer, WorkerId(0));
+    cluster.run_for(60 * SECOND);
+    cluster.resume_replica(maintainer);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_stored_versions(maintainer, OBJECT), [Sequence(1)]);
+}
+
+/// Sends `count` writes whose replies the client cannot acknowledge while the returned request exists.
+fn retain_replies(cluster: &mut Cluster, count: u64, max_reply_bytes: u32) -> PreparedRequest {
+    let unsent = cluster.prepare_operation(CLIENT, Operation::write(OBJECT), Default::default());
+    for index in 0..count {
+        let operation = Operation { max_reply_bytes, ..Operation::write(ObjectId(index % 40)) };
+        cluster.submit_operation(CLIENT, operation);
+        cluster.run_for(4 * MILLISECOND);
+    }
+    unsent
+}
+
+#[test]
+fn retained_replies_are_bounded_at_any_weight() {
+    let mut cluster = Cluster::start(Options { client_weights: vec![1024; 4], ..Options::new(1) });
+    let _unsent = retain_replies(&mut cluster, 1100, 64 << 10);
+    cluster.wait_for_checkpoint();
+    let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
+    let sessions = tables[CLIENT.0 as usize][&CLIENT].sessions.iter();
+    let reserved_bytes: u64 = sessions.map(|(_, session)| session.reserved_bytes).sum();
+    assert!((63 << 20..65 << 20).contains(&reserved_bytes), "{reserved_bytes} bytes");
+}
+
+#[test]
+fn copies_of_retained_replies_count_toward_the_backlog() {
+    let stalls: [fn(&mut Cluster); 2] = [
+        // Snapshots are built, and get no votes.
+        |cluster| cluster.set_history_stalled(true),
+        // Cuts wait for an outcome.
+        |cluster| {
+            cluster.crash_replica(ReplicaId(3), DataLoss::None);
+            cluster.lose_object(ObjectId(40));
+            cluster.submit_operation(OTHER_CLIENT, Operation::read(ObjectId(40)));
+        },
+    ];
+    for stall_checkpoints in stalls {
+        let mut options = Options { object_count: 41, ..Options::new(1) };
+        options.tuning.max_stored_request_bytes = 1 << 20;
+        let mut cluster = Cluster::start(options);
+        let _unsent = retain_replies(&mut cluster, 2000, 32);
+        cluster.run_for(3 * SECOND);
+        stall_checkpoints(&mut cluster);
+        for _ in 0..6 {
+            cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+            cluster.run_for(SECOND);
+        }
+        let percent = cluster.get_status(ReplicaId(0)).checkpoint_backlog_percent;
+        assert!(percent > 50, "the backlog is {percent}%");
+    }
+}
+
+#[test]
+fn full_disks_get_no_writes_until_space_is_free() {
+    let mut cluster = Cluster::start(Options { max_standby_count: 0, ..Options::new(1) });
+    let set_disk_spaces = |cluster: &mut Cluster, space| {
+        for replica in cluster.get_replicas().iter() {
+            cluster.set_disk_space(replica, WorkerId(0), space);
+        }
+    };
+    set_disk_spaces(&mut cluster, DiskSpace::Full);
+    cluster.run_for(3 * SECOND);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(10 * SECOND);
+    for replica in cluster.get_replicas().iter() {
+        assert!(!cluster.list_stored_versions(replica, OBJECT).contains(&Sequence(1)));
+    }
+    set_disk_spaces(&mut cluster, DiskSpace::Sufficient);
+    assert!(cluster.wait_for_checkpoint() < 3 * SECOND);
+    cluster.wait_until_settled();
 }

@@ -1,6 +1,6 @@
 //! Disks that are lost as soon as status shows every replica as healthy.
 
-use selex_client::{ClusterStatus, ReplicaState};
+use selex_client::{ClusterStatus, Health, ReplicaState};
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{AgreementKind, Operation};
 use selex_types::{Heartbeat, Height, PeerMessage, RecoveryStatus};
@@ -149,4 +149,16 @@ fn false_start_height_changes_the_state_of_no_other_replica() {
     let status = ClusterStatus::compare_reports(statuses.into_iter().map(Ok).collect());
     let states: Vec<_> = status.replicas[..3].iter().map(|report| report.state).collect();
     assert_eq!(states, [ReplicaState::Healthy; 3]);
+}
+
+#[test]
+fn requests_that_the_order_alone_decides_are_progress() {
+    let mut cluster =
+        Cluster::start(Options { agreement: AgreementKind::Simplex, ..Options::new(1) });
+    for _ in 0..2000 {
+        cluster.submit_operation(CLIENT, Operation::read(ObjectId(1000)));
+        cluster.run_for(2 * MILLISECOND);
+    }
+    assert!(cluster.get_status(ReplicaId(0)).applied_sequence.0 > 1900);
+    assert_eq!(cluster.get_cluster_status().health, Health::Serving);
 }

@@ -264,3 +264,20 @@ fn cluster_executes_a_long_backlog_again_after_a_power_loss() {
     let duration = cluster.wait_until_throughput_recovers();
     assert!(duration < 25 * SECOND, "{duration:?}");
 }
+
+#[test]
+fn closed_admission_is_an_outage_even_if_no_request_waits() {
+    let mut options = create_options(1);
+    options.tuning.max_replay_time = SECOND / 2;
+    let mut cluster = Cluster::start(options);
+    cluster.set_history_stalled(true);
+    let load = Load { cost_us: 4000..=4000, timeout: 2 * SECOND, ..Load::new(300) };
+    cluster.run_load(&load, 5 * SECOND);
+    cluster.run_for(10 * SECOND);
+    let headline = cluster.get_cluster_status().describe_health();
+    assert!(headline.starts_with("OUTAGE") && headline.contains("checkpoint"), "{headline}");
+    cluster.set_history_stalled(false);
+    cluster.wait_for_checkpoint();
+    cluster.run_for(SECOND);
+    assert!(cluster.get_cluster_status().health.is_serving());
+}

@@ -72,7 +72,7 @@ impl BulkLoader {
             writer.insert_version(key.object, version.expect("the object has all its pages"));
             if writer.active_segment() != segment
                 && !self.optional_buckets.is_empty()
-                && self.store.get_disk_space()? == DiskSpace::Critical
+                && self.store.get_disk_space()? >= DiskSpace::Critical
                 && !self.omits_optional_buckets.swap(true, Ordering::Relaxed)
             {
                 self.remove_optional_buckets(writer)?;

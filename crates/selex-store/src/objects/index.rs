@@ -129,9 +129,9 @@ impl Index {
         entries.map(|(&(_, object), _)| object).collect()
     }
 
-    /// Adds `version`, in place of any with the same sequence.
-    pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) {
-        self.remove_versions(object, |stored| stored.sequence == version.sequence);
+    /// Adds `version`, in place of any with the same sequence. Returns whether there was one.
+    pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) -> bool {
+        let replaced = self.remove_versions(object, |stored| stored.sequence == version.sequence);
         let versions = self.objects.entry(self.get_key(object)).or_default();
         add_usage(&mut self.segments, &version, versions);
         self.record_bytes += version.estimate_record_bytes();
@@ -139,6 +139,7 @@ impl Index {
         versions.reserve_exact(1);
         versions.insert(position, version);
         self.multi_version_objects.extend((versions.len() == 2).then_some(object));
+        replaced.is_some()
     }
 
     /// Removes the versions that match `predicate`. Returns the page bytes that this frees, or

@@ -25,7 +25,7 @@ use selex_types::{
     ObjectVersion, Page, Sequence,
 };
 
-use self::compaction::MAX_STEP_BYTES;
+use self::compaction::{Compaction, MAX_STEP_BYTES};
 use self::index::Index;
 use self::segments::{Extent, SegmentReader};
 use self::version::StoredVersion;
@@ -38,6 +38,9 @@ use crate::journal::Journal;
 /// writes until compaction has freed the space of the outdated copies.
 const MIN_RESERVE_BYTES: u64 = 4 * MAX_STEP_BYTES;
 const RESERVE_DIVISOR: u64 = 16;
+/// The free space for the writes in flight, the journal and compaction. A small store needs at most
+/// its own size.
+const WORKING_SPACE_BYTES: u64 = 2 * MAX_STEP_BYTES;
 const FORMAT: &str = "selex objects 1";
 /// The marker with the newest version that the store had before it was bound to a cluster.
 const ADOPTED_FILE_NAME: &str = "ADOPTED";
@@ -229,7 +232,7 @@ impl ObjectStore {
             };
             let freed_bytes = keys.iter().map(remove_older).sum();
             // Pruning is periodic, so it also frees the space that released buckets left.
-            let is_critical = self.get_disk_space()? == DiskSpace::Critical;
+            let is_critical = self.get_disk_space()? >= DiskSpace::Critical;
             self.compact_segments(writer, if is_critical { MAX_STEP_BYTES } else { freed_bytes })
         })
     }
@@ -245,15 +248,18 @@ impl ObjectStore {
         self.apply_change(|writer| {
             let freed_bytes = writer.remove_bucket(bucket, sequence);
             // Further releases follow then, and would delete much of what compaction has moved.
-            let is_critical = self.get_disk_space()? == DiskSpace::Critical;
+            let is_critical = self.get_disk_space()? >= DiskSpace::Critical;
             self.compact_segments(writer, if is_critical { 0 } else { freed_bytes })
         })
     }
 
     /// Compares the file system's free space with the store's reserve.
     pub fn get_disk_space(&self) -> Result<DiskSpace> {
-        let reserve_bytes = MIN_RESERVE_BYTES + self.get_statistics().live_bytes / RESERVE_DIVISOR;
-        Ok(match self.shared.directory.get_free_bytes()? / reserve_bytes {
+        let StoreStatistics { live_bytes, disk_bytes, .. } = self.get_statistics();
+        let reserve_bytes = MIN_RESERVE_BYTES + live_bytes / RESERVE_DIVISOR;
+        let free_bytes = self.shared.directory.get_free_bytes()?;
+        Ok(match free_bytes / reserve_bytes {
+            0 if free_bytes < WORKING_SPACE_BYTES.min(disk_bytes) => DiskSpace::Full,
             0 => DiskSpace::Critical,
             1 => DiskSpace::Low,
             _ => DiskSpace::Sufficient,
@@ -277,8 +283,13 @@ impl ObjectStore {
 
     fn compact_segments(&self, writer: &mut Writer, freed_bytes: u64) -> Result<()> {
         let space = self.get_disk_space()?;
+        if space >= DiskSpace::Critical {
+            writer.remove_deleted_segments()?;
+        }
         // Moved pages take their space twice until a sync.
-        if writer.compact_segments(freed_bytes, space)? > 0 && space != DiskSpace::Sufficient {
+        let max_bytes = self.shared.directory.get_free_bytes()? / 2;
+        let budget = Compaction::compute_budget(freed_bytes, space).min(max_bytes);
+        if writer.compact_segments(budget, space)? > 0 && space != DiskSpace::Sufficient {
             writer.sync()?;
         }
         Ok(())

@@ -49,13 +49,23 @@ pub(super) struct Writer {
     /// The last object that the journal's rewrite has covered.
     rewrite_cursor: Option<ObjectId>,
     compaction: Compaction,
+    /// The durable record of a stored version may name other pages than the index does.
+    has_unrecorded_moves: bool,
 }
 
 impl Writer {
     pub fn new(shared: Arc<Shared>, journal: Journal, next_segment: SegmentId) -> Self {
         let segments = SegmentWriter::new(shared.directory.clone(), next_segment);
         let (changed_objects, rewrite_cursor, compaction) = Default::default();
-        Self { shared, segments, journal, changed_objects, rewrite_cursor, compaction }
+        Self {
+            shared,
+            segments,
+            journal,
+            changed_objects,
+            rewrite_cursor,
+            compaction,
+            has_unrecorded_moves: false,
+        }
     }
 
     pub fn active_segment(&self) -> SegmentId {
@@ -148,7 +158,7 @@ impl Writer {
     }
 
     pub fn insert_version(&mut self, object: ObjectId, version: StoredVersion) {
-        self.shared.index.write().insert_version(object, version);
+        self.has_unrecorded_moves |= self.shared.index.write().insert_version(object, version);
         self.changed_objects.push(object);
     }
 
@@ -171,10 +181,8 @@ impl Writer {
         objects.into_iter().map(remove_covered).sum()
     }
 
-    /// Moves pages out of sparse segments, in proportion to the `freed_bytes` of a deletion. Returns
-    /// the bytes moved.
-    pub fn compact_segments(&mut self, freed_bytes: u64, space: DiskSpace) -> Result<u64> {
-        let budget = Compaction::compute_budget(freed_bytes, space);
+    /// Moves about `budget` bytes of pages out of sparse segments. Returns the bytes moved.
+    pub fn compact_segments(&mut self, budget: u64, space: DiskSpace) -> Result<u64> {
         let (mut moved, mut moved_bytes) = (Vec::new(), 0);
         while moved_bytes < budget {
             // The next segment is selected from an index that reflects all moves so far.
@@ -230,10 +238,17 @@ impl Writer {
         if !self.changed_objects.is_empty() {
             self.append_records(0)?;
         }
+        self.has_unrecorded_moves = false;
         self.remove_unused_segments()
     }
 
-    /// Removes the segments without live pages. No durable record may refer to them.
+    /// Removes the segments that deletions have emptied, without a write, which a full disk would
+    /// refuse. After a crash, opening the store leaves out the versions that were in them.
+    pub fn remove_deleted_segments(&mut self) -> Result<()> {
+        if self.has_unrecorded_moves { Ok(()) } else { self.remove_unused_segments() }
+    }
+
+    /// Removes the segments without live pages. No durable record of a stored version may refer to them.
     pub fn remove_unused_segments(&mut self) -> Result<()> {
         let active_segment = self.segments.active_segment();
         let unused = self.shared.index.write().take_unused_segments(active_segment);

@@ -402,3 +402,36 @@ fn store_opens_with_an_unreadable_journal_block_but_not_on_a_failed_device() {
     assert_eq!(list_versions(&open_store(&directory)), [0; 0]);
     disk::set_read_errors("", 0);
 }
+
+#[test]
+fn store_on_a_full_disk_frees_its_superseded_versions() {
+    let directory = tempdir().unwrap();
+    let store = open_store(&directory);
+    for version in 0..200 {
+        store.write_version(create_key(7, version), &create_object(&[version as u8; 2])).unwrap();
+        // Every other segment keeps a live page.
+        if version % 8 == 0 {
+            store.write_version(create_key(100 + version, 0), &create_object(&[1])).unwrap();
+        }
+    }
+    store.sync().unwrap();
+    drop(store);
+    let capacity_bytes = disk::sum_lengths(directory.path(), "pages");
+    disk::set_capacity(Some(capacity_bytes));
+    assert_eq!(open_store(&directory).get_disk_space().unwrap(), DiskSpace::Full);
+    // The first space must return without any write.
+    disk::set_limits(0, usize::MAX);
+    _ = open_store(&directory).prune_superseded_versions(Sequence(199));
+    disk::clear_limits();
+    assert!(disk::sum_lengths(directory.path(), "pages") < capacity_bytes * 3 / 4);
+    for _ in 0..3 {
+        open_store(&directory).prune_superseded_versions(Sequence(199)).unwrap();
+        disk::simulate_power_loss(directory.path(), 0);
+    }
+    let store = open_store(&directory);
+    assert_eq!(store.get_disk_space().unwrap(), DiskSpace::Sufficient);
+    assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
+    assert_eq!(store.get_statistics().object_count, 26);
+    assert!(store.get_digests(&[create_key(7, 199)])[0].is_some());
+    disk::set_capacity(None);
+}

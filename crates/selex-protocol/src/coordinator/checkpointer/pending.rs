@@ -26,6 +26,8 @@ pub(crate) struct PendingCheckpoint {
     pub snapshot: Arc<Snapshot>,
     /// See [`compute_alignment`].
     pub alignment: Duration,
+    /// The size of the client tables that changed since the previous checkpoint.
+    pub(super) session_bytes: usize,
     /// This replica's next vote, if one is due.
     pub(super) unsent_claims: Option<Claims>,
     /// Each replica's vote for this root.
@@ -47,9 +49,10 @@ fn compute_alignment(previous: Position, position: Position) -> Duration {
 }
 
 impl PendingCheckpoint {
-    pub fn new(previous: Position, snapshot: Arc<Snapshot>) -> Self {
+    pub fn new(previous: Position, snapshot: Arc<Snapshot>, session_bytes: usize) -> Self {
         Self {
             alignment: compute_alignment(previous, snapshot.position()),
+            session_bytes,
             unsent_claims: Some(Claims::default()),
             votes: vec![None; snapshot.control().membership.members.len()],
             is_certified: false,

@@ -4,6 +4,7 @@ mod recovery;
 mod traffic;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};
@@ -19,6 +20,8 @@ use super::{Context, Outbox, RequestLog};
 /// Longer than a change of leader or the replacement of a silent executor.
 pub(super) const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A shorter time without waiting requests may lie between an expired attempt and the next one.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
 /// A mean wait in the pool beyond this is overload, even if nothing is refused.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 /// The status reports the overload and the rates of this much recent time.
@@ -29,11 +32,13 @@ pub(super) const MAX_LISTED_COUNT: usize = 16;
 pub(super) struct ProgressMonitor {
     /// For each peer, until when its last ready heartbeat counts.
     working_until: Vec<LocalTime>,
-    /// When a request last finished, or none was waiting.
-    progressed_at: LocalTime,
+    /// The first and the last time at which requests waited since one finished.
+    stall: Option<Range<LocalTime>>,
+    /// When the checkpoint backlog was last below its limit.
+    admission_open_at: LocalTime,
     overloaded_until: LocalTime,
     next_sample_at: LocalTime,
-    certified_count: u64,
+    finished_count: u64,
     refused_count: u64,
     pool_waits: DurationHistogram,
     demotion_events: VecDeque<DemotionEvent>,
@@ -43,10 +48,11 @@ impl ProgressMonitor {
     pub fn new(context: &Context) -> Self {
         Self {
             working_until: vec![context.now; context.quorums.replica_count],
-            progressed_at: context.now,
+            stall: None,
+            admission_open_at: context.now,
             overloaded_until: context.now,
             next_sample_at: context.now,
-            certified_count: 0,
+            finished_count: 0,
             refused_count: 0,
             pool_waits: DurationHistogram::default(),
             demotion_events: VecDeque::new(),
@@ -74,12 +80,12 @@ impl ProgressMonitor {
         }
     }
 
-    /// `waiting_count` is the number of pooled and uncertified requests.
     pub fn handle_tick(
         &mut self,
         context: &Context,
         outbox: &Outbox,
-        waiting_count: u64,
+        log: &RequestLog,
+        pooled_count: u64,
         is_saturated: bool,
     ) {
         if context.now < self.next_sample_at {
@@ -87,15 +93,25 @@ impl ProgressMonitor {
         }
         self.next_sample_at = context.now + SAMPLE_INTERVAL;
         let (counters, pool_waits) = (&outbox.counters, outbox.stages.get_histogram(Stage::Pool));
-        if waiting_count == 0 || counters.certified_request_count > self.certified_count {
-            self.progressed_at = context.now;
+        // This includes the requests that the order alone decides.
+        let finished_count = counters.ordered_request_count - log.uncertified_count;
+        self.stall.take_if(|stall| {
+            finished_count > self.finished_count || context.now > stall.end + MIN_IDLE_TIME
+        });
+        if pooled_count + log.uncertified_count > 0 {
+            self.stall.get_or_insert(context.now..context.now).end = context.now;
+        }
+        let is_admission_closed = context.checkpoint_backlog >= 1.0;
+        if !is_admission_closed {
+            self.admission_open_at = context.now;
         }
         let is_waiting_long = pool_waits.compute_mean_since(&self.pool_waits) > Some(OVERLOAD_WAIT);
-        let is_refusing = is_saturated && counters.refused_request_count > self.refused_count;
+        let is_refusing = (is_saturated || is_admission_closed)
+            && counters.refused_request_count > self.refused_count;
         if context.is_ready() && (is_waiting_long || is_refusing) {
             self.overloaded_until = context.now + STATUS_PERIOD;
         }
-        self.certified_count = counters.certified_request_count;
+        self.finished_count = finished_count;
         self.refused_count = counters.refused_request_count;
         self.pool_waits = *pool_waits;
     }
@@ -132,7 +148,13 @@ impl ProgressMonitor {
             Some(Outage::NotOrdering)
         } else if working_count < context.quorums.strong() {
             Some(Outage::TooFewWorkers)
-        } else if context.now > self.progressed_at + OUTAGE_THRESHOLD {
+        } else if context.now > self.admission_open_at + OUTAGE_THRESHOLD {
+            Some(Outage::CheckpointBacklog)
+        } else if self
+            .stall
+            .as_ref()
+            .is_some_and(|stall| stall.end > stall.start + OUTAGE_THRESHOLD)
+        {
             Some(Outage::NotFinishing)
         } else {
             None
@@ -144,6 +166,28 @@ impl ProgressMonitor {
 mod tests {
     use super::*;
     use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn expiry_of_a_pooled_request_is_no_progress() {
+        let mut context = Context { is_voting: true, is_caught_up: true, ..create_context(1) };
+        context.state.position.time = context.block_clock;
+        let (mut monitor, outbox) =
+            (ProgressMonitor::new(&context), Outbox::new(context.get_peer_ids()));
+        let log = RequestLog::new(context.state.position.sequence, context.quorums.replica_count);
+        let mut find_outage_after = |(sample_count, pooled_count)| {
+            for _ in 0..sample_count {
+                context.now = context.now + SAMPLE_INTERVAL;
+                monitor.handle_tick(&context, &outbox, &log, pooled_count, false);
+            }
+            context
+                .get_peer_ids()
+                .iter()
+                .for_each(|peer| monitor.record_ready_peer(&context, peer));
+            monitor.find_outage(&context)
+        };
+        let outages = [(10, 1), (5, 0), (10, 1), (12, 0), (10, 1)].map(&mut find_outage_after);
+        assert_eq!(outages, [None, None, Some(Outage::NotFinishing), None, None]);
+    }
 
     #[test]
     fn long_waits_and_refusals_are_overload_until_they_have_ended() {
@@ -159,7 +203,7 @@ mod tests {
                 RequestLog::new(context.state.position.sequence, context.quorums.replica_count);
             let mut is_overloaded_after = |elapsed, outbox: &Outbox| {
                 context.now = context.now + elapsed;
-                monitor.handle_tick(&context, outbox, 0, true);
+                monitor.handle_tick(&context, outbox, &log, 0, true);
                 monitor.get_progress(&context, &log, &ScrubStatus::default()).is_overloaded
             };
             outbox.stages.record_duration(Stage::Pool, OVERLOAD_WAIT / 10);

@@ -124,6 +124,8 @@ impl Replicator {
     ) -> Vec<(Height, Claims)> {
         self.flushes
             .retain(|&height, _| checkpoints.iter().any(|pending| pending.get_height() == height));
+        // A worker that has just joined may need the space for its first job.
+        self.prune_versions(context, outbox);
         self.send_due_jobs(context, outbox, log);
         self.inventory
             .take_closed_jobs()

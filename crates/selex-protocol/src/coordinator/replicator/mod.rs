@@ -94,7 +94,13 @@ impl Replicator {
 
     /// Returns how much of its limit the work that no stable checkpoint covers has reached: 1 at the
     /// limit on the time to execute it again, on the stored requests' bytes, or on a worker's outputs.
-    pub fn compute_backlog(&self, context: &Context, log: &RequestLog) -> f64 {
+    /// The `session_bytes` of the unstable checkpoints share the limit of the stored requests.
+    pub fn compute_backlog(
+        &self,
+        context: &Context,
+        log: &RequestLog,
+        session_bytes: usize,
+    ) -> f64 {
         let (tuning, quorums) = (&context.config.tuning, context.quorums);
         let is_full = context.config.parameters.execution == ExecutionMode::Full;
         let executor_count = if is_full { quorums.replica_count } else { quorums.weak() };
@@ -103,7 +109,7 @@ impl Replicator {
             log.stored_cost_us as f64 / 1e6 * executor_count as f64 / thread_count as f64;
         let output_percent = self.output_percents.values().copied().max().unwrap_or(0);
         (replay_time_s / tuning.max_replay_time.as_secs_f64())
-            .max(log.stored_bytes as f64 / tuning.max_stored_request_bytes as f64)
+            .max((log.stored_bytes + session_bytes) as f64 / tuning.max_stored_request_bytes as f64)
             .max(f64::from(output_percent) / 100.0)
     }
 
@@ -119,7 +125,9 @@ impl Replicator {
         space: DiskSpace,
     ) {
         self.outdated_copies.set_disk_space(context.now, worker, space);
-        self.outdated_copies.assign_buckets(context, outbox, &mut self.inventory);
+        if context.has_state {
+            self.outdated_copies.assign_buckets(context, outbox, &mut self.inventory);
+        }
     }
 
     pub fn add_worker(&mut self, worker: WorkerId) {
@@ -129,6 +137,7 @@ impl Replicator {
     pub fn remove_worker(&mut self, worker: WorkerId) {
         self.inventory.remove_worker(worker);
         self.outdated_copies.remove_worker(worker);
+        self.retention.remove_worker(worker);
         self.sent_jobs.retain(|_, sent| sent.owner != worker);
         self.output_percents.remove(&worker);
     }

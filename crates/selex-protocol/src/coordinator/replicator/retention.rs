@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    ChunkId, Height, LocalTime, ObjectVersion, Position, ReplicaId, Snapshot, StableCheckpoint,
-    SyncRequest, SyncResponse, WorkerCommand, WorkerId,
+    ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, ReplicaId, Snapshot,
+    StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand, WorkerId,
 };
 
 use super::Replicator;
@@ -23,7 +23,10 @@ const OBJECT_LEASE: Duration = Duration::from_secs(60);
 const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;
 /// Only the oldest object lease costs disk space, and each outlives its reader by a minute.
 const MAX_OBJECT_LEASE_COUNT: usize = 1024;
-/// Object leases end early when this many superseded versions wait for deletion.
+/// A nearly full store compacts at each pruning, and then reports its space.
+const CRITICAL_PRUNE_INTERVAL: Duration = Duration::from_secs(1);
+/// Object leases end early when this many superseded versions wait for deletion, or any on a nearly
+/// full disk.
 const MAX_UNPRUNED_ENTRY_COUNT: usize = 16 << 20;
 const MAX_VERSIONS_PER_COMMAND: usize = 65_536;
 
@@ -44,6 +47,8 @@ pub(super) struct Retention {
     unpruned: VecDeque<(Position, usize)>,
     /// The versions that this checkpoint superseded may be deleted.
     pruned: Position,
+    /// When each worker was last told of `pruned`.
+    prune_times: BTreeMap<WorkerId, LocalTime>,
 }
 
 impl Retention {
@@ -54,6 +59,7 @@ impl Retention {
             object_leases: BTreeMap::new(),
             unpruned: VecDeque::new(),
             pruned: stable.position(),
+            prune_times: BTreeMap::new(),
             previous: stable,
         }
     }
@@ -62,6 +68,10 @@ impl Retention {
     /// checkpoint would be too strict, since it can become stable before this replica has voted.
     pub fn get_complete_position(&self) -> Position {
         self.previous.position()
+    }
+
+    pub fn remove_worker(&mut self, worker: WorkerId) {
+        self.prune_times.remove(&worker);
     }
 
     pub fn has_object_leases(&self) -> bool {
@@ -96,11 +106,16 @@ impl Retention {
         leases.push(SnapshotLease { lessee, snapshot, expires_at: now + SNAPSHOT_LEASE });
     }
 
-    fn expire_leases(&mut self, now: LocalTime) {
+    fn expire_leases(&mut self, now: LocalTime, space: DiskSpace) {
         self.snapshot_leases.retain(|lease| lease.expires_at > now);
         let entry_count: usize = self.unpruned.iter().map(|(_, entry_count)| entry_count).sum();
-        let is_within_limit = entry_count < MAX_UNPRUNED_ENTRY_COUNT;
-        self.object_leases.retain(|_, expires_at| is_within_limit && *expires_at > now);
+        let is_over_limit = entry_count >= MAX_UNPRUNED_ENTRY_COUNT || space >= DiskSpace::Critical;
+        let last_change = self.unpruned.iter().rfind(|(_, count)| is_over_limit && *count > 0);
+        let min_height = last_change.map_or(Height(0), |(position, _)| position.height);
+        self.object_leases.retain(|_, expires_at| *expires_at > now);
+        for (height, _) in self.object_leases.extract_if(..min_height, |_, _| true) {
+            tracing::warn!(%height, ?space, entry_count, "ending a lease to delete superseded versions; its backup or export may fail");
+        }
     }
 }
 
@@ -167,20 +182,35 @@ impl Replicator {
         {
             outbox.send_to_agreement(AgreementCommand::Prune(oldest.height));
         }
-        self.prune_versions(context, outbox, previous.certificate.height);
+        self.prune_versions(context, outbox);
     }
 
-    /// Deletes the versions that checkpoints up to `height` superseded, unless they are leased.
-    fn prune_versions(&mut self, context: &Context, outbox: &mut Outbox, height: Height) {
-        self.retention.expire_leases(context.now);
-        let last = self.retention.object_leases.keys().copied().fold(height, Height::min);
-        let Retention { unpruned, pruned, .. } = &mut self.retention;
+    /// Deletes the superseded versions that no lease keeps. It does not wait for a new checkpoint,
+    /// which would need space first.
+    pub(super) fn prune_versions(&mut self, context: &Context, outbox: &mut Outbox) {
+        let space = self.outdated_copies.get_least_disk_space();
+        self.retention.expire_leases(context.now, space);
+        let Retention { previous, object_leases, unpruned, pruned, prune_times, .. } =
+            &mut self.retention;
+        // Peers that lag still fetch the versions of the previous checkpoint.
+        let kept = if space == DiskSpace::Full { &context.state.base } else { &*previous };
+        let last = object_leases.keys().copied().fold(kept.position().height, Height::min);
         let count = unpruned.partition_point(|(position, _)| position.height <= last);
         if let Some((position, _)) = unpruned.drain(..count).next_back() {
             *pruned = position;
-            for worker in context.workers.iter_ids() {
-                outbox.send_to_worker(worker, WorkerCommand::Prune(position.sequence));
-            }
+            prune_times.clear();
+        }
+        if space >= DiskSpace::Critical {
+            prune_times.retain(|_, time| context.now < *time + CRITICAL_PRUNE_INTERVAL);
+        } else if pruned.height == Height(0) {
+            // The initial state supersedes nothing.
+            return;
+        }
+        for worker in context.workers.iter_ids() {
+            prune_times.entry(worker).or_insert_with(|| {
+                outbox.send_to_worker(worker, WorkerCommand::Prune(pruned.sequence));
+                context.now
+            });
         }
     }
 

@@ -51,9 +51,16 @@ impl OutdatedCopies {
         self.locations.get(&bucket) == Some(&worker)
     }
 
+    /// Returns the space of the fullest disk.
+    pub fn get_least_disk_space(&self) -> DiskSpace {
+        self.workers.values().map(|worker| worker.space).max().unwrap_or(DiskSpace::Sufficient)
+    }
+
     pub fn set_disk_space(&mut self, now: LocalTime, id: WorkerId, space: DiskSpace) {
         if space == DiskSpace::Critical {
             tracing::warn!(worker = %id, "the worker's disk is nearly full; deleting outdated copies");
+        } else if space == DiskSpace::Full {
+            tracing::error!(worker = %id, "the worker's disk is full; it writes no checkpoint until space is free");
         }
         let (due_buckets, open_jobs) = Default::default();
         let worker = Worker { space, due_buckets, open_jobs, last_job_started_at: now };
@@ -92,7 +99,7 @@ impl OutdatedCopies {
         let sequence = context.state.base.position().sequence;
         for bucket in context.state.placement.iter_standby_buckets(context.config.replica) {
             let has_space = |id: &WorkerId| {
-                self.workers.get(id).is_none_or(|worker| worker.space != DiskSpace::Critical)
+                self.workers.get(id).is_none_or(|worker| worker.space < DiskSpace::Critical)
             };
             let location = context.workers.get_owner(bucket).filter(has_space);
             if let Some(&former) = self.locations.get(&bucket).filter(|&&id| Some(id) != location) {

@@ -21,7 +21,8 @@ impl TrackingHalf {
         if let Some(header) = checkpointer.take_certified(context) {
             self.history.set_certified(header);
         }
-        context.checkpoint_backlog = replicator.compute_backlog(context, log);
+        context.checkpoint_backlog =
+            replicator.compute_backlog(context, log, checkpointer.sum_session_bytes());
         self.save_next_checkpoint();
     }
 

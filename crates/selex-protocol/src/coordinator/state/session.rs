@@ -11,7 +11,8 @@ use std::time::Duration;
 use selex_types::limits::SESSION_ID_OFFSET;
 use selex_types::{
     Answer, ClientRecord, Digest, Refusal, RequestBody, RequestId, RequestNumber, ResultSlot,
-    RetainedReply, Sequence, Session, SessionEviction, SessionId, SessionRules, Timestamp,
+    RetainedReply, Revision, Sequence, Session, SessionEviction, SessionId, SessionRules,
+    Timestamp,
 };
 
 use crate::coordinator::PlannedRequest;
@@ -20,6 +21,9 @@ use crate::coordinator::PlannedRequest;
 const MAX_LEGACY_SESSION_LEAD: Duration = Duration::from_secs(24 * 3600);
 /// What a retained reply costs beyond its declared size.
 const REPLY_OVERHEAD_BYTES: u32 = 160;
+/// A higher weight does not raise the quota of reply bytes, since every checkpoint copies, hashes and
+/// writes all replies of an active client.
+const MAX_QUOTA_WEIGHT: u16 = 16;
 
 /// What the replicated state says about a request.
 #[derive(Debug)]
@@ -127,7 +131,8 @@ pub(super) fn record_request(
     let is_exempt = body.id.number == session.acknowledged;
 
     let reserved_bytes = request.plan.max_reply_bytes + REPLY_OVERHEAD_BYTES;
-    let quota = u64::from(record.profile.weight) * rules.reply_bytes_per_weight;
+    let max_weight = if body.get_revision() >= Revision::R3 { MAX_QUOTA_WEIGHT } else { u16::MAX };
+    let quota = u64::from(record.profile.weight.min(max_weight)) * rules.reply_bytes_per_weight;
     let idle_before = Timestamp(time.0.saturating_sub(u64::from(rules.min_idle_ms) * 1000));
     // A client does not use an idle session again, so it needs no older evictions.
     while record.evictions.front().is_some_and(|oldest| {

@@ -74,7 +74,7 @@ pub(crate) fn replay_file(
     length: u64,
     handle_frame: impl FnMut(u64, &[u8]),
 ) -> Result<usize> {
-    let file = ReplayReader::open(path).add_context("sync", path)?;
+    let file = ReplayReader::open(path, length).add_context("sync", path)?;
     read_frames(file, length, handle_frame).add_context("read", path)
 }
 

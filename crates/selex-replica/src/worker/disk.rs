@@ -28,7 +28,7 @@ type Job = Box<dyn FnOnce(&ObjectStore) + Send>;
 
 enum Completion {
     Input(Input),
-    Scrubbed { pass: ScrubPass, damaged_objects: Vec<ObjectId>, has_damaged_file: bool },
+    Scrubbed { pass: ScrubPass, has_damaged_file: bool },
 }
 
 /// One pass of the scrubber through all stored versions, and then the journal.
@@ -45,15 +45,15 @@ struct ScrubPass {
 
 impl ScrubPass {
     fn run_step(mut self, store: &ObjectStore) -> Result<Completion, StoreError> {
-        let (mut damaged_objects, mut has_damaged_file) = (Vec::new(), false);
+        if !self.is_requested {
+            store.retry_unreadable_pages()?;
+        }
         if self.journal.is_none() {
-            damaged_objects = store.scrub_versions(&mut self.cursor, SCRUB_STEP_BYTES)?;
+            store.scrub_versions(&mut self.cursor, SCRUB_STEP_BYTES)?;
         }
-        if self.cursor.is_none() {
-            has_damaged_file =
-                store.scrub_journal(self.journal.get_or_insert_default(), SCRUB_STEP_BYTES)?;
-        }
-        Ok(Completion::Scrubbed { pass: self, damaged_objects, has_damaged_file })
+        let has_damaged_file = self.cursor.is_none()
+            && store.scrub_journal(self.journal.get_or_insert_default(), SCRUB_STEP_BYTES)?;
+        Ok(Completion::Scrubbed { pass: self, has_damaged_file })
     }
 }
 
@@ -248,13 +248,14 @@ impl DiskClient {
         while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
             match completion? {
                 Completion::Input(input) => inputs.push(input),
-                Completion::Scrubbed { pass, damaged_objects, has_damaged_file } => {
+                Completion::Scrubbed { pass, has_damaged_file } => {
                     self.damaged_file_count += u64::from(has_damaged_file);
                     self.finish_scrub_step(pass);
-                    inputs.extend(damaged_objects.into_iter().map(Input::Damaged));
                 }
             }
         }
+        // The store has these, since the job that found them may be one of an earlier session.
+        inputs.extend(self.threads.store.take_damaged_objects().into_iter().map(Input::Damaged));
         Ok(())
     }
 
@@ -283,8 +284,8 @@ fn load_version(
 fn convert_loaded(loaded: Loaded) -> LoadResult {
     match loaded {
         Loaded::Found { version, object } => LoadResult::Found { version, object },
-        Loaded::Absent => LoadResult::Absent,
-        Loaded::Damaged => LoadResult::Damaged,
+        // `poll_results` reports the damage.
+        Loaded::Absent | Loaded::Damaged => LoadResult::Absent,
     }
 }
 
@@ -347,6 +348,26 @@ mod tests {
     use selex_types::Object;
 
     use super::*;
+
+    #[test]
+    fn session_reports_the_damage_that_a_job_of_an_earlier_session_found() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = ObjectStore::open(directory.path(), 1).unwrap();
+        let key = ObjectVersion { object: ObjectId(1), version: Sequence(1) };
+        store.write_version(key, &Object::from_bytes(vec![7; 1000].into()).unwrap()).unwrap();
+        std::fs::write(directory.path().join("0000000000.pages"), [8; 1000]).unwrap();
+        let threads = DiskThreads::spawn(store, 1).unwrap();
+        let mut earlier = threads.create_client(FaultSwitch::new(false));
+        earlier.start_scrub_step();
+        assert!(earlier.completions.blocking_recv().unwrap().is_ok());
+        drop(earlier);
+        let (mut context, mut inputs) = (Context::from_waker(std::task::Waker::noop()), Vec::new());
+        threads
+            .create_client(FaultSwitch::new(false))
+            .poll_results(&mut context, &mut inputs)
+            .unwrap();
+        assert!(matches!(inputs[..], [Input::Damaged(ObjectId(1))]));
+    }
 
     #[test]
     fn verifying_write_does_not_reuse_the_damaged_page_of_an_outdated_copy() {

@@ -16,7 +16,7 @@ pub(super) const RETRY_DELAYS: [Duration; 2] =
 /// Returns the result of `read_file`, which reads a store's file at `path`, or `None` if the bytes
 /// are missing or unreadable.
 ///
-/// The caller discards what is unreadable. So an `EIO` counts as damage only if it repeats after each
+/// The caller has what is unreadable replaced. So an `EIO` counts as damage only if it repeats after each
 /// of `delays` while the device serves other reads. A failure of the whole device is an error.
 pub(super) fn read_with_retries<T>(
     path: &Path,
@@ -41,24 +41,34 @@ pub(super) fn read_with_retries<T>(
     }
 }
 
-/// Reads the durable contents of a file, with zeros in place of unreadable blocks. After a failed
-/// sync, ext4 can fail each read of the unwritten blocks until it is mounted again.
+/// Reads the durable contents of a file, with zeros in place of the unreadable blocks of its tail. After
+/// a failed sync, ext4 can fail each read of the unwritten blocks until it is mounted again. An
+/// earlier unreadable block is an error, so that a start discards nothing that may be intact.
 pub(crate) struct ReplayReader<'a> {
     path: &'a Path,
     reader: DeviceReader,
+    /// Where the tail begins.
+    tail_offset: u64,
     /// The previous block was unreadable, so the next one gets no delays.
     is_in_damage: bool,
 }
 
 impl<'a> ReplayReader<'a> {
-    pub fn open(path: &'a Path) -> io::Result<Self> {
-        Ok(Self { path, reader: DeviceReader::open_synced(path)?, is_in_damage: false })
+    pub fn open(path: &'a Path, length: u64) -> io::Result<Self> {
+        // A writer learns of a failed chunk at the end of the next one.
+        let tail_offset = length.saturating_sub(2 * super::WRITEBACK_BYTES);
+        Ok(Self {
+            path,
+            reader: DeviceReader::open_synced(path)?,
+            tail_offset,
+            is_in_damage: false,
+        })
     }
 }
 
 impl Read for ReplayReader<'_> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let Self { path, reader, is_in_damage } = self;
+        let Self { path, reader, tail_offset, is_in_damage } = self;
         let delays = if std::mem::take(is_in_damage) { &[][..] } else { &RETRY_DELAYS };
         if let Some(byte_count) = read_with_retries(path, &[], || reader.read(bytes))? {
             return Ok(byte_count);
@@ -67,6 +77,9 @@ impl Read for ReplayReader<'_> {
         let (block, _) = bytes.split_at_mut(block_bytes.min(bytes.len()));
         if let Some(byte_count) = read_with_retries(path, delays, || reader.read(block))? {
             return Ok(byte_count);
+        }
+        if reader.offset + block.len() as u64 <= *tail_offset {
+            return Err(Errno::IO.into());
         }
         *is_in_damage = true;
         block.fill(0);

@@ -36,6 +36,10 @@ impl Compaction {
         active_segment: SegmentId,
         space: DiskSpace,
     ) -> Option<(ObjectId, SegmentId)> {
+        if !self.is_segment_finished() && index.unreadable_pages.affects_segment(self.segment) {
+            self.objects.clear();
+            return None;
+        }
         if self.is_segment_finished() {
             self.segment = select_segment(index, active_segment, space)?;
             self.objects = list_objects(index, self.segment);
@@ -51,7 +55,9 @@ fn get_garbage_divisor(space: DiskSpace) -> u64 {
 
 fn select_segment(index: &Index, active_segment: SegmentId, space: DiskSpace) -> Option<SegmentId> {
     // Segments without live bytes are removed by the next sync, and need no copying.
-    let sealed = index.segments().range(..active_segment).filter(|(_, usage)| usage.live_bytes > 0);
+    let sealed = index.segments().range(..active_segment).filter(|&(&segment, usage)| {
+        usage.live_bytes > 0 && !index.unreadable_pages.affects_segment(segment)
+    });
     let garbage =
         sealed.clone().map(|(_, usage)| usage.file_bytes.saturating_sub(usage.live_bytes));
     if garbage.sum::<u64>()

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use selex_types::{BucketId, ObjectId, ObjectVersion, Sequence, get_bucket};
 
+use super::damage::UnreadablePages;
 use super::segments::{Extent, SegmentId};
 use super::version::StoredVersion;
 
@@ -26,6 +27,7 @@ pub(super) struct Index {
     /// may be another cluster's, so each supersedes older ones only once it is in `confirmed_keys`.
     adopted_sequence: Sequence,
     confirmed_keys: BTreeSet<ObjectVersion>,
+    pub unreadable_pages: UnreadablePages,
 }
 
 impl Index {
@@ -45,6 +47,7 @@ impl Index {
             record_bytes: 0,
             adopted_sequence: Sequence(0),
             confirmed_keys: BTreeSet::new(),
+            unreadable_pages: UnreadablePages::default(),
         };
         let objects = objects.into_iter().filter(|(_, versions)| !versions.is_empty());
         let entries = objects.map(|(object, versions)| {

@@ -5,6 +5,7 @@
 
 mod bulk;
 mod compaction;
+mod damage;
 mod index;
 mod pacing;
 mod recovery;
@@ -13,6 +14,7 @@ mod segments;
 mod version;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -27,7 +29,7 @@ use selex_types::{
 
 use self::compaction::{Compaction, MAX_STEP_BYTES};
 use self::index::Index;
-use self::segments::{Extent, SegmentReader};
+use self::segments::SegmentReader;
 use self::version::StoredVersion;
 use self::writer::{NewVersion, Writer, describe_version};
 use crate::directory::Directory;
@@ -54,8 +56,8 @@ pub enum Loaded {
         object: Object,
     },
     Absent,
-    /// The version was damaged. It has been removed, with every version that shared the damage,
-    /// unless a further read was intact.
+    /// The version was damaged or unreadable. It is absent now, with every version that shared the
+    /// damage, unless a further read was intact.
     Damaged,
 }
 
@@ -81,6 +83,8 @@ struct Shared {
     directory: Arc<Directory>,
     index: RwLock<Index>,
     reader: SegmentReader,
+    /// See [`ObjectStore::take_damaged_objects`].
+    damaged_objects: Mutex<BTreeSet<ObjectId>>,
 }
 
 impl ObjectStore {
@@ -95,7 +99,12 @@ impl ObjectStore {
         let (index, next_segment) =
             recovery::recover_index(&directory, &mut journal, bucket_count)?;
         let reader = SegmentReader::new(directory.clone());
-        let shared = Arc::new(Shared { directory, index: RwLock::new(index), reader });
+        let shared = Arc::new(Shared {
+            directory,
+            index: RwLock::new(index),
+            reader,
+            damaged_objects: Mutex::default(),
+        });
         let writer = Mutex::new(FailStop::new(Writer::new(shared.clone(), journal, next_segment)));
         Ok(Self { shared, writer })
     }
@@ -136,27 +145,7 @@ impl ObjectStore {
 
     /// Returns the newest stored version of the object that is not newer than `at_most`.
     pub fn load_version(&self, at_most: ObjectVersion) -> Result<Loaded> {
-        self.read_version(at_most, SegmentReader::read_pages)
-    }
-
-    fn read_version(
-        &self,
-        at_most: ObjectVersion,
-        read_pages: impl Fn(&SegmentReader, &[Extent]) -> Result<Vec<Vec<u8>>>,
-    ) -> Result<Loaded> {
-        loop {
-            let Some(stored) = self.shared.index.read().find_version(at_most).cloned() else {
-                return Ok(Loaded::Absent);
-            };
-            let contents = read_pages(&self.shared.reader, &stored.list_extents())?;
-            let damaged_indexes = match verify_contents(&stored, contents) {
-                Ok(loaded) => return Ok(loaded),
-                Err(damaged_indexes) => damaged_indexes,
-            };
-            if self.remove_damage(at_most.object, &stored, &damaged_indexes)? {
-                return Ok(Loaded::Damaged);
-            }
-        }
+        self.read_version(at_most, false)
     }
 
     /// Returns what [`Self::load_version`] would, or `None` if the version has more than `max_bytes`,
@@ -184,7 +173,8 @@ impl ObjectStore {
         let index = self.shared.index.read();
         let get_digest = |&key: &ObjectVersion| {
             let stored = index.find_version(key)?;
-            (stored.sequence == key.version).then_some(stored.digest)
+            (stored.sequence == key.version && !index.unreadable_pages.affects_version(stored))
+                .then_some(stored.digest)
         };
         keys.iter().map(get_digest).collect()
     }
@@ -192,8 +182,9 @@ impl ObjectStore {
     /// Returns the page digests of the newest stored version that is older than `key`, without I/O.
     pub fn find_base_digests(&self, key: ObjectVersion) -> Option<Vec<Digest>> {
         let index = self.shared.index.read();
-        let base =
-            index.get_versions(key.object).iter().rfind(|stored| stored.sequence < key.version)?;
+        let base = index.get_versions(key.object).iter().rfind(|stored| {
+            stored.sequence < key.version && !index.unreadable_pages.affects_version(stored)
+        })?;
         Some(base.pages.iter().map(|page| page.digest).collect())
     }
 
@@ -293,42 +284,6 @@ impl ObjectStore {
             writer.sync()?;
         }
         Ok(())
-    }
-
-    /// Removes `stored` and the versions that share one of its damaged pages. Returns false if
-    /// `stored` was moved or deleted during the read, which may have failed for that reason alone.
-    ///
-    /// A version that a further read returns intact, as from the page cache, is written again: that
-    /// may be the last copy.
-    fn remove_damage(
-        &self,
-        object: ObjectId,
-        stored: &StoredVersion,
-        damaged_indexes: &[usize],
-    ) -> Result<bool> {
-        self.apply_change(|writer| {
-            let mut versions = self.shared.index.read().get_versions(object).to_vec();
-            if !versions.contains(stored) {
-                return Ok(false);
-            }
-            versions.retain(|other| {
-                let is_shared =
-                    |&index: &usize| other.has_extent(index, stored.pages[index].extent);
-                other == stored || damaged_indexes.iter().any(is_shared)
-            });
-            writer.remove_versions(object, |other| versions.contains(other));
-            for removed in &versions {
-                let contents = self.shared.reader.read_pages(&removed.list_extents())?;
-                if let Ok(Loaded::Found { version, object: intact }) =
-                    verify_contents(removed, contents)
-                {
-                    writer.restore_version(ObjectVersion { object, version }, &intact)?;
-                }
-            }
-            // Otherwise a restart would report the damaged version as present again.
-            writer.sync()?;
-            Ok(true)
-        })
     }
 }
 

@@ -2,7 +2,6 @@
 
 use selex_types::{ObjectId, ObjectVersion};
 
-use super::segments::SegmentReader;
 use super::{Loaded, ObjectStore};
 use crate::error::Result;
 use crate::journal::FrameRange;
@@ -42,7 +41,7 @@ impl ObjectStore {
             let Some((object, versions)) = next else { break };
             for stored in versions {
                 let key = ObjectVersion { object, version: stored.sequence };
-                let loaded = self.read_version(key, SegmentReader::read_device_pages)?;
+                let loaded = self.load_device_version(key)?;
                 damaged_objects.extend((loaded == Loaded::Damaged).then_some(object));
                 let page_bytes = stored.pages.iter().map(|page| u64::from(page.extent.length));
                 byte_budget =

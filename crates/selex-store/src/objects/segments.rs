@@ -159,15 +159,18 @@ impl SegmentReader {
     }
 
     /// Returns the bytes at each of `extents`, with one call for each run of neighbors. An unreadable
-    /// page is empty. Each page has its own allocation, since versions share pages one by one.
+    /// page is empty, and so are those after it on disk, since each failure takes long.
+    /// Each page has its own allocation, since versions share pages one by one.
     pub fn read_pages(&self, extents: &[Extent]) -> Result<Vec<Vec<u8>>> {
         let mut pages = vec![Vec::new(); extents.len()];
         for run in sort_extents(extents).chunk_by(are_neighbors) {
             let file = self.open_segment(run[0].1.segment);
             if !file.is_ok_and(|file| read_run(&file, run, ReadWriteFlags::empty(), &mut pages)) {
-                // Single reads tell which of the pages are damaged.
+                // Single reads tell where the failure begins.
+                run.iter().for_each(|&(index, _)| pages[index].clear());
                 for &(index, extent) in run {
-                    pages[index] = self.read_page(extent)?.unwrap_or_default();
+                    let Some(bytes) = self.read_page(extent)? else { return Ok(pages) };
+                    pages[index] = bytes;
                 }
             }
         }
@@ -196,23 +199,17 @@ impl SegmentReader {
     /// Like [`Self::read_pages`], but returns what a process would read after a reboot: it opens each
     /// file by its path, and bypasses the page cache.
     pub fn read_device_pages(&self, extents: &[Extent]) -> Result<Vec<Vec<u8>>> {
-        let read_range = |first: Extent, last: Extent| {
-            self.directory.read_with_retries(first.segment, EXTENSION, |path| {
-                let mut bytes = vec![0; (last.get_end() - u64::from(first.offset)) as usize];
-                DeviceReader::open(path, first.offset.into())?.read_exact(&mut bytes)?;
-                Ok(bytes)
-            })
-        };
         let mut pages = vec![Vec::new(); extents.len()];
         for run in sort_extents(extents).chunk_by(are_neighbors) {
-            let first = run[0].1;
-            let run_bytes = read_range(first, run[run.len() - 1].1)?;
+            let (first, last) = (run[0].1, run[run.len() - 1].1);
+            let mut bytes = vec![0; (last.get_end() - u64::from(first.offset)) as usize];
+            let result = self.directory.read_with_retries(first.segment, EXTENSION, |path| {
+                DeviceReader::open(path, first.offset.into())?.read_exact(&mut bytes)
+            });
+            let Some(()) = result? else { break };
             for &(index, extent) in run {
                 let start = (extent.offset - first.offset) as usize;
-                pages[index] = match &run_bytes {
-                    Some(bytes) => bytes[start..][..extent.length.into()].to_vec(),
-                    None => read_range(extent, extent)?.unwrap_or_default(),
-                };
+                pages[index] = bytes[start..][..extent.length.into()].to_vec();
             }
         }
         Ok(pages)
@@ -231,6 +228,8 @@ impl SegmentReader {
     }
 
     fn open_segment(&self, segment: SegmentId) -> io::Result<Arc<File>> {
+        #[cfg(test)]
+        crate::tests::disk::inject_read_error(&self.directory.get_file_path(segment, EXTENSION))?;
         let mut open_files = self.open_files.lock();
         if let Some(file) = open_files.get(&segment) {
             return Ok(file.clone());

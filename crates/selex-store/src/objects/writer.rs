@@ -135,7 +135,13 @@ impl Writer {
         let find_extent = |(page_index, &(digest, _)): (usize, &NewPage)| {
             let versions = same_version.into_iter().chain(versions.iter().rev());
             let mut candidates = versions.filter_map(|stored| stored.pages.get(page_index));
-            Some(candidates.find(|stored| stored.digest == digest)?.extent)
+            Some(
+                candidates
+                    .find(|stored| {
+                        stored.digest == digest && !index.unreadable_pages.contains(stored.extent)
+                    })?
+                    .extent,
+            )
         };
         pages.iter().enumerate().map(find_extent).collect()
     }
@@ -203,6 +209,7 @@ impl Writer {
     }
 
     /// Copies an object's pages out of `segment`. Returns its new versions and the bytes copied.
+    /// An object with an unreadable page stays where it is.
     fn copy_pages(
         &mut self,
         object: ObjectId,
@@ -214,9 +221,11 @@ impl Writer {
         let pages = versions.iter_mut().flat_map(|version| &mut version.pages);
         for StoredPage { extent, .. } in pages.filter(|page| page.extent.segment == segment) {
             if let Entry::Vacant(entry) = copies.entry(extent.offset) {
-                // An unreadable page becomes zeros, which the next load or scrub reports as damage.
-                let bytes = self.shared.reader.read_page(*extent)?;
-                let bytes = bytes.unwrap_or_else(|| vec![0; extent.length.into()]);
+                let Some(bytes) = self.shared.reader.read_page(*extent)? else {
+                    self.shared.index.write().unreadable_pages.insert(object, *extent);
+                    self.shared.damaged_objects.lock().insert(object);
+                    return Ok((Vec::new(), copied_bytes));
+                };
                 entry.insert(self.segments.append_page(&bytes)?);
                 copied_bytes += bytes.len() as u64;
             }

@@ -329,7 +329,7 @@ fn load_that_does_not_wait_returns_only_intact_versions_within_its_limit() {
 }
 
 #[test]
-fn read_error_removes_a_version_only_if_it_persists_on_a_working_device() {
+fn read_error_is_damage_only_if_it_persists_on_a_working_device() {
     let (_directory, store) = create_three_versions();
     let scrub_with_errors = |suffix, error_count| {
         disk::set_read_errors(suffix, error_count);
@@ -434,4 +434,59 @@ fn store_on_a_full_disk_frees_its_superseded_versions() {
     assert_eq!(store.get_statistics().object_count, 26);
     assert!(store.get_digests(&[create_key(7, 199)])[0].is_some());
     disk::set_capacity(None);
+}
+
+#[test]
+fn store_does_not_open_with_an_unreadable_block_before_the_tail_of_its_journal() {
+    let directory = tempdir().unwrap();
+    load_with_optional_bucket(&directory);
+    disk::set_read_errors("journal", usize::MAX);
+    assert!(matches!(
+        ObjectStore::open(directory.path(), BUCKET_COUNT),
+        Err(StoreError::Io { .. })
+    ));
+    disk::set_read_errors("", 0);
+}
+
+#[test]
+fn unreadable_version_is_absent_until_it_is_readable_or_written_again() {
+    let recoveries: [fn(&TempDir, ObjectStore) -> ObjectStore; 3] = [
+        |_, store| store.retry_unreadable_pages().map(|()| store).unwrap(),
+        |directory, store| {
+            drop(store);
+            open_store(directory)
+        },
+        |directory, store| {
+            store.write_version(create_key(7, 3), &create_object(&[4, 3])).unwrap();
+            assert_eq!(disk::sum_lengths(directory.path(), "pages"), 6 * PAGE);
+            store
+        },
+    ];
+    for recover_store in recoveries {
+        let (directory, store) = create_three_versions();
+        disk::set_read_errors("pages", usize::MAX);
+        store.scrub_versions(&mut None, u64::MAX).unwrap();
+        disk::set_read_errors("", 0);
+        assert_eq!(store.take_damaged_objects(), [ObjectId(7)].into());
+        assert_eq!(list_versions(&store), [0; 0]);
+        let store = recover_store(&directory, store);
+        assert!(list_versions(&store).contains(&3));
+        assert!(matches!(store.load_version(create_key(7, 3)).unwrap(), Loaded::Found { .. }));
+    }
+}
+
+#[test]
+fn compaction_keeps_and_reports_unreadable_pages() {
+    let directory = tempdir().unwrap();
+    let store = open_store(&directory);
+    for id in 0..48 {
+        store.write_version(create_key(id, 0), &create_object(&[1])).unwrap();
+    }
+    disk::set_read_errors("pages", usize::MAX);
+    (1..BUCKET_COUNT)
+        .for_each(|bucket| store.release_bucket(BucketId(bucket), Sequence(0)).unwrap());
+    store.sync().unwrap();
+    disk::set_read_errors("", 0);
+    assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
+    assert!(!store.take_damaged_objects().is_empty());
 }

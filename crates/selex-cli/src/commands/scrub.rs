@@ -123,7 +123,9 @@ async fn scrub_replica(
         }
         let bucket_count = status.incomplete_bucket_count;
         let fetched_bytes = status.counters.fetched_history_bytes;
-        let progress = (status.scrub.progress_count, bucket_count, fetched_bytes, status.recovery);
+        // Checkpoints advance the recovery's heights whether or not the scrub runs.
+        let repair_progress = is_scrubbed.then_some((bucket_count, fetched_bytes, status.recovery));
+        let progress = (status.scrub.progress_count, repair_progress);
         if last_progress.replace(progress) != Some(progress) {
             progressed_at = LocalTime::now();
         }

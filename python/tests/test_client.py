@@ -78,12 +78,11 @@ def test_every_operation_has_a_typed_reply(cluster: Cluster, client: selex.Clien
     report = client.call(selex.ReportSettlement(portfolio="B", settlement_id=settlement_id))
     assert report.margin is not None and (report.amount, report.margin.collateral) == (0, 1005)
     assert client.call(selex.FinishSettlement(settlement_id=settlement_id)).status == "applied"
-    assert (
-        client.call(selex.PortPortfolio(source="B", destination="A")).destination_margin.collateral
-        == 2005
-    )
+    ported = client.call(selex.PortPortfolio(source="B", destination="A")).destination_margin
+    assert ported is not None and ported.collateral == 2005
     requirement = client.call(selex.GetMargin(portfolio="A")).margin.requirement
     closed = client.call(selex.CloseOut(portfolio="A", destination="B"))
+    assert closed.destination_margin is not None
     assert (closed.margin.requirement, closed.destination_margin.requirement) == (0, requirement)
 
 

@@ -22,7 +22,7 @@ use crate::socket::{Caller, SocketIo};
 
 /// A further connection evicts an idle one, or waits in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 10_000;
-/// A connection is idle once no handler has run for it for this long.
+/// A connection is idle once it has had no authorized call or poll for changes for this long.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 /// Connections take at most half of the limit on open files. The rest is for the connections to the
 /// replicas, and for files.
@@ -100,17 +100,11 @@ impl Server {
             let io = TokioIo::new(SocketIo::new(socket.clone()));
             let (activity, is_active) = watch::channel(false);
             let service = service_fn(move |mut request: hyper::Request<_>| {
-                let activity = activity.clone();
-                activity.send_replace(true);
-                let response = Caller::new(socket.clone()).map(|caller| {
+                let response = Caller::new(socket.clone(), activity.clone()).map(|caller| {
                     request.extensions_mut().insert(caller);
                     router.call(request)
                 });
-                async move {
-                    let response = response?.await;
-                    activity.send_replace(false);
-                    response.map_err(std::io::Error::other)
-                }
+                async { response?.await.map_err(std::io::Error::other) }
             });
             let connection = connections.watch(builder.serve_connection(io, service));
             let eviction = wait_for_eviction(is_active, eviction.clone());

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::{Sleep, sleep};
 
 /// How long a caller may accept no byte of a response.
@@ -26,15 +27,17 @@ const TCP_ESTABLISHED: u8 = 1;
 #[derive(Clone)]
 pub(crate) struct Caller {
     socket: Arc<TcpStream>,
+    /// While it is true, the connection is not evicted.
+    is_active: watch::Sender<bool>,
     /// When the request's headers reached this machine.
     pub received_at: Instant,
 }
 
 impl Caller {
-    pub fn new(socket: Arc<TcpStream>) -> io::Result<Self> {
+    pub fn new(socket: Arc<TcpStream>, is_active: watch::Sender<bool>) -> io::Result<Self> {
         let now = Instant::now();
         let age = Duration::from_millis(get_tcp_info(&socket)?.tcpi_last_data_recv.into());
-        Ok(Self { socket, received_at: now - age })
+        Ok(Self { socket, is_active, received_at: now - age })
     }
 
     /// Returns whether the caller has closed the connection, or its sending side.
@@ -50,11 +53,14 @@ impl Caller {
             let _ = self.socket.ready(Interest::PRIORITY).await;
             sleep(HALF_CLOSE_TIMEOUT).await;
         };
-        tokio::select! {
+        self.is_active.send_replace(true);
+        let output = tokio::select! {
             biased;
             output = future => Some(output),
             () = disconnect => None,
-        }
+        };
+        self.is_active.send_replace(false);
+        output
     }
 }
 

@@ -5,9 +5,11 @@ mod page;
 
 use std::collections::BTreeMap;
 
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::Html;
 use axum::routing::get;
-use axum::{Json, Router};
+use bytes::Bytes;
 use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
@@ -33,8 +35,10 @@ pub(crate) fn create_documentation_routes<A: Api>() -> Result<Router, StartError
         add_example(&mut call["requestBody"], request);
         add_example(&mut call["responses"]["200"], reply);
     }
-    let page = Html(page::render_page(&document, &examples));
-    Ok(Router::new().route("/", get(page)).route("/openapi.json", get(Json(document))))
+    // Anyone may request them, so a response must cost no more than its transfer.
+    let page = Html(Bytes::from(page::render_page(&document, &examples)));
+    let document = ([(CONTENT_TYPE, "application/json")], Bytes::from(document.to_string()));
+    Ok(Router::new().route("/", get(page)).route("/openapi.json", get(document)))
 }
 
 #[derive(OpenApi)]

@@ -84,6 +84,8 @@ pub struct ClientRecord {
     pub sessions: SortedMap<SessionId, Session>,
     /// The latest evictions, oldest first. They are in no checkpoint, and affect only answers.
     pub evictions: VecDeque<SessionEviction>,
+    /// `evictions` has every evicted session from this one on. `None` stands for `session_floor`.
+    pub eviction_record_floor: Option<SessionId>,
 }
 
 /// Added to the byte of [`ClientRecord::is_revoked`] if [`ClientRecord::key_quota_refill_time`]
@@ -134,26 +136,62 @@ impl ClientRecord {
             session_floor: SessionId(0),
             sessions: SortedMap::default(),
             evictions: VecDeque::new(),
+            eviction_record_floor: None,
         }
     }
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = count_unrepeatable_replies)]
 pub struct Session {
     pub last_used: Timestamp,
     pub acknowledged: RequestNumber,
     /// The sum of [`RetainedReply::reserved_bytes`].
     pub reserved_bytes: u64,
     pub replies: SortedMap<RequestNumber, RetainedReply>,
+    /// The replies without [`RetainedReply::is_repeatable`].
+    #[borsh(skip)]
+    pub unrepeatable_count: usize,
+}
+
+impl Session {
+    fn count_unrepeatable_replies(&mut self) {
+        self.unrepeatable_count =
+            self.replies.iter().filter(|(_, reply)| !reply.is_repeatable).count();
+    }
 }
 
 /// What a duplicate of an ordered request is answered with.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct RetainedReply {
     pub request_digest: Digest,
     pub sequence: Sequence,
     pub reserved_bytes: u32,
+    /// The request is a read or has an idempotency key, so a new request can safely replace it.
+    pub is_repeatable: bool,
     pub result: ResultSlot,
+}
+
+/// The bit of the stored [`RetainedReply::reserved_bytes`] that holds
+/// [`RetainedReply::is_repeatable`]. The replies of earlier releases thus keep their bytes.
+const REPEATABLE_FLAG: u32 = 1 << 31;
+
+impl BorshSerialize for RetainedReply {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flag = if self.is_repeatable { REPEATABLE_FLAG } else { 0 };
+        (self.request_digest, self.sequence, self.reserved_bytes | flag, &self.result)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RetainedReply {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (request_digest, sequence, bits, result): (_, _, u32, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (reserved_bytes, is_repeatable) =
+            (bits & !REPEATABLE_FLAG, bits & REPEATABLE_FLAG != 0);
+        Ok(Self { request_digest, sequence, reserved_bytes, is_repeatable, result })
+    }
 }
 
 /// A result that becomes known after its request was ordered. Clones share the slot, so a

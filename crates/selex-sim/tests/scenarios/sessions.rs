@@ -236,3 +236,79 @@ fn one_request_cannot_create_two_objects_with_the_same_companions() {
     let result = cluster.call_operation(CLIENT, Operation::new(AccessMode::Create, objects));
     assert_eq!(result, Err(Failure::ObjectIdConflict(first)));
 }
+
+/// Each of `count` new sessions leaves `request_count` unacknowledged replies.
+fn call_in_new_sessions(
+    cluster: &mut Cluster,
+    count: usize,
+    request_count: usize,
+    operation: &Operation,
+) {
+    for _ in 0..count {
+        cluster.open_session(CLIENT, create_client_key(CLIENT));
+        (0..request_count).for_each(|_| _ = cluster.submit_operation(CLIENT, operation.clone()));
+        cluster.wait_for_all_answers();
+    }
+}
+
+#[test]
+fn idle_session_keeps_the_reply_to_its_write_across_newer_sessions_and_a_restart() {
+    let mut cluster = start_cluster(1);
+    let write = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    let expected = cluster.wait_for_answer(write).get_answer().cloned();
+    cluster.run_for(31 * SECOND);
+    cut_power(&mut cluster);
+    call_in_new_sessions(&mut cluster, BASE_SESSION_COUNT + 6, 1, &Operation::write(OBJECT));
+    cluster.resubmit_request(write);
+    assert_eq!(cluster.wait_for_answer(write).get_answer(), expected.as_ref());
+}
+
+#[test]
+fn replies_that_other_processes_leave_do_not_evict_a_recent_write() {
+    for (operation, request_count) in [(Operation::read(OBJECT), 12), (Operation::write(OBJECT), 1)]
+    {
+        let mut cluster = start_cluster(1);
+        let write = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+        let expected = cluster.wait_for_answer(write).get_answer().cloned();
+        let operation = Operation { max_reply_bytes: 48_000 / request_count as u32, ..operation };
+        call_in_new_sessions(&mut cluster, 100, request_count, &operation);
+        cluster.resubmit_request(write);
+        assert_eq!(cluster.wait_for_answer(write).get_answer(), expected.as_ref());
+    }
+}
+
+#[test]
+fn session_that_evictions_have_passed_before_it_opened_is_proven_to_have_no_effect() {
+    for is_restarted in [false, true] {
+        let mut cluster = start_cluster(1);
+        let command = cluster.create_command(Operation::write(OBJECT));
+        let delayed = cluster.create_request(CLIENT, command);
+        cluster.run_for(SECOND);
+        for session_count in [BASE_SESSION_COUNT + 6, 1, 1] {
+            call_in_new_sessions(&mut cluster, session_count, 1, &Operation::read(OBJECT));
+            cluster.run_for(31 * SECOND);
+        }
+        // No checkpoint has the records of evictions.
+        if is_restarted {
+            cut_power(&mut cluster);
+        }
+        let expected = if is_restarted { Answer::SessionExpired } else { Answer::SessionClosed };
+        let delayed = cluster.submit_request(delayed);
+        assert_eq!(cluster.wait_for_answer(delayed).get_answer(), Some(&expected));
+    }
+}
+
+#[test]
+fn second_process_with_the_same_session_identifier_does_not_disturb_the_first() {
+    let mut cluster = start_cluster(1);
+    let first = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    let expected = cluster.wait_for_answer(first).get_answer().cloned();
+    for number in [0, u64::MAX / 2].map(selex_types::RequestNumber) {
+        let mut body = cluster.get_submission(first).request.body.clone();
+        (body.id.number, body.acknowledged) = (number, number);
+        let second = cluster.submit_body(body);
+        assert_eq!(cluster.wait_for_answer(second).get_answer(), Some(&Answer::NumberReused));
+    }
+    cluster.resubmit_request(first);
+    assert_eq!(cluster.wait_for_answer(first).get_answer(), expected.as_ref());
+}

@@ -6,19 +6,24 @@
 //! A session thus shows whether each of its requests was ordered, or else that this is no longer
 //! known. Block time never decreases, so a request that was not ordered by its deadline never is.
 
+mod eviction;
+
 use std::time::Duration;
 
 use selex_types::limits::SESSION_ID_OFFSET;
 use selex_types::{
-    Answer, ClientRecord, Digest, Refusal, RequestBody, RequestId, RequestNumber, ResultSlot,
-    RetainedReply, Revision, Sequence, Session, SessionEviction, SessionId, SessionRules,
-    Timestamp,
+    Answer, ClientRecord, Command, Digest, Refusal, RequestBody, RequestId, RequestNumber,
+    ResultSlot, RetainedReply, Revision, Sequence, Session, SessionRules, Timestamp,
 };
 
+use self::eviction::{Evictor, answer_below_floor};
 use crate::coordinator::PlannedRequest;
 
 /// How far the identifier of a legacy request's session may be ahead of the block that orders it.
 const MAX_LEGACY_SESSION_LEAD: Duration = Duration::from_secs(24 * 3600);
+/// Each process numbers its requests from a random start. A number that is further than this from
+/// its session's is from another process, which has chosen the same session identifier.
+const MAX_NUMBER_DISTANCE: u64 = 1 << 40;
 /// What a retained reply costs beyond its declared size.
 const REPLY_OVERHEAD_BYTES: u32 = 160;
 /// A higher weight does not raise the quota of reply bytes, since every checkpoint copies, hashes and
@@ -43,7 +48,19 @@ pub(crate) fn find_request(
     deadline: Option<Timestamp>,
     time: Timestamp,
 ) -> Disposition {
-    let disposition = record.map_or(Disposition::New, |record| find_in_session(record, id, digest));
+    find_in_revision(record, id, digest, deadline, time, Revision::CURRENT)
+}
+
+fn find_in_revision(
+    record: Option<&ClientRecord>,
+    id: RequestId,
+    digest: Digest,
+    deadline: Option<Timestamp>,
+    time: Timestamp,
+    revision: Revision,
+) -> Disposition {
+    let disposition =
+        record.map_or(Disposition::New, |record| find_in_session(record, id, digest, revision));
     match (disposition, deadline) {
         (Disposition::New, Some(deadline)) if deadline < time => {
             Disposition::Answered(Answer::Expired { deadline })
@@ -52,22 +69,28 @@ pub(crate) fn find_request(
     }
 }
 
-fn find_in_session(record: &ClientRecord, id: RequestId, digest: Digest) -> Disposition {
+fn find_in_session(
+    record: &ClientRecord,
+    id: RequestId,
+    digest: Digest,
+    revision: Revision,
+) -> Disposition {
     let Some(session) = record.sessions.get(id.session) else {
         if id.session >= record.session_floor {
             return Disposition::New;
         }
-        let eviction = record.evictions.iter().rfind(|eviction| eviction.session == id.session);
-        return Disposition::Answered(match eviction {
-            Some(eviction) if id.number >= eviction.first_unused => Answer::SessionClosed,
-            _ => Answer::SessionExpired,
-        });
+        return Disposition::Answered(answer_below_floor(record, id));
     };
     match session.replies.get(id.number) {
         Some(reply) if reply.request_digest == digest => {
             Disposition::Duplicate(reply.sequence, reply.result.clone())
         }
         Some(_) => Disposition::Answered(Answer::NumberReused),
+        None if revision >= Revision::R3
+            && id.number.0.abs_diff(session.acknowledged.0) > MAX_NUMBER_DISTANCE =>
+        {
+            Disposition::Answered(Answer::NumberReused)
+        }
         None if id.number < session.acknowledged => Disposition::Answered(Answer::Acknowledged),
         None => Disposition::New,
     }
@@ -87,7 +110,8 @@ pub(crate) fn classify_request(
     let body = &request.request.body;
     let is_authorized =
         |record: &ClientRecord| !record.is_revoked && record.profile.key == body.key;
-    match find_request(record, body.id, request.digest, body.get_deadline(), time) {
+    let (deadline, revision) = (body.get_deadline(), body.get_revision());
+    match find_in_revision(record, body.id, request.digest, deadline, time, revision) {
         settled @ (Disposition::Duplicate(..) | Disposition::Answered(Answer::Expired { .. })) => {
             settled
         }
@@ -133,36 +157,31 @@ pub(super) fn record_request(
     let reserved_bytes = request.plan.max_reply_bytes + REPLY_OVERHEAD_BYTES;
     let max_weight = if body.get_revision() >= Revision::R3 { MAX_QUOTA_WEIGHT } else { u16::MAX };
     let quota = u64::from(record.profile.weight.min(max_weight)) * rules.reply_bytes_per_weight;
-    let idle_before = Timestamp(time.0.saturating_sub(u64::from(rules.min_idle_ms) * 1000));
-    // A client does not use an idle session again, so it needs no older evictions.
-    while record.evictions.front().is_some_and(|oldest| {
-        oldest.time < idle_before || record.evictions.len() > 4 * rules.max_count as usize
-    }) {
-        record.evictions.pop_front();
+    let is_retained = is_reply_retained(rules, request);
+    let required_bytes = (is_retained && !is_exempt).then_some(reserved_bytes.into());
+    let evictor = Evictor { rules, current: body.id.session, quota, required_bytes, time };
+    if !evictor.evict_sessions(record, body.get_revision()) {
+        return Err(Disposition::Refused(Refusal::ReplyQuotaExceeded));
     }
-    // Short-lived processes leave many sessions, which must not displace one that is in use.
-    while record.sessions.len() > rules.base_count as usize {
-        let is_over_limit =
-            record.sessions.len() > rules.max_count as usize || sum_reserved_bytes(record) > quota;
-        let used_by = if is_over_limit { time } else { idle_before };
-        if !evict_session(record, body.id.session, used_by, time) {
-            break;
-        }
-    }
-    if !is_reply_retained(rules, request) {
+    if !is_retained {
         return Ok(ResultSlot::default());
-    }
-    while !is_exempt && sum_reserved_bytes(record) + u64::from(reserved_bytes) > quota {
-        if !evict_session(record, body.id.session, idle_before, time) {
-            return Err(Disposition::Refused(Refusal::ReplyQuotaExceeded));
-        }
     }
 
     let result = ResultSlot::default();
     let request_digest = request.digest;
-    let reply = RetainedReply { request_digest, sequence, reserved_bytes, result: result.clone() };
+    let is_repeatable = body.get_revision() >= Revision::R3
+        && matches!(body.command, Command::Service(_))
+        && (body.get_idempotency_key().is_some() || request.plan.iter_writes().next().is_none());
+    let reply = RetainedReply {
+        request_digest,
+        sequence,
+        reserved_bytes,
+        is_repeatable,
+        result: result.clone(),
+    };
     let session = record.sessions.get_or_insert_with(body.id.session, Session::default);
     session.reserved_bytes += u64::from(reserved_bytes);
+    session.unrepeatable_count += usize::from(!is_repeatable);
     session.replies.get_or_insert_with(body.id.number, || reply);
     Ok(result)
 }
@@ -179,37 +198,13 @@ fn release_replies(session: &mut Session, acknowledged: RequestNumber) {
     session.acknowledged = session.acknowledged.max(acknowledged);
     while let Some(reply) = session.replies.pop_below(session.acknowledged) {
         session.reserved_bytes -= u64::from(reply.reserved_bytes);
+        session.unrepeatable_count -= usize::from(!reply.is_repeatable);
     }
-}
-
-fn sum_reserved_bytes(record: &ClientRecord) -> u64 {
-    record.sessions.iter().map(|(_, session)| session.reserved_bytes).sum()
-}
-
-/// Evicts the least recently used session other than `current`, if it was last used by `used_by`.
-fn evict_session(
-    record: &mut ClientRecord,
-    current: SessionId,
-    used_by: Timestamp,
-    time: Timestamp,
-) -> bool {
-    let sessions = record.sessions.iter().map(|(id, session)| (session.last_used, id));
-    let oldest = sessions.filter(|&(last_used, id)| id != current && last_used <= used_by).min();
-    let Some((_, id)) = oldest else { return false };
-    let session = record.sessions.remove(id).expect("the session was just found");
-    let last_number = session.replies.iter().next_back().map(|(number, _)| number.0);
-    // If the last number is `u64::MAX`, none is unused.
-    let first_unused = last_number.map_or(Some(session.acknowledged.0), |last| last.checked_add(1));
-    if let Some(first_unused) = first_unused.map(RequestNumber) {
-        record.evictions.push_back(SessionEviction { session: id, first_unused, time });
-    }
-    record.session_floor = record.session_floor.max(SessionId(id.0.saturating_add(1)));
-    true
 }
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{ClientId, ClientProfile, PublicKey};
+    use selex_types::{ClientId, ClientProfile, PublicKey, SessionId};
 
     use super::*;
 
@@ -223,7 +218,7 @@ mod tests {
         let record = ClientRecord { session_floor, ..ClientRecord::new(profile) };
         let find_in = |session| {
             let id = RequestId { client: ClientId(1), session, number: RequestNumber(0) };
-            find_in_session(&record, id, Digest::ZERO)
+            find_in_session(&record, id, Digest::ZERO, Revision::CURRENT)
         };
         assert!(matches!(
             find_in(SessionId(time.0)),

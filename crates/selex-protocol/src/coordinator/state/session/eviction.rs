@@ -1,0 +1,185 @@
+//! Which of a client's sessions a request evicts, and what is known about them afterwards.
+//!
+//! Only its session has the outcome of an *unrepeatable* request: a write without an idempotency
+//! key. Sessions with such a reply are therefore evicted last.
+
+use std::cell::LazyCell;
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use selex_types::{
+    Answer, ClientRecord, RequestId, RequestNumber, Revision, Session, SessionEviction, SessionId,
+    SessionRules, Timestamp,
+};
+
+// These affect checkpoints, so other values need a new revision.
+/// How long an idle session keeps an unrepeatable reply, within the other limits.
+const UNREPEATABLE_REPLY_TTL: Duration = Duration::from_secs(3600);
+/// Such sessions may hold the quota divided by this, while the client needs it.
+const IDLE_QUOTA_DIVISOR: u64 = 4;
+/// The requests that are exempt from the quota may raise a client's replies to this multiple of it.
+const MAX_QUOTA_MULTIPLE: u64 = 2;
+
+/// The latest records of evictions are kept whatever their age.
+const MIN_EVICTION_RECORD_COUNT: usize = 256;
+
+/// Why a session may be evicted. The least one is evicted first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Idle,
+    LargeAndIdle(Reverse<u64>),
+    UnrepeatableAndIdle,
+    Active,
+    UnrepeatableAndActive,
+}
+
+/// Evicts sessions for one request of the session `current`, which is ordered at `time`.
+pub(super) struct Evictor<'a> {
+    pub rules: &'a SessionRules,
+    pub current: SessionId,
+    pub quota: u64,
+    /// What the request's reply needs of `quota`, unless it is exempt.
+    pub required_bytes: Option<u64>,
+    pub time: Timestamp,
+}
+
+impl Evictor<'_> {
+    /// Returns whether the quota has `required_bytes` afterwards.
+    pub fn evict_sessions(&self, record: &mut ClientRecord, revision: Revision) -> bool {
+        self.prune_eviction_records(record);
+        loop {
+            let byte_count: u64 =
+                record.sessions.iter().map(|(_, session)| session.reserved_bytes).sum();
+            let lacks_bytes =
+                self.required_bytes.is_some_and(|required| byte_count + required > self.quota);
+            match self.select_session(record, byte_count, lacks_bytes, revision) {
+                Some(id) => self.evict_session(record, id),
+                None => return !lacks_bytes,
+            }
+        }
+    }
+
+    fn select_session(
+        &self,
+        record: &ClientRecord,
+        byte_count: u64,
+        lacks_bytes: bool,
+        revision: Revision,
+    ) -> Option<SessionId> {
+        let is_over_base = record.sessions.len() > self.rules.base_count as usize;
+        if !is_over_base && !lacks_bytes {
+            return None;
+        }
+        let is_over_count = record.sessions.len() > self.rules.max_count as usize;
+        // Short-lived processes leave many sessions, which must not displace one that is in use.
+        let exceeds = |max_bytes| is_over_base && (is_over_count || byte_count > max_bytes);
+        let is_idle = |session: &Session| session.last_used <= self.get_idle_before();
+        let is_protected = |session: &Session| {
+            revision >= Revision::R3
+                && session.unrepeatable_count > 0
+                && self.time < session.last_used + UNREPEATABLE_REPLY_TTL
+        };
+        let is_over_idle_share = LazyCell::new(|| {
+            let sessions = record.sessions.iter().map(|(_, session)| session);
+            let sessions = sessions.filter(|session| is_idle(session) && is_protected(session));
+            sessions.map(|session| session.reserved_bytes).sum::<u64>()
+                > self.quota / IDLE_QUOTA_DIVISOR
+        });
+        let rank_session = |session: &Session| match (is_idle(session), is_protected(session)) {
+            (true, false) => Some(Rank::Idle),
+            (true, true) if (lacks_bytes || byte_count > self.quota) && *is_over_idle_share => {
+                Some(Rank::LargeAndIdle(Reverse(session.reserved_bytes)))
+            }
+            (true, true) => is_over_count.then_some(Rank::UnrepeatableAndIdle),
+            (false, false) => exceeds(self.quota).then_some(Rank::Active),
+            (false, true) => {
+                exceeds(MAX_QUOTA_MULTIPLE * self.quota).then_some(Rank::UnrepeatableAndActive)
+            }
+        };
+        let others = record.sessions.iter().filter(|&(id, _)| id != self.current);
+        let ranked = others
+            .filter_map(|(id, session)| Some((rank_session(session)?, session.last_used, id)));
+        ranked.min().map(|(_, _, id)| id)
+    }
+
+    fn get_idle_before(&self) -> Timestamp {
+        Timestamp(self.time.0.saturating_sub(u64::from(self.rules.min_idle_ms) * 1000))
+    }
+
+    fn evict_session(&self, record: &mut ClientRecord, id: SessionId) {
+        let session = record.sessions.remove(id).expect("the session was just selected");
+        let last_number = session.replies.iter().next_back().map(|(number, _)| number.0);
+        // If the last number is `u64::MAX`, none is unused.
+        let first_unused =
+            last_number.map_or(Some(session.acknowledged.0), |last| last.checked_add(1));
+        record.eviction_record_floor.get_or_insert(record.session_floor);
+        match first_unused.map(RequestNumber) {
+            Some(first_unused) => record.evictions.push_back(SessionEviction {
+                session: id,
+                first_unused,
+                time: self.time,
+            }),
+            None => raise_record_floor(record, id),
+        }
+        record.session_floor = record.session_floor.max(SessionId(id.0.saturating_add(1)));
+    }
+
+    fn prune_eviction_records(&self, record: &mut ClientRecord) {
+        while record.evictions.len() > MIN_EVICTION_RECORD_COUNT {
+            let is_full = record.evictions.len() > 4 * self.rules.max_count as usize;
+            let is_pruned =
+                |oldest: &mut SessionEviction| is_full || oldest.time < self.get_idle_before();
+            let Some(oldest) = record.evictions.pop_front_if(is_pruned) else { return };
+            raise_record_floor(record, oldest.session);
+        }
+    }
+}
+
+/// Records that `session` is evicted, and absent from [`ClientRecord::evictions`].
+fn raise_record_floor(record: &mut ClientRecord, session: SessionId) {
+    let next = SessionId(session.0.saturating_add(1));
+    record.eviction_record_floor = record.eviction_record_floor.max(Some(next));
+}
+
+/// Answers a request whose session is not open, and can no longer be opened.
+pub(super) fn answer_below_floor(record: &ClientRecord, id: RequestId) -> Answer {
+    let is_unordered =
+        match record.evictions.iter().rfind(|eviction| eviction.session == id.session) {
+            Some(eviction) => id.number >= eviction.first_unused,
+            // The session was never opened, if its eviction would be on record.
+            None => record.eviction_record_floor.is_some_and(|floor| id.session >= floor),
+        };
+    if is_unordered { Answer::SessionClosed } else { Answer::SessionExpired }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{ClientId, ClientTemplate, PublicKey, Rules};
+
+    use super::*;
+
+    #[test]
+    fn evicted_session_whose_record_is_pruned_is_not_taken_for_an_unopened_one() {
+        let mut record =
+            ClientRecord::new(ClientTemplate::administrator().into_profile(PublicKey([0; 32])));
+        let rules = &Rules::UNVERSIONED.sessions;
+        for index in 1..=1000 {
+            let (current, time) = (SessionId(2 * index), Timestamp(index * 60_000_000));
+            let session = record.sessions.get_or_insert_with(current, Session::default);
+            (session.last_used, session.acknowledged) = (time, RequestNumber(1));
+            let evictor = Evictor { rules, current, quota: 0, required_bytes: None, time };
+            evictor.evict_sessions(&mut record, Revision::CURRENT);
+        }
+        let get_answer = |session| {
+            let id = RequestId {
+                client: ClientId(0),
+                session: SessionId(session),
+                number: RequestNumber(0),
+            };
+            answer_below_floor(&record, id)
+        };
+        assert!(record.evictions.len() <= MIN_EVICTION_RECORD_COUNT + 1);
+        assert!((1..900).all(|index| get_answer(2 * index) == Answer::SessionExpired));
+        assert_eq!([3, 1799].map(get_answer), [Answer::SessionExpired, Answer::SessionClosed]);
+    }
+}

@@ -35,6 +35,11 @@ FINAL_READ_INTERVAL_S = 0.0005
 ATTEMPT_TIMEOUT_S = 0.5
 # The shortest ones end while the request is being ordered, also without a fault.
 ABANDONMENT_TIMEOUTS_S = (0.005, 0.02, 0.05, 0.3, 1.5)
+# These abandoned calls end through a cancellation or a disconnect, long before their timeout.
+CANCELLED_SHARE = 0.3
+CANCELLED_CALL_TIMEOUT_S = 30
+# Through a slow link, it may instead be as long as the call was.
+CANCELLED_REQUEST_LIFETIME_S = 1
 
 
 class Traffic:
@@ -162,7 +167,17 @@ class Traffic:
         timeout_s, call.attempt_count = self.generator.choice(ABANDONMENT_TIMEOUTS_S), 1
         if call.route == "command":
             timeout_s = math.ceil(timeout_s)
-        outcome = await self._prepare_attempt(call)(timeout_s)
+        attempt, started_at = self._prepare_attempt(call), time.monotonic()
+        if call.route == "command" or self.generator.random() >= CANCELLED_SHARE:
+            outcome = await attempt(timeout_s)
+        else:
+            try:
+                outcome = await asyncio.wait_for(attempt(CANCELLED_CALL_TIMEOUT_S), timeout_s)
+            except TimeoutError:
+                # The event loop closes a socket in its next iteration.
+                await asyncio.sleep(0)
+                timeout_s = max(CANCELLED_REQUEST_LIFETIME_S, time.monotonic() - started_at)
+                outcome = "disconnected"
         if isinstance(outcome, str):
             # Only these failures can be reported before the timeout has ended.
             is_early = outcome in ("overloaded", "disconnected") or call.route == "command"

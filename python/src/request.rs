@@ -1,6 +1,5 @@
 //! A prepared request, and the JSON form of its outcome.
 
-use selex_types::Failure;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -32,28 +31,16 @@ impl Request {
             }
             Err(error) => error,
         };
-        let CallError::Rejected(Rejection::Failed { sequence, failure }) = error else {
+        let CallError::Rejected(Rejection::Failed { sequence, failure }) = &error else {
             return encode_error(&error);
         };
-        if failure == Failure::IdempotencyKeyQuotaExceeded {
-            // The key has no outcome yet, so a later call with it may take effect.
-            let message = failure.to_string();
-            return json!({"error": "overloaded", "message": message, "sequence": null})
-                .to_string();
-        }
-        let message = format!("rejected: {}", self.codec.describe_failure(&self.payload, &failure));
-        json!({"error": "rejected", "message": message, "sequence": sequence}).to_string()
+        let code = error.get_code();
+        let message = format!("{code}: {}", self.codec.describe_failure(&self.payload, failure));
+        json!({"error": code, "message": message, "sequence": sequence}).to_string()
     }
 }
 
 /// Encodes an error that has no sequence number.
 pub fn encode_error(error: &CallError) -> String {
-    let kind = match error {
-        CallError::Rejected(_) => "rejected",
-        CallError::Unauthorized { .. } => "unauthorized",
-        CallError::Expired { .. } => "expired",
-        CallError::Overloaded { .. } => "overloaded",
-        CallError::OutcomeUnknown(_) => "outcome_unknown",
-    };
-    json!({"error": kind, "message": error.to_string(), "sequence": null}).to_string()
+    json!({"error": error.get_code(), "message": error.to_string(), "sequence": null}).to_string()
 }

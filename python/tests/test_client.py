@@ -1,7 +1,6 @@
 """The Python package against a running cluster."""
 
 import asyncio
-import contextlib
 import os
 import pickle
 import re
@@ -190,15 +189,11 @@ def test_key_keeps_its_rejection_in_any_notation(client: selex.Client) -> None:
         client.call({**deposit, "amount": "1.0"}, idempotency_key='"late"')
 
 
-def test_key_past_the_quota_is_not_reported_as_rejected(cluster: Cluster) -> None:
+def test_rejected_shared_writes_do_not_use_up_the_key_quota(cluster: Cluster) -> None:
     update = {"operation": "update_prices", "prices": [{"instrument": "absent", "price": 1}]}
-    key_path = cluster.get_key_path("prices")
-    with (
-        selex.Client(cluster.directory, key_path) as client,
-        pytest.raises(selex.OverloadedError, match="quota of idempotency keys"),
-    ):
-        for number in range(1000):
-            with contextlib.suppress(selex.RejectedError):
+    with selex.Client(cluster.directory, cluster.get_key_path("prices")) as client:
+        for number in range(400):
+            with pytest.raises(selex.RejectedError, match="absent"):
                 client.call(update, idempotency_key=str(number))
 
 

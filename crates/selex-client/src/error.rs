@@ -54,6 +54,22 @@ impl CallError {
         }
     }
 
+    /// Returns the name of the outcome, for interfaces in other languages.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            // The key has no outcome yet, so a later call with it may take effect.
+            Self::Rejected(Rejection::Failed {
+                failure: Failure::IdempotencyKeyQuotaExceeded,
+                ..
+            })
+            | Self::Overloaded { .. } => "overloaded",
+            Self::Rejected(_) => "rejected",
+            Self::Unauthorized { .. } => "unauthorized",
+            Self::Expired { .. } => "expired",
+            Self::OutcomeUnknown(_) => "outcome_unknown",
+        }
+    }
+
     /// Returns whether the error proves that the request changed nothing.
     pub fn is_final(&self) -> bool {
         !matches!(self, Self::Overloaded { .. } | Self::OutcomeUnknown(_))
@@ -183,4 +199,18 @@ pub enum QueryError {
         /// The replica that was queried.
         replica: ReplicaId,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_past_the_quota_is_not_reported_as_rejected() {
+        let get_code = |failure| {
+            CallError::from(Rejection::Failed { sequence: Sequence(1), failure }).get_code()
+        };
+        let codes = [Failure::IdempotencyKeyQuotaExceeded, Failure::Aborted].map(get_code);
+        assert_eq!(codes, ["overloaded", "rejected"]);
+    }
 }

@@ -165,3 +165,12 @@ fn export_imports_with_shocks_in_one_direction_or_none() {
     assert_eq!((book.portfolios.len(), book.margins.len()), (3, 1));
     assert!(book.warnings.contains("portfolio 9 has no margin"), "{}", book.warnings);
 }
+
+#[test]
+fn export_imports_with_a_counterparty_that_a_restore_omitted() {
+    let text = "portfolio,instrument,quantity,trade_id,lot_kind,counterparty\n7,0,5,T,cleared,39\n";
+    assert_error(import_file("positions.csv", text), "it has no row in portfolios.csv");
+    let book = import_export(3, "logic_version = 1", &[("positions.csv", text.as_bytes())]);
+    let expected = LotKind::Cleared(selex_types::ObjectId(39));
+    assert_eq!(book.unwrap().portfolios["7"].lots[0].kind, expected);
+}

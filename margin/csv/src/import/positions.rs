@@ -81,7 +81,10 @@ impl<'a> PositionParser<'a> {
                 "only an export has such lots; remove the row, or keep the export's manifest",
             ),
             Some(Cleared(_)) => match get_portfolio_object(&counterparty.parse_name()?) {
-                object if self.portfolios.objects.contains(&object) => Some(Cleared(object)),
+                // A restore may have omitted a lost counterparty from the exporting cluster.
+                object if self.is_export || self.portfolios.objects.contains(&object) => {
+                    Some(Cleared(object))
+                }
                 _ => counterparty.reject_with("it has no row in ", PORTFOLIOS.file_name),
             },
             Some(kind) if counterparty.is_empty() => Some(kind),

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use selex_client::{Client, ClientOptions, Identity};
 use selex_config::{ADMINISTRATOR_NAME, ClientKey, ClusterConfig, ClusterDirectory};
 use selex_operations::RemoteCluster;
-use selex_types::Sequence;
-use tokio::time::{Instant, sleep_until};
+use selex_types::{AdminCommand, Sequence};
 
 #[derive(clap::Args)]
 pub struct ClusterArgument {
@@ -68,29 +68,16 @@ pub struct AdministratorArguments {
 }
 
 impl AdministratorArguments {
-    /// Returns the highest sequence that f + 1 replicas report. Retries until `timeout`.
+    /// Returns a sequence above that of every request accepted so far, by ordering a command that
+    /// changes nothing. Replicas' reports give no such bound, since f + 1 of them can be outdated.
     pub async fn get_latest_sequence(&self) -> anyhow::Result<Sequence> {
         let connection = Connection::open(self.cluster.get_directory(), self.get_timeout())?;
-        // With fewer reports, faulty replicas could understate the sequence.
-        let required_count = connection.cluster.membership.quorums().strong();
-        let deadline = Instant::now() + self.get_timeout();
-        let mut attempt_timeout = Duration::from_secs(1);
-        loop {
-            let attempt_deadline = Instant::now() + attempt_timeout;
-            let status = connection.client.get_cluster_status(attempt_timeout).await;
-            let report_count =
-                status.replicas.iter().filter(|report| report.status.is_some()).count();
-            if report_count >= required_count {
-                return Ok(status.applied_sequence.expect("2f + 1 reports establish a sequence"));
-            }
-            anyhow::ensure!(
-                attempt_deadline < deadline,
-                "{report_count} replicas reported their latest request, and {required_count} are \
-                 needed; start them"
-            );
-            sleep_until(attempt_deadline).await;
-            attempt_timeout = (2 * attempt_timeout).min(deadline - attempt_deadline);
-        }
+        let ClientKey { client, key } = self.load_key()?;
+        let identity = Identity::new(connection.cluster.id, client, key);
+        let command =
+            AdminCommand::UpdateClient { client, roles: None, weight: None, object_quota: None };
+        let result = connection.client.call_admin(&identity, command).await;
+        Ok(result.context("the cluster did not confirm its latest request")?.sequence)
     }
 
     pub fn connect(&self) -> anyhow::Result<RemoteCluster> {
@@ -128,20 +115,20 @@ pub struct CheckpointArguments {
     /// The directory to create
     #[arg(long, value_name = "DIR")]
     pub output: PathBuf,
-    /// Wait for a checkpoint that includes the request with this sequence number [default: the
-    /// latest that the replicas report]
+    /// Wait for a checkpoint that includes the request with this sequence number [default: all
+    /// that were accepted before this command]
     #[arg(long, value_name = "SEQUENCE")]
     min_sequence: Option<Sequence>,
 }
 
 impl CheckpointArguments {
-    /// Returns `min_sequence`, or by default the highest sequence that f + 1 replicas report.
+    /// Returns `min_sequence`, or by default one that follows every accepted request.
     pub async fn resolve_min_sequence(&self) -> anyhow::Result<Sequence> {
         match self.min_sequence {
             Some(sequence) => Ok(sequence),
             None => self.administrator.get_latest_sequence().await.map_err(|error| {
                 anyhow::anyhow!(
-                    "{error:#}, or pass --min-sequence 0 to accept a checkpoint of any age"
+                    "{error:#}; pass --min-sequence 0 to accept a checkpoint of any age"
                 )
             }),
         }

@@ -1,14 +1,15 @@
 //! `selex replace`: gives a replica's slot to a new machine with a new key and an empty disk.
 //!
 //! The new key is on disk before the change is ordered, and the new `cluster.toml` is written only
-//! once the change is in force. So the command can be repeated after any failure.
+//! once the change is in force. So the command can be repeated after any failure, and an output
+//! with that file belongs to a finished replacement.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use selex_client::{CallError, Client, Identity};
-use selex_config::{ADMINISTRATOR_NAME, ClusterConfig, ClusterDirectory, read_toml};
+use selex_config::{ADMINISTRATOR_NAME, ClusterConfig, ClusterDirectory, ProcessId, read_toml};
 use selex_replica::{StagingDirectory, Topology};
 use selex_types::{AdminCommand, Member, Membership, ReplicaId};
 
@@ -48,39 +49,28 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let directory = arguments.cluster.get_directory();
         let (connection, identity) = arguments.caller.connect(directory, ADMINISTRATOR_NAME)?;
         let Connection { client, directory, cluster } = &connection;
-        let (replica, member_path) = (arguments.replica, arguments.output.join(MEMBER_FILE_NAME));
+        let (replica, output_directory) =
+            (arguments.replica, ClusterDirectory::new(&arguments.output));
         cluster.get_member(replica)?;
-        let is_repeated = member_path.exists();
-        if !is_repeated {
-            create_output(&arguments, cluster)?;
-        }
-        let output_directory = ClusterDirectory::new(&arguments.output);
-        if let Ok(existing) = output_directory.load_cluster() {
-            let path = arguments.output.display();
-            ensure!(
-                existing.id == cluster.id,
-                "{path} belongs to another cluster; choose a new --output"
-            );
-        }
-        let member: Member = read_toml(&member_path)?;
-        // A repeated command cannot tell this refusal from that for its own earlier attempt.
-        let mut next = cluster.membership.clone();
-        next.members[replica.index()] = member.clone();
-        next.validate()
-            .map_err(anyhow::Error::msg)
-            .context("delete --output before you try again")?;
-        let command = if arguments.force {
-            AdminCommand::ForceReplaceReplica { replica, member: member.clone() }
+        let member = if arguments.output.join(MEMBER_FILE_NAME).exists() {
+            let member = load_unfinished_output(&arguments, cluster)?;
+            // If the change is in force, ordering may need the new replica, which needs the output.
+            if wait_for_member(client, replica, &member, STATUS_TIMEOUT).await.is_err() {
+                check_other_replicas(client, &arguments).await?;
+                order_replacement(client, &identity, &arguments, &member, true).await?;
+            }
+            member
         } else {
-            check_other_replicas(client, replica).await?;
-            AdminCommand::ReplaceReplica { replica, member: member.clone() }
+            check_other_replicas(client, &arguments).await?;
+            let member = create_output(&arguments, cluster)?;
+            order_replacement(client, &identity, &arguments, &member, false).await?;
+            member
         };
-        order_replacement(client, &identity, command, is_repeated).await?;
-        let membership = wait_for_member(client, replica, &member).await?;
+        let membership = wait_for_member(client, replica, &member, ACTIVATION_TIMEOUT).await?;
         let (epoch, output) = (membership.epoch, arguments.output.display());
         let cluster = ClusterConfig { membership, ..cluster.clone() };
-        output_directory.save_cluster(&cluster)?;
         directory.save_cluster(&cluster)?;
+        output_directory.save_cluster(&cluster)?;
         println!(
             "Replica {replica} has a new key from epoch {epoch} on. The old one counts for nothing."
         );
@@ -91,7 +81,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-fn create_output(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Result<()> {
+fn load_topology(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Result<Topology> {
     let expected = cluster.membership.members.len();
     let topology = match &arguments.hosts {
         Some(path) => Topology::load_host_list(path)?,
@@ -99,16 +89,73 @@ fn create_output(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Resu
     };
     let actual = topology.replicas.len();
     ensure!(actual == expected, "the host list has {actual} replicas; the cluster has {expected}");
+    Ok(topology)
+}
+
+fn create_output(arguments: &Arguments, cluster: &ClusterConfig) -> anyhow::Result<Member> {
+    let topology = load_topology(arguments, cluster)?;
     let staging = StagingDirectory::create(&arguments.output)?;
     let directory = staging.directory();
     let member = topology.replicas[arguments.replica.index()].save(directory, arguments.replica)?;
+    validate_member(cluster, arguments.replica, &member)?;
     std::fs::write(directory.path().join(MEMBER_FILE_NAME), toml::to_string(&member)?)?;
     staging.publish()?;
-    Ok(())
+    Ok(member)
+}
+
+/// Returns the member of an existing output, if an unfinished command with the same arguments wrote it.
+fn load_unfinished_output(
+    arguments: &Arguments,
+    cluster: &ClusterConfig,
+) -> anyhow::Result<Member> {
+    let (replica, path) = (arguments.replica, arguments.output.display());
+    let directory = ClusterDirectory::new(&arguments.output);
+    if directory.get_cluster_path().exists() {
+        ensure!(
+            directory.load_cluster()?.id == cluster.id,
+            "{path} belongs to another cluster; choose a new --output"
+        );
+        bail!(
+            "{path} belongs to a replacement that finished earlier, so nothing was changed; \
+             choose a new --output for another one"
+        );
+    }
+    let member: Member = read_toml(&arguments.output.join(MEMBER_FILE_NAME))?;
+    // A repeated command cannot tell the cluster's refusal from that for its own earlier attempt.
+    validate_member(cluster, replica, &member).with_context(|| {
+        format!("{path} is invalid or for another replica; choose a new --output")
+    })?;
+    ensure!(
+        directory.get_settings_path(ProcessId::coordinator(replica)).exists(),
+        "{path} is for another replica than {replica}; choose a new --output"
+    );
+    if let Some(hosts_path) = &arguments.hosts {
+        let expected = &load_topology(arguments, cluster)?.replicas[replica.index()];
+        ensure!(
+            expected.is_saved_as(&directory, replica, &member)?,
+            "{path} is for other machines or keys than {} has for replica {replica}; choose a new --output",
+            hosts_path.display()
+        );
+    }
+    Ok(member)
+}
+
+fn validate_member(
+    cluster: &ClusterConfig,
+    replica: ReplicaId,
+    member: &Member,
+) -> anyhow::Result<()> {
+    let mut next = cluster.membership.clone();
+    next.members[replica.index()] = member.clone();
+    next.validate().map_err(anyhow::Error::msg)
 }
 
 /// The state machine refuses too, but learns of a fault only once it has led to a demotion.
-async fn check_other_replicas(client: &Client, replica: ReplicaId) -> anyhow::Result<()> {
+async fn check_other_replicas(client: &Client, arguments: &Arguments) -> anyhow::Result<()> {
+    if arguments.force {
+        return Ok(());
+    }
+    let replica = arguments.replica;
     let status = client.get_cluster_status(STATUS_TIMEOUT).await;
     let others = status.replicas.iter().filter(|report| report.replica != replica);
     let faulty: Vec<u8> =
@@ -124,9 +171,15 @@ async fn check_other_replicas(client: &Client, replica: ReplicaId) -> anyhow::Re
 async fn order_replacement(
     client: &Client,
     identity: &Identity,
-    command: AdminCommand,
+    arguments: &Arguments,
+    member: &Member,
     is_repeated: bool,
 ) -> anyhow::Result<()> {
+    let (replica, member) = (arguments.replica, member.clone());
+    let command = match arguments.force {
+        true => AdminCommand::ForceReplaceReplica { replica, member },
+        false => AdminCommand::ReplaceReplica { replica, member },
+    };
     match client.call_admin(identity, command).await {
         Ok(accepted) => {
             println!("Ordered at sequence {}; waiting for the new epoch.", accepted.sequence)
@@ -149,11 +202,12 @@ async fn wait_for_member(
     client: &Client,
     replica: ReplicaId,
     member: &Member,
+    timeout: Duration,
 ) -> anyhow::Result<Membership> {
     let mut memberships = client.watch_membership();
     let activation = memberships.wait_for(|current| current.get_member(replica) == Some(member));
-    let membership = tokio::time::timeout(ACTIVATION_TIMEOUT, activation).await.with_context(|| {
-        format!("no new epoch within {ACTIVATION_TIMEOUT:?}; repeat the command with the same --output")
+    let membership = tokio::time::timeout(timeout, activation).await.with_context(|| {
+        format!("no new epoch within {timeout:?}; repeat the command with the same --output")
     })?;
     Ok(membership?.clone())
 }

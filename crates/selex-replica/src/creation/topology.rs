@@ -158,6 +158,25 @@ impl ReplicaTopology {
         embedded.chain(separate).map(create_worker).collect()
     }
 
+    /// Returns whether `member` and its workers in `directory` have these addresses and given keys.
+    pub fn is_saved_as(
+        &self,
+        directory: &ClusterDirectory,
+        replica: ReplicaId,
+        member: &Member,
+    ) -> anyhow::Result<bool> {
+        let workers = directory.load_replica(replica)?.workers;
+        let mut is_same = (&self.peer_address, &self.client_address)
+            == (&member.peer_address, &member.client_address)
+            && self.key.is_none_or(|key| key == member.key)
+            && self.workers.len() == workers.len();
+        for (expected, actual) in self.workers.iter().zip(workers) {
+            is_same &= expected.key.is_none_or(|key| key == actual.key)
+                && expected.settings.address == directory.load_worker(replica, actual.id)?.address;
+        }
+        Ok(is_same)
+    }
+
     /// Writes the settings and keys of the replica's processes, and returns it as a member.
     pub fn save(&self, directory: &ClusterDirectory, replica: ReplicaId) -> anyhow::Result<Member> {
         let mut settings = ReplicaSettings { workers: Vec::new(), ..self.settings.clone() };

@@ -1,9 +1,10 @@
 //! Changes to the client registry and the membership.
 
-use selex_types::{ReplicaId, SecretKey};
+use selex_client::{Client, ClientOptions};
+use selex_types::{AdminCommand, ClientId, ReplicaId, SecretKey};
 
 use crate::common::deposits::Deposits;
-use crate::common::{Workspace, wait_until};
+use crate::common::{TIMEOUT, Workspace, wait_until};
 
 #[test]
 fn clients_are_added_revoked_and_rekeyed() {
@@ -102,7 +103,76 @@ fn mistaken_replacements_are_refused_and_stop_nothing() {
     workspace.wait_until_healthy();
     cluster.kill(ReplicaId(2)).unwrap();
     workspace.assert_error("replace --replica 1 --output new", "replicas [2] are faulty");
+    assert!(!workspace.get_path("new").exists());
     workspace.call_operation("get_margin 0");
     cluster.check_processes().unwrap();
     assert_eq!(workspace.get_status()["epoch"], 0);
+}
+
+#[test]
+fn replacement_refuses_the_output_of_another_replacement() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    workspace.wait_until_healthy();
+    workspace.run_command("replace --replica 3 --output new");
+    workspace.assert_error("replace --replica 3 --output new", "finished earlier");
+
+    // An interrupted command has not written this file.
+    std::fs::remove_file(workspace.get_path("new/cluster.toml")).unwrap();
+    workspace.assert_error("replace --replica 2 --output new --force", "another replica");
+    let hosts = "[[replicas]]\ncoordinator = \"127.0.0.9\"\n".repeat(4);
+    std::fs::write(workspace.get_path("hosts.toml"), hosts).unwrap();
+    workspace.assert_error("replace --replica 3 --output new --hosts hosts.toml", "other machines");
+    assert_eq!(workspace.get_status()["epoch"], 1);
+}
+
+#[test]
+fn interrupted_replacement_is_completed_while_the_cluster_needs_the_new_replica() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    let initial_config = workspace.get_directory().load_cluster().unwrap();
+    cluster.kill(ReplicaId(2)).unwrap();
+    workspace.run_command("replace --replica 3 --output new --force");
+    std::fs::remove_file(workspace.get_path("new/cluster.toml")).unwrap();
+    workspace.get_directory().save_cluster(&initial_config).unwrap();
+    workspace.run_command("replace --replica 3 --output new");
+    let _replacement = workspace.start_process("replica --cluster new --replica 3");
+    workspace.call_operation("get_market");
+}
+
+#[test]
+fn client_list_and_backup_after_a_crash_of_all_include_the_last_accepted_write() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut cluster = workspace.start_cluster();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let directory = workspace.get_directory();
+    let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+    let client = Client::open(directory.path(), options).unwrap();
+    let identity = client.load_identity(&directory.get_client_key_path("administrator")).unwrap();
+    let replicas = [0, 1, 2, 3].map(ReplicaId);
+    for weight in 1001..1005 {
+        // The write must be the first after a checkpoint.
+        workspace.wait_for_status("a checkpoint", |status| {
+            status["faulty_count"] == 0 && status["stable_sequence"] == status["applied_sequence"]
+        });
+        let update = AdminCommand::UpdateClient {
+            client: ClientId(100),
+            roles: None,
+            weight: Some(weight),
+            object_quota: None,
+        };
+        let accepted = runtime.block_on(client.call_admin(&identity, update)).unwrap();
+        replicas.into_iter().for_each(|replica| cluster.pause(replica).unwrap());
+        replicas.into_iter().for_each(|replica| cluster.kill(replica).unwrap());
+        replicas.into_iter().for_each(|replica| cluster.restart(replica).unwrap());
+        let output = format!("backup-{weight}");
+        std::thread::scope(|scope| {
+            scope.spawn(|| workspace.run_command(&format!("backup --output {output}")));
+            let listing = workspace.run_command("client list --json");
+            assert!(listing.contains(&format!("\"weight\":{weight}")), "no weight is {weight}");
+        });
+        let backup = selex_operations::Backup::open(&workspace.get_path(output), None).unwrap();
+        assert!(backup.checkpoint().snapshot.position().sequence >= accepted.sequence);
+    }
 }

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use selex_types::{ControlState, DemotionRules, FaultKind, ReplicaRecord, Report, Timestamp};
+use selex_types::{
+    ControlState, DemotionRules, FaultKind, ReplicaId, ReplicaRecord, Report, Timestamp,
+};
 
 /// Returns whether ordering `report` at `time` would change the state.
 pub(crate) fn is_report_effective(
@@ -49,6 +51,17 @@ pub(super) fn apply_report(control: &mut ControlState, report: &Report, time: Ti
         }
     }
     set_demotion(&rules, &mut control.replicas[report.subject.index()], report.fault, time);
+}
+
+/// Removes what is recorded about and by the slot's former member. The new one holds nothing, so it
+/// is demoted like a silent one until its repair ends, unless f other replicas are demoted.
+pub(super) fn demote_new_member(control: &mut ControlState, replica: ReplicaId, time: Timestamp) {
+    control.replicas.iter_mut().for_each(|record| _ = record.reports.remove(&replica));
+    let has_capacity =
+        control.get_demoted().without(replica).len() < control.membership.quorums().max_faults();
+    let demotion = has_capacity.then_some(FaultKind::Silent);
+    control.replicas[replica.index()] =
+        ReplicaRecord { demotion, changed_at: time, ..ReplicaRecord::default() };
 }
 
 fn set_demotion(

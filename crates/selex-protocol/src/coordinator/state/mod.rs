@@ -209,7 +209,13 @@ impl ReplicatedState {
         let next_height = self.position.height.next();
         let next_membership = &mut self.control.next_membership;
         if let Some(membership) = next_membership.take_if(|next| next.first_height <= next_height) {
+            let retained = membership.find_common_replicas(&self.control.membership);
             self.control.membership = membership;
+            if self.control.rules.revision >= Revision::R3 {
+                for replica in self.control.membership.quorums().all().difference(retained).iter() {
+                    demotion::demote_new_member(&mut self.control, replica, self.position.time);
+                }
+            }
         }
         let interval = Duration::from_millis(self.control.parameters.checkpoint_interval_ms.into());
         if self.position.time < self.last_cut_time + interval

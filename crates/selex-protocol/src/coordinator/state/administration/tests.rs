@@ -2,10 +2,11 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use selex_types::{
     CLIENT_PARTITION_COUNT, ClientTable, ExecutionMode, FaultKind, Membership, Parameters,
-    SecretKey, encode,
+    SecretKey, Sequence, Snapshot, Timestamp, encode,
 };
 
 use super::*;
+use crate::coordinator::state::ReplicatedState;
 
 const ADMINISTRATOR: ClientId = ClientId(0);
 /// The identity, a point of order 4, and an encoding of no point.
@@ -92,6 +93,28 @@ fn replacement_beyond_the_tolerated_faults_must_be_forced() {
         state.control.replicas[2].demotion = Some(FaultKind::Silent);
         state.assert_refused(replace(ReplicaId(1)), "replicas [2] are faulty");
         assert_eq!(state.apply_command(ADMINISTRATOR, &command), Ok(()));
+    }
+}
+
+#[test]
+fn new_member_counts_as_faulty_from_its_first_block_without_the_record_of_the_old_one() {
+    for old_demotion in [None, Some(FaultKind::WrongOutcome)] {
+        let replace = |slot| AdminCommand::ReplaceReplica {
+            replica: ReplicaId(slot),
+            member: create_member(9 + slot),
+        };
+        let mut state = State::new();
+        state.control.replicas[1].demotion = old_demotion;
+        state.control.replicas[0].reports.insert(ReplicaId(1), Timestamp(1));
+        state.apply_command(ADMINISTRATOR, &replace(1)).unwrap();
+        let genesis = Snapshot::create_genesis(state.control, Sequence(0), [], []);
+        let mut replicated = ReplicatedState::decode(genesis.into()).unwrap();
+        replicated.position.height = Height(MEMBERSHIP_ACTIVATION_DELAY);
+        replicated.end_block();
+        state.control = replicated.control;
+        state.assert_refused(replace(2), "replicas [1] are faulty");
+        assert_eq!(state.control.replicas[1].demotion, Some(FaultKind::Silent));
+        assert!(state.control.replicas[0].reports.is_empty());
     }
 }
 

@@ -178,7 +178,7 @@ impl Gateway {
     params(
         (
             "Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
-            description = "Repeats of a request with the same key within 24 hours execute once, and get the same outcome. Reuse for another first object is not detected."
+            description = "Repeats of a request with the same key within 24 hours execute once, and get the same outcome."
         ),
         (
             "Request-Timeout" = Option<f64>, Header, nullable = false,

@@ -138,8 +138,8 @@ fn backup_of_separate_workers_is_restored_onto_a_host_list() {
     let host_list = format!("[defaults]\nfirst_port = {}\n{replicas}", allocate_ports(16).unwrap());
     fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
     let sources = "--backup backup --archive archive --source-cluster source";
-    workspace.run_command(&format!("restore {sources} --until-sequence 2 --hosts hosts.toml"));
-    workspace.assert_error("load --replica 0 --backup backup", "restored to request 2");
+    workspace.run_command(&format!("restore {sources} --until-sequence 3 --hosts hosts.toml"));
+    workspace.assert_error("load --replica 0 --backup backup", "restored to request 3");
     for replica in 0..4 {
         workspace.run_command(&format!("load --replica {replica} {sources}"));
     }
@@ -162,7 +162,7 @@ fn archive_spans_a_replacement_and_a_restart_of_all_replicas() {
     drop(archiver);
     complete_archive(&workspace);
     let output = workspace.run_command("audit --archive archive --backup backup");
-    assert!(output.contains("Verified 4 requests") && output.contains("Executed 2"), "{output}");
+    assert!(output.contains("Verified 5 requests") && output.contains("Executed 2"), "{output}");
 
     let sequence = &make_deposit(&workspace)["sequence"];
     wait_until("a later checkpoint on every replica", || {
@@ -285,7 +285,8 @@ fn restore_applies_the_archive_up_to_any_request_and_history_prints_it() {
     drop(cluster);
     destroy_replicas(&workspace);
 
-    let lines = read_history(&workspace, "");
+    let mut lines = read_history(&workspace, "");
+    assert_eq!(lines.remove(0)["command"]["command"], "update_client", "the backup's request");
     assert_eq!(lines.len(), 8);
     assert_eq!(lines[0]["reply"]["margin"], deposit["margin"]);
     assert_eq!(lines[1]["repeats_sequence"], deposit["sequence"]);
@@ -295,16 +296,16 @@ fn restore_applies_the_archive_up_to_any_request_and_history_prints_it() {
     assert_eq!(read_history(&workspace, "--portfolio 50"), select(&[0, 1, 6, 7]));
     assert_eq!(read_history(&workspace, "--client 5000"), select(&[3]));
     let filters =
-        "--client administrator --source-cluster source --from-sequence 4 --until-sequence 5";
+        "--client administrator --source-cluster source --from-sequence 5 --until-sequence 6";
     assert_eq!(read_history(&workspace, filters), select(&[4]));
-    workspace.assert_error("history --archive archive --sequence 9", "from 1 to 8");
+    workspace.assert_error("history --archive archive --sequence 10", "from 1 to 9");
 
     let restore = "restore --backup backup --archive archive --source-cluster source --replicas 4";
-    workspace.assert_error(&format!("{restore} --until-sequence 9"), "not request 9");
+    workspace.assert_error(&format!("{restore} --until-sequence 10"), "not request 10");
     workspace.run_command(&format!("{restore} --until-sequence {}", last["sequence"]));
     let _cluster = workspace.start_cluster();
     let reply = workspace.call_operation("get_margin 50");
-    assert_eq!((&reply["margin"], &reply["sequence"]), (&last["margin"], &8.into()));
+    assert_eq!((&reply["margin"], &reply["sequence"]), (&last["margin"], &9.into()));
     assert_eq!(reply["logic_version"], 2);
     assert_eq!(workspace.call_operation(keyed_deposit), deposit);
     assert_eq!(workspace.call_operation("get_margin 50")["margin"], last["margin"]);

@@ -8,7 +8,7 @@
 
 **Fix.** Every replay reads with `O_DIRECT`: the journals of both stores, the history and the agreement log.
 
-That alone was wrong: the replica no longer started, because ext4 answered reads of the unwritten blocks with `EIO` until it was mounted again. A replay now takes a block that stays unreadable on a working device as a torn frame. Such a frame could be readable later, so the first checkpoint after any skipped frame is saved whole.
+That alone was wrong: the replica no longer started, because ext4 answered reads of the unwritten blocks with `EIO` until it was mounted again. A replay now takes a block of a file's last 1 MiB that stays unreadable on a working device as a torn frame. Such a frame could be readable later, so the first checkpoint after any skipped frame is saved whole.
 
 **Tests.** `object_store_starts_without_a_record_that_only_the_cache_has` and its siblings in `crates/selex-store/src/tests/device.rs`, which need a loop device; `store_opens_with_an_unreadable_journal_block_but_not_on_a_failed_device`.
 

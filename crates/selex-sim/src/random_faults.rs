@@ -10,7 +10,7 @@ use selex_types::{ClientId, DiskSpace, NoResultCause, ReplicaId, ReplicaSet};
 
 use crate::byzantine::{
     Censor, EmptyClaims, FalseClaims, FalseHeights, FalseMissing, FalseNoResult, FalseReports,
-    HostileProposer, Mutation, SplitClaims, Traffic, Withhold,
+    HostileProposer, Mutation, PrivateCertificates, SplitClaims, Traffic, Withhold,
 };
 use crate::{Cluster, Conditions, Damage, DataLoss, DiskSpeed, OutdatedCopyFault};
 
@@ -197,7 +197,7 @@ impl Cluster {
     fn inject_behavior(&mut self) {
         let replica = self.draw_replica_within_budget();
         let (replicas, correct) = (self.draw_replica_set(), Faults::default());
-        match self.random.random_range(0..16) {
+        match self.random.random_range(0..17) {
             0 | 1 => self.add_behavior(replica, Faults { wrong_result: true, ..correct }),
             2 => self.add_behavior(replica, Faults { wrong_object: true, ..correct }),
             3 => self.add_behavior(replica, Faults { withhold: true, ..correct }),
@@ -225,6 +225,7 @@ impl Cluster {
             }
             13 => self.add_behavior(replica, EmptyClaims),
             14 => self.add_behavior(replica, SplitClaims),
+            15 => self.add_behavior(replica, PrivateCertificates(replicas)),
             _ => self.add_twin(replica, replicas),
         }
         tracing::info!(%replica, behaviors = ?self.get_node(replica).behaviors, "made Byzantine");

@@ -118,6 +118,11 @@ impl Link {
         (sender, Self { attempts, receiver: None })
     }
 
+    /// Returns the bytes that were read since the last call, including those of incomplete frames.
+    pub fn take_received_bytes(&mut self) -> u64 {
+        self.receiver.as_mut().map_or(0, FrameReceiver::take_received_bytes)
+    }
+
     /// Returns the next event, or `None` once the senders are gone. Cancel-safe.
     pub async fn receive(&mut self) -> Option<LinkEvent> {
         poll_fn(|context| Pin::new(&mut *self).poll_next(context)).await

@@ -26,6 +26,7 @@ struct Input {
     writer_failure: oneshot::Receiver<TransportError>,
     idle_timer: Interval,
     liveness: Arc<Liveness>,
+    received_bytes: u64,
 }
 
 impl FrameReceiver {
@@ -36,7 +37,20 @@ impl FrameReceiver {
         writer_failure: oneshot::Receiver<TransportError>,
     ) -> Self {
         let (decoder, idle_timer) = (Decoder::default(), liveness.create_timer());
-        Self(Some(Input { stream, decoder, limits, writer_failure, idle_timer, liveness }))
+        Self(Some(Input {
+            stream,
+            decoder,
+            limits,
+            writer_failure,
+            idle_timer,
+            liveness,
+            received_bytes: 0,
+        }))
+    }
+
+    /// Returns the bytes that were read since the last call.
+    pub(crate) fn take_received_bytes(&mut self) -> u64 {
+        self.0.as_mut().map_or(0, |input| std::mem::take(&mut input.received_bytes))
     }
 
     /// Returns the next frame. Cancel-safe.
@@ -73,6 +87,7 @@ impl Input {
             self.liveness.record_read(frame.is_some() || self.decoder.has_partial_frame());
             let consumed_bytes = available.len() - unread.len();
             Pin::new(&mut *stream).consume(consumed_bytes);
+            self.received_bytes += consumed_bytes as u64;
             if let Some(frame) = frame {
                 return Poll::Ready(Ok(frame));
             }

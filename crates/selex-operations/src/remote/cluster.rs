@@ -13,7 +13,7 @@ use selex_types::{
     ReplicaId, SecretKey, ServerMessage, SyncRequest, SyncResponse, decode, encode,
 };
 
-use super::channel::Channel;
+use super::channel::{Channel, RESPONSE_TIMEOUT};
 use crate::error::{OperationError, Result};
 use crate::trust::verify_trust;
 
@@ -37,8 +37,9 @@ struct Coordinators {
 
 /// What the replicas offered as their stable checkpoints.
 pub(crate) struct Offers {
-    /// The highest checkpoint with a valid certificate.
-    pub latest: Option<CheckpointHeader>,
+    /// The distinct ones among the f + 1 highest with a valid certificate, highest first. A faulty
+    /// replica can have a certificate of its own, but one of these is from a correct replica.
+    pub headers: Vec<CheckpointHeader>,
     pub response_count: usize,
 }
 
@@ -59,7 +60,7 @@ impl RemoteCluster {
         }
     }
 
-    /// Sets how long to try for a checkpoint's tables, and for each object. The default is 30 s.
+    /// Sets how long to try for a checkpoint, and for each object while no bytes arrive. The default is 30 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -93,6 +94,21 @@ impl RemoteCluster {
         replica: ReplicaId,
         query: Query,
     ) -> Option<QueryResponse> {
+        let response = self.send_transfer_query(replica, query);
+        tokio::time::timeout(self.timeout.max(RESPONSE_TIMEOUT), response).await.ok()?
+    }
+
+    pub(super) fn get_received_bytes(&self, replica: ReplicaId) -> u64 {
+        let coordinators = self.coordinators.read();
+        coordinators.channels.get(replica.index()).map_or(0, |channel| channel.get_received_bytes())
+    }
+
+    /// Like [`Self::send_query`], but waits as long as bytes arrive. The caller must hedge.
+    pub(super) async fn send_transfer_query(
+        &self,
+        replica: ReplicaId,
+        query: Query,
+    ) -> Option<QueryResponse> {
         let channel = self.coordinators.read().channels.get(replica.index())?.clone();
         channel.send_request(|query_id| encode(&ClientMessage::Query { query_id, query })).await
     }
@@ -102,9 +118,16 @@ impl RemoteCluster {
     pub(crate) async fn collect_offers(&self) -> Result<Offers> {
         let (headers, response_count) =
             self.collect_headers(Query::Sync(SyncRequest::Checkpoint)).await?;
-        let is_sufficient = response_count >= self.get_quorums().weak();
-        let latest = self.select_trusted(headers.into_iter().rev().filter(|_| is_sufficient));
-        Ok(Offers { latest, response_count })
+        let quorums = self.get_quorums();
+        let mut stable = headers.into_iter().rev().filter(|header| {
+            let bucket_count = header.manifest.control.parameters.bucket_count;
+            response_count >= quorums.weak()
+                && header.certificate.check_holders(quorums, bucket_count).is_ok()
+        });
+        let trusted = std::iter::from_fn(|| self.select_trusted(&mut stable));
+        let mut headers: Vec<_> = trusted.take(quorums.weak()).collect();
+        headers.dedup_by_key(|header| header.certificate.root);
+        Ok(Offers { headers, response_count })
     }
 
     /// Sends `query` to all replicas, and waits for 2f + 1 responses or for the timeout. Returns

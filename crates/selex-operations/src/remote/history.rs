@@ -9,16 +9,13 @@ use selex_types::{
     CheckpointHeader, HistoryPosition, HistoryRecord, Query, QueryResponse, ReplicaId, Sequence,
     decode,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::hedging::Hedger;
 use super::{RETRY_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
 
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// A download may take this long, plus the time that its bytes take at `MIN_BYTES_PER_SECOND`.
-const BASE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
-const MIN_BYTES_PER_SECOND: f64 = 100_000.0;
 /// Bounds what a faulty replica makes the reader store before the running hash exposes it.
 const MAX_RECORD_BYTES: usize = 2 * (MAX_PAYLOAD_BYTES + MAX_REPLY_BYTES);
 
@@ -73,7 +70,9 @@ impl RemoteCluster {
                 let offers = downloader.collect_next_checkpoints(after).await?;
                 // The nearest checkpoints may be more than f replacements older than the members.
                 let checkpoint = match self.select_trusted(offers.headers.into_iter()) {
-                    None if !offers.is_up_to_date => self.collect_offers().await?.latest,
+                    None if !offers.is_up_to_date => {
+                        self.collect_offers().await?.headers.into_iter().next()
+                    }
                     nearest => nearest,
                 };
                 let checkpoint = checkpoint.filter(|header| header.sequence() > after);
@@ -149,7 +148,8 @@ impl HistoryDownloader {
             let mut sink = create_sink().map_err(DownloadError::Local)?;
             Ok((self.download_from(replica, after, end, &mut sink).await?, sink))
         };
-        let errors = match self.hedger.run_attempts(replicas, &download).await {
+        let get_received_bytes = |replica| self.cluster.get_received_bytes(replica);
+        let errors = match self.hedger.run_attempts(replicas, get_received_bytes, &download).await {
             Ok(result) => return Ok(result),
             Err(errors) => errors,
         };
@@ -175,13 +175,10 @@ impl HistoryDownloader {
         end: HistoryPosition,
         sink: &mut impl RecordSink,
     ) -> Result<HistoryPosition, DownloadError> {
-        let mut deadline = Instant::now() + BASE_DOWNLOAD_TIMEOUT;
         let (mut first, mut base, mut last_position) = (after.next(), None, None);
         while first <= end.sequence {
-            let query = self.cluster.send_query(replica, Query::History { first });
-            let Ok(Some(QueryResponse::History { oldest_retained, chunks })) =
-                timeout_at(deadline, query).await
-            else {
+            let query = self.cluster.send_transfer_query(replica, Query::History { first });
+            let Some(QueryResponse::History { oldest_retained, chunks }) = query.await else {
                 return Err(DownloadError::Unavailable);
             };
             if oldest_retained > first {
@@ -197,7 +194,6 @@ impl HistoryDownloader {
                 if position.sequence >= after {
                     base.get_or_insert(position);
                     sink.add_record(record).map_err(DownloadError::Local)?;
-                    deadline += Duration::from_secs_f64(record.len() as f64 / MIN_BYTES_PER_SECOND);
                 }
                 position = position.append_encoded(record).ok_or(DownloadError::Unavailable)?;
             }

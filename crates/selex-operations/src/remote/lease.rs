@@ -1,16 +1,15 @@
 //! Keeps one checkpoint's object versions on the replicas' disks while they are read.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{Height, Query, QueryResponse, ReplicaId, ReplicaSet};
+use selex_types::{Height, Query, QueryResponse, ReplicaId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{RETRY_DELAY, RemoteCluster};
 
-/// A replica that is behind may still grant a lease within this time. One that is ahead never will.
-const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Renews the lease on every replica until it is dropped.
@@ -19,21 +18,26 @@ pub(super) struct Lease {
 }
 
 impl Lease {
-    /// Asks all replicas at once, and waits until `required_count` have granted the lease.
+    /// Asks all replicas at once, and waits until `required_count` have granted the lease, or too
+    /// many have not.
     pub async fn acquire(
         cluster: &RemoteCluster,
         height: Height,
         required_count: usize,
     ) -> Result<Self, String> {
-        let (sender, mut grantors) = watch::channel(ReplicaSet::EMPTY);
-        let replicas = cluster.get_quorums().all().iter();
+        let (sender, mut receiver) = watch::channel(BTreeMap::new());
+        let replicas = cluster.get_quorums().all();
         let renew = |replica| renew_lease(cluster.clone(), replica, height, sender.clone());
-        let lease = Self { _renewals: replicas.map(renew).collect() };
-        let is_granted = |grantors: &ReplicaSet| grantors.len() >= required_count;
-        if timeout(GRANT_TIMEOUT, grantors.wait_for(is_granted)).await.is_ok() {
+        let lease = Self { _renewals: replicas.iter().map(renew).collect() };
+        let count_grants = |grants: &BTreeMap<_, bool>| grants.values().filter(|&&it| it).count();
+        let is_decided = |grants: &BTreeMap<_, _>| {
+            let count = count_grants(grants);
+            count >= required_count || count + replicas.len() - grants.len() < required_count
+        };
+        let count = receiver.wait_for(is_decided).await.map_or(0, |grants| count_grants(&grants));
+        if count >= required_count {
             return Ok(lease);
         }
-        let count = grantors.borrow().len();
         Err(format!("{count} replicas leased height {height}; {required_count} are required"))
     }
 }
@@ -42,13 +46,14 @@ async fn renew_lease(
     cluster: RemoteCluster,
     replica: ReplicaId,
     height: Height,
-    grantors: watch::Sender<ReplicaSet>,
+    grants: watch::Sender<BTreeMap<ReplicaId, bool>>,
 ) {
     let mut delay = RETRY_DELAY;
     loop {
         let response = cluster.send_query(replica, Query::LeaseObjects(height)).await;
-        if response == Some(QueryResponse::LeaseObjects { is_granted: true }) {
-            grantors.send_if_modified(|grantors| grantors.insert(replica));
+        let is_granted = response == Some(QueryResponse::LeaseObjects { is_granted: true });
+        grants.send_modify(|grants| _ = grants.insert(replica, is_granted));
+        if is_granted {
             delay = RENEWAL_INTERVAL;
         }
         sleep(delay).await;

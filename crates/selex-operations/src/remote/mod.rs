@@ -7,6 +7,7 @@ mod hedging;
 mod history;
 mod lease;
 mod reader;
+mod window;
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ pub use cluster::RemoteCluster;
 pub(crate) use history::{HistoryDownloader, NextCheckpoints, RecordSink};
 pub use reader::CheckpointReader;
 
-/// How long a partition or an object may take before another replica is asked too.
+/// The least time without bytes of a partition or an object before another replica is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// The pause after all replicas have been tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);

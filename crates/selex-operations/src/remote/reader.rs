@@ -17,14 +17,15 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::channel::Channel;
+use super::channel::{Channel, run_with_idle_timeout};
 use super::hedging::Hedger;
 use super::lease::Lease;
+use super::window::{MAX_DOWNLOAD_COUNT, Window};
 use super::{HEDGE_DELAY, RETRY_DELAY, RemoteCluster};
 use crate::error::{OperationError, Result};
 
 /// Objects that are being fetched or await their turn. It bounds the reader's memory.
-const WINDOW_OBJECT_COUNT: usize = 64;
+const WINDOW_OBJECT_COUNT: usize = MAX_DOWNLOAD_COUNT;
 const WORKER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One verified checkpoint, whose object versions the replicas retain until this is dropped.
@@ -42,6 +43,7 @@ struct ObjectFetcher {
     /// The workers of each replica, once it has announced them.
     workers: Vec<watch::Receiver<Workers>>,
     hedger: Hedger,
+    window: Window,
 }
 
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl CheckpointReader {
             demoted: control.get_demoted(),
             workers: control.membership.quorums().all().iter().map(start_tracker).collect(),
             hedger: Hedger::new(HEDGE_DELAY),
+            window: Window::default(),
         });
         Ok(Self { checkpoint, fetcher, _lease: lease, _worker_trackers: trackers })
     }
@@ -90,8 +93,10 @@ impl CheckpointReader {
         entries: impl Iterator<Item = ObjectEntry> + 'a,
     ) -> impl Stream<Item = Result<(ObjectEntry, Object)>> + 'a {
         let start_fetch = |entry| {
-            let task =
-                AbortOnDropHandle::new(tokio::spawn(self.fetcher.clone().fetch_object(entry)));
+            let fetcher = self.fetcher.clone();
+            let fetch =
+                async move { fetcher.window.run_download(fetcher.fetch_object(entry)).await };
+            let task = AbortOnDropHandle::new(tokio::spawn(fetch));
             async move { Ok((entry, task.await.expect("a fetch does not panic")?)) }
         };
         stream::iter(entries).map(start_fetch).buffered(WINDOW_OBJECT_COUNT)
@@ -99,17 +104,23 @@ impl CheckpointReader {
 }
 
 impl ObjectFetcher {
-    async fn fetch_object(self: Arc<Self>, entry: ObjectEntry) -> Result<Object> {
+    async fn fetch_object(&self, entry: ObjectEntry) -> Result<Object> {
         let bucket = self.placement.get_bucket(entry.object);
         let maintainers = self.placement.get_maintainers(bucket, self.demoted);
         let key = entry.key();
+        let get_received_bytes = |replica: ReplicaId| {
+            let channel = self.workers[replica.index()].borrow().find_owner(bucket);
+            channel.map_or(0, |channel| channel.get_received_bytes())
+        };
         let retry = async {
             loop {
                 // A substitute or a former maintainer may have the only reachable copy.
                 let mut replicas = self.hedger.rank_replicas(self.placement.quorums().all().iter());
                 replicas.sort_by_key(|&replica| !maintainers.contains(replica));
                 let attempt = |replica| self.fetch_from_replica(replica, bucket, entry);
-                if let Ok(object) = self.hedger.run_attempts(replicas, attempt).await {
+                if let Ok(object) =
+                    self.hedger.run_attempts(replicas, get_received_bytes, attempt).await
+                {
                     return Ok(object);
                 }
                 if self.confirm_loss(key).await {
@@ -118,11 +129,19 @@ impl ObjectFetcher {
                 sleep(RETRY_DELAY).await;
             }
         };
-        let result = timeout(self.cluster.timeout, retry).await;
+        let result =
+            run_with_idle_timeout(self.cluster.timeout, || self.sum_received_bytes(), retry).await;
         result.unwrap_or(Err(OperationError::ObjectUnavailable {
             key,
             timeout: self.cluster.timeout,
         }))
+    }
+
+    fn sum_received_bytes(&self) -> u64 {
+        let sum_bytes = |workers: &watch::Receiver<Workers>| -> u64 {
+            workers.borrow().channels.iter().map(|channel| channel.get_received_bytes()).sum()
+        };
+        self.workers.iter().map(sum_bytes).sum()
     }
 
     /// Returns whether f + 1 replicas report that the cluster's search found no copy of `key`.
@@ -165,10 +184,15 @@ impl ObjectFetcher {
     ) -> Option<Arc<Channel<Option<ObjectDelta>>>> {
         let mut receiver = self.workers[replica.index()].clone();
         let announcement = receiver.wait_for(|workers| !workers.infos.is_empty());
-        let workers = timeout(HEDGE_DELAY, announcement).await.ok()?.ok()?;
-        let owner = find_bucket_owner(bucket, &workers.infos)?;
-        let index = workers.infos.iter().position(|worker| worker.id == owner)?;
-        Some(workers.channels[index].clone())
+        timeout(HEDGE_DELAY, announcement).await.ok()?.ok()?.find_owner(bucket)
+    }
+}
+
+impl Workers {
+    fn find_owner(&self, bucket: BucketId) -> Option<Arc<Channel<Option<ObjectDelta>>>> {
+        let owner = find_bucket_owner(bucket, &self.infos)?;
+        let index = self.infos.iter().position(|worker| worker.id == owner)?;
+        Some(self.channels[index].clone())
     }
 }
 

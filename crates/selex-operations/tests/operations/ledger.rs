@@ -66,7 +66,7 @@ impl Ledger {
         ledger
     }
 
-    fn insert_version(&mut self, id: ObjectId, version: Sequence, object: Object) {
+    pub fn insert_version(&mut self, id: ObjectId, version: Sequence, object: Object) {
         let entry = ObjectEntry::new(id, version, &object);
         self.latest.insert(id, entry);
         self.versions.insert(entry.key(), object);

@@ -4,6 +4,8 @@ mod archive;
 mod backup;
 mod ledger;
 mod mock_cluster;
+mod slow_link;
+mod transfers;
 
 use std::fs;
 use std::path::Path;

@@ -1,6 +1,7 @@
 //! Ten replicas on loopback that answer queries and fetches from a [`Ledger`].
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
 use selex_config::ClusterConfig;
@@ -9,10 +10,12 @@ use selex_transport::{Connection, Endpoint, Limits, Listener, Priority, Purpose}
 use selex_types::*;
 
 use crate::ledger::Ledger;
+use crate::slow_link::{SlowLink, start_proxy};
 
 const REPLICA_COUNT: usize = 10;
 const CHUNK_BYTES: usize = 250;
 const HISTORY_CHUNK_RECORD_COUNT: usize = 70;
+const SLOW_RESPONSE_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
@@ -26,6 +29,8 @@ pub enum Behavior {
     Outdated,
     /// Offers a higher checkpoint that only it has signed.
     Forging,
+    /// Sends one byte of a table, or one large false record, after each [`SLOW_RESPONSE_DELAY`].
+    Slow,
 }
 
 pub const FAULTY_BEHAVIORS: [Behavior; 5] = [
@@ -40,6 +45,9 @@ pub struct MockState {
     pub ledger: Ledger,
     pub behaviors: [Behavior; REPLICA_COUNT],
     pub oldest_retained: Sequence,
+    /// Correct replicas lack the latest checkpoint and its records.
+    pub is_latest_checkpoint_private: bool,
+    link: Option<Arc<Mutex<SlowLink>>>,
 }
 
 #[derive(Clone)]
@@ -49,8 +57,18 @@ impl MockCluster {
     /// Starts a cluster with two checkpoints, the second after 50 requests. Three of the four
     /// maintainers of bucket 1 have `behavior`.
     pub async fn start(behavior: Behavior) -> Self {
+        Self::start_with_link(behavior, None).await
+    }
+
+    pub async fn start_with_link(behavior: Behavior, link: Option<Arc<Mutex<SlowLink>>>) -> Self {
         let behaviors = [Behavior::Correct; REPLICA_COUNT];
-        let state = MockState { ledger: Ledger::new(), behaviors, oldest_retained: Sequence(1) };
+        let state = MockState {
+            ledger: Ledger::new(),
+            behaviors,
+            oldest_retained: Sequence(1),
+            is_latest_checkpoint_private: false,
+            link,
+        };
         let cluster = Self(Arc::new(Mutex::new(state)));
         for index in 0..REPLICA_COUNT {
             let (key, member) = cluster.start_replica(index).await;
@@ -102,7 +120,11 @@ impl MockCluster {
         let key = SecretKey::generate();
         let endpoint = Endpoint::new(self.lock_state().ledger.cluster, Some(&key));
         let mut listener = Listener::bind(&endpoint, "127.0.0.1:0").await.unwrap();
-        let client_address = listener.local_address().to_string();
+        let link = self.lock_state().link.clone();
+        let client_address = match link {
+            Some(link) => start_proxy(link, listener.local_address()).await.to_string(),
+            None => listener.local_address().to_string(),
+        };
         let peer_address = format!("unused.invalid:{}", listener.local_address().port());
         let (cluster, public_key) = (self.clone(), key.public_key());
         tokio::spawn(async move {
@@ -122,6 +144,7 @@ impl MockCluster {
         let (sender, mut receiver) = connection.split(Limits::new(1 << 20, 64 << 20));
         while let Ok(frame) = receiver.receive().await {
             let state = self.lock_state();
+            let mut is_slow = false;
             let response = match purpose {
                 _ if state.ledger.keys[index].public_key() != key => None,
                 _ if state.behaviors[index] == Behavior::Silent => None,
@@ -130,6 +153,11 @@ impl MockCluster {
                     let Ok(ClientMessage::Query { query_id, query }) = decode(&frame) else {
                         return;
                     };
+                    is_slow = state.behaviors[index] == Behavior::Slow
+                        && matches!(
+                            query,
+                            Query::History { .. } | Query::Sync(SyncRequest::Chunk(_))
+                        );
                     let is_authorized = peer_key == Some(state.ledger.administrator.public_key());
                     let response = match is_authorized {
                         true => state.answer_query(index, query),
@@ -141,7 +169,13 @@ impl MockCluster {
                 }
             };
             if let Some(frame) = response {
-                let _ = sender.send(frame, Priority::Immediate);
+                let sender = sender.clone();
+                tokio::spawn(async move {
+                    if is_slow {
+                        tokio::time::sleep(SLOW_RESPONSE_DELAY).await;
+                    }
+                    sender.send(frame, Priority::Immediate)
+                });
             }
         }
     }
@@ -201,11 +235,21 @@ impl MockState {
                 }])
             }
             _ if behavior == Behavior::Stalling => return None,
+            Query::Sync(SyncRequest::Chunk(id)) if behavior == Behavior::Slow => {
+                QueryResponse::Sync(SyncResponse::Chunk { id, bytes: Some("a".into()) })
+            }
+            Query::Sync(SyncRequest::Chunk(id))
+                if id.height.0 as usize > self.count_checkpoints(behavior) =>
+            {
+                QueryResponse::Sync(SyncResponse::Chunk { id, bytes: None })
+            }
             Query::Sync(SyncRequest::Chunk(id)) => {
                 let snapshot = &self.ledger.checkpoints[id.height.0 as usize - 1].snapshot;
                 let rest = &snapshot.partitions()[id.partition as usize][id.offset as usize..];
                 let mut bytes = rest[..rest.len().min(CHUNK_BYTES)].to_vec();
-                bytes[0] ^= u8::from(behavior == Behavior::Corrupting);
+                if let Some(first) = bytes.first_mut() {
+                    *first ^= u8::from(behavior == Behavior::Corrupting);
+                }
                 QueryResponse::Sync(SyncResponse::Chunk { id, bytes: Some(bytes.into()) })
             }
             Query::History { first } => self.serve_history(behavior, first),
@@ -248,17 +292,29 @@ impl MockState {
                 running_time,
             });
         }
-        let (chunks, _) =
+        let (mut chunks, _) =
             builder.finish(HistoryPosition { sequence: Sequence(start as u64), digest });
+        if self.count_checkpoints(behavior) < self.ledger.checkpoints.len() {
+            chunks.clear();
+        } else if behavior == Behavior::Slow {
+            chunks[0].range.base.sequence = Sequence(first.0 - 1);
+            chunks[0].records = encode(&vec![0u8; 200_000]);
+        }
         let is_outdated = behavior == Behavior::Outdated;
         let oldest_retained = if is_outdated { Sequence(u64::MAX) } else { self.oldest_retained };
         QueryResponse::History { oldest_retained, chunks }
     }
 
+    fn count_checkpoints(&self, behavior: Behavior) -> usize {
+        let lacks_latest = self.is_latest_checkpoint_private && behavior == Behavior::Correct;
+        self.ledger.checkpoints.len() - usize::from(lacks_latest)
+    }
+
     fn offer_checkpoint(&self, index: usize) -> CheckpointHeader {
         let Ledger { checkpoints, keys, cluster, .. } = &self.ledger;
         let is_outdated = self.behaviors[index] == Behavior::Outdated;
-        let checkpoint = &checkpoints[if is_outdated { 0 } else { checkpoints.len() - 1 }];
+        let checkpoint = &checkpoints
+            [if is_outdated { 0 } else { self.count_checkpoints(self.behaviors[index]) - 1 }];
         let mut certificate = Certificate::clone(&checkpoint.certificate);
         let mut manifest = checkpoint.snapshot.manifest().clone();
         if self.behaviors[index] == Behavior::Forging {

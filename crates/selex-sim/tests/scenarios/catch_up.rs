@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use selex_sim::byzantine::{
-    Behavior, FalseHeights, Rewritten, Sender, Traffic, Withhold, send_at_once,
+    Behavior, FalseHeights, PrivateCertificates, Rewritten, Sender, Traffic, Withhold, send_at_once,
 };
 use selex_sim::{Conditions, Operation};
 use selex_types::limits::{MAX_REPLY_BYTES, SYNC_CHUNK_BYTES};
@@ -129,6 +129,24 @@ fn false_heights_and_wrong_tables_do_not_stall_a_sync() {
     assert!(measure_rejoin_time(&mut cluster) < 3 * SECOND);
     assert!(cluster.get_status(LAGGARD).suspected.contains(ReplicaId(1)));
     assert!(cluster.get_replicas().iter().all(|replica| cluster.get_status(replica).is_ready));
+}
+
+#[test]
+fn certificates_that_only_a_faulty_peer_has_do_not_stall_a_sync() {
+    let mut options = Options::new(2);
+    options.tuning.max_prompt_copy_count = 0;
+    let mut cluster = Cluster::start(options);
+    let (liar, laggard) = (ReplicaId(6), ReplicaSet::single(LAGGARD));
+    cluster.add_behavior(liar, PrivateCertificates(laggard));
+    cluster.crash_replica(LAGGARD, DataLoss::None);
+    cluster.run_workload(30 * SECOND, 50);
+    // The first certificate comes from the liar.
+    cluster.cut_links(cluster.get_replicas().without(liar), laggard);
+    cluster.resume_replica(LAGGARD);
+    cluster.run_workload(SECOND, 50);
+    cluster.restore_links();
+    cluster.run_workload(3 * SECOND, 50);
+    assert!(cluster.get_status(LAGGARD).counters.state_sync_count > 0);
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! What checkpoints guarantee to be on disk, and what they discard.
 
-use selex_client::PreparedRequest;
 use selex_sim::byzantine::{
     Behavior, FalseClaims, Rewritten, Sender, Traffic, Withhold, send_at_once,
 };
 use selex_sim::{Conditions, Operation, RequestHandle};
 use selex_types::{
-    Certificate, CheckpointVote, DiskSpace, FaultKind, PeerMessage, Sequence, SyncRequest,
-    SyncResponse, WorkerId,
+    Certificate, CheckpointVote, DiskSpace, FaultKind, PeerMessage, RequestNumber, Sequence,
+    SessionId, SyncRequest, SyncResponse, WorkerId,
 };
 
 use crate::*;
@@ -219,21 +218,25 @@ fn restarted_worker_prunes_without_a_new_checkpoint() {
     assert_eq!(cluster.list_stored_versions(maintainer, OBJECT), [Sequence(1)]);
 }
 
-/// Sends `count` writes whose replies the client cannot acknowledge while the returned request exists.
-fn retain_replies(cluster: &mut Cluster, count: u64, max_reply_bytes: u32) -> PreparedRequest {
-    let unsent = cluster.prepare_operation(CLIENT, Operation::write(OBJECT), Default::default());
+/// Sends `count` writes in one session, and acknowledges none.
+fn retain_replies(cluster: &mut Cluster, count: u64, max_reply_bytes: u32) {
+    let mut session = None;
     for index in 0..count {
         let operation = Operation { max_reply_bytes, ..Operation::write(ObjectId(index % 40)) };
-        cluster.submit_operation(CLIENT, operation);
+        let command = cluster.create_command(operation);
+        let mut body = cluster.create_request(CLIENT, command).body;
+        body.id.session = *session.get_or_insert(SessionId(body.id.session.0 - 1));
+        body.id.number = RequestNumber(index);
+        body.acknowledged = RequestNumber(0);
+        cluster.submit_body(body);
         cluster.run_for(4 * MILLISECOND);
     }
-    unsent
 }
 
 #[test]
 fn retained_replies_are_bounded_at_any_weight() {
     let mut cluster = Cluster::start(Options { client_weights: vec![1024; 4], ..Options::new(1) });
-    let _unsent = retain_replies(&mut cluster, 1100, 64 << 10);
+    retain_replies(&mut cluster, 1100, 64 << 10);
     cluster.wait_for_checkpoint();
     let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
     let sessions = tables[CLIENT.0 as usize][&CLIENT].sessions.iter();
@@ -257,7 +260,7 @@ fn copies_of_retained_replies_count_toward_the_backlog() {
         let mut options = Options { object_count: 41, ..Options::new(1) };
         options.tuning.max_stored_request_bytes = 1 << 20;
         let mut cluster = Cluster::start(options);
-        let _unsent = retain_replies(&mut cluster, 2000, 32);
+        retain_replies(&mut cluster, 2000, 32);
         cluster.run_for(3 * SECOND);
         stall_checkpoints(&mut cluster);
         for _ in 0..6 {

@@ -19,7 +19,7 @@ use crate::coordinator::{AgreementCommand, Context, Outbox};
 /// peer that has just synced it can go on from there.
 const BLOCK_RETENTION: Duration = Duration::from_secs(8);
 const OBJECT_LEASE: Duration = Duration::from_secs(60);
-/// Snapshot leases for all administrators together. A peer has one.
+/// Snapshot leases for all administrators together, and for all offers. A peer has one.
 const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;
 /// Only the oldest object lease costs disk space, and each outlives its reader by a minute.
 const MAX_OBJECT_LEASE_COUNT: usize = 1024;
@@ -30,9 +30,16 @@ const CRITICAL_PRUNE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNPRUNED_ENTRY_COUNT: usize = 16 << 20;
 const MAX_VERSIONS_PER_COMMAND: usize = 65_536;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lessee {
+    Peer(ReplicaId),
+    Administrator,
+    /// Whoever got the certificate. On a slow link, its first request comes checkpoints later.
+    Offer,
+}
+
 struct SnapshotLease {
-    /// `None` is an administrator.
-    lessee: Option<ReplicaId>,
+    lessee: Lessee,
     snapshot: Arc<Snapshot>,
     expires_at: LocalTime,
 }
@@ -89,15 +96,11 @@ impl Retention {
         is_granted
     }
 
-    fn lease_snapshot(
-        &mut self,
-        lessee: Option<ReplicaId>,
-        snapshot: Arc<Snapshot>,
-        now: LocalTime,
-    ) {
+    fn lease_snapshot(&mut self, lessee: Lessee, snapshot: Arc<Snapshot>, now: LocalTime) {
         let leases = &mut self.snapshot_leases;
         leases.retain(|lease| lease.lessee != lessee || !Arc::ptr_eq(&lease.snapshot, &snapshot));
-        let limit = if lessee.is_some() { 1 } else { MAX_ADMINISTRATOR_LEASE_COUNT };
+        let limit =
+            if matches!(lessee, Lessee::Peer(_)) { 1 } else { MAX_ADMINISTRATOR_LEASE_COUNT };
         if leases.iter().filter(|lease| lease.lessee == lessee).count() == limit
             && let Some(oldest) = leases.iter().position(|lease| lease.lessee == lessee)
         {
@@ -129,6 +132,7 @@ impl Replicator {
         request: SyncRequest,
     ) -> SyncResponse {
         let SyncRequest::Chunk(id @ ChunkId { height, partition, offset }) = request else {
+            self.retention.lease_snapshot(Lessee::Offer, stable.snapshot.clone(), context.now);
             let manifest = Box::new(stable.snapshot.manifest().clone());
             return SyncResponse::Checkpoint {
                 certificate: (*stable.certificate).clone(),
@@ -145,7 +149,11 @@ impl Replicator {
             let partition = snapshot.partitions().get(partition as usize)?;
             let rest = partition.get(usize::try_from(offset).ok()?..)?;
             let chunk = partition.slice_ref(&rest[..rest.len().min(SYNC_CHUNK_BYTES)]);
-            self.retention.lease_snapshot(requester, snapshot, context.now);
+            self.retention.lease_snapshot(
+                requester.map_or(Lessee::Administrator, Lessee::Peer),
+                snapshot,
+                context.now,
+            );
             Some(chunk)
         });
         SyncResponse::Chunk { id, bytes }

@@ -86,12 +86,18 @@ impl TrackingHalf {
         let Self { context, outbox, checkpointer, state_sync, tracker, .. } = self;
         match response {
             SyncResponse::Checkpoint { certificate, manifest } => {
-                if let Some(target) =
-                    state_sync.verify_checkpoint(context, sender, certificate, *manifest)?
-                    && let Some(target) =
-                        checkpointer.merge_certificate(context, tracker.get_log(), target)
+                let mut pending = checkpointer.get_pending().iter();
+                let is_built = pending.any(|pending| pending.snapshot.root() == certificate.root);
+                if let Some(target) = state_sync.verify_checkpoint(
+                    context,
+                    sender,
+                    certificate,
+                    *manifest,
+                    is_built,
+                )? && let Some(target) =
+                    checkpointer.merge_certificate(context, tracker.get_log(), target)
                 {
-                    state_sync.set_candidate(target);
+                    state_sync.set_candidate(sender, target);
                 }
             }
             SyncResponse::Chunk { id, bytes } => {

@@ -3,15 +3,19 @@
 //! A replica that stays behind a peer's stable checkpoint asks for the certificate. If it cannot
 //! reach that checkpoint from the outcomes that it knows, it downloads the tables that differ. Its own
 //! progress continues meanwhile, so a peer that cannot serve what it claims stalls nothing.
+//!
+//! A faulty peer can have certificates that no other peer has. So each peer's checkpoint is a
+//! candidate, and a peer whose transfer has failed waits until the others have had their turn.
 
 mod transfer;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use selex_types::{
-    Certificate, ChunkId, FaultKind, Height, LocalTime, Manifest, PeerMessage, ReplicaId,
+    Certificate, ChunkId, Digest, FaultKind, Height, LocalTime, Manifest, PeerMessage, ReplicaId,
     ReplicaSet, Snapshot, SyncRequest,
 };
 
@@ -26,7 +30,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
 /// `REQUEST_INTERVAL` on a slow link, where repeats would delay all other messages without limit.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A peer keeps a checkpoint for this long after a request for it. So a transfer gives way to a newer
+/// A peer keeps a checkpoint for this long after a request for it. So a transfer gives way to another
 /// checkpoint after this long without progress, or when f + 1 peers lack its own.
 pub(super) const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
 
@@ -37,8 +41,12 @@ pub(super) struct StateSync {
     /// The peers whose response is outstanding, each with the time of its request.
     requested_at: BTreeMap<ReplicaId, LocalTime>,
     transfer: Option<Transfer>,
-    /// The newest certified checkpoint past that of the transfer.
-    candidate: Option<Target>,
+    /// Each peer's latest checkpoint that needs a transfer.
+    candidates: BTreeMap<ReplicaId, Target>,
+    /// How many transfers of each peer's checkpoints have started since the last progress.
+    transfer_counts: BTreeMap<ReplicaId, u64>,
+    /// The root that each peer has last offered, with the epoch in which it did.
+    offered_roots: BTreeMap<ReplicaId, (u64, Digest)>,
     /// The height of the last checkpoint whose transfer completed.
     transferred_height: Height,
     fetched: Option<PreparedCheckpoint>,
@@ -49,12 +57,13 @@ impl StateSync {
     pub fn handle_progress(&mut self, height: Height) {
         self.waiting_since = None;
         self.transfer.take_if(|transfer| transfer.target.height() <= height);
-        self.candidate = None;
+        self.candidates.clear();
+        self.transfer_counts.clear();
     }
 
-    /// Makes `target` the checkpoint of the next transfer.
-    pub fn set_candidate(&mut self, target: Target) {
-        self.candidate = Some(target);
+    /// Makes `target`, which `peer` has offered, a candidate for the next transfer.
+    pub fn set_candidate(&mut self, peer: ReplicaId, target: Target) {
+        self.candidates.insert(peer, target);
     }
 
     pub fn finish_assembly(&mut self, fetched: PreparedCheckpoint) {
@@ -65,10 +74,10 @@ impl StateSync {
         self.fetched.take()
     }
 
-    fn get_newest_height(&self) -> Height {
-        let targets =
-            self.candidate.iter().chain(self.transfer.iter().map(|transfer| &transfer.target));
-        targets.map(Target::height).fold(self.transferred_height, Height::max)
+    /// Returns the height up to which a checkpoint of `peer` is of no use.
+    fn get_known_height(&self, peer: ReplicaId) -> Height {
+        let candidate = self.candidates.get(&peer).map(Target::height);
+        candidate.into_iter().fold(self.transferred_height, Height::max)
     }
 
     /// Asks the peers that have stayed ahead of this replica for their stable checkpoints.
@@ -83,7 +92,7 @@ impl StateSync {
         } else if context.now >= *self.waiting_since.get_or_insert(context.now) + REQUEST_INTERVAL {
             self.waiting_since = Some(context.now);
             let is_due = |peer: &ReplicaId| {
-                context.peers.get_heartbeat(*peer).stable_height > self.get_newest_height()
+                context.peers.get_heartbeat(*peer).stable_height > self.get_known_height(*peer)
                     && (self.requested_at.get(peer))
                         .is_none_or(|&time| context.now >= time + RESPONSE_TIMEOUT)
             };
@@ -95,18 +104,23 @@ impl StateSync {
     }
 
     /// A certificate is signed by the members of its checkpoint's epoch, of whom some may have been
-    /// replaced since. Votes of f + 1 present members show that the manifest names them truthfully.
+    /// replaced since. The manifest names them truthfully if this replica has built it, or f + 1
+    /// present members have voted for it or offer it.
     fn is_certified(
         &self,
         context: &Context,
         certificate: &Certificate,
         manifest: &Manifest,
+        is_built: bool,
     ) -> bool {
         let (config, signers) = (&context.config, &manifest.control.membership);
         let voters: ReplicaSet = certificate.votes.iter().map(|vote| vote.body.voter).collect();
         let known_voters = voters.intersection(config.membership.find_common_replicas(signers));
+        let offer = (config.membership.epoch, certificate.root);
+        let offerers = self.offered_roots.iter().filter(|(_, offered)| **offered == offer);
+        let witnesses = known_voters.union(offerers.map(|(&peer, _)| peer).collect());
         signers.quorums() == context.quorums
-            && known_voters.len() >= context.quorums.weak()
+            && (is_built || witnesses.len() >= context.quorums.weak())
             && (manifest.position.height, manifest.compute_root())
                 == (certificate.height, certificate.root)
             && certificate.verify(config.cluster, signers, config.parameters.bucket_count).is_ok()
@@ -122,7 +136,7 @@ impl StateSync {
         let is_installing = self.transferred_height > context.state.base.position().height;
         if is_replaceable
             && !is_installing
-            && let Some(target) = self.candidate.take()
+            && let Some(target) = self.select_candidate(local)
         {
             let previous = self.transfer.take();
             let find_local = |index: usize, info| {
@@ -145,20 +159,36 @@ impl StateSync {
         }
     }
 
-    /// Returns a peer's checkpoint if it was asked for, is certified, and is newer than any known.
+    /// Returns the newest other checkpoint of the peers that have had the fewest transfers.
+    fn select_candidate(&mut self, local: &Snapshot) -> Option<Target> {
+        let current_height = self.transfer.as_ref().map(|transfer| transfer.target.height());
+        let others = self.candidates.iter().filter(|(_, target)| {
+            Some(target.height()) != current_height && target.height() > local.position().height
+        });
+        let (&peer, target) = others.min_by_key(|(peer, target)| {
+            (self.transfer_counts.get(peer), Reverse(target.height()))
+        })?;
+        *self.transfer_counts.entry(peer).or_default() += 1;
+        Some(target.clone())
+    }
+
+    /// Returns a peer's checkpoint if it was asked for, is certified, and is newer than its last one.
+    /// `is_built` says that this replica has a pending checkpoint with the same root.
     pub fn verify_checkpoint(
         &mut self,
         context: &Context,
         sender: ReplicaId,
         certificate: Certificate,
         manifest: Manifest,
+        is_built: bool,
     ) -> Result<Option<Target>, PeerError> {
         let was_asked = self.requested_at.remove(&sender).is_some();
-        let known_height = context.state.base.position().height.max(self.get_newest_height());
+        let known_height = context.state.base.position().height.max(self.get_known_height(sender));
         if !was_asked || certificate.height <= known_height {
             return Ok(None);
         }
-        if !self.is_certified(context, &certificate, &manifest) {
+        self.offered_roots.insert(sender, (context.config.membership.epoch, certificate.root));
+        if !self.is_certified(context, &certificate, &manifest, is_built) {
             return Err(PeerError::InvalidCertificate);
         }
         Ok(Some(Target { certificate, manifest }))
@@ -178,5 +208,45 @@ impl StateSync {
             outbox.reject_input(sender, PeerError::WrongBytes);
             outbox.observe(sender, Observation::Fault(FaultKind::WrongBytes));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{BucketSet, CheckpointVote, Position, SecretKey};
+
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn offers_of_present_members_stand_in_for_the_votes_of_replaced_ones() {
+        let mut context = create_context(1);
+        let (base, height) = (&context.state.base, Height(9));
+        let position = Position { height, ..base.position() };
+        let snapshot =
+            base.create_successor(position, Digest::ZERO, base.control().clone(), [], []);
+        let (root, mut buckets) = (snapshot.root(), BucketSet::default());
+        context.state.placement.iter_buckets().for_each(|bucket| _ = buckets.insert(bucket));
+        let sign_vote = |index| {
+            let (voter, holds_changes, holds_all) =
+                (ReplicaId(index), buckets.clone(), buckets.clone());
+            let vote = CheckpointVote { voter, height, root, holds_changes, holds_all };
+            SecretKey::from_seed([index; 32]).sign(context.config.cluster, vote)
+        };
+        let certificate = Certificate { height, root, votes: (0..7).map(sign_vote).collect() };
+        for member in &mut context.config.membership.members[..4] {
+            member.key = SecretKey::generate().public_key();
+        }
+        let mut sync = StateSync::default();
+        let is_accepted = |(sender, is_built)| {
+            let (sender, manifest) = (ReplicaId(sender), snapshot.manifest().clone());
+            sync.requested_at.insert(sender, context.now);
+            let result =
+                sync.verify_checkpoint(&context, sender, certificate.clone(), manifest, is_built);
+            matches!(result, Ok(Some(_)))
+        };
+        // Replicas 4 to 6 have voted, so only the offer of replica 7 adds a witness.
+        let offers = [(4, false), (5, false), (5, true), (7, false)];
+        assert_eq!(offers.map(is_accepted), [false, false, true, true]);
     }
 }

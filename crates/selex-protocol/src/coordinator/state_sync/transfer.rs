@@ -19,6 +19,7 @@ const MAX_BYTES_IN_FLIGHT_PER_PEER: u64 = 2 << 20;
 const TIMEOUT: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 
 /// A manifest that matches a verified certificate.
+#[derive(Clone)]
 pub(crate) struct Target {
     pub certificate: Certificate,
     pub manifest: Manifest,

@@ -175,7 +175,7 @@ fn archive_spans_a_replacement_and_a_restart_of_all_replicas() {
     remaining.iter().for_each(|&replica| cluster.restart(replica).unwrap());
     complete_archive(&workspace);
     let output = workspace.run_command("audit --archive archive --backup backup");
-    assert!(output.contains("Verified 6 requests"), "{output}");
+    assert!(output.contains("Verified 7 requests"), "{output}");
 
     let path = workspace.get_path(format!("archive/{:020}.history", 6));
     fs::write(&path, [fs::read(&path).unwrap(), b"more".into()].concat()).unwrap();

@@ -2,9 +2,9 @@
 
 mod direct;
 
-use std::fs::{DirBuilder, File, Permissions, TryLockError};
-use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 pub use direct::{DIRECT_ALIGNMENT, DeviceReader, get_aligned_slice, open_direct};
@@ -57,6 +57,21 @@ pub fn verify_file_path(file: &File, path: &Path) -> io::Result<()> {
         return Err(io::Error::other("it was removed or replaced while this process was using it"));
     }
     Ok(())
+}
+
+/// Replaces the contents of `path` atomically and durably. The file is private to this user.
+pub fn replace_durable_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    sync_directory(&path.with_file_name("."))
 }
 
 /// Raises the process's soft limit on open files to its hard limit.

@@ -78,8 +78,13 @@ impl Agreement {
 }
 
 impl Cluster {
+    /// Returns the leader of the model agreement's next round.
+    pub fn get_next_leader(&self) -> ReplicaId {
+        ReplicaId((self.agreement.round % self.members.len()) as u8)
+    }
+
     pub(crate) fn run_agreement_round(&mut self) {
-        let leader = ReplicaId((self.agreement.round % self.members.len()) as u8);
+        let leader = self.get_next_leader();
         let delay = self.run_leader(leader).map_or(MIN_BLOCK_INTERVAL, |duration| {
             self.agreement.round += 1;
             duration

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use rand::Rng;
+use selex_protocol::coordinator::{Input, OrderingInput};
 use selex_types::{
     DiskSpace, ObjectId, ObjectVersion, ReplicaId, ReplicaSet, Sequence, Timestamp, WorkerId,
 };
 
 use crate::byzantine::Behavior;
-use crate::node::Node;
+use crate::node::{Node, NodeEvent};
 use crate::{Cluster, Conditions};
 
 /// Covers the clock skew, and the time until a coordinator learns of a loss on a worker's disk.
@@ -96,6 +97,16 @@ impl Cluster {
         }
     }
 
+    /// Steps the system clock of `replica`, so that it is `skew` ahead.
+    pub fn set_clock_skew(&mut self, replica: ReplicaId, skew: Duration) {
+        self.get_node_mut(replica).clock_skew = skew;
+    }
+
+    /// Tells the coordinator of `replica` that it votes, before it has applied its earlier blocks.
+    pub fn report_voting(&mut self, replica: ReplicaId) {
+        self.handle_ordering_input(self.members[replica.index()], OrderingInput::Voting(true));
+    }
+
     pub fn pause_replica(&mut self, replica: ReplicaId) {
         if let Some(process) = &mut self.get_node_mut(replica).process {
             process.paused_events.get_or_insert_default();
@@ -136,7 +147,10 @@ impl Cluster {
                 node.record_restored_damage(now);
             }
             DataLoss::Checkpoint => node.disks.checkpoint = None,
-            DataLoss::Wipe => node.disks.erase_all(),
+            DataLoss::Wipe => {
+                node.disks.erase_all();
+                node.disks.stores.keys().for_each(|&worker| node.attempts.erase_records(worker));
+            }
         }
         node.has_lost_disk = true;
     }
@@ -237,7 +251,10 @@ impl Cluster {
         };
         match backup {
             Some(backup) => *node.disks.get_store(worker) = backup.clone(),
-            None => node.disks.get_store(worker).versions.clear(),
+            None => {
+                node.disks.get_store(worker).versions.clear();
+                node.attempts.erase_records(worker);
+            }
         }
         node.record_restored_damage(now);
         (node.has_lost_disk, node.destroyed_at) = (true, Some(now));
@@ -246,12 +263,21 @@ impl Cluster {
         self.run_for(delay);
     }
 
+    /// Removes a worker whose siblings have all that it stores.
+    pub fn remove_worker(&mut self, replica: ReplicaId, worker: WorkerId) {
+        self.crash_worker(replica, worker);
+        self.get_node_mut(replica).attempts.end_executions(worker);
+        self.get_node_mut(replica).disks.stores.remove(&worker);
+        let input = Input::WorkersConfigured(self.get_workers(replica));
+        let node = self.members[replica.index()];
+        self.schedule_on_node(node, LOSS_DETECTION_TIME, NodeEvent::Input(input));
+    }
+
     /// Removes one worker with its disk.
     pub fn destroy_worker(&mut self, replica: ReplicaId, worker: WorkerId) {
-        self.crash_worker(replica, worker);
+        self.remove_worker(replica, worker);
         let now = self.now();
         let node = self.get_node_mut(replica);
-        node.disks.stores.remove(&worker);
         (node.lost_data_at, node.destroyed_at) = (Some(now), Some(now));
     }
 

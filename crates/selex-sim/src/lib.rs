@@ -6,6 +6,7 @@
 //! workload and faults from a seed, and checks liveness once the faults have healed.
 //! [`Cluster::run_load`] measures throughput and latency on [`Hardware`] of limited speed.
 
+mod abort_run;
 mod agreement;
 pub mod byzantine;
 mod client;
@@ -28,6 +29,7 @@ mod service;
 mod simplex;
 mod workload;
 
+pub use abort_run::run_abort_seed;
 pub use client::{RequestHandle, Submission};
 pub use cluster::Cluster;
 pub use faults::{Damage, DataLoss, OutdatedCopyFault};

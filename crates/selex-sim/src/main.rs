@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use selex_sim::{AgreementKind, RunSummary, run_seed_with_agreement};
+use selex_sim::{AgreementKind, RunSummary, run_abort_seed, run_seed_with_agreement};
 use tracing_subscriber::EnvFilter;
 
 /// Simulates clusters under random faults, and checks safety and liveness. A seed determines its
@@ -27,6 +27,9 @@ struct Arguments {
     /// What orders the blocks.
     #[arg(long, value_enum, default_value_t = AgreementKind::Model)]
     agreement: AgreementKind,
+    /// Stall executions and abort requests, among crashes, changes of workers and false votes.
+    #[arg(long)]
+    aborts: bool,
     /// Start no further seed after this many seconds.
     #[arg(long)]
     time_limit_s: Option<u64>,
@@ -59,14 +62,15 @@ fn run_seeds(arguments: &Arguments) -> Vec<(u64, Option<RunSummary>)> {
     let time_limit = arguments.time_limit_s.map_or(Duration::MAX, Duration::from_secs);
     let (start, started_count, results) =
         (Instant::now(), AtomicU64::new(0), Mutex::new(Vec::new()));
+    let run_seed = if arguments.aborts { run_abort_seed } else { run_seed_with_agreement };
     let run_thread = || {
         while start.elapsed() < time_limit
             && let offset = started_count.fetch_add(1, Ordering::Relaxed)
             && offset < arguments.count
         {
             let seed = arguments.seed.wrapping_add(offset);
-            let summary = catch_unwind(|| run_seed_with_agreement(seed, arguments.agreement))
-                .inspect_err(|panic| {
+            let summary =
+                catch_unwind(|| run_seed(seed, arguments.agreement)).inspect_err(|panic| {
                     let message =
                         panic.downcast_ref::<String>().and_then(|text| text.lines().next());
                     println!("seed {seed} failed: {}", message.unwrap_or("see the panic above"));

@@ -1,9 +1,11 @@
 //! What a worker durably records about a task that did not return, and what it does with that task
 //! afterwards. docs/poison-requests.md has the protocol.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Failure;
+use crate::{AbortEvidence, Failure};
 
 /// What a worker does with a task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -11,12 +13,10 @@ pub enum TaskMode {
     /// Call the service, unless the task has an [`AttemptRecord`].
     #[default]
     Execute,
-    /// Like `Execute`, for a request whose result this replica may have had before.
+    /// Like `Execute`, for a request that an ended process of this replica may have executed.
     Repeat,
-    /// Call the service, unless the task has a final record.
+    /// Call the service, unless [`AttemptHistory::is_abandoned`].
     Retry,
-    /// Record [`AttemptRecord::Abandoned`], and execute nothing.
-    Abandon,
     /// Produce this outcome without a call of the service.
     Fail(Box<Failure>),
 }
@@ -24,83 +24,108 @@ pub enum TaskMode {
 /// One event in the attempts to execute a task. The discriminants are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AttemptRecord {
-    /// The service raised a fatal signal or called `exit`.
-    Crashed,
-    /// The execution exceeded its limit on elapsed time, and no earlier one on this worker returned.
+    /// A crash under release 0.3 or earlier. It counts as [`Self::Abandoned`].
+    LegacyCrash,
+    /// The execution exceeded its limit on elapsed time, or was interrupted.
     Hung,
-    /// The execution exceeded its limit on elapsed time, but an earlier one may have returned.
-    Stalled,
+    /// The process ended during the execution, which may not have been the cause.
+    Ended,
     /// A further execution started, and may have returned.
     Retried,
-    /// The worker has promised never to call the service for the task again.
+    /// Release 0.3 promised never to call the service for the task again, and may have aborted it.
     Abandoned,
     /// The execution exceeded its limit on CPU time.
     ExceededCpuLimit,
+    /// The service raised a fatal signal or exited.
+    Crashed,
+    /// Like `Crashed`, in the replica's first execution of the task, and the coordinator ended too.
+    CrashedFirst,
 }
 
 impl AttemptRecord {
-    pub const ALL: [Self; 6] = [
-        Self::Crashed,
+    pub const ALL: [Self; 8] = [
+        Self::LegacyCrash,
         Self::Hung,
-        Self::Stalled,
+        Self::Ended,
         Self::Retried,
         Self::Abandoned,
         Self::ExceededCpuLimit,
+        Self::Crashed,
+        Self::CrashedFirst,
     ];
-
-    /// Returns whether the service is never called for the task again.
-    pub fn is_final(self) -> bool {
-        matches!(self, Self::Crashed | Self::Abandoned)
-    }
 }
 
-/// The summary of one task's records.
-#[derive(Clone, Copy, Debug, Default)]
+/// The summary of one task's records on one worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AttemptHistory {
-    /// The first final record, or else the latest record.
-    state: Option<AttemptRecord>,
-    retry_count: u32,
+    pub latest_record: Option<AttemptRecord>,
+    pub retry_count: u32,
+    /// An earlier release may have aborted the task outside the order.
+    pub is_abandoned: bool,
+    failure_count: u32,
 }
 
 /// How to supervise one execution.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Attempt {
     /// How often the time limits are doubled.
     pub retry_count: u32,
-    /// What to record if the execution exceeds its limit on elapsed time.
-    pub timeout_record: AttemptRecord,
+    /// No other task may run meanwhile, so that a crash on any thread has one possible cause.
+    pub is_exclusive: bool,
+}
+
+impl Attempt {
+    /// It starts at 100 times the highest cost that a request may declare.
+    pub fn get_cpu_time_limit(self) -> Duration {
+        Duration::from_secs(10) * 2u32.saturating_pow(self.retry_count)
+    }
+
+    /// For an execution that is blocked, which only its duration distinguishes from a stalled one.
+    pub fn get_elapsed_time_limit(self) -> Duration {
+        2 * self.get_cpu_time_limit()
+    }
 }
 
 impl AttemptHistory {
+    /// The least [`Self::get_failure_count`] for [`AbortEvidence::is_reproducible`].
+    pub const REPRODUCIBLE_FAILURE_COUNT: u32 = 2;
+
     pub fn add_record(&mut self, record: AttemptRecord) {
-        self.retry_count += u32::from(record == AttemptRecord::Retried);
-        self.state = self.state.filter(|state| state.is_final()).or(Some(record));
+        match record {
+            AttemptRecord::LegacyCrash | AttemptRecord::Abandoned => self.is_abandoned = true,
+            AttemptRecord::Hung | AttemptRecord::Ended => {}
+            AttemptRecord::Retried => {
+                self.failure_count = self.get_failure_count();
+                self.retry_count += 1;
+            }
+            AttemptRecord::ExceededCpuLimit | AttemptRecord::Crashed => self.failure_count += 1,
+            AttemptRecord::CrashedFirst => self.failure_count += Self::REPRODUCIBLE_FAILURE_COUNT,
+        }
+        self.latest_record = Some(record);
     }
 
-    /// Returns the record with which the worker refuses a task in `mode`, if it does. For
-    /// [`TaskMode::Abandon`], [`AttemptRecord::Abandoned`] must have been made durable and added.
-    pub fn find_refusal(&self, mode: &TaskMode) -> Option<AttemptRecord> {
+    /// Returns how many executions the service itself has ended since one may have returned.
+    pub fn get_failure_count(&self) -> u32 {
+        if self.latest_record == Some(AttemptRecord::Retried) { 0 } else { self.failure_count }
+    }
+
+    /// Returns whether the worker refuses a task in `mode`.
+    pub fn is_refused(&self, mode: &TaskMode) -> bool {
         match mode {
-            TaskMode::Execute | TaskMode::Repeat | TaskMode::Abandon => self.state,
-            TaskMode::Retry => self.state.filter(|state| state.is_final()),
-            TaskMode::Fail(_) => None,
+            TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
+            TaskMode::Retry => self.is_abandoned,
+            TaskMode::Fail(_) => false,
         }
     }
 
     /// Returns how to supervise the next execution. For [`TaskMode::Retry`],
     /// [`AttemptRecord::Retried`] must then be made durable before the execution starts.
     pub fn plan_attempt(&self, mode: &TaskMode) -> Attempt {
-        let has_never_returned = match self.state {
-            None => *mode == TaskMode::Execute,
-            Some(state) => matches!(state, AttemptRecord::Hung | AttemptRecord::ExceededCpuLimit),
-        };
+        use AttemptRecord::{ExceededCpuLimit, Hung};
+        let is_retry = *mode == TaskMode::Retry;
         Attempt {
-            retry_count: self.retry_count + u32::from(*mode == TaskMode::Retry),
-            timeout_record: if has_never_returned {
-                AttemptRecord::Hung
-            } else {
-                AttemptRecord::Stalled
-            },
+            retry_count: self.retry_count + u32::from(is_retry),
+            is_exclusive: is_retry && !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
         }
     }
 }
@@ -108,12 +133,8 @@ impl AttemptHistory {
 /// A replica's statement of why it has no result for a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum NoResultCause {
-    /// See [`AttemptRecord::Crashed`].
-    Crashed,
-    /// The execution timed out. The sender goes on retrying, so this alone decides nothing.
-    Hung,
-    /// Each of the sender's workers has recorded [`AttemptRecord::Abandoned`].
-    Abandoned,
+    /// The execution did not return, and the sender votes with this evidence between its retries.
+    Interrupted(AbortEvidence),
     /// An input is lost, and the sender never had a result.
     InputLost,
     /// An input is lost, and the sender may have had a result before its restart.
@@ -124,11 +145,33 @@ pub enum NoResultCause {
 
 impl NoResultCause {
     pub const ALL: [Self; 6] = [
-        Self::Crashed,
-        Self::Hung,
-        Self::Abandoned,
+        Self::Interrupted(AbortEvidence { is_unanswered: false, is_reproducible: true }),
+        Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: false }),
+        Self::Interrupted(AbortEvidence { is_unanswered: true, is_reproducible: true }),
         Self::InputLost,
         Self::ResultLost,
         Self::LossCertified,
     ];
+}
+
+#[cfg(test)]
+mod tests {
+    use super::AttemptRecord::*;
+    use super::*;
+
+    #[test]
+    fn failures_count_only_since_an_execution_may_have_returned() {
+        for (records, expected) in [
+            (&[Hung, Retried, Ended][..], 0),
+            (&[Crashed], 1),
+            (&[Crashed, Retried, ExceededCpuLimit], 2),
+            (&[CrashedFirst], 2),
+            (&[CrashedFirst, Retried], 0),
+            (&[Crashed, Retried, Retried, Crashed], 1),
+        ] {
+            let mut history = AttemptHistory::default();
+            records.iter().for_each(|&record| history.add_record(record));
+            assert_eq!(history.get_failure_count(), expected, "{records:?}");
+        }
+    }
 }

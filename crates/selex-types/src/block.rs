@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DecodeError, Digest, Height, ObjectId, ReplicaId, Request, Signable, Signed, StartNonce,
-    Timestamp,
+    AbortVote, DecodeError, Digest, Height, ObjectId, ReplicaId, Request, Signable, Signed,
+    StartNonce, Timestamp,
 };
 
 /// A block as agreement presents it. `payload` is an encoded [`BlockPayload`].
@@ -29,6 +29,8 @@ pub struct BlockPayload<R = Request> {
     pub hints: SelectionHints,
     /// They change no state.
     pub start_nonces: Vec<StartNonce>,
+    /// The votes for one request are adjacent. A quorum of them aborts it.
+    pub abort_votes: Vec<Signed<AbortVote>>,
 }
 
 /// What the proposer knows and the order does not. Hints only steer the choice of executors and of
@@ -53,6 +55,7 @@ impl<R> BlockPayload<R> {
             || !self.hints.size_classes.is_empty()
             || !self.hints.full_nodes.is_empty()
             || !self.start_nonces.is_empty()
+            || !self.abort_votes.is_empty()
     }
 }
 
@@ -64,6 +67,10 @@ impl<R: BorshSerialize> BorshSerialize for BlockPayload<R> {
         if self.has_extension() {
             let extension = (thread_count, size_classes, full_nodes, &self.start_nonces);
             BorshSerialize::serialize(&extension, writer)?;
+        }
+        // Without votes the encoding ends here, as in release 0.3.
+        if !self.abort_votes.is_empty() {
+            BorshSerialize::serialize(&self.abort_votes, writer)?;
         }
         Ok(())
     }
@@ -77,9 +84,15 @@ impl BorshDeserialize for BlockPayload {
             BorshDeserialize::deserialize_reader(reader)?;
         let mut extension = Vec::new();
         if reader.read_to_end(&mut extension)? > 0 {
-            let hints = &mut payload.hints;
+            let (hints, mut remaining) = (&mut payload.hints, extension.as_slice());
             (hints.thread_count, hints.size_classes, hints.full_nodes, payload.start_nonces) =
-                borsh::from_slice(&extension)?;
+                BorshDeserialize::deserialize(&mut remaining)?;
+            if !remaining.is_empty() {
+                payload.abort_votes = borsh::from_slice(remaining)?;
+                if payload.abort_votes.is_empty() {
+                    return Err(io::Error::other("abort_votes is encoded but empty"));
+                }
+            }
             if !payload.has_extension() {
                 return Err(io::Error::other("all fields after load_corrections_us are empty"));
             }
@@ -95,6 +108,7 @@ impl Default for BlockPayload {
             requests: Vec::new(),
             hints: SelectionHints::default(),
             start_nonces: Vec::new(),
+            abort_votes: Vec::new(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The vocabulary that all selex crates share: identifiers, objects, requests, checkpoints and
 //! wire messages. Everything here is plain data with one canonical (Borsh) encoding.
 
+mod abort_vote;
 mod activity;
 mod attempt;
 mod average;
@@ -47,6 +48,7 @@ mod time;
 mod trust;
 mod worker_message;
 
+pub use abort_vote::*;
 pub use activity::*;
 pub use attempt::*;
 pub use average::*;

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    BucketSet, Certificate, CheckpointHeader, CheckpointVote, ClientId, Digest, Height,
+    AbortVote, BucketSet, Certificate, CheckpointHeader, CheckpointVote, ClientId, Digest, Height,
     HistoryChunk, HistoryInventory, Manifest, Membership, NoResultCause, ObjectVersion, Outcome,
     Report, Sequence, Signed, WorkerId, WorkerInfo,
 };
@@ -55,6 +55,7 @@ pub enum PeerMessage {
         applied_sequence: Sequence,
         versions: Vec<ObjectVersion>,
     },
+    AbortVote(Signed<AbortVote>),
     /// The buckets of an overdue checkpoint that lack f + 1 holders among the votes that the sender
     /// has. It replaces the sender's previous list.
     MissingHolders {

@@ -214,10 +214,16 @@ pub enum AdminCommand {
     SetLogicVersion {
         version: LogicVersion,
     },
-    /// Makes each replica on which this earlier request has timed out abandon it, and lets 2f + 1 of
-    /// them abort it. It does not affect a request that has an outcome.
+    /// Lets any 2f + 1 replicas on which this earlier request has not returned abort it, even if they
+    /// may have answered it before a restart. **That can undo an accepted result.**
     AbortRequest {
         sequence: crate::Sequence,
+    },
+    /// Lets all other replicas than these, which are at most f, abort this earlier request if none
+    /// of them has answered it. The excluded replicas count among the f faulty ones.
+    ExcludeFromAbort {
+        sequence: crate::Sequence,
+        replicas: crate::ReplicaSet,
     },
 }
 

@@ -41,6 +41,8 @@ pub struct ReplicaStatus {
     pub lost_objects: Vec<ObjectId>,
     /// The first few requests that have ended a process of this replica, and have no outcome yet.
     pub interrupted_requests: Vec<Sequence>,
+    /// Those of `interrupted_requests` of which this replica has never had a result.
+    pub unanswered_requests: Vec<Sequence>,
     pub demoted: Vec<(ReplicaId, FaultKind)>,
     pub suspected: ReplicaSet,
     /// Buckets that the replica must repair before it holds all its objects.

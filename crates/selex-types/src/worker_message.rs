@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AttemptRecord, BucketId, Caller, ClusterId, Digest, Failure, LogicVersion, Membership,
+    AttemptHistory, BucketId, Caller, ClusterId, Digest, Failure, LogicVersion, Membership,
     ObjectDelta, ObjectEntry, ObjectId, ObjectVersion, Outcome, Parameters, Plan, PublicKey,
     ReplicaId, ReplicaSet, Revision, SecretKey, Sequence, Signable, Signature, Signed, TaskMode,
     Timestamp, WorkerAddress, WorkerCounters, WorkerId,
@@ -106,6 +106,8 @@ pub enum WorkerCommand {
     Cancel(Sequence),
     /// If a thread is executing this request, treat its time limit as exceeded. The driver does that.
     Interrupt(Sequence),
+    /// Answer [`WorkerEvent::Attempts`]. The driver does that.
+    QueryAttempts(Task),
     /// Answer [`WorkerEvent::Pong`].
     Ping,
     /// Fetch `entry` from `source` only to verify it, and report [`WorkerEvent::WrongBytes`] on a mismatch.
@@ -253,6 +255,8 @@ pub enum WorkerEvent {
         sequence: Sequence,
         outcome: Outcome,
         usage: ExecutionUsage,
+        /// The task had [`TaskMode::Fail`].
+        is_imposed: bool,
     },
     /// A speculative task has finished. `id` is the default if it was cancelled while it ran.
     Speculated {
@@ -271,10 +275,15 @@ pub enum WorkerEvent {
     Unavailable(ObjectVersion),
     Pong,
     Persisted(Vec<PersistJobId>),
-    /// The task is dropped because of this record of an earlier attempt.
+    /// The task is dropped because of its earlier attempts.
     Refused {
         sequence: Sequence,
-        record: AttemptRecord,
+        history: AttemptHistory,
+    },
+    /// The answer to [`WorkerCommand::QueryAttempts`].
+    Attempts {
+        sequence: Sequence,
+        history: AttemptHistory,
     },
     /// The outputs that must stay in memory now take this much of their limit.
     OutputMemory {

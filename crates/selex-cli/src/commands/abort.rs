@@ -1,45 +1,98 @@
 //! `selex abort`: ends a request that hangs the service, when the replicas cannot decide that alone.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use selex_client::{Client, ClusterStatus};
 use selex_config::ADMINISTRATOR_NAME;
-use selex_types::{AdminCommand, Sequence};
+use selex_types::{AdminCommand, ReplicaSet, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument};
 use crate::output::print_line;
 use crate::runtime::block_on;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a replica that has just restarted may take to report the request again.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The request's sequence number, from a replica's log or `interrupted_requests` in its status
     sequence: u64,
+    /// Abort the request although a replica may have answered it. This can undo an accepted result
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     cluster: ClusterArgument,
     #[command(flatten)]
     caller: CallerArguments,
 }
 
-pub fn run_command(Arguments { sequence, cluster, caller }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(
+    Arguments { sequence, force, cluster, caller }: Arguments,
+) -> anyhow::Result<()> {
     let sequence = Sequence(sequence);
     block_on(async {
         let (connection, identity) = caller.connect(cluster.get_directory(), ADMINISTRATOR_NAME)?;
-        let status = connection.client.get_cluster_status(STATUS_TIMEOUT).await;
-        let reports = status.replicas.iter().filter_map(|report| report.status.as_ref());
-        let count =
-            reports.filter(|report| report.interrupted_requests.contains(&sequence)).count();
-        ensure!(
-            count > status.max_fault_count,
-            "{count} replicas report that request {sequence} hung and has no outcome; an abort needs \
-             more than {}. See `interrupted_requests` in `selex status --json`",
-            status.max_fault_count
-        );
-        connection.client.call_admin(&identity, AdminCommand::AbortRequest { sequence }).await?;
+        let status = wait_for_reports(&connection.client, sequence).await?;
+        let (command, voters) = if force {
+            (AdminCommand::AbortRequest { sequence }, "2f + 1 replicas")
+        } else {
+            let replicas = select_excluded_replicas(&status, sequence)?;
+            (AdminCommand::ExcludeFromAbort { sequence, replicas }, "all reachable replicas")
+        };
+        connection.client.call_admin(&identity, command).await?;
         print_line(format_args!(
-            "The command is ordered. Request {sequence} is aborted once 2f + 1 replicas have stopped \
-             it without a result."
+            "The command is ordered. Request {sequence} is aborted once {voters} have stopped it \
+             without a result."
         ))
     })
+}
+
+/// Returns a status in which over f replicas report the request, and if possible all reachable ones.
+async fn wait_for_reports(client: &Client, sequence: Sequence) -> anyhow::Result<ClusterStatus> {
+    let deadline = Instant::now() + REPORT_TIMEOUT;
+    loop {
+        let status = client.get_cluster_status(STATUS_TIMEOUT).await;
+        let reporters =
+            find_replicas(&status, |report| report.interrupted_requests.contains(&sequence));
+        ensure!(
+            reporters.len() > status.max_fault_count,
+            "{} replicas report that request {sequence} hung and has no outcome; an abort needs \
+             more than {}. See `interrupted_requests` in `selex status --json`",
+            reporters.len(),
+            status.max_fault_count
+        );
+        if reporters == find_replicas(&status, |_| true) || Instant::now() > deadline {
+            return Ok(status);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the unreachable replicas, if all others report that they have never answered the request.
+fn select_excluded_replicas(
+    status: &ClusterStatus,
+    sequence: Sequence,
+) -> anyhow::Result<ReplicaSet> {
+    let uncertain = find_replicas(status, |report| !report.unanswered_requests.contains(&sequence));
+    ensure!(
+        uncertain.is_empty(),
+        "a client may have accepted a result of request {sequence}: replicas {uncertain:?} do not \
+         list it under `unanswered_requests`. The replicas retry it, so it finishes once a stall has \
+         ended. Use --force only if its caller has no result and the service never returns"
+    );
+    let unreachable = status.replicas.iter().filter(|report| report.status.is_none());
+    Ok(unreachable.map(|report| report.replica).collect())
+}
+
+/// Returns the reachable replicas whose report `is_selected` accepts.
+fn find_replicas(
+    status: &ClusterStatus,
+    is_selected: impl Fn(&ReplicaStatus) -> bool,
+) -> ReplicaSet {
+    let reports = status.replicas.iter();
+    let selected = reports.filter(|report| report.status.as_ref().is_some_and(&is_selected));
+    selected.map(|report| report.replica).collect()
 }

@@ -200,6 +200,7 @@ impl<'a> Replica<'a> {
             Action::SendToWorker { worker, command } => {
                 let event = match command {
                     WorkerCommand::Execute(task) => WorkerEvent::Executed {
+                        is_imposed: false,
                         sequence: task.sequence,
                         outcome: workload::create_outcome(&task),
                         usage: Default::default(),

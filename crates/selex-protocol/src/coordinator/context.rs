@@ -46,7 +46,7 @@ pub(crate) struct Context {
     /// `false` from an empty disk until a checkpoint is installed; `state` is a placeholder.
     pub has_state: bool,
     pub is_voting: bool,
-    /// The last applied block was recent.
+    /// The last applied block was recent, and this process's start nonce is ordered.
     pub is_caught_up: bool,
     pub state: TrackedState,
     pub administrator_keys: Vec<PublicKey>,

@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use selex_types::{
-    ClientId, ClientTable, ControlState, Digest, Height, PeerMessage, Position, PublicKey, Query,
-    ReplicaId, Report, ResultSlot, Sequence, Signed, Snapshot, StageHistograms, StartNonce,
+    AbortVote, ClientId, ClientTable, ControlState, Digest, Height, PeerMessage, Position,
+    PublicKey, Query, ReplicaId, Report, ResultSlot, Sequence, Signed, Snapshot, StageHistograms,
+    StartNonce,
 };
 
 use super::admission::Subscribers;
@@ -53,6 +54,7 @@ pub(crate) struct AppliedBlock {
     pub control: ControlState,
     pub requests: Vec<(Arc<PlannedRequest>, OrderedRequest, Subscribers)>,
     pub start_nonces: Vec<StartNonce>,
+    pub abort_votes: Vec<Signed<AbortVote>>,
     pub cut: Option<Cut>,
     /// The block was old when it arrived, so its requests are probably certified elsewhere.
     pub is_late: bool,
@@ -89,6 +91,8 @@ pub(crate) enum TrackingEvent {
     Reports(Vec<Signed<Report>>),
     /// The nonces for the next proposal, in place of the earlier ones.
     StartNonces(Vec<StartNonce>),
+    /// The abort votes for the next proposal, in place of the earlier ones.
+    AbortVotes(Vec<Signed<AbortVote>>),
     CostFactors(ReplicaId, Vec<(ClientId, u32)>),
     /// A checkpoint of applied blocks is stable and on disk.
     Stabilized(Arc<Snapshot>),
@@ -128,6 +132,8 @@ pub(crate) struct Conditions {
     pub checkpoint_backlog: f64,
     /// Clients that have used up their share of the records that an archiver lacks.
     pub over_share_clients: Vec<ClientId>,
+    /// No block has had this process's start nonce, so it would not know a new request as new.
+    pub is_starting: bool,
     /// Totals since the start.
     pub certified_count: u64,
     pub certification_wait_us: u64,

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use selex_types::{
-    ClusterId, ControlState, Height, HistoryEntry, HistoryWrite, HistoryWritten, Membership,
-    Parameters, PeerMessage, Position, PublicKey, ReplicaId, ReplicaSet, SecretKey, Sequence,
-    ServerMessage, Snapshot, StableCheckpoint, WorkerCommand, WorkerEvent, WorkerId, WorkerInfo,
+    AbortVoteState, ClusterId, ControlState, Height, HistoryEntry, HistoryWrite, HistoryWritten,
+    Membership, Parameters, PeerMessage, Position, PublicKey, ReplicaId, ReplicaSet, SecretKey,
+    Sequence, ServerMessage, Snapshot, StableCheckpoint, WorkerCommand, WorkerEvent, WorkerId,
+    WorkerInfo,
 };
 
 use super::{
@@ -71,10 +72,14 @@ pub enum Input {
     /// A worker without tasks, cache or hold jobs has connected.
     WorkerJoined(WorkerInfo),
     WorkerLeft(WorkerId),
+    /// Replaces [`CoordinatorConfig::expected_workers`].
+    WorkersConfigured(Vec<WorkerId>),
     WorkerEvents(Vec<(WorkerId, WorkerEvent)>),
     JobFinished(JobOutput),
     /// [`Action::SaveCheckpoint`] for this height is durable.
     CheckpointSaved(Height),
+    /// [`Action::SaveAbortVotes`] is durable.
+    AbortVotesSaved,
     HistoryWritten(HistoryWritten),
     HistoryRead(Box<HistoryReadOutput>),
     Scrub(ScrubEvent),
@@ -126,6 +131,9 @@ pub enum Action {
     RunJob(Job),
     /// Make the checkpoint durable, then give [`Input::CheckpointSaved`]. One runs at a time.
     SaveCheckpoint(StableCheckpoint),
+    /// Make the state durable for [`super::TrackingHalf::with_abort_votes`], then give
+    /// [`Input::AbortVotesSaved`]. One runs at a time.
+    SaveAbortVotes(AbortVoteState),
     /// Change the history store, then give [`Input::HistoryWritten`]. One runs at a time.
     WriteHistory(HistoryWrite),
     /// Run the read off the protocol thread, then give [`Input::HistoryRead`].

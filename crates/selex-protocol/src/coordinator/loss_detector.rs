@@ -116,8 +116,6 @@ pub(super) struct LossDetector {
     lost: LostVersions,
     /// The last request that [`Self::follow_failed_writes`] has checked.
     checked_sequence: Sequence,
-    /// Workers that were added since the start may have copies too.
-    joined_workers: BTreeSet<WorkerId>,
 }
 
 /// What is valid only under one stable checkpoint.
@@ -136,7 +134,6 @@ impl LossDetector {
     }
 
     pub fn handle_worker_joined(&mut self, outbox: &mut Outbox, worker: WorkerId) {
-        self.joined_workers.insert(worker);
         // The running lookups have not asked it.
         self.round.lookups.clear();
         for (&object, versions) in &self.lost.0 {
@@ -179,7 +176,7 @@ impl LossDetector {
         PeerError::check_limit("the number of queried versions", versions.len(), MAX_SEARCH_COUNT)?;
         self.drop_stale_round(context);
         self.round.record_query(sender, versions);
-        let mut workers = context.config.expected_workers.iter().chain(&self.joined_workers);
+        let mut workers = context.config.expected_workers.iter();
         let has_all_workers = workers.all(|&worker| context.workers.contains(worker));
         for &key in versions {
             // One of f + 1 replicas is correct, and may wait for this replica to find the loss too.

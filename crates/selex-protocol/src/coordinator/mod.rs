@@ -49,7 +49,7 @@ mod workers;
 use std::sync::Arc;
 
 use selex_service::Service;
-use selex_types::{Height, Now, StableCheckpoint, StoredHistory};
+use selex_types::{AbortVoteState, Height, Now, StableCheckpoint, StoredHistory};
 
 use admission::PlannedRequest;
 pub use admission::{
@@ -158,6 +158,12 @@ impl TrackingHalf {
         coordinator
     }
 
+    /// Continues from the last [`Action::SaveAbortVotes`] of an earlier process.
+    pub fn with_abort_votes(mut self, state: AbortVoteState) -> Self {
+        self.tracker.restore_vote_state(state);
+        self
+    }
+
     /// Handles one input. [`Self::drain_actions`] returns its effects.
     pub fn handle_input(&mut self, now: Now, input: Input) {
         let Self { context, outbox, .. } = self;
@@ -172,6 +178,11 @@ impl TrackingHalf {
             Input::PeerError { sender, error } => outbox.reject_input(sender, error),
             Input::WorkerJoined(info) => self.handle_worker_joined(info),
             Input::WorkerLeft(worker) => self.handle_worker_left(worker),
+            Input::WorkersConfigured(workers) => self.set_expected_workers(workers),
+            Input::AbortVotesSaved => {
+                let deferred_events = self.tracker.handle_votes_saved(outbox);
+                self.handle_worker_events(deferred_events)
+            }
             Input::WorkerEvents(events) => self.handle_worker_events(events),
             Input::JobFinished(output) => self.handle_job_output(output),
             Input::HistoryWritten(written) => self.handle_history_written(written),

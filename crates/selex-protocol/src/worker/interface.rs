@@ -168,6 +168,8 @@ pub struct ExecutionOutput {
     pub(super) sequence: Sequence,
     pub(super) outcome: Outcome,
     pub(super) versions: Vec<(ObjectVersion, Object)>,
+    /// The task had [`TaskMode::Fail`].
+    pub(super) is_imposed: bool,
 }
 
 impl Execution {
@@ -198,13 +200,23 @@ impl Execution {
             return self.omit_lost_outputs(outcome, outputs);
         }
         let keys = plan.iter_writes().map(|object| ObjectVersion { object, version: sequence });
-        ExecutionOutput { sequence, outcome, versions: keys.zip(outputs).collect() }
+        ExecutionOutput {
+            sequence,
+            outcome,
+            versions: keys.zip(outputs).collect(),
+            is_imposed: false,
+        }
     }
 
     fn lose_outputs(&self) -> ExecutionOutput {
         let write_digests = self.task.plan.iter_writes().map(|_| Digest::LOST).collect();
         let outcome = Outcome { write_digests, ..Outcome::from_result(Err(Failure::OutcomeLost)) };
-        ExecutionOutput { sequence: self.task.sequence, outcome, versions: Vec::new() }
+        ExecutionOutput {
+            sequence: self.task.sequence,
+            outcome,
+            versions: Vec::new(),
+            is_imposed: true,
+        }
     }
 
     /// A lost object keeps its digest, and has no output.
@@ -219,6 +231,6 @@ impl Execution {
                 None => versions.push((ObjectVersion { object, version: sequence }, output)),
             }
         }
-        ExecutionOutput { sequence, outcome, versions }
+        ExecutionOutput { sequence, outcome, versions, is_imposed: true }
     }
 }

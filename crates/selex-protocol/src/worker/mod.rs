@@ -191,7 +191,9 @@ impl Worker {
                 self.scheduler.request_inputs_again(key.object);
                 self.persister.skip_lost_versions(context);
             }
-            WorkerCommand::Scrub { .. } | WorkerCommand::Interrupt(_) => {}
+            WorkerCommand::Scrub { .. }
+            | WorkerCommand::Interrupt(_)
+            | WorkerCommand::QueryAttempts(_) => {}
             WorkerCommand::Prune(sequence) => self.persister.prune_versions(context, sequence),
             WorkerCommand::Release { bucket, sequence } => {
                 self.persister.release_bucket(context, bucket, sequence);
@@ -231,7 +233,7 @@ impl Worker {
     }
 
     fn handle_execution(&mut self, output: ExecutionOutput, cpu_us: u32) {
-        let ExecutionOutput { sequence, outcome, versions } = output;
+        let ExecutionOutput { sequence, outcome, versions, is_imposed } = output;
         let is_abandoned = self.scheduler.is_abandoned(sequence);
         let received_at = self.scheduler.get_received_at(sequence);
         let usage = self.scheduler.finish_task(self.context.now, sequence, cpu_us);
@@ -252,6 +254,7 @@ impl Worker {
                     sequence,
                     outcome,
                     usage,
+                    is_imposed,
                 });
                 self.publish_outputs(outputs);
             }

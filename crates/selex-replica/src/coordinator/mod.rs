@@ -19,6 +19,7 @@ mod scrubber;
 mod stores;
 mod tracking;
 mod verifier;
+mod vote_file;
 mod workers;
 
 use std::time::Duration;
@@ -48,6 +49,7 @@ use scrubber::StoreScrubber;
 use stores::CoordinatorStores;
 use tracking::TrackingDriver;
 use verifier::Verifier;
+use vote_file::VoteFile;
 
 /// How many cores of execution one protocol thread serves in a process that embeds its worker.
 const CORES_PER_PROTOCOL_THREAD: u16 = 16;
@@ -95,6 +97,7 @@ async fn start_drivers(
     let data_directory = process.directory.resolve_path(process.id, &settings.data_directory);
     let CoordinatorStores { checkpoint_store, stable, history_store, history } =
         CoordinatorStores::open(&data_directory, &cluster)?;
+    let (vote_file, abort_votes) = VoteFile::open(&data_directory, cluster.id)?;
     let position = stable.as_ref().map(|stable| stable.snapshot.position());
     let checkpoint_height = position.map(|position| position.height.0);
     tracing::info!(%replica, thread_count, checkpoint_height, "starting");
@@ -105,7 +108,8 @@ async fn start_drivers(
     let now = agreement::HandleSlot::default().read_clocks();
     let snapshot = stable.as_ref().map(|stable| stable.snapshot.clone());
     let ordering = OrderingHalf::new(config.clone(), service.clone(), snapshot, now)?;
-    let tracking = TrackingHalf::new(config, service.clone(), stable, history, now);
+    let tracking = TrackingHalf::new(config, service.clone(), stable, history, now)
+        .with_abort_votes(abort_votes);
 
     let (ordering_sender, tracking_events) = std::sync::mpsc::channel();
     let (events, ordering_inbox, tracking_inbox) = events::create_queues(tracking_events);
@@ -122,6 +126,7 @@ async fn start_drivers(
     peers.start_receiving(mesh_receiver, agreement.slot.clone(), &events, &mut tasks);
     let worker_timeout = Duration::from_millis(settings.worker_timeout_ms.into());
     let acceptor = workers::WorkerAcceptor::new(&process, worker_timeout, events.clone());
+    tasks.spawn(acceptor.clone().poll_configured_workers());
     tasks.spawn(peers::accept_connections(listeners.peer, peers.mesh.clone(), acceptor));
     tasks.spawn(clients::accept_connections(listeners.client, service, events.clone()));
     let (scrub_requests, requests) = crossbeam_channel::unbounded();
@@ -160,6 +165,7 @@ async fn start_drivers(
         store: checkpoint_store,
         history_store,
         scrub_requests,
+        vote_file,
         step_recorders,
     };
     let driver = TrackingDriver::new(tracking, tracking_inbox, outputs);

@@ -13,6 +13,7 @@ use super::agreement::HandleSlot;
 use super::client_table::ClientTable;
 use super::events::ControlEvent;
 use super::peers::PeerLinks;
+use super::vote_file::VoteFile;
 use super::workers::WorkerTable;
 use crate::process::{CriticalTasks, Process};
 
@@ -29,6 +30,7 @@ pub(super) struct Outputs {
     pub store: Arc<CheckpointStore>,
     pub history_store: Arc<HistoryStore>,
     pub scrub_requests: crossbeam_channel::Sender<ScrubRequest>,
+    pub vote_file: VoteFile,
     /// One for each half, so that their threads do not contend for a lock.
     pub step_recorders: [ActivityRecorder; 2],
 }
@@ -70,6 +72,11 @@ impl Outputs {
                 self.tasks.spawn_blocking(run_job);
             }
             Action::SaveCheckpoint(checkpoint) => self.save_checkpoint(checkpoint),
+            Action::SaveAbortVotes(state) => {
+                let file = self.vote_file.clone();
+                let event = ControlEvent::Input(Input::AbortVotesSaved);
+                self.tasks.spawn_blocking(move || file.save_state(&state).map(|()| event));
+            }
             Action::WriteHistory(write) => {
                 self.use_history_store(move |store| store.write(&write).map(Input::HistoryWritten));
             }

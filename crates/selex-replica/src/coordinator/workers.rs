@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use selex_config::{ClusterDirectory, EMBEDDED_WORKER, WorkerSettings};
+use selex_config::{ClusterDirectory, EMBEDDED_WORKER, ReplicaSettings, WorkerSettings};
 use selex_protocol::coordinator::Input;
 use selex_transport::{Connection, FrameReceiver, FrameSender, Priority};
 use selex_types::{PublicKey, ReplicaId, WorkerCommand, WorkerId, WorkerInfo, decode};
@@ -16,6 +16,8 @@ use super::events::{ControlEvent, EventSender, WorkerLinkEvent, WorkerLinkId};
 use crate::process::{CriticalTasks, Process, run_on_threads};
 use crate::worker::{EmbeddedLink, WorkerDriver};
 use crate::worker_link::{HEARTBEAT_INTERVAL, LIMITS, create_timer, send_batch};
+
+const SETTINGS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The driver's table of connected workers.
 #[derive(Default)]
@@ -119,6 +121,27 @@ impl WorkerAcceptor {
         Self { directory, replica, worker_timeout, events, generation: 0 }
     }
 
+    /// Rereads the settings, so that a worker can be removed without a restart. It never returns.
+    pub async fn poll_configured_workers(self) -> anyhow::Result<ControlEvent> {
+        let mut previous = None;
+        loop {
+            tokio::time::sleep(SETTINGS_POLL_INTERVAL).await;
+            let workers =
+                self.load_settings().await.ok().map(|settings| settings.list_worker_ids());
+            // A file that is being written may lack workers, so a list counts at its second reading.
+            let is_unchanged = std::mem::replace(&mut previous, workers.clone()) == workers;
+            if let Some(workers) = workers.filter(|_| is_unchanged) {
+                self.events
+                    .send_control_event(ControlEvent::Input(Input::WorkersConfigured(workers)));
+            }
+        }
+    }
+
+    async fn load_settings(&self) -> anyhow::Result<ReplicaSettings> {
+        let (directory, replica) = (self.directory.clone(), self.replica);
+        Ok(tokio::task::spawn_blocking(move || directory.load_replica(replica)).await??)
+    }
+
     pub fn accept_connection(&mut self, connection: Connection) {
         self.generation += 1;
         tokio::spawn(self.clone().serve_connection(connection));
@@ -137,9 +160,7 @@ impl WorkerAcceptor {
 
     /// Rereads the settings, so that a worker can be added without a restart.
     async fn authorize_key(&self, key: Option<PublicKey>) -> anyhow::Result<(WorkerId, PublicKey)> {
-        let (directory, replica) = (self.directory.clone(), self.replica);
-        let settings = tokio::task::spawn_blocking(move || directory.load_replica(replica)).await?;
-        let settings = settings.map_err(|error| {
+        let settings = self.load_settings().await.map_err(|error| {
             tracing::warn!("cannot authorize a worker: {error}");
             anyhow::anyhow!("the coordinator cannot read its settings; see its log")
         })?;

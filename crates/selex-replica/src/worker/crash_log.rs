@@ -3,41 +3,75 @@
 //! An entry has 8 bytes: a task's fingerprint, with the record in its lowest bits. Earlier releases
 //! wrote a fingerprint of a part of the task, which stands for a crash.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use selex_filesystem::{read_durable_file, replace_durable_file};
 use selex_types::{Attempt, AttemptHistory, AttemptRecord, Digest, Task, TaskInput, TaskMode};
+
+use super::running_tasks::RunningTasks;
+use crate::layout::RUNNING_TASKS_FILE;
 
 const RECORD_MASK: u64 = 7;
 
 pub struct CrashLog {
-    file: Arc<File>,
+    files: Arc<CrashFiles>,
     /// By fingerprint.
     histories: HashMap<u64, AttemptHistory>,
+    /// The fingerprints of the tasks in which the previous process ended.
+    suspects: HashSet<u64>,
+}
+
+/// What the execution threads and the signal handlers write.
+pub struct CrashFiles {
+    log: File,
+    pub running_tasks: RunningTasks,
+}
+
+impl CrashFiles {
+    /// Appends an entry durably. It is async-signal-safe.
+    pub fn append_entry(&self, entry: u64) -> io::Result<()> {
+        (&self.log).write_all(&entry.to_le_bytes())
+    }
 }
 
 impl CrashLog {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let mut options = File::options();
-        options.read(true).append(true).create(true).mode(0o600).custom_flags(libc::O_DSYNC);
-        let (mut file, mut bytes) = (options.open(path)?, Vec::new());
-        file.read_to_end(&mut bytes)?;
-        let (entries, torn_entry) = bytes.as_chunks();
-        if !torn_entry.is_empty() {
-            file.set_len(size_of_val(entries) as u64)?;
-        }
-        let mut log = Self { file: Arc::new(file), histories: HashMap::new() };
+        let bytes = match read_durable_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            // A failed append can leave that. The tasks will record themselves again.
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                tracing::warn!(%error, "replacing the unreadable {}", path.display());
+                Vec::new()
+            }
+            result => result?,
+        };
+        // This drops a torn entry, and what a failed write has left in the page cache.
+        let (entries, _) = bytes.as_chunks();
+        replace_durable_file(path, entries.as_flattened())?;
+        let log = File::options().append(true).custom_flags(libc::O_DSYNC).open(path)?;
+        let (running_tasks, ended) = RunningTasks::open(&path.with_file_name(RUNNING_TASKS_FILE))?;
+        let mut log = Self {
+            files: Arc::new(CrashFiles { log, running_tasks }),
+            histories: HashMap::new(),
+            suspects: ended.iter().map(|task| task.fingerprint).collect(),
+        };
         entries.iter().for_each(|&entry| log.add_entry(u64::from_le_bytes(entry)));
+        for task in ended {
+            if task.is_exclusive && !log.histories.contains_key(&task.fingerprint) {
+                log.append_record(task.fingerprint, AttemptRecord::Ended)?;
+            }
+        }
         Ok(log)
     }
 
-    pub fn get_file(&self) -> Arc<File> {
-        self.file.clone()
+    pub fn get_files(&self) -> Arc<CrashFiles> {
+        self.files.clone()
     }
 
     /// Returns whether no task has ended an earlier process.
@@ -45,48 +79,46 @@ impl CrashLog {
         self.histories.is_empty()
     }
 
-    /// Returns the durable record because of which `task` must not be executed, if there is one.
-    pub fn find_refusal(&mut self, task: &Task) -> anyhow::Result<Option<AttemptRecord>> {
-        if task.mode == TaskMode::Abandon {
-            self.append_record(task, AttemptRecord::Abandoned)?;
-        }
-        Ok(self.get_history(task).find_refusal(&task.mode))
-    }
-
     /// Returns the limits for an execution of `task` that starts now.
     pub fn begin_attempt(&mut self, task: &Task) -> anyhow::Result<Attempt> {
-        let attempt = self.get_history(task).plan_attempt(&task.mode);
+        let mut attempt = self.get_history(task).plan_attempt(&task.mode);
         if task.mode == TaskMode::Retry {
-            self.append_record(task, AttemptRecord::Retried)?;
+            self.append_record(compute_fingerprint(task), AttemptRecord::Retried)
+                .context("cannot append to the crash log")?;
+        } else if task.mode == TaskMode::Repeat && !self.suspects.is_empty() {
+            attempt.is_exclusive = self.suspects.remove(&compute_fingerprint(task));
         }
         Ok(attempt)
     }
 
-    fn get_history(&self, task: &Task) -> AttemptHistory {
+    pub fn get_history(&self, task: &Task) -> AttemptHistory {
         if self.is_empty() {
             return AttemptHistory::default();
         }
         let mut history =
             self.histories.get(&compute_fingerprint(task)).copied().unwrap_or_default();
         if self.histories.contains_key(&compute_legacy_fingerprint(task)) {
-            history.add_record(AttemptRecord::Crashed);
+            history.add_record(AttemptRecord::LegacyCrash);
         }
         history
     }
 
-    fn append_record(&mut self, task: &Task, record: AttemptRecord) -> anyhow::Result<()> {
-        let entry = create_entry(compute_fingerprint(task), record);
-        self.file.write_all(&entry.to_le_bytes()).context("cannot append to the crash log")?;
+    fn append_record(&mut self, fingerprint: u64, record: AttemptRecord) -> io::Result<()> {
+        let entry = create_entry(fingerprint, record);
+        self.files.append_entry(entry)?;
         self.add_entry(entry);
         Ok(())
     }
 
     fn add_entry(&mut self, entry: u64) {
-        let history = self.histories.entry(entry & !RECORD_MASK).or_default();
-        if let Some(&record) = AttemptRecord::ALL.get((entry & RECORD_MASK) as usize) {
-            history.add_record(record);
-        }
+        let (fingerprint, record) = split_entry(entry);
+        self.histories.entry(fingerprint).or_default().add_record(record);
     }
+}
+
+/// Returns the fingerprint and the record of `entry`.
+pub fn split_entry(entry: u64) -> (u64, AttemptRecord) {
+    (entry & !RECORD_MASK, AttemptRecord::ALL[(entry & RECORD_MASK) as usize])
 }
 
 /// Returns the entry with `record` for the task of `fingerprint`, which may be another entry.
@@ -141,31 +173,60 @@ mod tests {
     use selex_types::Sequence;
 
     use super::*;
+    use crate::layout::CRASH_LOG_FILE;
+    use crate::worker::running_tasks::RunningTask;
     use crate::worker::tests::create_task;
 
     fn open_log(entry: u64) -> CrashLog {
-        let mut file = tempfile::NamedTempFile::new().unwrap();
-        file.write_all(&entry.to_le_bytes()).unwrap();
-        CrashLog::open(file.path()).unwrap()
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(CRASH_LOG_FILE);
+        std::fs::write(&path, entry.to_le_bytes()).unwrap();
+        CrashLog::open(&path).unwrap()
     }
 
     #[test]
     fn crash_is_not_blamed_on_a_task_with_another_input_or_caller() {
         let task = create_task(1);
-        let mut log = open_log(create_entry(compute_fingerprint(&task), AttemptRecord::Crashed));
-        assert_eq!(log.find_refusal(&task).unwrap(), Some(AttemptRecord::Crashed));
+        let log = open_log(create_entry(compute_fingerprint(&task), AttemptRecord::Crashed));
+        assert_eq!(log.get_history(&task).latest_record, Some(AttemptRecord::Crashed));
         let mut others = [task.clone(), task];
         others[0].inputs[0] = TaskInput::Version { version: Sequence(0), location: None };
         others[1].caller.roles += 1;
-        others.iter().for_each(|other| assert_eq!(log.find_refusal(other).unwrap(), None));
+        others.iter().for_each(|other| assert_eq!(log.get_history(other).latest_record, None));
     }
 
     #[test]
     fn entry_of_an_earlier_release_is_a_crash() {
         for task in (1..40).map(create_task) {
             let digest = Digest::of_value("selex task", &(task.sequence, task.time, &task.payload));
-            let mut log = open_log(u64::from_le_bytes(*digest.0.first_chunk().unwrap()));
-            assert_eq!(log.find_refusal(&task).unwrap(), Some(AttemptRecord::Crashed));
+            let log = open_log(u64::from_le_bytes(*digest.0.first_chunk().unwrap()));
+            assert!(log.get_history(&task).is_refused(&TaskMode::Retry));
         }
+    }
+
+    #[test]
+    fn task_that_release_0_3_may_have_aborted_is_never_retried() {
+        let task = create_task(1);
+        for stored_record in 0..6 {
+            let history = open_log(compute_fingerprint(&task) | stored_record).get_history(&task);
+            assert_eq!(history.is_refused(&TaskMode::Retry), [0, 4].contains(&stored_record));
+        }
+    }
+
+    #[test]
+    fn task_is_recorded_once_two_processes_have_ended_in_it_but_is_not_blamed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(CRASH_LOG_FILE);
+        let task = Task { mode: TaskMode::Repeat, ..create_task(1) };
+        for is_exclusive in [false, true] {
+            let mut log = CrashLog::open(&path).unwrap();
+            assert!(log.is_empty());
+            assert_eq!(log.begin_attempt(&task).unwrap().is_exclusive, is_exclusive);
+            let running = RunningTask { fingerprint: compute_fingerprint(&task), is_exclusive };
+            log.files.running_tasks.set_task(3, Some(running));
+        }
+        let history = CrashLog::open(&path).unwrap().get_history(&task);
+        assert!(history.is_refused(&task.mode));
+        assert_eq!(history.get_failure_count(), 0);
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::task::{Context, Poll};
 use std::thread::{JoinHandle, Thread};
 use std::time::{Duration, Instant};
@@ -19,13 +19,13 @@ use rustix::time::{ClockId, clock_gettime};
 use selex_faults::{FaultSwitch, SLOW_EXECUTION_FACTOR};
 use selex_protocol::worker::{Execution, ExecutionOutput, Input, Rank};
 use selex_service::Service;
-use selex_types::{Attempt, Sequence};
+use selex_types::Attempt;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::crash_log::CrashLog;
 use super::priority::{list_execution_cores, lower_thread_priority};
-use super::watchdog::{ExecutionGuard, Watchdog};
+use super::watchdog::{ExecutionGuard, watch_thread};
 use crate::threads::pin_thread_to_core;
 
 /// A thread announces its results late by at most this much estimated work, so that short
@@ -49,6 +49,8 @@ struct Shared {
     /// The event has been written since the driver last began to collect results.
     is_announced: AtomicBool,
     is_stopped: AtomicBool,
+    /// Held during each execution: for writing if [`Attempt::is_exclusive`].
+    execution_lock: RwLock<()>,
 }
 
 impl Shared {
@@ -62,7 +64,6 @@ pub struct Executor {
     threads: Vec<(Thread, rtrb::Consumer<(ExecutionOutput, u32)>)>,
     /// The core of each thread. Empty if they are not pinned.
     cores: Vec<usize>,
-    watchdogs: Vec<Watchdog>,
     event: AsyncFd<Arc<OwnedFd>>,
     pub sleeping_execution_count: u64,
 }
@@ -73,6 +74,7 @@ impl Executor {
         crash_log: &CrashLog,
         thread_count: usize,
         use_low_priority: bool,
+        is_embedded: bool,
     ) -> io::Result<Self> {
         let event = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let shared = Arc::new(Shared {
@@ -81,20 +83,20 @@ impl Executor {
             event: event.clone(),
             is_announced: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
+            execution_lock: RwLock::default(),
         });
         let event = register_event(event)?;
         let mut executor = Self {
             shared,
             threads: Vec::new(),
             cores: list_execution_cores(thread_count)?,
-            watchdogs: Vec::new(),
             event,
             sleeping_execution_count: 0,
         };
         for index in 0..thread_count {
             let (outputs, consumer) = rtrb::RingBuffer::new(RING_CAPACITY);
             let (shared, service) = (executor.shared.clone(), service.clone());
-            let guard = Arc::new(ExecutionGuard::new(crash_log.get_file()));
+            let guard = Arc::new(ExecutionGuard::new(crash_log.get_files(), index, is_embedded));
             let thread = ExecutionThread { index, shared, service, guard: guard.clone(), outputs };
             let core = executor.cores.get(index).copied();
             let thread = spawn_thread(format!("execute-{index}"), use_low_priority, move || {
@@ -104,7 +106,7 @@ impl Executor {
                 thread.run();
             })?;
             executor.threads.push((thread.thread().clone(), consumer));
-            executor.watchdogs.push(Watchdog::new(guard, &thread)?);
+            watch_thread(guard, thread)?;
         }
         Ok(executor)
     }
@@ -127,16 +129,6 @@ impl Executor {
         if let Some(index) = indexes.find(|&index| is_parked[index].swap(false, SeqCst)) {
             self.threads[index].0.unpark();
         }
-    }
-
-    /// Ends the process if an execution has hung. `elapsed` is the time between two calls.
-    pub fn check_timeouts(&mut self, elapsed: Duration) {
-        self.watchdogs.iter_mut().for_each(|watchdog| watchdog.check_timeout(elapsed));
-    }
-
-    /// Ends the process if a thread is executing the request at `sequence`.
-    pub fn interrupt_task(&self, sequence: Sequence) {
-        self.watchdogs.iter().for_each(|watchdog| watchdog.interrupt_task(sequence));
     }
 
     /// Appends the finished executions, and has `context` woken for later ones.
@@ -203,8 +195,12 @@ impl ExecutionThread {
         let declared_cost = Duration::from_micros(execution.task().plan.cost_us.into());
         let started_at = sleeps.then(Instant::now);
         let start = get_thread_cpu_time();
-        let output =
-            self.guard.run_task(execution.task(), attempt, || execution.run(&*self.service));
+        let output = {
+            let lock = &self.shared.execution_lock;
+            let _writer = attempt.is_exclusive.then(|| lock.write());
+            let _reader = (!attempt.is_exclusive).then(|| lock.read());
+            self.guard.run_task(execution.task(), attempt, || execution.run(&*self.service))
+        };
         let mut cpu_time = get_thread_cpu_time() - start;
         if let Some(started_at) = started_at {
             cpu_time =

@@ -4,6 +4,7 @@
 //! coordinator through a [`CoordinatorLink`], whether that is in this process or behind a connection.
 
 mod coordinator_link;
+mod crash_handlers;
 mod crash_log;
 mod disk;
 mod executor;
@@ -13,6 +14,7 @@ mod memory_limit;
 mod outbound;
 mod prefault;
 pub(crate) mod priority;
+mod running_tasks;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -32,10 +34,10 @@ use selex_types::{SecretKey, WorkerAddress, WorkerInfo};
 
 use crate::listening::select_listen_address;
 pub use coordinator_link::{CoordinatorLink, EmbeddedLink};
+pub(crate) use crash_handlers::FATAL_SIGNALS;
 use crash_log::CrashLog;
 use disk::DiskThreads;
 use session::Session;
-pub(crate) use watchdog::FATAL_SIGNALS;
 
 use crate::layout::CRASH_LOG_FILE;
 

@@ -15,6 +15,7 @@ use super::executor::Executor;
 use super::faults::FaultInjector;
 use super::inbound::InboundConnections;
 use super::outbound::OutboundLinks;
+use super::watchdog::interrupt_task;
 use super::{CoordinatorLink, WorkerDriver};
 use crate::coalescing::count_request;
 
@@ -49,6 +50,7 @@ impl<'a> Session<'a> {
             &driver.crash_log,
             driver.config.thread_count,
             driver.use_low_priority,
+            driver.config.address.worker == selex_config::EMBEDDED_WORKER,
         );
         let mut maintenance_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
         maintenance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -84,7 +86,6 @@ impl<'a> Session<'a> {
         while self.maintenance_timer.poll_tick(context).is_ready() {
             self.disk.start_scrub_step();
             self.outbound.dial_new_workers(context);
-            self.executor.check_timeouts(MAINTENANCE_INTERVAL);
             events.push(WorkerEvent::StepDurations(std::mem::take(&mut self.step_durations)));
             events.push(self.create_counters_event());
             // After the counters, so that they include the damage that the pass found.
@@ -116,15 +117,21 @@ impl<'a> Session<'a> {
                         task.logic_version
                             .check_implemented(max_version)
                             .map_err(anyhow::Error::msg)?;
-                        if let Some(record) = self.driver.crash_log.find_refusal(task)? {
+                        let history = self.driver.crash_log.get_history(task);
+                        if history.is_refused(&task.mode) {
                             self.coordinator.send_events(vec![WorkerEvent::Refused {
                                 sequence: task.sequence,
-                                record,
+                                history,
                             }]);
                             continue;
                         }
                     }
-                    WorkerCommand::Interrupt(sequence) => self.executor.interrupt_task(*sequence),
+                    WorkerCommand::Interrupt(sequence) => interrupt_task(*sequence),
+                    WorkerCommand::QueryAttempts(task) => {
+                        let history = self.driver.crash_log.get_history(task);
+                        let event = WorkerEvent::Attempts { sequence: task.sequence, history };
+                        self.coordinator.send_events(vec![event]);
+                    }
                     // After a crash, only a final request may risk another.
                     WorkerCommand::Speculate { id, task }
                         if !self.driver.crash_log.is_empty()

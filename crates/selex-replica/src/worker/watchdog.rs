@@ -1,125 +1,176 @@
-//! Ends the process when the service crashes or hangs, after an entry in the crash log.
+//! Knows what each execution thread is running, and ends the process when one hangs.
 //!
-//! After a crash in native code the process's memory cannot be trusted, and a hung thread cannot be
-//! stopped. A kill or a power loss records nothing, because the running tasks did not cause it.
+//! A hung thread cannot be stopped. It also outlives its link to the coordinator, so one thread
+//! watches all execution threads of the process until they end.
 
-use std::cell::Cell;
-use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Mutex, Once, RwLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use selex_types::{Attempt, AttemptRecord, Sequence, Task, TaskMode};
 
-use super::crash_log::{compute_fingerprint, create_entry};
+use super::crash_handlers::{self, run_with_crash_record};
+use super::crash_log::{CrashFiles, compute_fingerprint, create_entry};
+use super::running_tasks::RunningTask;
 
-/// 100 times the highest cost that a request may declare. Each retry doubles both limits.
-const CPU_TIME_LIMIT: Duration = Duration::from_secs(10);
-/// For an execution that is blocked, which only its duration distinguishes from a stalled one.
-const ELAPSED_TIME_LIMIT: Duration = Duration::from_secs(20);
-/// The signals with which a crash or a hang ends the process.
-pub(crate) const FATAL_SIGNALS: [libc::c_int; 6] =
-    [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT];
-/// The entry of no timeout.
+/// Elapsed time is the sum of these intervals, so a pause of the whole process counts as one.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The fingerprint of no task.
 const IDLE: u64 = 0;
 
-thread_local! {
-    /// The log's file and the entry that a fatal signal on this thread appends. Without a destructor
-    /// or a lazy initializer, it is safe to read in a signal handler.
-    static RUNNING_TASK: Cell<Option<(RawFd, u64)>> = const { Cell::new(None) };
-}
+static WATCHDOGS: RwLock<Vec<Watchdog>> = RwLock::new(Vec::new());
 
 /// What one execution thread is running.
 pub struct ExecutionGuard {
-    file: Arc<File>,
-    /// The entry for [`Attempt::timeout_record`]. It is stored after the other fields.
-    timeout_entry: AtomicU64,
+    files: Arc<CrashFiles>,
+    thread_index: usize,
+    /// The coordinator is in this process.
+    is_embedded: bool,
+    /// It is stored after the other fields.
+    fingerprint: AtomicU64,
     sequence: AtomicU64,
     retry_count: AtomicU32,
 }
 
 impl ExecutionGuard {
-    pub fn new(file: Arc<File>) -> Self {
+    pub fn new(files: Arc<CrashFiles>, thread_index: usize, is_embedded: bool) -> Self {
         static INSTALLATION: Once = Once::new();
-        INSTALLATION.call_once(install_handlers);
-        Self { file, timeout_entry: IDLE.into(), sequence: 0.into(), retry_count: 0.into() }
+        INSTALLATION.call_once(|| {
+            crash_handlers::install_handlers();
+            let builder = std::thread::Builder::new().name("watchdog".into());
+            builder.spawn(run_watchdogs).expect("cannot start the watchdog's thread");
+        });
+        let (fingerprint, sequence, retry_count) = (IDLE.into(), 0.into(), 0.into());
+        Self { files, thread_index, is_embedded, fingerprint, sequence, retry_count }
     }
 
     /// Calls `run`, and records `task` if the service ends the process.
     pub fn run_task<T>(&self, task: &Task, attempt: Attempt, run: impl FnOnce() -> T) -> T {
-        if let TaskMode::Fail(_) = task.mode {
-            return run();
-        }
+        let is_first = match task.mode {
+            TaskMode::Fail(_) => return run(),
+            TaskMode::Execute => true,
+            TaskMode::Repeat | TaskMode::Retry => false,
+        };
         let fingerprint = compute_fingerprint(task);
-        let crash_entry = create_entry(fingerprint, AttemptRecord::Crashed);
-        RUNNING_TASK.set(Some((self.file.as_raw_fd(), crash_entry)));
+        let set_running_task = |task| {
+            if !is_first {
+                self.files.running_tasks.set_task(self.thread_index, task);
+            }
+        };
+        set_running_task(Some(RunningTask { fingerprint, is_exclusive: attempt.is_exclusive }));
         self.sequence.store(task.sequence.0, Relaxed);
         self.retry_count.store(attempt.retry_count, Relaxed);
-        self.timeout_entry.store(create_entry(fingerprint, attempt.timeout_record), Release);
-        let output = run();
-        self.timeout_entry.store(IDLE, Release);
-        RUNNING_TASK.set(None);
+        self.fingerprint.store(fingerprint, Release);
+        let record = match is_first && self.is_embedded {
+            true => AttemptRecord::CrashedFirst,
+            false => AttemptRecord::Crashed,
+        };
+        let output = run_with_crash_record(self, record, run);
+        self.fingerprint.store(IDLE, Release);
+        set_running_task(None);
         output
+    }
+
+    /// Appends `record` for the running task, at most once. It is async-signal-safe.
+    pub fn record_task(&self, record: AttemptRecord) {
+        self.append_record(self.fingerprint.load(Acquire), record);
+    }
+
+    /// Returns false, and appends nothing, unless the task of `fingerprint` is still running.
+    fn append_record(&self, fingerprint: u64, record: AttemptRecord) -> bool {
+        let is_running = fingerprint != IDLE
+            && self.fingerprint.compare_exchange(fingerprint, IDLE, Relaxed, Relaxed).is_ok();
+        if is_running {
+            _ = self.files.append_entry(create_entry(fingerprint, record));
+        }
+        is_running
+    }
+
+    fn end_process(&self, fingerprint: u64, record: AttemptRecord) {
+        let sequence = self.sequence.load(Relaxed);
+        if self.append_record(fingerprint, record) {
+            tracing::error!(sequence, "the service has not returned; aborting");
+            crash_handlers::abort_without_record();
+        }
     }
 }
 
-/// Watches one execution thread from another thread.
-pub struct Watchdog {
+struct Watchdog {
     guard: Arc<ExecutionGuard>,
+    thread: JoinHandle<()>,
     cpu_clock: libc::clockid_t,
-    /// The guard's entry at the previous check.
-    timeout_entry: u64,
+    progress: Mutex<TaskProgress>,
+}
+
+#[derive(Default)]
+struct TaskProgress {
+    fingerprint: u64,
     elapsed_time: Duration,
     initial_cpu_time: Duration,
 }
 
 impl Watchdog {
-    pub fn new(guard: Arc<ExecutionGuard>, thread: &JoinHandle<()>) -> io::Result<Self> {
-        Ok(Self {
-            guard,
-            cpu_clock: get_cpu_clock(thread)?,
-            timeout_entry: IDLE,
-            elapsed_time: Duration::ZERO,
-            initial_cpu_time: Duration::ZERO,
-        })
-    }
-
-    /// Ends the process if its thread's task has exceeded a limit. It sums the nominal `interval` of
-    /// the calls, so a pause of the whole process counts as one interval.
-    pub fn check_timeout(&mut self, interval: Duration) {
-        let entry = self.guard.timeout_entry.load(Acquire);
+    /// Ends the process if its thread's task has exceeded a limit.
+    fn check_timeout(&self) {
+        let fingerprint = self.guard.fingerprint.load(Acquire);
         let cpu_time = read_clock(self.cpu_clock);
-        if std::mem::replace(&mut self.timeout_entry, entry) != entry || entry == IDLE {
-            self.elapsed_time = Duration::ZERO;
-            self.initial_cpu_time = cpu_time;
+        let mut progress = self.progress.lock().expect("no check panics");
+        if progress.fingerprint != fingerprint || fingerprint == IDLE {
+            let elapsed_time = Duration::ZERO;
+            *progress = TaskProgress { fingerprint, elapsed_time, initial_cpu_time: cpu_time };
             return;
         }
-        self.elapsed_time += interval;
-        let factor = 2u32.saturating_pow(self.guard.retry_count.load(Relaxed));
-        if cpu_time.saturating_sub(self.initial_cpu_time) >= CPU_TIME_LIMIT * factor {
-            self.end_process(create_entry(entry, AttemptRecord::ExceededCpuLimit));
-        } else if self.elapsed_time >= ELAPSED_TIME_LIMIT * factor {
-            self.end_process(entry);
+        progress.elapsed_time += CHECK_INTERVAL;
+        let retry_count = self.guard.retry_count.load(Relaxed);
+        let attempt = Attempt { retry_count, ..Attempt::default() };
+        if cpu_time.saturating_sub(progress.initial_cpu_time) >= attempt.get_cpu_time_limit() {
+            self.guard.end_process(fingerprint, AttemptRecord::ExceededCpuLimit);
+        } else if progress.elapsed_time >= attempt.get_elapsed_time_limit() {
+            self.guard.end_process(fingerprint, AttemptRecord::Hung);
         }
     }
+}
 
-    /// Ends the process if its thread is executing the request at `sequence`.
-    pub fn interrupt_task(&self, sequence: Sequence) {
-        let entry = self.guard.timeout_entry.load(Acquire);
-        if entry != IDLE && self.guard.sequence.load(Relaxed) == sequence.0 {
-            self.end_process(entry);
+/// Watches the tasks of `guard` until `thread` ends.
+pub fn watch_thread(guard: Arc<ExecutionGuard>, thread: JoinHandle<()>) -> io::Result<()> {
+    let cpu_clock = get_cpu_clock(&thread)?;
+    let mut watchdogs = WATCHDOGS.write().expect("no check panics");
+    watchdogs.retain(|watchdog| !watchdog.thread.is_finished());
+    watchdogs.push(Watchdog { guard, thread, cpu_clock, progress: Mutex::default() });
+    Ok(())
+}
+
+/// Ends the process if a thread is executing the request at `sequence`.
+pub fn interrupt_task(sequence: Sequence) {
+    for Watchdog { guard, .. } in WATCHDOGS.read().expect("no check panics").iter() {
+        let fingerprint = guard.fingerprint.load(Acquire);
+        if guard.sequence.load(Relaxed) == sequence.0 {
+            guard.end_process(fingerprint, AttemptRecord::Hung);
         }
     }
+}
 
-    fn end_process(&self, entry: u64) {
-        tracing::error!("the service has not returned for {:?}; aborting", self.elapsed_time);
-        RUNNING_TASK.set(Some((self.guard.file.as_raw_fd(), entry)));
-        std::process::abort();
+/// Records a crash on a thread without a task, which the service may have started. Returns whether a
+/// task was running. It is async-signal-safe, because it does not wait for the lock.
+pub fn record_running_tasks(is_machine_failure: bool) -> bool {
+    let Ok(watchdogs) = WATCHDOGS.try_read() else { return false };
+    let guards = watchdogs.iter().map(|watchdog| &watchdog.guard);
+    let running = guards.filter(|guard| guard.fingerprint.load(Acquire) != IDLE);
+    let running_count = running.clone().count();
+    let is_cause = running_count == 1 && !is_machine_failure;
+    let record = if is_cause { AttemptRecord::Crashed } else { AttemptRecord::Ended };
+    running.for_each(|guard| guard.record_task(record));
+    running_count > 0
+}
+
+fn run_watchdogs() {
+    loop {
+        std::thread::sleep(CHECK_INTERVAL);
+        WATCHDOGS.read().expect("no check panics").iter().for_each(Watchdog::check_timeout);
     }
 }
 
@@ -140,38 +191,4 @@ fn read_clock(clock: libc::clockid_t) -> Duration {
     // SAFETY: `time` is writable, and an invalid clock leaves it unchanged.
     unsafe { libc::clock_gettime(clock, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
-#[allow(unsafe_code)]
-fn install_handlers() {
-    // SAFETY: a zeroed `sigaction` has an empty mask and no flags, and both handlers make only
-    // async-signal-safe calls.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        action.sa_sigaction = handle_fatal_signal as extern "C" fn(libc::c_int) as usize;
-        // Rust gives each thread an alternate stack, so a stack overflow is recorded too.
-        action.sa_flags = libc::SA_ONSTACK | libc::SA_RESETHAND;
-        for signal in FATAL_SIGNALS {
-            libc::sigaction(signal, &action, std::ptr::null_mut());
-        }
-        libc::atexit(handle_exit);
-    }
-}
-
-#[allow(unsafe_code)]
-extern "C" fn handle_fatal_signal(signal: libc::c_int) {
-    if let Some((file, entry)) = RUNNING_TASK.get() {
-        let bytes = entry.to_le_bytes();
-        // SAFETY: the guard that set the descriptor keeps it open, and `bytes` has that length.
-        unsafe { libc::write(file, bytes.as_ptr().cast(), bytes.len()) };
-    }
-    // SAFETY: it has no preconditions. The default action is restored, and ends the process.
-    unsafe { libc::raise(signal) };
-}
-
-/// Turns a call of `exit` within the service into a crash.
-extern "C" fn handle_exit() {
-    if RUNNING_TASK.get().is_some() {
-        std::process::abort();
-    }
 }

@@ -31,9 +31,14 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub fn start(checkpoint_interval_ms: u32) -> Self {
+        Self::start_with_workers(checkpoint_interval_ms, 0)
+    }
+
+    /// `worker_count` is the number of separate workers per replica.
+    pub fn start_with_workers(checkpoint_interval_ms: u32, worker_count: usize) -> Self {
         let directory = TempDir::new().unwrap();
         let path = directory.path().join("cluster");
-        let topology = Topology::create_local(REPLICAS.len(), 0, None).unwrap();
+        let topology = Topology::create_local(REPLICAS.len(), worker_count, None).unwrap();
         let parameters = Parameters::new(ExecutionMode::Selective, 0, Default::default());
         let parameters = Parameters { checkpoint_interval_ms, ..parameters };
         let mut builder = ClusterBuilder::create(&path, &topology, parameters).unwrap();
@@ -90,6 +95,13 @@ impl TestCluster {
         Ok(u64::from_le_bytes(accepted.reply[..].try_into().unwrap()))
     }
 
+    /// Sends a request in the background.
+    pub fn start_call(&self, payload: [u8; 2]) -> tokio::task::JoinHandle<()> {
+        let client = self.client.clone();
+        let request = self.identity.prepare_request(payload.to_vec().into());
+        self.runtime.spawn(async move { _ = client.send_request(&request, TIMEOUT).await })
+    }
+
     pub fn set_logic_version(&self, version: u32, timeout: Duration) -> Result<(), CallError> {
         let command = AdminCommand::SetLogicVersion { version: LogicVersion(version) };
         let request = self.identity.prepare_admin_request(command);
@@ -97,14 +109,45 @@ impl TestCluster {
     }
 
     /// Runs the command `abort`, and returns its error output if it fails.
-    pub fn run_abort_command(&self, sequence: Sequence) -> Result<(), String> {
+    pub fn run_abort_command(&self, arguments: &str) -> Result<(), String> {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.env("SELEX_CLUSTER", self.processes.directory().path());
-        let output = command.args(["abort", &sequence.to_string()]).output().unwrap();
+        let output = command.arg("abort").args(arguments.split(' ')).output().unwrap();
         if output.status.success() {
             Ok(())
         } else {
             Err(String::from_utf8(output.stderr).unwrap())
+        }
+    }
+
+    /// Kills all replicas, deletes the fingerprints as a power loss may, and starts them as `build`.
+    pub fn cut_power(&mut self, build: &str) {
+        REPLICAS.iter().for_each(|&replica| self.processes.kill(replica).unwrap());
+        for replica in REPLICAS {
+            let data_directory = &self.processes.list_data_directories(replica).unwrap()[0];
+            for entry in std::fs::read_dir(data_directory.join("history")).unwrap() {
+                let path = entry.unwrap().path();
+                if path.extension().is_some_and(|extension| extension == "fingerprints") {
+                    std::fs::remove_file(path).unwrap();
+                }
+            }
+            self.install_build(replica, build);
+        }
+    }
+
+    /// Restarts each process that ends as `build`, until `condition` holds.
+    pub fn supervise_until(&mut self, build: &str, condition: impl Fn(&Self) -> bool) {
+        let deadline = Instant::now() + TIMEOUT;
+        while !condition(self) {
+            assert!(Instant::now() < deadline, "the condition does not hold");
+            _ = self.processes.check_processes();
+            for replica in REPLICAS {
+                if self.processes.get_process_id(ProcessId::coordinator(replica)).is_none() {
+                    self.restart_count += 1;
+                    self.install_build(replica, build);
+                }
+            }
+            std::thread::sleep(Duration::from_millis(10));
         }
     }
 

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use selex_client::{CallError, Rejection};
-use selex_types::{Failure, IdempotencyKey, ReplicaId, RequestOptions, Sequence};
+use selex_config::ProcessId;
+use selex_types::{Failure, IdempotencyKey, ReplicaId, RequestOptions};
 
 use crate::cluster::{REPLICAS, TIMEOUT, TestCluster};
-use crate::service::{
-    BROKEN_BUILD, EXIT, HANG, INCREMENT, OVERFLOW_STACK, SEGFAULT, SLEEPING_BUILD, SPINNING_BUILD,
-};
+use crate::service::*;
+
+/// No checkpoint is cut during a test.
+const LONG_CHECKPOINT_INTERVAL_MS: u32 = 60_000;
 
 fn assert_aborted(cluster: &mut TestCluster, operation: u8) {
     let error = cluster.call([operation, 0], TIMEOUT).unwrap_err();
@@ -94,8 +96,82 @@ pub fn administrator_aborts_a_hang_while_one_replica_is_down() {
     assert!(!error.is_final(), "{error:?}");
     let message = "crashed or hung the service sequence=1 ";
     assert!(cluster.read_logs()[..3].iter().all(|log| log.contains(message)));
-    let error = cluster.run_abort_command(Sequence(2)).unwrap_err();
+    let error = cluster.run_abort_command("2").unwrap_err();
     assert!(error.contains("0 replicas report that request 2 hung"), "{error}");
-    cluster.run_abort_command(Sequence(1)).unwrap();
+    cluster.run_abort_command("1").unwrap();
     assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+}
+
+/// Returns how many replicas have reported that the first request did not return.
+fn count_reports(cluster: &TestCluster) -> usize {
+    let message = "crashed or hung the service sequence=1 ";
+    cluster.read_logs().iter().filter(|log| log.contains(message)).count()
+}
+
+pub fn crash_on_another_thread_an_immediate_exit_and_a_huge_allocation_are_aborted() {
+    let mut cluster = TestCluster::start(1000);
+    for (count, operation) in
+        (1..).zip([SEGFAULT_ON_OWN_THREAD, EXIT_IMMEDIATELY, ALLOCATE_TOO_MUCH])
+    {
+        assert_aborted(&mut cluster, operation);
+        assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), count);
+    }
+}
+
+pub fn signals_from_another_process_abort_no_accepted_request() {
+    check_result_survives_crashes(SIGNALED_BUILD);
+}
+
+pub fn lack_of_memory_on_all_replicas_aborts_no_accepted_request() {
+    check_result_survives_crashes(OUT_OF_MEMORY_BUILD);
+}
+
+/// Each replica crashes about twice in the second execution of an accepted request.
+fn check_result_survives_crashes(build: &str) {
+    let mut cluster = TestCluster::start(LONG_CHECKPOINT_INTERVAL_MS);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+    cluster.cut_power(build);
+    cluster.supervise_until(build, |cluster| cluster.restart_count >= 2 * REPLICAS.len());
+    cluster.cut_power("");
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 2);
+}
+
+pub fn abort_command_refuses_a_request_that_may_have_been_answered() {
+    let mut cluster = TestCluster::start(LONG_CHECKPOINT_INTERVAL_MS);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+    cluster.cut_power(STALLED_BUILD);
+    cluster.supervise_until(STALLED_BUILD, |cluster| count_reports(cluster) == REPLICAS.len());
+    let error = cluster.run_abort_command("1").unwrap_err();
+    assert!(error.contains("a client may have accepted a result of request 1"), "{error}");
+    cluster.cut_power("");
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 2);
+}
+
+pub fn request_that_gets_its_process_killed_is_reported_and_can_be_aborted() {
+    let mut cluster = TestCluster::start(1000);
+    cluster.start_call([KILL, 0]);
+    cluster.supervise_until("", |cluster| count_reports(cluster) == REPLICAS.len());
+    cluster.supervise_until("", |cluster| cluster.run_abort_command("1 --force").is_ok());
+    let call = cluster.start_call([INCREMENT, 0]);
+    cluster.supervise_until("", |_| call.is_finished());
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 2);
+}
+
+pub fn crashes_of_separate_workers_are_aborted() {
+    let mut cluster = TestCluster::start_with_workers(1000, 2);
+    assert_aborted(&mut cluster, SEGFAULT_ON_OWN_THREAD);
+    cluster.processes.kill(ReplicaId(3)).unwrap();
+    assert_aborted(&mut cluster, SEGFAULT);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+}
+
+pub fn hung_worker_ends_although_its_coordinator_is_gone() {
+    let mut cluster = TestCluster::start_with_workers(1000, 1);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+    cluster.call([HANG, 0], Duration::from_secs(10)).unwrap_err();
+    for replica in REPLICAS {
+        cluster.processes.kill(ProcessId::coordinator(replica)).unwrap();
+    }
+    let report = cluster.wait_for_exit();
+    assert!(report.contains("SIGABRT"), "{report}");
 }

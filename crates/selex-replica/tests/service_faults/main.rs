@@ -11,11 +11,12 @@ use std::process::ExitCode;
 use clap::Parser;
 use libtest_mimic::Trial;
 use selex_config::{ClusterDirectory, ProcessId};
-use selex_replica::{ReplicaArguments, run_replica};
+use selex_replica::{ReplicaArguments, WorkerArguments, run_replica, run_worker};
 
 #[derive(Parser)]
 enum Command {
     Replica(ReplicaArguments),
+    Worker(WorkerArguments),
 }
 
 macro_rules! list_trials {
@@ -28,7 +29,7 @@ fn main() -> ExitCode {
     if std::env::var_os("SELEX_CLUSTER").is_some() && std::env::args().any(|word| word == "abort") {
         return selex_cli::run_program::<program::Program>();
     }
-    if let Ok(Command::Replica(arguments)) = Command::try_parse() {
+    if let Ok(command) = Command::try_parse() {
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
         let get_flag =
             |flag| std::env::args().skip_while(|argument| argument != flag).nth(1).unwrap();
@@ -36,7 +37,11 @@ fn main() -> ExitCode {
         service::load_build(
             &ClusterDirectory::new(get_flag("--cluster")).get_process_path(process),
         );
-        eprintln!("error: {:#}", run_replica(arguments, service::create_service).unwrap_err());
+        let result = match command {
+            Command::Replica(arguments) => run_replica(arguments, service::create_service),
+            Command::Worker(arguments) => run_worker(arguments, service::create_service),
+        };
+        eprintln!("error: {:#}", result.unwrap_err());
         std::process::exit(1);
     }
     let trials = list_trials![
@@ -47,6 +52,13 @@ fn main() -> ExitCode {
         crashes::request_finishes_after_two_replicas_were_slow_while_one_is_down,
         crashes::request_that_exceeds_the_cpu_limit_is_retried_with_twice_the_limit,
         crashes::administrator_aborts_a_hang_while_one_replica_is_down,
+        crashes::crash_on_another_thread_an_immediate_exit_and_a_huge_allocation_are_aborted,
+        crashes::signals_from_another_process_abort_no_accepted_request,
+        crashes::lack_of_memory_on_all_replicas_aborts_no_accepted_request,
+        crashes::abort_command_refuses_a_request_that_may_have_been_answered,
+        crashes::request_that_gets_its_process_killed_is_reported_and_can_be_aborted,
+        crashes::crashes_of_separate_workers_are_aborted,
+        crashes::hung_worker_ends_although_its_coordinator_is_gone,
         versions::rolling_upgrade_changes_the_logic_at_one_position,
         versions::build_without_the_version_in_force_refuses_to_run,
         versions::unversioned_change_stops_the_replicas_instead_of_changing_a_result,

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use selex_service::{
     Access, AccessMode, Context, LogicVersion, ObjectId, ObjectView, Plan, Service,
@@ -17,6 +18,11 @@ pub const SEGFAULT: u8 = 2;
 pub const OVERFLOW_STACK: u8 = 3;
 pub const EXIT: u8 = 4;
 pub const HANG: u8 = 5;
+pub const SEGFAULT_ON_OWN_THREAD: u8 = 6;
+pub const EXIT_IMMEDIATELY: u8 = 7;
+pub const ALLOCATE_TOO_MUCH: u8 = 8;
+/// Ends the process as the kernel does for lack of memory.
+pub const KILL: u8 = 9;
 
 pub const BUILD_FILE: &str = "build";
 pub const BUILD_WITH_VERSION_2: &str = "version 2";
@@ -28,6 +34,12 @@ pub const BROKEN_BUILD: &str = "broken";
 pub const SLEEPING_BUILD: &str = "sleeping";
 /// Takes `SLOW_DURATION` of CPU time for each request.
 pub const SPINNING_BUILD: &str = "spinning";
+/// Gets SIGSEGV from another process during each request.
+pub const SIGNALED_BUILD: &str = "signaled";
+/// Runs out of memory during each request.
+pub const OUT_OF_MEMORY_BUILD: &str = "out of memory";
+/// Returns from no request, as a machine without spare CPU time does.
+pub const STALLED_BUILD: &str = "stalled";
 const SLOW_DURATION: Duration = Duration::from_secs(12);
 
 static BUILD: OnceLock<String> = OnceLock::new();
@@ -65,6 +77,13 @@ impl Service for Counters {
         match self.build {
             SLEEPING_BUILD => std::thread::sleep(SLOW_DURATION),
             SPINNING_BUILD => consume_cpu_time(SLOW_DURATION),
+            STALLED_BUILD => std::thread::sleep(Duration::MAX),
+            SIGNALED_BUILD => signal_from_child_process(),
+            OUT_OF_MEMORY_BUILD => {
+                let limit = Rlimit { current: Some(1 << 30), ..getrlimit(Resource::Data) };
+                setrlimit(Resource::Data, limit).unwrap();
+                (0..1000).for_each(|_| _ = leak_memory(64 << 20));
+            }
             _ => {}
         }
         let addend = match (payload[0], self.build) {
@@ -75,6 +94,12 @@ impl Service for Counters {
             (HANG, _) => loop {
                 std::thread::park();
             },
+            (SEGFAULT_ON_OWN_THREAD, _) => {
+                std::thread::spawn(write_to_unmapped_address).join().unwrap()
+            }
+            (EXIT_IMMEDIATELY, _) => exit_immediately(),
+            (ALLOCATE_TOO_MUCH, _) => leak_memory(1 << 60),
+            (KILL, _) => kill_process(getpid(), Signal::KILL).map(|()| 0).unwrap(),
             (READ, _) => 0,
             _ if context.logic_version >= LogicVersion(2) => 100,
             (_, BUILD_WITH_UNVERSIONED_CHANGE) => 7,
@@ -108,6 +133,30 @@ fn write_to_unmapped_address() -> u64 {
     // SAFETY: none. The first page is never mapped, so this is the crash under test.
     unsafe { std::ptr::without_provenance_mut::<u64>(8).write_volatile(1) };
     0
+}
+
+fn leak_memory(byte_count: usize) -> u64 {
+    std::mem::forget(std::hint::black_box(Vec::<u8>::with_capacity(byte_count)));
+    0
+}
+
+#[allow(unsafe_code)]
+fn exit_immediately() -> u64 {
+    // SAFETY: it has no preconditions.
+    unsafe { libc::_exit(1) }
+}
+
+#[allow(unsafe_code)]
+fn signal_from_child_process() {
+    // SAFETY: the child makes only async-signal-safe calls.
+    unsafe {
+        let (process, thread) = (libc::getpid(), libc::gettid());
+        if libc::fork() == 0 {
+            libc::syscall(libc::SYS_tgkill, process, thread, libc::SIGSEGV);
+            libc::_exit(0);
+        }
+    }
+    std::thread::sleep(Duration::MAX);
 }
 
 #[allow(unconditional_recursion)]

@@ -3,7 +3,8 @@ use std::cell::Cell;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use selex_types::{
-    Height, NoResultCause, ObjectId, ObjectVersion, PeerMessage, ReplicaId, Sequence,
+    AbortEvidence, AbortVote, Height, NoResultCause, ObjectId, ObjectVersion, PeerMessage,
+    ReplicaId, Sequence, Timestamp,
 };
 
 use super::{Behavior, Rewritten, Sender, send_at_once};
@@ -47,6 +48,23 @@ impl Behavior for FalseNoResult {
             _ => {}
         }
         send_at_once(message)
+    }
+}
+
+/// Votes to abort this request, with all evidence and without a deadline.
+#[derive(Debug)]
+pub struct FalseAbortVotes(pub Sequence);
+
+impl Behavior for FalseAbortVotes {
+    fn create_message(&self, sender: &mut Sender) -> Option<PeerMessage> {
+        let evidence = AbortEvidence { is_unanswered: true, is_reproducible: true };
+        let deadline = Timestamp(u64::MAX);
+        let vote = AbortVote { voter: sender.replica, sequence: self.0, evidence, deadline };
+        match sender.random.random_range(0..20) {
+            0 => Some(PeerMessage::AbortVote(sender.sign(vote))),
+            1 => Some(PeerMessage::NoResult(vec![(self.0, NoResultCause::Interrupted(evidence))])),
+            _ => None,
+        }
     }
 }
 

@@ -27,7 +27,7 @@ pub use self::empty_claims::EmptyClaims;
 pub use self::false_claims::FalseClaims;
 pub use self::false_heights::FalseHeights;
 pub use self::false_reports::FalseReports;
-pub use self::false_statements::{FalseMissing, FalseNoResult};
+pub use self::false_statements::{FalseAbortVotes, FalseMissing, FalseNoResult};
 pub use self::mutation::Mutation;
 pub use self::private_certificates::PrivateCertificates;
 pub use self::proposer::{Censor, FixedProposal, ForcedProposal, HostileProposer};

@@ -3,66 +3,79 @@
 use std::collections::BTreeMap;
 
 use selex_types::{
-    Attempt, AttemptHistory, AttemptRecord, ReplicaId, Sequence, Task, TaskMode, WorkerCommand,
+    AttemptHistory, AttemptRecord, ReplicaId, Sequence, Task, TaskMode, Timestamp, WorkerCommand,
     WorkerEvent, WorkerId,
 };
 
+use super::NodeId;
 use crate::{Cluster, DataLoss};
+
+/// A task on a worker. The block time distinguishes the speculations at one sequence.
+type TaskKey = (WorkerId, Sequence, Timestamp);
 
 #[derive(Default)]
 pub(crate) struct Attempts {
-    histories: BTreeMap<(WorkerId, Sequence), AttemptHistory>,
+    histories: BTreeMap<TaskKey, AttemptHistory>,
     is_stalling: bool,
     is_spinning: bool,
     /// The executions that have started and do not return.
-    stalled: Vec<(WorkerId, Sequence, Attempt)>,
+    stalled: Vec<TaskKey>,
 }
 
 impl Attempts {
     /// Returns the driver's answer to a command that must not reach the worker.
-    pub fn check_command(
-        &mut self,
-        worker: WorkerId,
-        command: &WorkerCommand,
-    ) -> Option<WorkerEvent> {
+    pub fn check_command(&self, worker: WorkerId, command: &WorkerCommand) -> Option<WorkerEvent> {
         match *command {
             WorkerCommand::Execute(ref task) => {
-                let record = self.find_refusal(worker, task)?;
-                Some(WorkerEvent::Refused { sequence: task.sequence, record })
+                let (sequence, history) = (task.sequence, self.get_history(worker, task));
+                history.is_refused(&task.mode).then_some(WorkerEvent::Refused { sequence, history })
+            }
+            WorkerCommand::QueryAttempts(ref task) => {
+                let history = self.get_history(worker, task);
+                Some(WorkerEvent::Attempts { sequence: task.sequence, history })
             }
             WorkerCommand::Speculate { id, ref task } => {
-                let has_crashed = self.histories.keys().any(|&(recorded, _)| recorded == worker);
+                let has_crashed = self.histories.keys().any(|key| key.0 == worker);
                 has_crashed.then_some(WorkerEvent::Declined { id, sequence: task.sequence })
             }
             _ => None,
         }
     }
 
-    fn find_refusal(&mut self, worker: WorkerId, task: &Task) -> Option<AttemptRecord> {
-        if task.mode == TaskMode::Abandon {
-            self.add_record(worker, task.sequence, AttemptRecord::Abandoned);
-        }
-        self.histories.get(&(worker, task.sequence))?.find_refusal(&task.mode)
-    }
-
     /// Returns whether the execution of `task` is going to return.
     pub fn begin_attempt(&mut self, worker: WorkerId, task: &Task) -> bool {
-        let history = self.histories.get(&(worker, task.sequence)).copied().unwrap_or_default();
+        let key = (worker, task.sequence, task.time);
         if task.mode == TaskMode::Retry {
-            self.add_record(worker, task.sequence, AttemptRecord::Retried);
+            self.histories.entry(key).or_default().add_record(AttemptRecord::Retried);
         }
         let is_stalled = self.is_stalling && !matches!(task.mode, TaskMode::Fail(_));
-        self.stalled
-            .extend(is_stalled.then(|| (worker, task.sequence, history.plan_attempt(&task.mode))));
+        self.stalled.extend(is_stalled.then_some(key));
         !is_stalled
     }
 
-    pub fn is_stalled(&self, sequence: Sequence) -> bool {
-        self.stalled.iter().any(|&(_, stalled, _)| stalled == sequence)
+    pub fn is_stalled(&self, worker: WorkerId, sequence: Sequence) -> bool {
+        self.find_stalled(worker, sequence).is_some()
     }
 
-    fn add_record(&mut self, worker: WorkerId, sequence: Sequence, record: AttemptRecord) {
-        self.histories.entry((worker, sequence)).or_default().add_record(record);
+    pub fn has_stalled_execution(&self) -> bool {
+        !self.stalled.is_empty()
+    }
+
+    /// Forgets the executions of an ended process of `worker`.
+    pub fn end_executions(&mut self, worker: WorkerId) {
+        self.stalled.retain(|key| key.0 != worker);
+    }
+
+    pub fn erase_records(&mut self, worker: WorkerId) {
+        self.histories.retain(|key, _| key.0 != worker);
+    }
+
+    fn find_stalled(&self, worker: WorkerId, sequence: Sequence) -> Option<TaskKey> {
+        self.stalled.iter().copied().find(|key| (key.0, key.1) == (worker, sequence))
+    }
+
+    fn get_history(&self, worker: WorkerId, task: &Task) -> AttemptHistory {
+        self.histories.get(&(worker, task.sequence, task.time)).copied().unwrap_or_default()
     }
 }
 
@@ -74,14 +87,14 @@ impl Cluster {
 
     /// Lets the oldest stalled execution exceed its limit on elapsed time, and restarts `replica`.
     pub fn expire_watchdog(&mut self, replica: ReplicaId) {
-        self.record_timeout(replica);
+        self.record_oldest_timeout(replica);
         self.crash_replica(replica, DataLoss::None);
         self.resume_replica(replica);
     }
 
     /// Does what [`Self::expire_watchdog`] does, but restarts only that execution's worker.
     pub fn expire_worker_watchdog(&mut self, replica: ReplicaId) {
-        let worker = self.record_timeout(replica);
+        let worker = self.record_oldest_timeout(replica);
         self.crash_worker(replica, worker);
         self.resume_replica(replica);
     }
@@ -91,18 +104,38 @@ impl Cluster {
         self.get_node_mut(replica).attempts.is_spinning = true;
     }
 
+    /// Restarts `worker` if it is stalled in the request. A replica's only worker is embedded.
+    pub(super) fn interrupt_execution(
+        &mut self,
+        node: NodeId,
+        worker: WorkerId,
+        sequence: Sequence,
+    ) {
+        let Some(key) = self.nodes[node].attempts.find_stalled(worker, sequence) else { return };
+        let replica = self.nodes[node].replica;
+        self.record_timeout(replica, key, AttemptRecord::Hung);
+        match self.get_workers(replica).len() {
+            1 => self.crash_replica(replica, DataLoss::None),
+            _ => self.crash_worker(replica, worker),
+        }
+        self.resume_replica(replica);
+    }
+
     /// Returns the worker of the oldest stalled execution.
-    fn record_timeout(&mut self, replica: ReplicaId) -> WorkerId {
-        let attempts = &mut self.get_node_mut(replica).attempts;
-        let stalled = std::mem::take(&mut attempts.stalled);
-        let &(worker, sequence, attempt) = stalled.first().expect("an execution is stalled");
+    fn record_oldest_timeout(&mut self, replica: ReplicaId) -> WorkerId {
+        let attempts = &self.get_node(replica).attempts;
+        let key = *attempts.stalled.first().expect("an execution is stalled");
         let record = if attempts.is_spinning {
             AttemptRecord::ExceededCpuLimit
         } else {
-            attempt.timeout_record
+            AttemptRecord::Hung
         };
-        attempts.add_record(worker, sequence, record);
-        self.oracle.record_timeout(sequence);
-        worker
+        self.record_timeout(replica, key, record);
+        key.0
+    }
+
+    fn record_timeout(&mut self, replica: ReplicaId, key: TaskKey, record: AttemptRecord) {
+        self.get_node_mut(replica).attempts.histories.entry(key).or_default().add_record(record);
+        self.oracle.record_timeout(key.1);
     }
 }

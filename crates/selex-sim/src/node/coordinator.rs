@@ -43,7 +43,8 @@ impl Cluster {
         let snapshot = checkpoint.as_ref().map(|checkpoint| checkpoint.snapshot.clone());
         let ordering = OrderingHalf::new(config.clone(), Arc::new(DigestService), snapshot, now)
             .expect("a saved checkpoint is decodable");
-        let tracking = TrackingHalf::new(config, Arc::new(DigestService), checkpoint, history, now);
+        let tracking = TrackingHalf::new(config, Arc::new(DigestService), checkpoint, history, now)
+            .with_abort_votes(state.disks.abort_votes.clone());
         let memberships = ordering.list_memberships();
         state.process = Some(Process {
             id,
@@ -156,7 +157,9 @@ impl Cluster {
                 self.query_response = Some(response);
             }
             Action::SendToClient { connection, message } => {
-                if let ServerMessage::Reply { request_digest, answer } = &message {
+                if let ServerMessage::Reply { request_digest, answer } = &message
+                    && !self.nodes[node].may_be_overruled
+                {
                     self.oracle.record_answer(*request_digest, answer);
                 }
                 self.send_to_client(node, connection, message);
@@ -178,7 +181,18 @@ impl Cluster {
             Action::ReadHistory(read) => self.read_history(node, read),
             Action::ScrubStores(_) => unreachable!("no simulated client requests a scrub"),
             Action::SaveCheckpoint(checkpoint) => self.start_save(node, checkpoint),
-            Action::Halt(_) if self.is_replaced(node) => self.nodes[node].process = None,
+            Action::SaveAbortVotes(state) => {
+                let delay = self.draw_delay(2 * self.conditions.max_disk_delay);
+                self.schedule_on_node(node, delay, NodeEvent::SaveAbortVotes(state));
+            }
+            Action::Halt(_) if self.is_replaced(node) || self.nodes[node].may_be_overruled => {
+                self.nodes[node].process = None
+            }
+            Action::Halt(message)
+                if self.oracle.allows_discarded_results && message.contains("during its abort") =>
+            {
+                self.nodes[node].process = None
+            }
             Action::Halt(message) => panic!("node {node} halted: {message}"),
         }
     }
@@ -203,6 +217,7 @@ impl Cluster {
     fn check_peer_message(&mut self, node: NodeId, message: &PeerMessage) {
         match message {
             PeerMessage::Heartbeat(heartbeat) => self.check_recovery(node, heartbeat.recovery),
+            _ if self.nodes[node].may_be_overruled => {}
             PeerMessage::Receipts(receipts) => {
                 receipts.iter().for_each(|receipt| self.oracle.record_receipt(receipt));
             }

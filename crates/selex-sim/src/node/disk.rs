@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use selex_agreement::state_machine::MemoryFiles;
 use selex_protocol::worker::{LoadResult, Presence, StoreOperation, StoreResult, VersionWrite};
 use selex_types::{
-    BucketId, Digest, DiskSpace, Height, Membership, Object, ObjectEntry, ObjectId, ObjectPatch,
-    ObjectVersion, Page, PatchPage, Placement, ReplicaId, ReplicaSet, SecretKey, Sequence,
-    StableCheckpoint, WorkerAddress, WorkerId, WorkerInfo,
+    AbortVoteState, BucketId, Digest, DiskSpace, Height, Membership, Object, ObjectEntry, ObjectId,
+    ObjectPatch, ObjectVersion, Page, PatchPage, Placement, ReplicaId, ReplicaSet, SecretKey,
+    Sequence, StableCheckpoint, WorkerAddress, WorkerId, WorkerInfo,
 };
 
 use super::history::HistoryDisk;
@@ -19,6 +19,7 @@ pub(crate) struct Disks {
     pub membership: Membership,
     pub checkpoint: Option<StableCheckpoint>,
     pub history: HistoryDisk,
+    pub abort_votes: AbortVoteState,
     /// The final blocks in the agreement log.
     pub block_heights: BTreeSet<Height>,
     /// Used only with [`crate::AgreementKind::Simplex`].
@@ -33,6 +34,7 @@ impl Disks {
             membership,
             checkpoint: None,
             history: HistoryDisk::default(),
+            abort_votes: AbortVoteState::default(),
             block_heights: BTreeSet::new(),
             agreement_log: MemoryFiles::default(),
             stores: BTreeMap::new(),
@@ -86,6 +88,7 @@ impl Disks {
     pub fn erase_all(&mut self) {
         self.checkpoint = None;
         self.history = HistoryDisk::default();
+        self.abort_votes = AbortVoteState::default();
         self.block_heights.clear();
         self.agreement_log = MemoryFiles::default();
         self.stores.values_mut().for_each(|store| store.versions.clear());

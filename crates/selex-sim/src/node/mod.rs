@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use selex_protocol::coordinator::{Input, Job, OrderingHalf, OrderingInput, TrackingHalf};
 use selex_types::{
-    HistoryWrite, LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey, ReplicaId,
-    ReplicaSet, ReplicaStatus, SecretKey, Sequence, StableCheckpoint, Task, Timestamp, WorkerId,
-    find_bucket_owner,
+    AbortVoteState, HistoryWrite, LocalTime, Membership, Now, ObjectVersion, Placement, PublicKey,
+    ReplicaId, ReplicaSet, ReplicaStatus, SecretKey, Sequence, StableCheckpoint, Task, Timestamp,
+    WorkerId, find_bucket_owner,
 };
 
 pub(crate) use self::disk::Disks;
@@ -38,7 +38,8 @@ pub(crate) struct ProcessId(u64);
 #[derive(Debug)]
 pub(crate) enum NodeEvent {
     Tick,
-    ExpireWatchdog,
+    InterruptExecution(WorkerId, Sequence),
+    SaveAbortVotes(AbortVoteState),
     Input(Input),
     OrderingInput(OrderingInput),
     Submitted(crate::client::Submitted),
@@ -65,6 +66,8 @@ pub(crate) struct Node {
     pub behaviors: Vec<Box<dyn Behavior>>,
     /// The node has a twin or a Byzantine behavior.
     pub is_byzantine: bool,
+    /// An abort may overrule the node's results, so the oracle checks them only once they are accepted.
+    pub may_be_overruled: bool,
     /// The node restarts on an old or empty disk, and status has not shown it as healthy since.
     pub has_lost_disk: bool,
     /// When the node last lost data that its coordinator may still count on, if the cluster has not
@@ -74,7 +77,7 @@ pub(crate) struct Node {
     pub destroyed_at: Option<Timestamp>,
     /// When the scrubber last removed each damaged version.
     pub scrubbed_at: BTreeMap<ObjectVersion, Timestamp>,
-    attempts: attempts::Attempts,
+    pub attempts: attempts::Attempts,
     pub disks: Disks,
     /// The coordinator's network interface.
     pub outbound: WorkQueue,
@@ -198,6 +201,7 @@ impl Cluster {
             unreachable: ReplicaSet::EMPTY,
             behaviors: Vec::new(),
             is_byzantine: false,
+            may_be_overruled: false,
             has_lost_disk: false,
             lost_data_at: None,
             destroyed_at: None,
@@ -246,7 +250,13 @@ impl Cluster {
     fn handle_node_event(&mut self, node: NodeId, event: NodeEvent) {
         let _span = tracing::info_span!("node", id = node).entered();
         match event {
-            NodeEvent::ExpireWatchdog => self.expire_watchdog(self.nodes[node].replica),
+            NodeEvent::InterruptExecution(worker, sequence) => {
+                self.interrupt_execution(node, worker, sequence)
+            }
+            NodeEvent::SaveAbortVotes(state) => {
+                self.nodes[node].disks.abort_votes = state;
+                self.handle_input(node, Input::AbortVotesSaved);
+            }
             NodeEvent::Tick => self.handle_tick(node),
             NodeEvent::Input(input) => self.handle_input(node, input),
             NodeEvent::OrderingInput(input) => self.handle_ordering_input(node, input),

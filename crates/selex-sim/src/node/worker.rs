@@ -52,6 +52,7 @@ impl WorkerProcess {
 
 impl Cluster {
     pub(crate) fn start_worker(&mut self, node: NodeId, worker: WorkerId) {
+        self.nodes[node].attempts.end_executions(worker);
         let thread_count = self.nodes[node].disks.get_store(worker).info.thread_count.into();
         let config = WorkerConfig {
             address: WorkerAddress { replica: self.nodes[node].replica, worker },
@@ -83,10 +84,15 @@ impl Cluster {
         // A command for an earlier process of the worker must not reach its successor.
         if self.find_worker(node, worker).is_some_and(|process| process.has_joined) {
             let attempts = &mut self.nodes[node].attempts;
-            if matches!(command, WorkerCommand::Interrupt(sequence) if attempts.is_stalled(sequence))
+            if let WorkerCommand::Interrupt(sequence) = command
+                && attempts.is_stalled(worker, sequence)
             {
                 // The actions of the ended process must not be performed for its successor.
-                return self.schedule_on_node(node, Duration::ZERO, NodeEvent::ExpireWatchdog);
+                return self.schedule_on_node(
+                    node,
+                    Duration::ZERO,
+                    NodeEvent::InterruptExecution(worker, sequence),
+                );
             }
             if let Some(event) = attempts.check_command(worker, &command) {
                 let input = coordinator::Input::WorkerEvents(vec![(worker, event)]);
@@ -245,7 +251,11 @@ impl Cluster {
         let now = self.now();
         match action {
             Action::Report(event) => {
-                if let WorkerEvent::Executed { sequence, outcome, .. } = &event {
+                // An abort may follow a result that a crash has kept from the coordinator.
+                let may_be_discarded = self.oracle.allows_discarded_results;
+                if let WorkerEvent::Executed { sequence, outcome, .. } = &event
+                    && !may_be_discarded
+                {
                     self.oracle.record_outcome(*sequence, outcome);
                 } else if matches!(event, WorkerEvent::Damaged(_)) {
                     self.nodes[node].destroyed_at = Some(now);

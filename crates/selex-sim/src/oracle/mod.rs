@@ -64,6 +64,8 @@ pub(crate) struct Oracle {
     stable: Arc<Snapshot>,
     /// The epochs in which a checkpoint became stable.
     pub stable_epochs: BTreeSet<u64>,
+    /// A worker's outcome is checked only once its coordinator states it.
+    pub allows_discarded_results: bool,
 }
 
 /// Stores the first statement of a fact, and compares every later one with it.
@@ -94,6 +96,7 @@ impl Oracle {
             positions: BTreeMap::from([(Height(0), Sequence(0))]),
             roots: BTreeMap::new(),
             stable_epochs: BTreeSet::new(),
+            allows_discarded_results: false,
             initial_keys: clients.map(|(id, record)| (id, record.profile.key)).collect(),
             stable: genesis.checkpoint.snapshot.clone(),
         }

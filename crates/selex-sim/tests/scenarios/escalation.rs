@@ -91,6 +91,15 @@ fn start_cluster_with_late_receipts() -> Cluster {
     cluster
 }
 
+/// Crashes an executor of `operation`. A late replica that leads selects itself, and its substitutes
+/// would then hide the crash. So this waits until the next leader is another one.
+fn crash_required_executor(cluster: &mut Cluster, operation: &Operation) {
+    while get_ranked(cluster, 0..3).contains(cluster.get_next_leader()) {
+        cluster.call_operation(CLIENT, operation.clone()).unwrap();
+    }
+    cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+}
+
 #[test]
 fn receipts_just_inside_the_timeout_do_not_raise_it() {
     for operation in [Operation::read(OBJECT), Operation::write(OBJECT)] {
@@ -105,7 +114,7 @@ fn receipts_just_inside_the_timeout_do_not_raise_it() {
             assert!(count_escalations(&cluster) <= max_count, "{operation:?}");
         }
         // This replica is not suspected, so the next request waits for one whole timeout.
-        cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+        crash_required_executor(&mut cluster, &operation);
         let request = cluster.submit_operation(CLIENT, operation);
         let latency = cluster.wait_for_answer(request).get_latency().unwrap();
         assert!((80 * MILLISECOND..110 * MILLISECOND).contains(&latency), "{latency:?}");
@@ -135,7 +144,7 @@ fn receipts_just_inside_the_timeout_move_executions_and_demote_no_one() {
         |rank| cluster.get_status(cluster.rank_replicas(OBJECT)[rank]).counters.execution_count;
     assert!(2 * count_executions(0) < count_executions(2));
     // The load has not raised the timeout.
-    cluster.crash_replica(cluster.rank_replicas(OBJECT)[2], DataLoss::None);
+    crash_required_executor(&mut cluster, &Operation::read(OBJECT));
     let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
     // The lower bound shows that the crashed replica was an executor.
     let latency = cluster.wait_for_answer(request).get_latency().unwrap();

@@ -1,6 +1,7 @@
 //! Scripted scenarios. The simulation checks safety throughout each of them, and all durations are
 //! in simulated time.
 
+mod aborts;
 mod administration;
 mod admission;
 mod catch_up;

@@ -1,23 +1,23 @@
 //! Executions that exceed their time limit, because of a stall or a hang.
 
 use selex_sim::Operation;
-use selex_sim::byzantine::{FalseNoResult, Traffic, Withhold};
+use selex_sim::byzantine::{FalseAbortVotes, FalseNoResult, Traffic, Withhold};
 use selex_types::{AdminCommand, Command, Failure, NoResultCause, Sequence};
 
 use crate::*;
 
-const STALL_DURATION: Duration = Duration::from_secs(10);
+pub const STALL_DURATION: Duration = Duration::from_secs(10);
 
-fn set_stalling(cluster: &mut Cluster, replicas: ReplicaSet, is_stalling: bool) {
+pub fn set_stalling(cluster: &mut Cluster, replicas: ReplicaSet, is_stalling: bool) {
     replicas.iter().for_each(|replica| cluster.set_stalling(replica, is_stalling));
 }
 
-fn expire_watchdogs(cluster: &mut Cluster, replicas: ReplicaSet) {
+pub fn expire_watchdogs(cluster: &mut Cluster, replicas: ReplicaSet) {
     cluster.run_for(STALL_DURATION);
     replicas.iter().for_each(|replica| cluster.expire_watchdog(replica));
 }
 
-fn force_abort(cluster: &mut Cluster, client: ClientId) -> bool {
+pub fn force_abort(cluster: &mut Cluster, client: ClientId) -> bool {
     let command = Command::Admin(Box::new(AdminCommand::AbortRequest { sequence: Sequence(1) }));
     let request = cluster.prepare_command(client, command, Default::default());
     let handle = cluster.send_request(&request, Duration::MAX);
@@ -26,10 +26,11 @@ fn force_abort(cluster: &mut Cluster, client: ClientId) -> bool {
 
 #[test]
 fn accepted_request_is_not_aborted_by_one_liar_and_two_slow_substitutes() {
-    for causes in [&[NoResultCause::Crashed], &[NoResultCause::Hung], &[NoResultCause::Abandoned]] {
+    for causes in NoResultCause::ALL.chunks(1) {
         let mut cluster = start_cluster(1);
         let (liar, stalled) = (cluster.rank_replicas(OBJECT)[0], get_ranked(&cluster, 2..4));
         cluster.add_behavior(liar, FalseNoResult::new(causes));
+        cluster.add_behavior(liar, FalseAbortVotes(Sequence(1)));
         cluster.add_behavior(liar, Withhold::drop_all(Traffic::Receipts));
         set_stalling(&mut cluster, stalled, true);
         cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
@@ -166,7 +167,7 @@ fn timeout_on_one_worker_does_not_abort_the_accepted_result_of_another() {
     let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
     let (replicas, ranking) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT));
     let (replier, liar) = (ranking[0], ranking[1]);
-    cluster.add_behavior(liar, FalseNoResult::new(&[NoResultCause::Abandoned]));
+    cluster.add_behavior(liar, FalseAbortVotes(Sequence(1)));
     cluster.add_behavior(liar, Withhold::drop_all(Traffic::Receipts));
     set_stalling(&mut cluster, replicas.without(liar), true);
     let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));

@@ -80,8 +80,11 @@ impl Admission {
             let throughput = period.time_ns as f64 / elapsed.as_nanos() as f64;
             // Requests stay pooled until they are final. Little's law gives how long they wait.
             let max_wait = context.config.tuning.window + self.window.get_ordering_delay();
-            self.pacing.is_saturated =
-                Duration::from_nanos(period.min_pooled_ns) > max_wait.mul_f64(throughput);
+            // A stall that began early in the period leaves a low throughput, and is not yet detected.
+            let is_mostly_stalled =
+                context.now > self.pacing.last_ordered_at + PACING_PERIOD * 3 / 4;
+            self.pacing.is_saturated = !is_mostly_stalled
+                && Duration::from_nanos(period.min_pooled_ns) > max_wait.mul_f64(throughput);
             let sample = Sample {
                 throughput,
                 is_saturated: self.pacing.is_saturated,

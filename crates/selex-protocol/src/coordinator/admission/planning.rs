@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use selex_types::limits::MAX_BLOCK_BYTES;
 use selex_types::{
-    Block, BlockPayload, Digest, LocalTime, Report, Request, SelectionHints, Signed, StartNonce,
-    Timestamp,
+    AbortVote, Block, BlockPayload, Digest, LocalTime, Report, Request, SelectionHints, Signed,
+    StartNonce, Timestamp,
 };
 
 use super::cost::estimate_input_sizes;
@@ -51,6 +51,7 @@ pub(crate) struct PlannedBlock {
     pub requests: Vec<Arc<PlannedRequest>>,
     pub hints: SelectionHints,
     pub start_nonces: Vec<StartNonce>,
+    pub abort_votes: Vec<Signed<AbortVote>>,
 }
 
 impl PlannedBlock {
@@ -168,6 +169,7 @@ impl Admission {
             requests,
             hints: entries.hints.clone(),
             start_nonces: entries.start_nonces.clone(),
+            abort_votes: entries.abort_votes.clone(),
         };
         Ok((planned, unpooled_indexes))
     }

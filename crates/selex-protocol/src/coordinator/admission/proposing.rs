@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES};
 use selex_types::{
-    Block, BlockPayload, ObjectId, Report, SelectionHints, Signed, StartNonce, Timestamp,
+    AbortVote, Block, BlockPayload, ObjectId, Report, SelectionHints, Signed, StartNonce, Timestamp,
 };
 
 use super::chains::get_chain_object;
@@ -45,8 +45,9 @@ const REPORT_BYTES_RESERVE: usize = 64 << 10;
 pub(crate) struct ProposalContents {
     pub reports: Vec<Signed<Report>>,
     pub load_corrections_us: Vec<i32>,
-    /// These are proposed once.
+    /// These two are proposed once.
     pub start_nonces: Vec<StartNonce>,
+    pub abort_votes: Vec<Signed<AbortVote>>,
 }
 
 /// The backlog at which a proposer stops taking one kind of request.
@@ -95,12 +96,21 @@ impl Admission {
                 },
             },
             start_nonces: std::mem::take(&mut contents.start_nonces),
+            abort_votes: std::mem::take(&mut contents.abort_votes),
         };
         let payload = Some(entries.encode()).filter(|payload| !payload.is_empty())?;
-        let BlockPayload { reports, hints, start_nonces, .. } = entries;
+        let BlockPayload { reports, hints, start_nonces, abort_votes, .. } = entries;
         let proposed_at = Some(context.now);
-        let block =
-            PlannedBlock { time, payload, proposed_at, reports, requests, hints, start_nonces };
+        let block = PlannedBlock {
+            time,
+            payload,
+            proposed_at,
+            reports,
+            requests,
+            hints,
+            start_nonces,
+            abort_votes,
+        };
         self.unapplied_blocks.push_back(Arc::new(block));
         self.unapplied_blocks.back().cloned()
     }
@@ -112,7 +122,7 @@ impl Admission {
         block_time: Timestamp,
     ) -> Vec<Arc<PlannedRequest>> {
         let mut requests = Vec::new();
-        if self.pool.len() == 0 {
+        if self.pool.len() == 0 || context.conditions.is_starting {
             return requests;
         }
         let (tuning, scale) =

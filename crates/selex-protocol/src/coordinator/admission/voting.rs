@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use selex_types::limits::{MAX_ACCESS_COUNT, MAX_REQUEST_COST_US};
-use selex_types::{Block, Command, Revision};
+use selex_types::{AbortVote, Block, Command, Revision};
 
 use super::chains::Chains;
 use super::planning::{DecodedBlock, PlannedBlock};
@@ -91,6 +91,7 @@ fn validate_block(context: &Context, block: &PlannedBlock) -> Result<(), String>
         ("load corrections", block.hints.load_corrections_us.len(), replica_count),
         ("size classes", block.hints.size_classes.len(), block.requests.len() * MAX_ACCESS_COUNT),
         ("start nonces", block.start_nonces.len(), replica_count),
+        ("abort votes", block.abort_votes.len(), replica_count * AbortVote::MAX_COUNT_PER_VOTER),
     ] {
         if count > limit {
             return Err(format!("the block has {count} {name}; the limit is {limit}"));

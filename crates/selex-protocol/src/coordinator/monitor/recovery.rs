@@ -16,6 +16,7 @@ use crate::coordinator::Context;
 
 /// A block with a payload is proposed at once, so this bounds the block rate that nonces can cause.
 const PROPOSAL_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_RECOGNIZED_NONCE_COUNT: usize = 256;
 
 #[derive(Clone, Copy)]
 enum Start {
@@ -34,17 +35,18 @@ pub(crate) struct RecoveryMonitor {
 impl RecoveryMonitor {
     pub fn new(context: &Context) -> Self {
         Self {
-            start: create_start(context, 0),
+            start: Start::Unordered(create_nonce(context, 0)),
             start_count: 0,
             peer_nonces: BTreeMap::new(),
-            next_proposal_at: context.now,
+            // The first proposal then has the nonces of all replicas that started together.
+            next_proposal_at: context.now + PROPOSAL_INTERVAL,
         }
     }
 
     /// Records that a disk may no longer have what this replica has claimed so far.
     pub fn restart_recovery(&mut self, context: &Context) {
         self.start_count += 1;
-        self.start = create_start(context, self.start_count);
+        self.start = Start::Unordered(create_nonce(context, self.start_count));
     }
 
     /// Returns this replica's nonce, unless an applied block has had it.
@@ -79,6 +81,12 @@ impl RecoveryMonitor {
         }
     }
 
+    /// Returns whether `nonces` has one of this process, even if a worker's change has replaced it.
+    pub fn has_own_nonce(&self, context: &Context, nonces: &[StartNonce]) -> bool {
+        let mut counts = (0..=self.start_count).rev().take(MAX_RECOGNIZED_NONCE_COUNT);
+        !nonces.is_empty() && counts.any(|count| nonces.contains(&create_nonce(context, count)))
+    }
+
     pub fn get_start_height(&self) -> Option<Height> {
         match self.start {
             Start::Unordered(_) => None,
@@ -87,9 +95,8 @@ impl RecoveryMonitor {
     }
 }
 
-fn create_start(context: &Context, start_count: u64) -> Start {
-    let digest = Digest::of_value("start nonce", &(context.config.nonce_seed, start_count));
-    Start::Unordered(StartNonce(digest))
+fn create_nonce(context: &Context, start_count: u64) -> StartNonce {
+    StartNonce(Digest::of_value("start nonce", &(context.config.nonce_seed, start_count)))
 }
 
 /// Returns the replicas that have not recovered, by this replica's `own_status` and the heartbeats.
@@ -112,7 +119,7 @@ mod tests {
     fn nonce_of_an_earlier_start_proves_nothing() {
         let context = create_context(1);
         let mut monitor = RecoveryMonitor::new(&context);
-        let earlier_nonces = monitor.select_nonces(&context);
+        let earlier_nonces = Vec::from_iter(monitor.get_unordered_nonce());
         monitor.record_block(Height(5), &earlier_nonces);
         assert_eq!(monitor.get_start_height(), Some(Height(5)));
         monitor.restart_recovery(&context);

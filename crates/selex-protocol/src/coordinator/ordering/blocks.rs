@@ -136,6 +136,7 @@ impl OrderingHalf {
             control: state.control.clone(),
             requests,
             start_nonces: planned.start_nonces.clone(),
+            abort_votes: planned.abort_votes.clone(),
             is_late,
         };
         self.outbox.send_to_tracking(OrderingEvent::Applied(Box::new(applied)));

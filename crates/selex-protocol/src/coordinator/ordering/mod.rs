@@ -171,6 +171,7 @@ impl OrderingHalf {
                 outbox.notify_work();
             }
             TrackingEvent::StartNonces(nonces) => self.proposal_contents.start_nonces = nonces,
+            TrackingEvent::AbortVotes(votes) => self.proposal_contents.abort_votes = votes,
             TrackingEvent::CostFactors(sender, factors) => {
                 if let Err(error) = admission.handle_cost_factors(sender, factors) {
                     outbox.send_to_tracking(OrderingEvent::PeerError(sender, error));

@@ -58,6 +58,7 @@ impl TrackingHalf {
             quorum_height: context.peers.get_quorum_height(),
             checkpoint_backlog: context.checkpoint_backlog,
             over_share_clients: self.history.list_over_share_clients(),
+            is_starting: !self.tracker.is_start_ordered(),
             certified_count: outbox.counters.certified_request_count,
             certification_wait_us: outbox.counters.certification_wait_us,
         }));
@@ -72,8 +73,13 @@ impl TrackingHalf {
         let demoted = state.control.get_demoted();
         state.position = block.position;
         state.control = block.control;
-        self.context.is_caught_up = !block.is_late;
         self.recovery.record_block(block.position.height, &block.start_nonces);
+        if !self.tracker.is_start_ordered()
+            && self.recovery.has_own_nonce(&self.context, &block.start_nonces)
+        {
+            self.tracker.record_ordered_start();
+        }
+        self.context.is_caught_up = !block.is_late && self.tracker.is_start_ordered();
         self.handle_demotion_changes(demoted);
         let Self { context, outbox, tracker, traffic, .. } = self;
         handle_in_groups(
@@ -90,6 +96,7 @@ impl TrackingHalf {
                 tracker.store_request(context, outbox, request, ordered, subscribers, block.is_late)
             },
         );
+        tracker.apply_abort_votes(context, outbox, &block.abort_votes);
         if let Some(cut) = block.cut {
             self.checkpointer.push_cut(cut);
         }

@@ -1,5 +1,6 @@
 //! This replica's workers: their joining, leaving and events.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_types::{FaultKind, WorkerEvent, WorkerId, WorkerInfo};
@@ -13,10 +14,17 @@ impl TrackingHalf {
         let worker = info.id;
         self.handle_worker_left(worker);
         self.context.workers.insert(info);
+        self.set_expected_workers(self.context.config.expected_workers.clone());
         self.replicator.add_worker(worker);
         self.handle_worker_change();
         self.scrubs.handle_worker_joined(&self.context, &mut self.outbox, worker);
         self.loss_detector.handle_worker_joined(&mut self.outbox, worker);
+    }
+
+    /// Expects the `configured` workers, and the connected ones, which may be newer than that list.
+    pub(crate) fn set_expected_workers(&mut self, configured: Vec<WorkerId>) {
+        let workers: BTreeSet<_> = self.context.workers.iter_ids().chain(configured).collect();
+        self.context.config.expected_workers = workers.into_iter().collect();
     }
 
     pub(crate) fn handle_worker_left(&mut self, worker: WorkerId) {
@@ -70,9 +78,12 @@ impl TrackingHalf {
             return;
         }
         tracker.record_activity(context, worker);
+        let Some(event) = tracker.admit_worker_event(context, outbox, worker, event) else {
+            return;
+        };
         match event {
             WorkerEvent::Pong => tracker.handle_pong(context, worker),
-            WorkerEvent::Executed { sequence, outcome, usage } => {
+            WorkerEvent::Executed { sequence, outcome, usage, .. } => {
                 tracker.handle_executed(context, outbox, worker, sequence, outcome, usage);
             }
             WorkerEvent::Speculated { id, sequence, outcome, usage } => {
@@ -85,8 +96,11 @@ impl TrackingHalf {
                 self.loss_detector.handle_unavailable(context, tracker.get_log(), key);
                 tracker.rebuild_version(context, outbox, worker, key.version)
             }
-            WorkerEvent::Refused { sequence, record } => {
-                tracker.handle_refusal(context, outbox, worker, sequence, record)
+            WorkerEvent::Refused { sequence, history } => {
+                tracker.handle_refusal(context, outbox, worker, sequence, history)
+            }
+            WorkerEvent::Attempts { sequence, history } => {
+                tracker.record_attempts(worker, sequence, history)
             }
             WorkerEvent::Persisted(jobs) => self.handle_persisted(worker, &jobs),
             WorkerEvent::DiskSpace(space) => {

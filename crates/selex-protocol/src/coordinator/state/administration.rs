@@ -62,6 +62,15 @@ pub fn apply_admin_command(
         }
         // The request tracker acts on it. No checkpoint covers it without the request's outcome.
         AdminCommand::AbortRequest { .. } => {}
+        AdminCommand::ExcludeFromAbort { replicas, .. } => {
+            let quorums = control.membership.quorums();
+            let limit = quorums.max_faults();
+            if replicas.len() > limit || !replicas.difference(quorums.all()).is_empty() {
+                return Err(format!(
+                    "cannot abort without replicas {replicas:?}; expected at most {limit} members"
+                ));
+            }
+        }
         AdminCommand::SetLogicVersion { version } => {
             let current = control.rules.logic_version;
             if version < current {

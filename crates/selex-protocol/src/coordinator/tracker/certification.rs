@@ -180,10 +180,10 @@ impl RequestTracker {
     ) {
         let stored = &mut self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
-        // The replicas decide these two together, from their fingerprints among other things.
-        let is_loss = matches!(outcome.result, Err(Failure::ObjectLost(_) | Failure::OutcomeLost));
+        // The replicas decide these together, so they say nothing of the service's logic.
+        let is_imposed = outcome.result.as_ref().is_err_and(Failure::is_imposed);
         if self.fingerprints.is_recorded(sequence)
-            && !is_loss
+            && !is_imposed
             && !self.fingerprints.is_equal(sequence, outcome)
         {
             return outbox.push(Action::Halt(format!(

@@ -30,7 +30,10 @@ impl RequestTracker {
     pub fn reassign_tasks(&mut self, context: &Context, outbox: &mut Outbox, departed: WorkerId) {
         self.discard_speculations(context, outbox, |speculation| speculation.worker == departed);
         self.remove_liveness(context, departed);
+        self.vote_state.remove_worker(departed);
         for (sequence, purpose) in self.list_tasks(departed) {
+            self.log[sequence].has_lost_worker = true;
+            self.stop_retry(sequence);
             self.end_execution(context, outbox, sequence, Execution::NotStarted);
             if !self.log[sequence].tally.is_certified() {
                 self.start_execution(context, outbox, sequence, purpose, None);

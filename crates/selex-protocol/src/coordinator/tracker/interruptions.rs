@@ -1,96 +1,120 @@
-//! Retries or aborts a request whose execution has ended a process of this replica.
+//! Alternates between voting to abort and retrying a request that has ended a process of this replica.
 //!
-//! An abort must not contradict a result that a client has accepted, or may yet accept.
-//!
-//! - A crash aborts once 2f + 1 replicas state it. They include f + 1 correct ones, so the crash is
-//!   the service's deterministic behavior.
-//! - A timeout proves nothing, so the request is retried. Once all n replicas state a hang, each
-//!   durably abandons the request. Once all n state that, no correct replica has or gets a result.
-//! - An administrator can order the abandonment, and 2f + 1 statements then suffice.
+//! A vote expires, so no replica is left with a promise that the others have not made: either a
+//! block aborts the request for all, or all retry it. docs/poison-requests.md has the argument.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::NoResultCause::{Abandoned, Crashed, Hung};
-use selex_types::{AttemptRecord, Failure, LocalTime, Sequence, TaskMode, WorkerCommand, WorkerId};
+use selex_types::{
+    AbortEvidence, AbortVote, Attempt, AttemptHistory, Failure, LocalTime, NoResultCause,
+    PeerMessage, Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
+};
 
 use super::RequestTracker;
-use super::log::Execution;
+use super::aborts::interrupt_executions;
+use super::log::{Execution, Purpose};
 use super::statements::REPEAT_INTERVAL;
 use crate::coordinator::monitor::MAX_LISTED_COUNT;
 use crate::coordinator::{Context, Outbox};
 
-/// Lets the peers restart and state their own hangs before a retry occupies a thread again.
-const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The block time for which a vote is valid. It lets the peers restart and vote too. Retries double
+/// it, in case ordering takes longer.
+const VOTE_TTL: Duration = Duration::from_secs(5);
+const MAX_VOTE_TTL: Duration = Duration::from_secs(80);
 
-pub(super) enum Interruption {
-    Retrying {
-        retry_at: LocalTime,
+pub(super) struct Interruption {
+    histories: BTreeMap<WorkerId, AttemptHistory>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// No execution starts, and a running one is interrupted.
+    Stopping,
+    /// No execution starts before a block after `deadline`.
+    Voting {
+        started_at: LocalTime,
+        deadline: Timestamp,
     },
-    /// Waits until each worker has recorded [`AttemptRecord::Abandoned`].
-    Abandoning {
-        confirmed_workers: BTreeSet<WorkerId>,
-    },
-    /// This replica never calls the service for the request again.
-    Final,
+    Retrying,
+}
+
+impl Interruption {
+    fn count_retries(&self) -> u32 {
+        self.histories.values().map(|history| history.retry_count).sum()
+    }
+
+    fn is_abandoned(&self) -> bool {
+        self.histories.values().any(|history| history.is_abandoned)
+    }
+
+    fn is_reproducible(&self) -> bool {
+        let failure_count: u32 =
+            self.histories.values().map(AttemptHistory::get_failure_count).sum();
+        failure_count >= AttemptHistory::REPRODUCIBLE_FAILURE_COUNT || self.is_abandoned()
+    }
 }
 
 impl RequestTracker {
     /// Returns the oldest requests that have ended a process of this replica and have no outcome.
     pub fn list_interrupted_requests(&self) -> Vec<Sequence> {
-        self.iter_interrupted_requests().take(MAX_LISTED_COUNT).collect()
+        let stored = self.interruptions.keys().filter_map(|&sequence| self.log.get(sequence));
+        let undecided = stored.filter(|stored| stored.tally.get_trusted().is_none());
+        undecided.map(|stored| stored.sequence).take(MAX_LISTED_COUNT).collect()
     }
 
-    /// Handles a worker's refusal of a task because of `record`.
+    /// Returns those of [`Self::list_interrupted_requests`] that this replica has never answered.
+    pub fn list_unanswered_requests(&self) -> Vec<Sequence> {
+        let mut sequences = self.list_interrupted_requests();
+        sequences.retain(|&sequence| self.is_unanswered(sequence));
+        sequences
+    }
+
+    /// Handles a worker's refusal of a task because of `history`.
     pub fn handle_refusal(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         worker: WorkerId,
         sequence: Sequence,
-        record: AttemptRecord,
+        history: AttemptHistory,
     ) {
         let Some(stored) = self.log.get(sequence) else { return };
-        // A worker does not know what the others returned to an earlier process of the coordinator.
-        let may_have_returned =
-            self.is_repeated(sequence) && iter_known_workers(context).any(|other| other != worker);
-        let is_hang = record == AttemptRecord::ExceededCpuLimit
-            || (record == AttemptRecord::Hung && !may_have_returned);
-        let interruption = self.interruptions.entry(sequence).or_insert_with(|| {
+        self.interruptions.entry(sequence).or_insert_with(|| {
             let client = stored.caller.client;
-            tracing::error!(%sequence, %client, ?record, "a request crashed or hung the service");
+            let record = history.latest_record.map(tracing::field::debug);
+            tracing::error!(%sequence, %client, record, "a request crashed or hung the service");
             outbox.counters.crashed_request_count += 1;
-            Interruption::Retrying { retry_at: context.now + RETRY_DELAY }
+            Interruption { histories: BTreeMap::new(), phase: Phase::Stopping }
         });
-        match (record, &mut *interruption) {
-            (AttemptRecord::Crashed, _) => {
-                *interruption = Interruption::Final;
-                self.statements.set_own_cause(context, sequence, Crashed);
-            }
-            (AttemptRecord::Abandoned, Interruption::Abandoning { confirmed_workers }) => {
-                confirmed_workers.insert(worker);
-            }
-            (AttemptRecord::Abandoned, Interruption::Retrying { .. }) => {
-                *interruption = Interruption::Abandoning { confirmed_workers: [worker].into() };
-            }
-            (_, Interruption::Retrying { .. }) if is_hang => {
-                self.statements.set_own_cause(context, sequence, Hung);
-            }
-            _ => {}
-        }
         if matches!(stored.execution, Execution::Running(running, _) if running == worker) {
             self.end_execution(context, outbox, sequence, Execution::NotStarted);
+            self.stop_retry(sequence);
         }
         self.end_backup(sequence, worker);
+        self.record_attempts(worker, sequence, history);
     }
 
-    pub(super) fn is_aborted(&self, context: &Context, sequence: Sequence) -> bool {
-        let count_senders = |causes| self.statements.find_senders(sequence, causes).len();
-        let quorums = context.quorums;
-        let is_forced = self.log[sequence].is_abort_forced;
-        let abandonment_quorum = if is_forced { quorums.strong() } else { quorums.replica_count };
-        count_senders(&[Crashed]) >= quorums.strong()
-            || count_senders(&[Crashed, Abandoned]) >= abandonment_quorum
+    pub fn record_attempts(
+        &mut self,
+        worker: WorkerId,
+        sequence: Sequence,
+        history: AttemptHistory,
+    ) {
+        if let Some(interruption) = self.interruptions.get_mut(&sequence) {
+            interruption.histories.insert(worker, history);
+        }
+    }
+
+    /// Makes the request's next step a vote, if it is being retried.
+    pub(super) fn stop_retry(&mut self, sequence: Sequence) {
+        if let Some(Interruption { phase: phase @ Phase::Retrying, .. }) =
+            self.interruptions.get_mut(&sequence)
+            && self.log[sequence].tally.get_trusted().is_none()
+        {
+            *phase = Phase::Stopping;
+        }
     }
 
     /// Returns how a worker is to treat the request now, or `None` if it must not get it.
@@ -99,12 +123,16 @@ impl RequestTracker {
         context: &Context,
         sequence: Sequence,
     ) -> Option<TaskMode> {
-        let trusted = self.log[sequence].tally.get_trusted();
-        let failure = match trusted {
-            Some(outcome) => {
-                outcome.result.as_ref().err().filter(|failure| failure.is_imposed()).cloned()
-            }
-            None if self.is_aborted(context, sequence) => Some(Failure::Aborted),
+        let stored = &self.log[sequence];
+        let trusted = stored.tally.get_trusted();
+        let failure = match trusted.map(|outcome| &outcome.result) {
+            Some(Err(failure)) if failure.is_imposed() => Some(failure.clone()),
+            // Under an idempotency key, an abort yields to the key's earlier outcome.
+            None | Some(Err(_)) if self.aborts.is_ordered(sequence) => Some(Failure::Aborted),
+            _ if self.vote_state.has_valid_vote(sequence) => return None,
+            Some(_) => None,
+            // A block that this process has not applied yet may have aborted the request.
+            None if !self.is_start_ordered() => return None,
             None => self.find_loss_failure(context, sequence),
         };
         if let Some(failure) = failure {
@@ -112,11 +140,12 @@ impl RequestTracker {
         }
         match self.interruptions.get(&sequence) {
             _ if self.lost_inputs.contains_key(&sequence) => None,
-            Some(&Interruption::Retrying { retry_at }) => {
-                (context.now >= retry_at).then_some(TaskMode::Retry)
+            Some(interruption) => {
+                (interruption.phase == Phase::Retrying).then_some(TaskMode::Retry)
             }
-            Some(_) => None,
-            None if trusted.is_some() || self.is_repeated(sequence) => Some(TaskMode::Repeat),
+            None if trusted.is_some() || stored.has_lost_worker || !self.is_new(sequence) => {
+                Some(TaskMode::Repeat)
+            }
             None => Some(TaskMode::Execute),
         }
     }
@@ -127,88 +156,100 @@ impl RequestTracker {
         }
         self.next_interruption_check_at = context.now + REPEAT_INTERVAL;
         self.interruptions.retain(|&sequence, _| self.log.get(sequence).is_some());
-        for sequence in self.iter_interrupted_requests().collect::<Vec<_>>() {
-            self.begin_abandonment(context, outbox, sequence);
-            self.advance_abandonment(context, outbox, sequence);
-        }
-    }
-
-    fn iter_interrupted_requests(&self) -> impl Iterator<Item = Sequence> {
-        let stored = self.interruptions.keys().filter_map(|&sequence| self.log.get(sequence));
-        stored.filter(|stored| stored.tally.get_trusted().is_none()).map(|stored| stored.sequence)
-    }
-
-    /// Stops retrying a request that has hung everywhere, or whose abort is forced, unless it was
-    /// certified before this start.
-    fn begin_abandonment(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
-        let stored = &self.log[sequence];
-        let senders = self.statements.find_senders(sequence, &[Crashed, Hung, Abandoned]);
-        if !matches!(self.interruptions[&sequence], Interruption::Retrying { .. })
-            || self.fingerprints.is_recorded(sequence)
-            || !(stored.is_abort_forced || senders == context.quorums.all())
-        {
-            return;
-        }
-        // A running execution may yet return, so it must end before the promise is made.
-        let running = match stored.execution {
-            Execution::Running(worker, _) => Some(worker),
-            _ => self.silent_workers.find_backup(sequence),
-        };
-        match running {
-            Some(worker) if stored.is_abort_forced => {
-                outbox.send_to_worker(worker, WorkerCommand::Interrupt(sequence));
+        let listed = self.list_interrupted_requests();
+        for sequence in self.interruptions.keys().copied().collect::<Vec<_>>() {
+            let evidence = self.find_evidence(sequence).filter(|_| listed.contains(&sequence));
+            if let Some(evidence) = evidence {
+                let cause = NoResultCause::Interrupted(evidence);
+                self.statements.set_own_cause(context, sequence, cause);
             }
-            Some(_) => {}
-            None => {
-                let confirmed_workers = BTreeSet::new();
-                self.interruptions.insert(sequence, Interruption::Abandoning { confirmed_workers });
+            let phase = self.select_phase(context, sequence, evidence);
+            self.interruptions.entry(sequence).and_modify(|entry| entry.phase = phase);
+            let is_idle = self.log[sequence].execution == Execution::NotStarted;
+            match (phase, evidence) {
+                (Phase::Stopping, _) => interrupt_executions(context, outbox, sequence),
+                (Phase::Voting { deadline, .. }, Some(evidence)) => {
+                    let voter = context.config.replica;
+                    self.send_vote(
+                        context,
+                        outbox,
+                        AbortVote { voter, sequence, evidence, deadline },
+                    );
+                }
+                (Phase::Retrying, Some(_)) if is_idle => {
+                    self.start_execution(context, outbox, sequence, Purpose::Substitute, None)
+                }
+                _ => {}
             }
         }
+        self.advance_aborts(context, outbox);
+        self.list_overdue_requests(context);
+        self.vote_state.start_save(outbox);
     }
 
-    fn advance_abandonment(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) {
-        let Interruption::Abandoning { confirmed_workers } = &self.interruptions[&sequence] else {
-            return;
-        };
-        let Some(task) = self.log[sequence].define_task().create_task(TaskMode::Abandon) else {
-            return;
-        };
-        // After a restart, any worker can get the request.
-        let remaining: BTreeSet<_> = iter_known_workers(context)
-            .filter(|worker| !confirmed_workers.contains(worker))
-            .collect();
-        let mut is_complete = true;
-        for worker in remaining {
-            let is_connected = context.workers.contains(worker);
-            is_complete &= !is_connected && self.log[sequence].is_abort_forced;
-            if is_connected {
-                outbox.send_to_worker(worker, WorkerCommand::Execute(task.clone()));
+    /// Returns `None` if this replica does not vote on a request without a trusted outcome.
+    fn find_evidence(&self, sequence: Sequence) -> Option<AbortEvidence> {
+        let interruption = &self.interruptions[&sequence];
+        let is_decided = self.aborts.is_ordered(sequence)
+            || self.lost_inputs.contains_key(&sequence)
+            || (self.fingerprints.is_recorded(sequence) && !interruption.is_abandoned());
+        (!is_decided).then(|| AbortEvidence {
+            is_unanswered: self.is_unanswered(sequence),
+            is_reproducible: interruption.is_reproducible(),
+        })
+    }
+
+    fn select_phase(
+        &self,
+        context: &Context,
+        sequence: Sequence,
+        evidence: Option<AbortEvidence>,
+    ) -> Phase {
+        let (stored, interruption) = (&self.log[sequence], &self.interruptions[&sequence]);
+        let (time, retry_count) = (context.state.position.time, interruption.count_retries());
+        let started_at = match interruption.phase {
+            Phase::Stopping
+                if !stored.is_running() && self.silent_workers.find_backup(sequence).is_none() =>
+            {
+                context.now
             }
-        }
-        if is_complete && !confirmed_workers.is_empty() {
-            self.interruptions.insert(sequence, Interruption::Final);
-            self.statements.set_own_cause(context, sequence, Abandoned);
-        }
+            Phase::Voting { started_at, deadline } if time > deadline => {
+                // The votes overlap if each replica waits for the retries of the others. The wait is
+                // limited, because a faulty peer may never send the vote that it has announced.
+                let retry = Attempt { retry_count: retry_count + 1, ..Attempt::default() };
+                let timeout = retry.get_elapsed_time_limit() + 2 * VOTE_TTL;
+                let announced = (self.statements.iter_evidence(sequence))
+                    .filter(|&(sender, _)| !stored.tally.get_senders().contains(sender));
+                let is_abort_expected = evidence.is_some_and(|evidence| {
+                    evidence.is_reproducible
+                        || stored.abort_rule.has_quorum(context.quorums, announced)
+                });
+                if !interruption.is_abandoned()
+                    && (!is_abort_expected || context.now > started_at + timeout)
+                {
+                    return Phase::Retrying;
+                }
+                started_at
+            }
+            phase => return phase,
+        };
+        let ttl = MAX_VOTE_TTL.min(VOTE_TTL * 2u32.saturating_pow(retry_count));
+        Phase::Voting { started_at, deadline: time + ttl }
     }
-}
 
-/// Iterates over the connected and the configured workers, with repetitions.
-fn iter_known_workers(context: &Context) -> impl Iterator<Item = WorkerId> {
-    context.workers.iter_ids().chain(context.config.expected_workers.iter().copied())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::coordinator::testing::create_context;
-
-    #[test]
-    fn request_that_a_state_sync_applies_again_may_have_had_a_result() {
-        let context = create_context(1);
-        let mut tracker = RequestTracker::new(&context, Vec::new());
-        tracker.first_new_sequence = Some(Sequence(1));
-        assert!(!tracker.is_repeated(Sequence(9)));
-        tracker.reset(&context, &mut Outbox::default(), Sequence(5));
-        assert!(tracker.is_repeated(Sequence(9)));
+    /// Sends `vote` once its promise is on disk, and asks the workers for newer evidence.
+    fn send_vote(&mut self, context: &Context, outbox: &mut Outbox, vote: AbortVote) {
+        interrupt_executions(context, outbox, vote.sequence);
+        let task = self.log[vote.sequence].define_task().create_task(TaskMode::Repeat);
+        let task = task.expect("an interrupted request is for the service");
+        for worker in context.workers.iter_ids() {
+            outbox.send_to_worker(worker, WorkerCommand::Cancel(vote.sequence));
+            outbox.send_to_worker(worker, WorkerCommand::QueryAttempts(task.clone()));
+        }
+        if self.vote_state.record_vote(vote.sequence, vote.deadline) {
+            let vote = context.config.key.sign(context.config.cluster, vote);
+            outbox.broadcast(PeerMessage::AbortVote(vote.clone()), true);
+            self.pool_abort_vote(vote);
+        }
     }
 }

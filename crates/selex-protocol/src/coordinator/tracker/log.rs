@@ -12,6 +12,7 @@ use selex_types::{
     ReceiptContent, ReplicaId, ReplicaSet, ResultSlot, Sequence, Timestamp, WorkerId,
 };
 
+use super::aborts::AbortRule;
 use super::sequence_set::SequenceSet;
 use super::tally::Tally;
 use crate::coordinator::Context;
@@ -43,8 +44,9 @@ pub(crate) struct StoredRequest {
     pub running_time: Timestamp,
     pub caller: Caller,
     pub logic_version: LogicVersion,
-    /// An administrator has ordered [`selex_types::AdminCommand::AbortRequest`] for it.
-    pub(super) is_abort_forced: bool,
+    pub(super) abort_rule: AbortRule,
+    /// A worker has left while it had the task.
+    pub(super) has_lost_worker: bool,
     pub request: Arc<PlannedRequest>,
     /// A copy, so that scans of the log need not read `request`.
     pub charge: Charge,
@@ -192,6 +194,10 @@ impl RequestLog {
         self.charges.len()
     }
 
+    pub(super) fn get_next_sequence(&self) -> Sequence {
+        Sequence(self.first.0 + self.len() as u64)
+    }
+
     pub fn get(&self, sequence: Sequence) -> Option<&StoredRequest> {
         let index = self.get_index(sequence)?;
         self.chunks.get(index / CHUNK_LENGTH)?.get(index % CHUNK_LENGTH)
@@ -222,7 +228,7 @@ impl RequestLog {
     }
 
     pub(super) fn push(&mut self, stored: StoredRequest) {
-        assert_eq!(stored.sequence.0, self.first.0 + self.len() as u64, "the log has no gaps");
+        assert_eq!(stored.sequence, self.get_next_sequence(), "the log has no gaps");
         self.charges.push_back(stored.charge);
         self.stored_cost_us += u64::from(stored.charge.cost_us);
         self.stored_bytes += stored.charge.byte_count as usize;

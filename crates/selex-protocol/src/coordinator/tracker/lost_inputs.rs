@@ -1,7 +1,7 @@
 //! Ends the requests that cannot be executed because an input is lost.
 //!
-//! [`Failure::ObjectLost`] says that a request changed nothing, so it is given only if no replica
-//! can have had another result. Otherwise a client may have accepted one, and the request gets
+//! [`Failure::ObjectLost`] says that a request changed nothing, so it is given only if at most f
+//! replicas can have had another result. Otherwise a client may have accepted one, and the request gets
 //! [`Failure::OutcomeLost`], which loses the objects that it writes.
 
 use selex_types::NoResultCause::{InputLost, LossCertified, ResultLost};
@@ -38,8 +38,7 @@ impl RequestTracker {
             self.lost_inputs.split_off(&context.state.base.position().sequence.next());
         let find_lost_input = |stored: &StoredRequest| {
             let (object, last_applied) = lost.find_lost_input(stored)?;
-            let precedes_request =
-                last_applied < stored.sequence && !self.is_repeated(stored.sequence);
+            let precedes_request = last_applied < stored.sequence && self.is_new(stored.sequence);
             Some((stored.sequence, LostInput { object, precedes_request }))
         };
         let affected: Vec<_> = if has_new_losses {
@@ -81,18 +80,23 @@ impl RequestTracker {
         });
         let failed = failed.union(find_senders(&[LossCertified]));
         let all = context.quorums.all();
+        let restarted = find_senders(&[ResultLost]);
+        let uncertain = all.difference(failed.union(find_senders(&[InputLost])));
         if precedes_request
             || failed.len() >= context.quorums.weak()
-            || failed.union(find_senders(&[InputLost])) == all
+            || (uncertain.len() < context.quorums.weak()
+                && uncertain.difference(restarted).is_empty()
+                && uncertain.intersection(tally.get_senders()).is_empty())
         {
             return Some(Failure::ObjectLost(object));
         }
-        let senders = find_senders(&NoResultCause::ALL).union(tally.get_senders());
+        let senders =
+            find_senders(&[InputLost, ResultLost, LossCertified]).union(tally.get_senders());
         (senders == all).then_some(Failure::OutcomeLost)
     }
 
     fn find_loss_cause(&self, context: &Context, stored: &StoredRequest) -> NoResultCause {
-        if !self.is_repeated(stored.sequence) {
+        if self.is_unanswered(stored.sequence) {
             return InputLost;
         }
         if self.fingerprints.is_object_lost(stored.sequence) {

@@ -3,6 +3,7 @@
 //! It gives tasks to this replica's workers, counts receipts, replies to clients, and makes
 //! substitutes execute what stays uncertified. Other components read its [`RequestLog`].
 
+mod aborts;
 mod balancing;
 mod certification;
 mod early_receipts;
@@ -22,6 +23,7 @@ mod substitution;
 mod tally;
 mod task;
 mod tracking;
+mod vote_state;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -58,8 +60,8 @@ pub(super) struct RequestTracker {
     interruptions: BTreeMap<Sequence, interruptions::Interruption>,
     next_interruption_check_at: LocalTime,
     lost_inputs: BTreeMap<Sequence, lost_inputs::LostInput>,
-    /// The first request that is known to have been ordered after this process started.
-    first_new_sequence: Option<Sequence>,
+    aborts: aborts::Aborts,
+    vote_state: vote_state::VoteState,
     ticks_until_scan: usize,
     /// Requests with the times of their first receipts, oldest first.
     hedge_timers: VecDeque<(LocalTime, Sequence)>,
@@ -83,7 +85,8 @@ impl RequestTracker {
             interruptions: BTreeMap::new(),
             next_interruption_check_at: LocalTime::default(),
             lost_inputs: BTreeMap::new(),
-            first_new_sequence: None,
+            aborts: aborts::Aborts::default(),
+            vote_state: vote_state::VoteState::default(),
             fingerprints: Fingerprints::new(fingerprints),
             ticks_until_scan: 0,
             hedge_timers: VecDeque::new(),
@@ -156,18 +159,12 @@ impl RequestTracker {
     pub fn reset(&mut self, context: &Context, outbox: &mut Outbox, stable_sequence: Sequence) {
         self.discard_speculations(context, outbox, |_| true);
         self.cancel_through(context, outbox, Sequence(u64::MAX));
-        self.first_new_sequence = None;
+        self.forget_new_requests();
         let mut retained: VecDeque<_> = self.log.take_certified_tallies().collect();
         retained.append(&mut self.retained_tallies);
         retained.retain(|&(sequence, _)| sequence > stable_sequence);
         self.retained_tallies = retained;
         let empty = RequestLog::new(stable_sequence, context.quorums.replica_count);
         outbox.push(Action::RunJob(Job::drop_value(std::mem::replace(&mut self.log, empty))));
-    }
-
-    /// Returns whether an earlier process of this replica may have executed the request.
-    fn is_repeated(&self, sequence: Sequence) -> bool {
-        self.first_new_sequence.is_none_or(|first| sequence < first)
-            || self.fingerprints.is_recorded(sequence)
     }
 }

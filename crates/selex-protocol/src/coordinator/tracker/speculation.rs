@@ -85,6 +85,7 @@ impl RequestTracker {
         let logic_version = context.state.control.rules.logic_version;
         if !assignment.executors.contains(context.config.replica)
             || assignment.is_shared_write
+            || !self.is_start_ordered()
             || context.config.parameters.execution == ExecutionMode::Replay
             || !self.speculations.waste.has_capacity(context.now)
         {
@@ -288,6 +289,7 @@ mod tests {
             caller,
             assignment,
         };
+        tracker.record_ordered_start();
         tracker.start_speculation(context, outbox, request.into(), prediction);
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    Failure, LocalTime, NoResultCause, PeerMessage, ReplicaId, ReplicaSet, Sequence,
+    AbortEvidence, LocalTime, NoResultCause, PeerMessage, ReplicaId, ReplicaSet, Sequence,
 };
 
 use super::{RequestLog, RequestTracker};
@@ -37,6 +37,18 @@ impl Statements {
         statements.filter(|(_, cause)| causes.contains(cause)).map(|(&sender, _)| sender).collect()
     }
 
+    /// Iterates over the replicas that vote to abort `sequence` between their retries.
+    pub fn iter_evidence(
+        &self,
+        sequence: Sequence,
+    ) -> impl Iterator<Item = (ReplicaId, AbortEvidence)> {
+        let statements = self.by_request.get(&sequence).into_iter().flatten();
+        statements.filter_map(|(&sender, cause)| match *cause {
+            NoResultCause::Interrupted(evidence) => Some((sender, evidence)),
+            _ => None,
+        })
+    }
+
     pub fn send_announcement(&mut self, context: &Context, outbox: &mut Outbox, log: &RequestLog) {
         if context.now < self.next_announcement_at {
             return;
@@ -44,14 +56,9 @@ impl Statements {
         self.next_announcement_at = context.now + REPEAT_INTERVAL;
         let first = context.state.base.position().sequence.next();
         self.by_request = self.by_request.split_off(&first);
-        // A receipt replaces the statement, but peers still need the statements behind an abort.
+        // A receipt replaces the statement.
         self.announced.retain(|&sequence, _| {
-            log.get(sequence).is_some_and(|stored| {
-                stored
-                    .tally
-                    .get_trusted()
-                    .is_none_or(|outcome| outcome.result == Err(Failure::Aborted))
-            })
+            log.get(sequence).is_some_and(|stored| stored.tally.get_trusted().is_none())
         });
         if !self.announced.is_empty() {
             let oldest = self.announced.iter().take(MAX_STATEMENTS_PER_MESSAGE);

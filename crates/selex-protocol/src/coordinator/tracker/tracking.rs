@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::{AdminCommand, Command, Outcome, ReplicaSet, Sequence};
+use selex_types::{Command, Outcome, ReplicaSet, Sequence};
 
 use super::RequestTracker;
+use super::aborts::AbortRule;
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::tally::Tally;
 use crate::coordinator::admission::{PlannedRequest, Subscribers};
@@ -24,22 +25,13 @@ impl RequestTracker {
     ) {
         let OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision } =
             ordered;
-        if let (Command::Admin(command), Err(Ok(_))) = (&request.request.body.command, &decision)
-            && let AdminCommand::AbortRequest { sequence } = **command
-            && let Some(stored) = self.log.get_mut(sequence)
-        {
-            stored.is_abort_forced = true;
+        if let (Command::Admin(command), Err(Ok(_))) = (&request.request.body.command, &decision) {
+            self.apply_abort_command(command);
         }
         let (assignment, tally) = match decision {
             Ok(assignment) => (assignment, Tally::default()),
             Err(result) => (Assignment::default(), Tally::from_order(Outcome::from_result(result))),
         };
-        let agreement_time = context.block_clock.duration_since(context.state.position.time);
-        if context.is_ready()
-            && agreement_time < context.now.duration_since(context.started_at.local)
-        {
-            self.first_new_sequence.get_or_insert(sequence);
-        }
         outbox.counters.ordered_request_count += 1;
         outbox.counters.cross_object_request_count += u64::from(assignment.is_cross_object);
         outbox.counters.shared_write_count += u64::from(assignment.is_shared_write);
@@ -60,7 +52,8 @@ impl RequestTracker {
             block_time: context.state.position.time,
             running_time,
             caller,
-            is_abort_forced: false,
+            abort_rule: AbortRule::default(),
+            has_lost_worker: false,
             logic_version,
             charge: request.get_charge(assignment.input_bytes),
             request,

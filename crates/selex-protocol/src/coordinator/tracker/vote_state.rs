@@ -1,0 +1,195 @@
+//! Knows which requests this replica has never answered, and keeps that and its abort votes true
+//! across restarts.
+//!
+//! A request in or after the block with this process's start nonce is new: no earlier process had a
+//! result of it. A new request that stays without an outcome is listed on disk, so that the next
+//! process knows as much. A worker's result of it then waits until the disk no longer lists it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use selex_types::{AbortVoteState, LocalTime, Sequence, Timestamp, WorkerEvent, WorkerId};
+
+use super::{RequestTracker, StoredRequest};
+use crate::coordinator::{Action, Context, Outbox};
+
+/// The age at which a request is listed, and the least time between two listings.
+const LISTING_DELAY: Duration = Duration::from_secs(1);
+const MAX_UNANSWERED_COUNT: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct VoteState {
+    /// The first new request. `None` until a block has had this process's start nonce.
+    first_new_sequence: Option<Sequence>,
+    /// The unanswered requests that are not new.
+    inherited: BTreeSet<Sequence>,
+    current: AbortVoteState,
+    /// The disk has one of these two.
+    saved: AbortVoteState,
+    saving: Option<AbortVoteState>,
+    next_listing_at: LocalTime,
+    /// A result that waits for the disk, and all later ones, which may be computed from it.
+    deferred_results: Vec<(WorkerId, WorkerEvent)>,
+}
+
+impl VoteState {
+    /// Returns whether a later block may still use a vote of this replica for the request.
+    pub fn has_valid_vote(&self, sequence: Sequence) -> bool {
+        self.current.deadlines.contains_key(&sequence)
+    }
+
+    /// Makes the promise of a vote until `deadline`, and returns whether it is on disk.
+    pub fn record_vote(&mut self, sequence: Sequence, deadline: Timestamp) -> bool {
+        let latest = self.current.deadlines.entry(sequence).or_default();
+        *latest = deadline.max(*latest);
+        self.saved.deadlines.get(&sequence) >= Some(&deadline)
+    }
+
+    /// Ends the promises that no block after the one at `block_time` can use.
+    pub fn expire_votes(&mut self, block_time: Timestamp) {
+        self.current.deadlines.retain(|_, deadline| *deadline >= block_time);
+    }
+
+    pub fn remove_worker(&mut self, departed: WorkerId) {
+        self.deferred_results.retain(|(worker, _)| *worker != departed);
+    }
+
+    pub fn start_save(&mut self, outbox: &mut Outbox) {
+        if self.saving.is_none() && self.current != self.saved {
+            outbox.push(Action::SaveAbortVotes(self.current.clone()));
+            self.saving = Some(self.current.clone());
+        }
+    }
+
+    fn may_be_listed(&self, sequence: Sequence) -> bool {
+        self.saving.iter().chain([&self.saved]).any(|state| state.unanswered.contains(&sequence))
+    }
+}
+
+impl RequestTracker {
+    pub fn restore_vote_state(&mut self, saved: AbortVoteState) {
+        let (inherited, current) = (saved.unanswered.clone(), saved.clone());
+        self.vote_state = VoteState { inherited, current, saved, ..VoteState::default() };
+    }
+
+    /// Records that the next request to be stored was ordered after this process started.
+    pub fn record_ordered_start(&mut self) {
+        self.vote_state.first_new_sequence.get_or_insert(self.log.get_next_sequence());
+    }
+
+    /// Returns whether this process has applied every block that was final before its start.
+    pub fn is_start_ordered(&self) -> bool {
+        self.vote_state.first_new_sequence.is_some()
+    }
+
+    /// Returns the deferred events, which must be handled again.
+    pub fn handle_votes_saved(&mut self, outbox: &mut Outbox) -> Vec<(WorkerId, WorkerEvent)> {
+        let state = &mut self.vote_state;
+        state.saved = state.saving.take().expect("a save is running");
+        state.start_save(outbox);
+        self.next_interruption_check_at = LocalTime::default();
+        std::mem::take(&mut state.deferred_results)
+    }
+
+    /// Returns `event`, unless it is a result that this replica must not take now.
+    pub fn admit_worker_event(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        worker: WorkerId,
+        event: WorkerEvent,
+    ) -> Option<WorkerEvent> {
+        let is_waiting = !self.vote_state.deferred_results.is_empty();
+        let is_deferred = match event {
+            WorkerEvent::Executed { .. } | WorkerEvent::Speculated { .. } if is_waiting => true,
+            WorkerEvent::Executed { sequence, is_imposed: false, .. } => {
+                !self.admit_result(context, outbox, sequence)
+            }
+            // Its outputs are versions if the speculation was confirmed meanwhile.
+            WorkerEvent::Speculated { sequence, .. } => {
+                !self.unlist_request(context, outbox, sequence)
+            }
+            _ => false,
+        };
+        if !is_deferred {
+            return Some(event);
+        }
+        self.vote_state.deferred_results.push((worker, event));
+        None
+    }
+
+    fn admit_result(&mut self, context: &Context, outbox: &mut Outbox, sequence: Sequence) -> bool {
+        // The worker may already have used the outputs, and only a restart discards them.
+        if self.vote_state.has_valid_vote(sequence) || self.aborts.is_ordered(sequence) {
+            halt_for_abort(outbox, sequence);
+            return false;
+        }
+        self.unlist_request(context, outbox, sequence)
+    }
+
+    /// Records that a request has a result, and returns whether the disk allows taking it.
+    fn unlist_request(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sequence: Sequence,
+    ) -> bool {
+        let state = &mut self.vote_state;
+        state.inherited.remove(&sequence);
+        if state.current.unanswered.remove(&sequence) {
+            // A backlog that drains would otherwise wait for the disk once per request.
+            state.current.unanswered.retain(|listed| self.interruptions.contains_key(listed));
+            state.next_listing_at = context.now + LISTING_DELAY;
+            state.start_save(outbox);
+        }
+        !state.may_be_listed(sequence)
+    }
+
+    /// Returns whether no process of this replica has had a result of a request in the log.
+    pub(super) fn is_unanswered(&self, sequence: Sequence) -> bool {
+        (self.is_new(sequence) || self.vote_state.inherited.contains(&sequence))
+            && !self.fingerprints.is_recorded(sequence)
+            && self.log[sequence].tally.get_trusted().is_none()
+    }
+
+    /// Returns whether only this process can have executed the request, and only since it was stored.
+    pub(super) fn is_new(&self, sequence: Sequence) -> bool {
+        self.vote_state.first_new_sequence.is_some_and(|first| sequence >= first)
+    }
+
+    /// Lists the unanswered requests on disk while one is old and has no receipt, as after a hang.
+    pub(super) fn list_overdue_requests(&mut self, context: &Context) {
+        let stable_sequence = context.state.base.position().sequence;
+        let state = &mut self.vote_state;
+        state.inherited.retain(|&sequence| sequence > stable_sequence);
+        state.current.unanswered.retain(|&sequence| sequence > stable_sequence);
+        if context.now < state.next_listing_at || !state.deferred_results.is_empty() {
+            return;
+        }
+        let is_old =
+            |stored: &&StoredRequest| context.now > stored.timing.ordered_at + LISTING_DELAY;
+        let old = self.log.iter_open().take(MAX_UNANSWERED_COUNT).take_while(is_old);
+        let overdue: Vec<_> = old.filter(|stored| self.is_unanswered(stored.sequence)).collect();
+        if overdue.iter().any(|stored| stored.tally.get_senders().is_empty()) {
+            let state = &mut self.vote_state;
+            state.current.unanswered.extend(overdue.iter().map(|stored| stored.sequence));
+            state.next_listing_at = context.now + LISTING_DELAY;
+        }
+    }
+
+    /// Prepares for the drop of the log, whose requests will be stored again without their results.
+    pub(super) fn forget_new_requests(&mut self) {
+        let state = &mut self.vote_state;
+        state.inherited.extend(&state.current.unanswered);
+        if let Some(first) = &mut state.first_new_sequence {
+            *first = self.log.get_next_sequence().max(*first);
+        }
+    }
+}
+
+/// Stops a replica that has a result of a request that is aborted, or may be.
+pub(super) fn halt_for_abort(outbox: &mut Outbox, sequence: Sequence) {
+    outbox.push(Action::Halt(format!(
+        "an execution of request {sequence} returned during its abort; a restart discards the result"
+    )));
+}

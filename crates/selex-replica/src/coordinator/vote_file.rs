@@ -1,0 +1,90 @@
+//! The file of a coordinator's [`AbortVoteState`]: a format version, a checksum and the state.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use selex_filesystem::{read_durable_file, replace_durable_file};
+use selex_types::{AbortVoteState, ClusterId, Digest, decode, encode};
+
+use crate::layout::ABORT_VOTES_FILE;
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone)]
+pub(super) struct VoteFile {
+    path: PathBuf,
+    cluster: ClusterId,
+}
+
+impl VoteFile {
+    /// A damaged file, or one of another cluster, counts as empty, as after the loss of the disk.
+    pub fn open(
+        data_directory: &Path,
+        cluster: ClusterId,
+    ) -> anyhow::Result<(Self, AbortVoteState)> {
+        let file = Self { path: data_directory.join(ABORT_VOTES_FILE), cluster };
+        let path = file.path.display();
+        let bytes = match read_durable_file(&file.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok((file, AbortVoteState::default()));
+            }
+            result => result.with_context(|| format!("cannot read {path}"))?,
+        };
+        let state = match decode::<(u32, Digest, Vec<u8>)>(&bytes) {
+            Ok((version, checksum, payload))
+                if checksum == file.compute_checksum(version, &payload) =>
+            {
+                ensure!(
+                    version == FORMAT_VERSION,
+                    "{path} has the format version {version}; this release reads {FORMAT_VERSION}"
+                );
+                decode(&payload).with_context(|| format!("cannot decode {path}"))?
+            }
+            _ => {
+                tracing::warn!("ignoring {path}, which is damaged or belongs to another cluster");
+                AbortVoteState::default()
+            }
+        };
+        // After a failed sync of the directory, the device may still have the previous file.
+        file.save_state(&state)?;
+        Ok((file, state))
+    }
+
+    pub fn save_state(&self, state: &AbortVoteState) -> anyhow::Result<()> {
+        let payload = encode(state);
+        let checksum = self.compute_checksum(FORMAT_VERSION, &payload);
+        replace_durable_file(&self.path, &encode(&(FORMAT_VERSION, checksum, &payload[..])))
+            .with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn compute_checksum(&self, version: u32, payload: &[u8]) -> Digest {
+        Digest::of_value("selex abort votes", &(self.cluster, version, payload))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selex_types::{Sequence, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn only_an_intact_file_of_the_same_cluster_is_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = |id| VoteFile::open(directory.path(), ClusterId([id; _])).unwrap();
+        let deadlines = [(Sequence(7), Timestamp(9))].into();
+        let state = AbortVoteState { unanswered: [Sequence(7)].into(), deadlines };
+        let (file, _) = open_file(1);
+        file.save_state(&state).unwrap();
+        let bytes = std::fs::read(&file.path).unwrap();
+        assert_eq!(open_file(1).1, state);
+        assert_eq!(open_file(2).1, AbortVoteState::default());
+        for offset in (0..bytes.len()).step_by(11) {
+            let mut damaged = bytes.clone();
+            damaged[offset] ^= 1;
+            std::fs::write(&file.path, damaged).unwrap();
+            assert_eq!(open_file(1).1, AbortVoteState::default(), "offset {offset}");
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! An abort never contradicts a result, and no interrupted request stays without an outcome.
+
+use selex_sim::byzantine::{FalseAbortVotes, Traffic, Withhold};
+use selex_sim::{AgreementKind, Operation, RequestHandle, run_abort_seed};
+use selex_types::{AccessMode, AdminCommand, Failure, Sequence};
+
+use crate::stalls::{STALL_DURATION, expire_watchdogs, force_abort, set_stalling};
+use crate::*;
+
+/// No checkpoint covers the requests of the next `checkpoint_interval_ms`.
+fn start_cluster_after_checkpoint(checkpoint_interval_ms: u32) -> Cluster {
+    let mut cluster = Cluster::start(Options { checkpoint_interval_ms, ..Options::new(1) });
+    cluster.wait_for_checkpoint();
+    cluster
+}
+
+#[track_caller]
+fn assert_aborted(cluster: &mut Cluster, request: RequestHandle) {
+    assert_eq!(*cluster.wait_for_answer(request).get_result(), Err(Failure::Aborted));
+}
+
+/// Returns the request, which has timed out on all other replicas than `absent`.
+fn hang_request_without(cluster: &mut Cluster, absent: ReplicaId) -> RequestHandle {
+    let running = cluster.get_replicas().without(absent);
+    cluster.crash_replica(absent, DataLoss::None);
+    set_stalling(cluster, running, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    expire_watchdogs(cluster, running);
+    request
+}
+
+#[test]
+fn stall_after_a_restart_and_a_clock_step_does_not_abort_an_accepted_request() {
+    let mut cluster = start_cluster_after_checkpoint(10_000);
+    let replicas = cluster.get_replicas();
+    replicas.iter().for_each(|replica| cluster.set_clock_skew(replica, SECOND));
+    cluster.run_for(SECOND);
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    replicas.iter().for_each(|replica| cluster.set_clock_skew(replica, Duration::ZERO));
+    set_stalling(&mut cluster, replicas, true);
+    cut_power(&mut cluster);
+    replicas.iter().for_each(|replica| cluster.report_voting(replica));
+    expire_watchdogs(&mut cluster, replicas);
+    set_stalling(&mut cluster, replicas, false);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn old_timeouts_do_not_abort_the_accepted_result_of_a_removed_worker() {
+    let mut cluster = start_cluster_after_checkpoint(1000);
+    let replicas = cluster.get_replicas();
+    set_stalling(&mut cluster, replicas, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(STALL_DURATION);
+    set_stalling(&mut cluster, replicas, false);
+    let extended = cluster.get_maintainers(OBJECT);
+    for replica in extended.iter() {
+        cluster.add_worker(replica);
+        // Without receipts, no replica writes a fingerprint.
+        cluster.cut_links(ReplicaSet::single(replica), replicas.without(replica));
+    }
+    cluster.run_for(10 * MILLISECOND);
+    replicas.iter().for_each(|replica| cluster.expire_worker_watchdog(replica));
+    assert!(cluster.wait_for_answer(request).get_result().is_ok());
+    crash_replicas(&mut cluster, replicas, DataLoss::UnsyncedWrites);
+    for replica in extended.iter() {
+        cluster.remove_worker(replica, cluster.get_workers(replica)[1]);
+    }
+    cluster.restore_links();
+    cut_power(&mut cluster);
+    cluster.wait_for_checkpoint();
+}
+
+fn exclude_from_abort(cluster: &mut Cluster, replicas: ReplicaSet) -> bool {
+    let command = AdminCommand::ExcludeFromAbort { sequence: Sequence(1), replicas };
+    let request = cluster.submit_admin(ADMINISTRATOR, command);
+    cluster.wait_for_answer(request).get_result().is_ok()
+}
+
+#[test]
+fn random_stalls_and_aborts_are_safe_and_live() {
+    (0..24).for_each(|seed| _ = run_abort_seed(seed, AgreementKind::Model));
+    run_abort_seed(0, AgreementKind::Simplex);
+}
+
+#[test]
+fn administrator_cannot_abort_a_request_that_was_accepted_before_a_power_loss() {
+    let mut cluster = start_cluster_after_checkpoint(10_000);
+    let (replicas, liar) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[0]);
+    cluster.add_behavior(liar, FalseAbortVotes(Sequence(1)));
+    cluster.add_behavior(liar, Withhold::drop_all(Traffic::Receipts));
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    set_stalling(&mut cluster, replicas, true);
+    cut_power(&mut cluster);
+    expire_watchdogs(&mut cluster, replicas);
+    set_stalling(&mut cluster, replicas, false);
+    assert!(!exclude_from_abort(&mut cluster, replicas.without(liar)));
+    assert!(exclude_from_abort(&mut cluster, ReplicaSet::single(liar)));
+    cluster.run_for(SECOND);
+    let status = cluster.get_status(cluster.rank_replicas(OBJECT)[1]);
+    assert_eq!(
+        (status.interrupted_requests, status.unanswered_requests),
+        (vec![Sequence(1)], vec![])
+    );
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn aborted_request_stays_aborted_after_a_power_loss_and_a_wipe() {
+    for wiped_rank in 1..4 {
+        let mut cluster = start_cluster_after_checkpoint(20_000);
+        let (replicas, ranking) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT));
+        let request = hang_request_without(&mut cluster, ranking[0]);
+        assert!(match wiped_rank {
+            1 => force_abort(&mut cluster, ADMINISTRATOR),
+            _ => exclude_from_abort(&mut cluster, ReplicaSet::single(ranking[0])),
+        });
+        assert_aborted(&mut cluster, request);
+        set_stalling(&mut cluster, replicas, false);
+        cluster.crash_replica(ranking[wiped_rank], DataLoss::Wipe);
+        cut_power(&mut cluster);
+        cluster.wait_for_checkpoint();
+    }
+}
+
+#[test]
+fn request_gets_an_outcome_when_one_early_retry_returns() {
+    let mut cluster = start_cluster(1);
+    let (replicas, early) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[0]);
+    set_stalling(&mut cluster, replicas, true);
+    let operation = Operation { cost_us: 100_000, ..Operation::write(OBJECT) };
+    let request = cluster.submit_operation(CLIENT, operation);
+    expire_watchdogs(&mut cluster, ReplicaSet::single(early));
+    set_stalling(&mut cluster, replicas, false);
+    cluster.set_execution_slowdown(early, 80);
+    expire_watchdogs(&mut cluster, replicas.without(early));
+    assert!(cluster.wait_for_answer(request).get_result().is_ok());
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn hang_is_aborted_with_two_workers_although_one_replica_times_out_later() {
+    let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+    let (replicas, late) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[3]);
+    set_stalling(&mut cluster, replicas, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    for expiring in [replicas.without(late), replicas, replicas] {
+        cluster.run_for(STALL_DURATION);
+        expiring.iter().for_each(|replica| cluster.expire_worker_watchdog(replica));
+    }
+    assert_aborted(&mut cluster, request);
+}
+
+#[test]
+fn second_blocked_request_is_aborted_after_the_first_has_ended_all_processes() {
+    let mut cluster = start_cluster(1);
+    let replicas = cluster.get_replicas();
+    set_stalling(&mut cluster, replicas, true);
+    let first = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(3 * SECOND);
+    let second = cluster.submit_operation(CLIENT, Operation::write(ObjectId(8)));
+    for request in [first, second] {
+        expire_watchdogs(&mut cluster, replicas);
+        assert_aborted(&mut cluster, request);
+    }
+}
+
+#[test]
+fn endless_loop_is_aborted_while_a_replica_is_down() {
+    let mut cluster = start_cluster(1);
+    let running = get_ranked(&cluster, 1..4);
+    running.iter().for_each(|replica| cluster.set_spinning(replica));
+    let absent = cluster.rank_replicas(OBJECT)[0];
+    let request = hang_request_without(&mut cluster, absent);
+    expire_watchdogs(&mut cluster, running);
+    assert_eq!(cluster.get_submission(request).get_answer(), None);
+    assert_aborted(&mut cluster, request);
+    cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn request_for_a_lost_object_loses_nothing_else_across_a_restart() {
+    for (restarted_count, delay) in [(1, 200 * MILLISECOND), (4, 1900 * MILLISECOND)] {
+        let mut cluster = start_cluster_after_checkpoint(10_000);
+        cluster.lose_object(OBJECT);
+        let transfer = Operation::new(AccessMode::Write, [ObjectId(8), OBJECT]);
+        let request = cluster.submit_operation(CLIENT, transfer);
+        cluster.run_for(delay);
+        let restarted = get_ranked(&cluster, 0..restarted_count);
+        restart_replicas(&mut cluster, restarted, DataLoss::UnsyncedWrites);
+        let result = cluster.wait_for_answer(request).get_result();
+        assert_eq!(*result, Err(Failure::ObjectLost(OBJECT)));
+        cluster.call_operation(CLIENT, Operation::write(ObjectId(8))).unwrap();
+    }
+}
+
+#[test]
+fn hang_is_aborted_and_loss_is_detected_after_a_worker_was_removed() {
+    for is_hang in [false, true] {
+        let mut cluster = Cluster::start(Options { worker_count: 2, ..Options::new(1) });
+        let (replicas, replica) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[3]);
+        cluster.destroy_worker(replica, cluster.get_workers(replica)[1]);
+        cluster.wait_until_repaired();
+        if !is_hang {
+            cluster.lose_object(OBJECT);
+            let result = cluster.call_operation(CLIENT, Operation::read(OBJECT));
+            assert_eq!(result, Err(Failure::ObjectLost(OBJECT)));
+            continue;
+        }
+        set_stalling(&mut cluster, replicas, true);
+        let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+        for expiring in [replicas.without(replica), replicas] {
+            cluster.run_for(STALL_DURATION);
+            expiring.iter().for_each(|replica| cluster.expire_worker_watchdog(replica));
+        }
+        assert_aborted(&mut cluster, request);
+    }
+}

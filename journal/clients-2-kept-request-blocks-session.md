@@ -13,6 +13,10 @@ too, each once f + 1 replicas have proven its last attempt expired. When a sessi
 request, which acknowledges its replies. Without that, a program that keeps each request for a second would fill its quota with abandoned
 sessions.
 
+A first version ended a call when its result left the client's thread. In a burst of 120,000 calls, Python's event loop took results
+seconds later, so sessions counted as blocked and calls stalled for 20 s. A call now lasts until Python has its result. On a busy machine
+that burst then took 60 s twice, against 52 and 52 s with the old client.
+
 **Test:** `test_traceback_of_a_cancelled_call_holds_no_request` in python/tests/test_client.py;
 `calls_leave_a_session_that_a_kept_request_holds_at_the_reply_quota` and
 `blocked_session_is_left_and_acknowledged_once_its_request_is_dropped` in selex-client.

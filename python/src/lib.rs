@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-use selex_client::{CallContext, ChangeFeed, Client, ClientOptions, Identity};
+use selex_client::{CallContext, CallGuard, ChangeFeed, Client, ClientOptions, Identity};
 use selex_types::{IdempotencyKey, RequestOptions};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
@@ -94,6 +94,7 @@ impl Connection {
         call_id: u64,
     ) -> PyResult<Call> {
         let (request, is_cancelled) = (request.clone(), Arc::<AtomicBool>::default());
+        let guard = request.prepared.start_call();
         let (mut context, flag) = (deadline.0.clone(), is_cancelled.clone());
         context.is_cancelled = Some(Arc::new(move || flag.load(Ordering::Relaxed)));
         self.use_session(|session| {
@@ -105,7 +106,7 @@ impl Connection {
                 drop(request);
                 completion.set_outcome(outcome);
             });
-            Call { task: task.abort_handle(), is_cancelled }
+            Call { task: task.abort_handle(), is_cancelled, guard: Mutex::new(guard) }
         })
     }
 
@@ -128,7 +129,11 @@ impl Connection {
             let fetch = fetch_changes(feed.clone(), position, timeout);
             let mut completion = Completion::new(completions, call_id);
             let task = tokio::spawn(async move { completion.set_outcome(fetch.await) });
-            Call { task: task.abort_handle(), is_cancelled: Arc::default() }
+            Call {
+                task: task.abort_handle(),
+                is_cancelled: Arc::default(),
+                guard: Mutex::default(),
+            }
         })
     }
 
@@ -166,6 +171,8 @@ struct Call {
     task: AbortHandle,
     /// The runtime aborts `task` only after all tasks that are queued before it.
     is_cancelled: Arc<AtomicBool>,
+    /// The call lasts until a busy event loop has taken its outcome.
+    guard: Mutex<Option<CallGuard>>,
 }
 
 #[pymethods]
@@ -173,6 +180,7 @@ impl Call {
     fn cancel(&self) {
         self.is_cancelled.store(true, Ordering::Relaxed);
         self.task.abort();
+        self.guard.lock().expect("no holder of the lock panics").take();
     }
 }
 

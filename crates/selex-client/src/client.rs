@@ -170,7 +170,7 @@ impl Client {
             }
             request.record_call(context.started_at);
             let mut waiter = Waiter::from_context(sender, context.clone());
-            waiter.guard = request.start_call();
+            let _guard = request.start_call();
             waiter.check_caller();
             if let Some((sample, lifetime)) = sample.zip(waiter.get_lifetime(now)) {
                 request.sign_attempt(sample.get_time(now), lifetime);

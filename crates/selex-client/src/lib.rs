@@ -37,7 +37,7 @@ mod waiter;
 pub use client::{Accepted, Client, ClientOptions};
 pub use error::{CallError, QueryError, Rejection, Uncertainty};
 pub use feed::{ChangeFeed, WatchError};
-pub use identity::{Identity, PreparedRequest};
+pub use identity::{CallGuard, Identity, PreparedRequest};
 pub use status::{ClusterStatus, Health, ReplicaReport, ReplicaState};
 pub use tracker::{Statistics, Tracker};
 pub use waiter::{CallContext, CallResult, ResultSender, Waiter};

@@ -20,7 +20,7 @@ use selex_types::{
 pub use self::request::PreparedRequest;
 pub(crate) use self::request::{Attempt, MIN_DEADLINE_EXTENSION, SHORT_ATTEMPT_LIFETIME};
 use self::request::{Contents, MAX_ATTEMPT_LIFETIME};
-pub(crate) use self::session::CallGuard;
+pub use self::session::CallGuard;
 use self::session::{Session, Signer};
 
 /// A registered client with its key. Clones share one session.
@@ -211,6 +211,18 @@ mod tests {
         let [first, second] = [(); 2].map(|()| sign_next_body());
         assert_eq!((first.id.session, first.acknowledged), (session, first.id.number));
         assert_ne!(second.id.session, session);
+    }
+
+    #[test]
+    fn call_in_progress_does_not_block_its_session() {
+        let (identity, now) = (create_identity(), Instant::now());
+        let held = identity.prepare_request(Bytes::new());
+        let (session, _guard) = (sign_body(&held).id.session, held.start_call());
+        for delay in (0..1000).map(Duration::from_millis) {
+            let command = Command::Service(Bytes::new());
+            let request = identity.prepare_command(command, RequestOptions::default(), now + delay);
+            assert_eq!(sign_body(&request).id.session, session);
+        }
     }
 
     #[test]

@@ -204,7 +204,9 @@ impl PreparedRequest {
         }
     }
 
-    pub(crate) fn start_call(&self) -> Option<CallGuard> {
+    /// Counts as a call of the request while the guard exists. Hold one while a result travels to
+    /// another thread, or a delay there makes the identity leave the request's session.
+    pub fn start_call(&self) -> Option<CallGuard> {
         self.0.contents.as_ref().map(|contents| contents.session.start_call(contents.number))
     }
 

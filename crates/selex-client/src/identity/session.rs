@@ -57,8 +57,8 @@ pub(super) struct Session {
     is_exhausted: AtomicBool,
 }
 
-/// Marks a number as that of a call in progress.
-pub(crate) struct CallGuard {
+/// See [`PreparedRequest::start_call`](crate::PreparedRequest::start_call).
+pub struct CallGuard {
     session: Arc<Session>,
     number: RequestNumber,
 }

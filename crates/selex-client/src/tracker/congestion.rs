@@ -47,7 +47,7 @@ impl<S: ResultSender> Tracker<S> {
         mut waiter: Waiter<S>,
         now: Instant,
     ) {
-        waiter.guard = waiter.guard.or_else(|| request.start_call());
+        waiter.guard = request.start_call();
         let Congestion { windows, queues, queue_timeout } = &mut self.congestion;
         let is_full = |flow: &FlowId| {
             queues.contains_key(flow)

@@ -225,6 +225,14 @@ pub enum AdminCommand {
         sequence: crate::Sequence,
         replicas: crate::ReplicaSet,
     },
+    /// Like [`Self::ReplaceReplica`], but refused unless `epoch` is in force. The sender has checked
+    /// the health of that epoch's members, which demotions show only in part.
+    #[serde(rename = "replace_replica")]
+    ReplaceReplicaInEpoch {
+        replica: ReplicaId,
+        member: Member,
+        epoch: u64,
+    },
 }
 
 /// The authenticated sender of a request, as the service sees it.

@@ -56,14 +56,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let member = load_unfinished_output(&arguments, cluster)?;
             // If the change is in force, ordering may need the new replica, which needs the output.
             if wait_for_member(client, replica, &member, STATUS_TIMEOUT).await.is_err() {
-                check_other_replicas(client, &arguments).await?;
-                order_replacement(client, &identity, &arguments, &member, true).await?;
+                let epoch = check_other_replicas(client, &arguments).await?;
+                order_replacement(client, &identity, create_command(replica, &member, epoch), true)
+                    .await?;
             }
             member
         } else {
-            check_other_replicas(client, &arguments).await?;
+            let epoch = check_other_replicas(client, &arguments).await?;
             let member = create_output(&arguments, cluster)?;
-            order_replacement(client, &identity, &arguments, &member, false).await?;
+            order_replacement(client, &identity, create_command(replica, &member, epoch), false)
+                .await?;
             member
         };
         let membership = wait_for_member(client, replica, &member, ACTIVATION_TIMEOUT).await?;
@@ -150,13 +152,26 @@ fn validate_member(
     next.validate().map_err(anyhow::Error::msg)
 }
 
-/// The state machine refuses too, but learns of a fault only once it has led to a demotion.
-async fn check_other_replicas(client: &Client, arguments: &Arguments) -> anyhow::Result<()> {
+/// Returns the epoch whose members were checked, or `None` with `--force`. The state machine refuses
+/// too, but learns of a fault only once it has led to a demotion.
+async fn check_other_replicas(
+    client: &Client,
+    arguments: &Arguments,
+) -> anyhow::Result<Option<u64>> {
     if arguments.force {
-        return Ok(());
+        return Ok(None);
     }
-    let replica = arguments.replica;
-    let status = client.get_cluster_status(STATUS_TIMEOUT).await;
+    let (replica, mut memberships) = (arguments.replica, client.watch_membership());
+    let (epoch, status) = loop {
+        let epoch = memberships.borrow_and_update().epoch;
+        let status = client.get_cluster_status(STATUS_TIMEOUT).await;
+        if status.epoch <= Some(epoch) {
+            break (epoch, status);
+        }
+        tokio::time::timeout(ACTIVATION_TIMEOUT, memberships.changed()).await.with_context(
+            || format!("the replicas did not report the membership after epoch {epoch}"),
+        )??;
+    };
     let others = status.replicas.iter().filter(|report| report.replica != replica);
     let faulty: Vec<u8> =
         others.filter(|report| report.state.is_faulty()).map(|report| report.replica.0).collect();
@@ -165,21 +180,23 @@ async fn check_other_replicas(client: &Client, arguments: &Arguments) -> anyhow:
         "replicas {faulty:?} are faulty, so replacing replica {replica} would exceed the tolerated \
          faults; wait until `selex status` shows them as healthy, replace them first, or add --force"
     );
-    Ok(())
+    Ok(Some(epoch))
+}
+
+fn create_command(replica: ReplicaId, member: &Member, checked_epoch: Option<u64>) -> AdminCommand {
+    let member = member.clone();
+    match checked_epoch {
+        Some(epoch) => AdminCommand::ReplaceReplicaInEpoch { replica, member, epoch },
+        None => AdminCommand::ForceReplaceReplica { replica, member },
+    }
 }
 
 async fn order_replacement(
     client: &Client,
     identity: &Identity,
-    arguments: &Arguments,
-    member: &Member,
+    command: AdminCommand,
     is_repeated: bool,
 ) -> anyhow::Result<()> {
-    let (replica, member) = (arguments.replica, member.clone());
-    let command = match arguments.force {
-        true => AdminCommand::ForceReplaceReplica { replica, member },
-        false => AdminCommand::ReplaceReplica { replica, member },
-    };
     match client.call_admin(identity, command).await {
         Ok(accepted) => {
             println!("Ordered at sequence {}; waiting for the new epoch.", accepted.sequence)

@@ -57,6 +57,16 @@ pub fn apply_admin_command(
             }
             schedule_replacement(control, height, replica, member)?;
         }
+        AdminCommand::ReplaceReplicaInEpoch { replica, ref member, epoch } => {
+            let current = control.membership.epoch;
+            if epoch != current {
+                return Err(format!(
+                    "the replicas' health was checked in epoch {epoch}, but another replacement has started epoch {current}"
+                ));
+            }
+            check_fault_tolerance(control, replica)?;
+            schedule_replacement(control, height, replica, member)?;
+        }
         AdminCommand::ForceReplaceReplica { replica, ref member } => {
             schedule_replacement(control, height, replica, member)?;
         }

@@ -15,6 +15,8 @@ pub struct Registry {
     /// Records are copied on write, so a cut shares those that do not change after it.
     records: RandomHashMap<ClientId, Arc<ClientRecord>>,
     partitions: Vec<Partition>,
+    /// Includes the revoked ones.
+    administrators: Vec<ClientId>,
     administrator_keys: Vec<PublicKey>,
 }
 
@@ -31,6 +33,10 @@ impl Registry {
         };
         let mut registry = Self {
             partitions: tables.iter().map(create_partition).collect(),
+            administrators: (tables.iter().flatten())
+                .filter(|(_, record)| record.profile.is_administrator)
+                .map(|(&client, _)| client)
+                .collect(),
             records: tables.into_iter().flatten().collect(),
             administrator_keys: Vec::new(),
         };
@@ -100,6 +106,7 @@ impl Registry {
 
     /// Registers a client that is not yet registered.
     pub(super) fn insert(&mut self, client: ClientId, record: ClientRecord) {
+        self.administrators.extend(record.profile.is_administrator.then_some(client));
         self.records.insert(client, Arc::new(record));
         let partition = &mut self.partitions[get_client_partition(client)];
         partition.clients.push(client);
@@ -113,9 +120,9 @@ impl Registry {
     }
 
     pub(super) fn index_administrators(&mut self) {
-        self.administrator_keys = (self.iter())
-            .filter(|(_, record)| record.profile.is_administrator && !record.is_revoked)
-            .map(|(_, record)| record.profile.key)
+        self.administrator_keys = (self.administrators.iter().map(|client| &self.records[client]))
+            .filter(|record| !record.is_revoked)
+            .map(|record| record.profile.key)
             .collect();
     }
 }

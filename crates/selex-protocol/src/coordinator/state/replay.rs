@@ -126,6 +126,8 @@ pub fn check_outcome(outcome: Option<&Outcome>, record: &HistoryRecord) -> Resul
 fn is_replacement(command: &AdminCommand) -> bool {
     matches!(
         command,
-        AdminCommand::ReplaceReplica { .. } | AdminCommand::ForceReplaceReplica { .. }
+        AdminCommand::ReplaceReplica { .. }
+            | AdminCommand::ForceReplaceReplica { .. }
+            | AdminCommand::ReplaceReplicaInEpoch { .. }
     )
 }

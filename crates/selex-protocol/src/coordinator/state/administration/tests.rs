@@ -119,6 +119,33 @@ fn new_member_counts_as_faulty_from_its_first_block_without_the_record_of_the_ol
 }
 
 #[test]
+fn replacement_that_was_checked_in_an_earlier_epoch_is_refused() {
+    let replace = |epoch| AdminCommand::ReplaceReplicaInEpoch {
+        replica: ReplicaId(1),
+        member: create_member(9),
+        epoch,
+    };
+    let mut state = State::new();
+    state.control.membership.epoch = 1;
+    state.assert_refused(replace(0), "checked in epoch 0");
+    assert_eq!(state.apply_command(ADMINISTRATOR, &replace(1)), Ok(()));
+}
+
+#[test]
+fn commands_do_not_visit_every_client_of_a_full_registry() {
+    let mut state = State::new();
+    let record = ClientRecord::new(create_profile(create_key(1), false, 1));
+    (1..MAX_CLIENT_COUNT as u32)
+        .for_each(|client| state.registry.insert(ClientId(client), record.clone()));
+    let started_at = std::time::Instant::now();
+    for client in (1..=5000).map(ClientId) {
+        state.apply_command(ADMINISTRATOR, &AdminCommand::RevokeClient { client }).unwrap();
+        // All take about a millisecond, and 15 s if each visits every client.
+        assert!(started_at.elapsed().as_secs() < 3, "only {client} commands have finished");
+    }
+}
+
+#[test]
 fn logic_version_never_decreases() {
     let set_version = |version| AdminCommand::SetLogicVersion { version: LogicVersion(version) };
     let mut state = State::new();

@@ -41,6 +41,7 @@ pub enum Behavior {
     #[default]
     Correct,
     ProposesNothing,
+    RepeatsParent,
     ProposesInvalidBlocks,
     ProposesLate(Duration),
     WithholdsAcknowledgements,
@@ -92,6 +93,7 @@ impl Application for TestApplication {
             |start: usize| selex_types::encode(&(start, end, vec![0u8; world.padding_bytes]));
         let payload = match behavior {
             Behavior::ProposesInvalidBlocks => encode(start + 1),
+            Behavior::RepeatsParent => super::REPEAT_PARENT,
             _ if start == end || behavior == Behavior::ProposesNothing => Bytes::new(),
             _ => encode(start),
         };

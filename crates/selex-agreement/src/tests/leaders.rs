@@ -142,3 +142,19 @@ async fn four_sites_order_at_the_block_interval_without_one_of_them() {
     assert!(cluster.get_height().0 - height.0 > 300);
     assert_eq!(cluster.get_status(0).timeout_count, timeout_count);
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_leaders_that_repeat_the_parent_are_skipped() {
+    let mut cluster = Cluster::start(10, 1).await;
+    cluster.wait_for_recovery(millis(1000)).await;
+    let leader = cluster.get_status(0).leader.unwrap().index();
+    let faulty = [leader, (leader + 1) % 10, (leader + 2) % 10];
+    faulty.into_iter().for_each(|index| cluster.set_behavior(index, Behavior::RepeatsParent));
+    for _ in 0..6 {
+        let height = cluster.get_height();
+        tokio::time::sleep(millis(1500)).await;
+        assert!(cluster.get_height() > height, "no block follows height {height}");
+    }
+    let expected: ReplicaSet = faulty.into_iter().map(|index| ReplicaId(index as u8)).collect();
+    assert_eq!(cluster.get_status((leader + 3) % 10).skipped_leaders, expected);
+}

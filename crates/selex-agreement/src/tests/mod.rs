@@ -17,6 +17,11 @@ mod restarts;
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
+/// The payload with which an application makes its replica propose the parent again, as a faulty one can.
+pub const REPEAT_PARENT: Bytes = Bytes::from_static(b"repeat the parent");
+
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }

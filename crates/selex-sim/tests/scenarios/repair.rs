@@ -2,7 +2,7 @@
 
 use selex_sim::byzantine::{Behavior, Rewritten, Sender};
 use selex_sim::{Damage, Operation};
-use selex_types::{AccessMode, Failure, FetchMessage};
+use selex_types::{AccessMode, DiskSpace, Failure, FetchMessage, WorkerId};
 
 use crate::*;
 
@@ -174,4 +174,17 @@ fn added_worker_repairs_buckets_that_only_their_former_owner_has() {
     (0..3).for_each(|_| cluster.add_worker(replica));
     cluster.run_for(20 * SECOND);
     assert_eq!(cluster.get_status(replica).incomplete_bucket_count, 0);
+}
+
+#[test]
+fn buckets_of_an_absent_replica_are_not_copied_to_a_nearly_full_disk() {
+    let mut cluster = Cluster::start(Options { max_standby_count: 0, ..Options::new(1) });
+    let ranking = cluster.rank_replicas(OBJECT);
+    cluster.set_disk_space(ranking[2], WorkerId(0), DiskSpace::Critical);
+    cluster.crash_replica(ranking[0], DataLoss::Wipe);
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 1..2));
+    cluster.set_disk_space(ranking[2], WorkerId(0), DiskSpace::Sufficient);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_holders(OBJECT), get_ranked(&cluster, 1..3));
 }

@@ -41,7 +41,7 @@ use crate::journal::Journal;
 const MIN_RESERVE_BYTES: u64 = 4 * MAX_STEP_BYTES;
 const RESERVE_DIVISOR: u64 = 16;
 /// The free space for the writes in flight, the journal and compaction. A small store needs at most
-/// its own size.
+/// an eighth of its size.
 const WORKING_SPACE_BYTES: u64 = 2 * MAX_STEP_BYTES;
 const FORMAT: &str = "selex objects 1";
 /// The marker with the newest version that the store had before it was bound to a cluster.
@@ -250,7 +250,7 @@ impl ObjectStore {
         let reserve_bytes = MIN_RESERVE_BYTES + live_bytes / RESERVE_DIVISOR;
         let free_bytes = self.shared.directory.get_free_bytes()?;
         Ok(match free_bytes / reserve_bytes {
-            0 if free_bytes < WORKING_SPACE_BYTES.min(disk_bytes) => DiskSpace::Full,
+            0 if free_bytes < WORKING_SPACE_BYTES.min(disk_bytes / 8) => DiskSpace::Full,
             0 => DiskSpace::Critical,
             1 => DiskSpace::Low,
             _ => DiskSpace::Sufficient,

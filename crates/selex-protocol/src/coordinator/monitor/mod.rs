@@ -9,8 +9,8 @@ use std::time::Duration;
 
 pub(super) use recovery::{RecoveryMonitor, list_unrecovered_replicas};
 use selex_types::{
-    DemotionEvent, DurationHistogram, LocalTime, Outage, Progress, ReplicaId, ReplicaSet,
-    ScrubStatus, Stage,
+    DemotionEvent, DurationHistogram, Height, LocalTime, Outage, Progress, ReplicaId, ReplicaSet,
+    ScrubStatus, Stage, Timestamp,
 };
 pub(super) use traffic::TrafficMonitor;
 pub use traffic::TrafficReport;
@@ -19,6 +19,8 @@ use super::{Context, Outbox, RequestLog};
 
 /// Longer than a change of leader or the replacement of a silent executor.
 pub(super) const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
+/// A faulty leader can date its blocks 2 s back, so recent blocks count as progress up to this age.
+const MAX_BLOCK_AGE: Duration = Duration::from_secs(4);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A shorter time without waiting requests may lie between an expired attempt and the next one.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -34,6 +36,8 @@ pub(super) struct ProgressMonitor {
     working_until: Vec<LocalTime>,
     /// The first and the last time at which requests waited since one finished.
     stall: Option<Range<LocalTime>>,
+    /// The last applied block, and the block clock when it was first seen.
+    last_block: (Height, Timestamp),
     /// When the checkpoint backlog was last below its limit.
     admission_open_at: LocalTime,
     overloaded_until: LocalTime,
@@ -49,6 +53,7 @@ impl ProgressMonitor {
         Self {
             working_until: vec![context.now; context.quorums.replica_count],
             stall: None,
+            last_block: (context.state.position.height, context.state.position.time),
             admission_open_at: context.now,
             overloaded_until: context.now,
             next_sample_at: context.now,
@@ -92,6 +97,9 @@ impl ProgressMonitor {
             return;
         }
         self.next_sample_at = context.now + SAMPLE_INTERVAL;
+        if context.state.position.height != self.last_block.0 {
+            self.last_block = (context.state.position.height, context.block_clock);
+        }
         let (counters, pool_waits) = (&outbox.counters, outbox.stages.get_histogram(Stage::Pool));
         // This includes the requests that the order alone decides.
         let finished_count = counters.ordered_request_count - log.uncertified_count;
@@ -144,7 +152,9 @@ impl ProgressMonitor {
     fn find_outage(&self, context: &Context) -> Option<Outage> {
         let working_count = self.working_until.iter().filter(|&&until| context.now < until).count()
             + usize::from(context.is_ready() && context.workers.has_owners());
-        if context.block_clock > context.state.position.time + OUTAGE_THRESHOLD {
+        let block_time = context.state.position.time;
+        let deadline = block_time.max(self.last_block.1) + OUTAGE_THRESHOLD;
+        if context.block_clock > deadline.min(block_time + MAX_BLOCK_AGE) {
             Some(Outage::NotOrdering)
         } else if working_count < context.quorums.strong() {
             Some(Outage::TooFewWorkers)
@@ -187,6 +197,22 @@ mod tests {
         };
         let outages = [(10, 1), (5, 0), (10, 1), (12, 0), (10, 1)].map(&mut find_outage_after);
         assert_eq!(outages, [None, None, Some(Outage::NotFinishing), None, None]);
+    }
+
+    #[test]
+    fn backdated_block_is_progress() {
+        let mut context = create_context(1);
+        let (mut monitor, outbox) =
+            (ProgressMonitor::new(&context), Outbox::new(context.get_peer_ids()));
+        let log = RequestLog::new(context.state.position.sequence, context.quorums.replica_count);
+        context.state.position.height = Height(1);
+        context.state.position.time = context.block_clock;
+        let is_outage_after = |elapsed_ms| {
+            context.block_clock = context.block_clock + Duration::from_millis(elapsed_ms);
+            monitor.handle_tick(&context, &outbox, &log, 0, false);
+            monitor.find_outage(&context) == Some(Outage::NotOrdering)
+        };
+        assert_eq!([1900, 1000, 1100].map(is_outage_after), [false, false, true]);
     }
 
     #[test]

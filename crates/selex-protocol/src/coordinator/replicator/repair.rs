@@ -56,11 +56,15 @@ impl Replicator {
             self.last_repair_at = context.now;
             let owner = context.workers.get_owner(bucket).expect("the buckets have owners");
             let after = self.inventory.get_complete_through(bucket);
-            let span = match &self.redundancy {
-                Some(check) if !self.is_kept(context, bucket) => {
-                    check.find_unconfirmed_span(context, bucket)
-                }
-                _ => Some(Span { after, through: position.sequence }),
+            // The reserve is for the changes of checkpoints, not for an absent replica's buckets.
+            let has_space = self.maintained[context.config.replica.index()].contains(bucket)
+                || self.outdated_copies.has_reserve(owner);
+            let span = if has_space && self.is_kept(context, bucket) {
+                Some(Span { after, through: position.sequence })
+            } else {
+                self.redundancy
+                    .as_ref()
+                    .and_then(|check| check.find_unconfirmed_span(context, bucket))
             };
             let Some(span) = span else { continue };
             let job =

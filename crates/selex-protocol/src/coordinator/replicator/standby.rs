@@ -56,6 +56,11 @@ impl OutdatedCopies {
         self.workers.values().map(|worker| worker.space).max().unwrap_or(DiskSpace::Sufficient)
     }
 
+    /// Returns whether `worker` has reported that its reserve of disk space is free.
+    pub fn has_reserve(&self, worker: WorkerId) -> bool {
+        self.workers.get(&worker).is_some_and(|worker| worker.space < DiskSpace::Critical)
+    }
+
     pub fn set_disk_space(&mut self, now: LocalTime, id: WorkerId, space: DiskSpace) {
         if space == DiskSpace::Critical {
             tracing::warn!(worker = %id, "the worker's disk is nearly full; deleting outdated copies");

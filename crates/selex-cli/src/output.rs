@@ -33,6 +33,11 @@ pub fn print_line(line: impl Display) -> anyhow::Result<()> {
     }
 }
 
+/// Like [`print_line`], for the report of work that is done, which a failed write must not undo.
+pub fn print_message(line: impl Display) {
+    _ = print_line(line);
+}
+
 /// Replaces the characters that hide or reorder text in a terminal by escapes such as `\u202e`.
 /// These are JSON's escapes, so JSON text keeps its value.
 pub fn escape_invisible_characters(text: String) -> String {

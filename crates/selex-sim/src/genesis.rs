@@ -173,7 +173,7 @@ pub fn create_profile(client: ClientId) -> ClientProfile {
     }
 }
 
-pub(crate) fn create_node_key(node: usize) -> SecretKey {
+pub fn create_node_key(node: usize) -> SecretKey {
     SecretKey::from_seed(Digest::of_value("node key", &node).0)
 }
 

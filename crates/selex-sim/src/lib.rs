@@ -35,7 +35,7 @@ pub use cluster::Cluster;
 pub use faults::{Damage, DataLoss, OutdatedCopyFault};
 pub use genesis::{
     ADMINISTRATOR, AgreementKind, CLUSTER, Options, SHARED_OBJECT, create_client_key,
-    create_profile,
+    create_node_key, create_profile,
 };
 pub use load::{Load, LoadReport};
 pub use network::Conditions;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use selex_bench::interrupt::{InterruptGuard, check_interrupt};
-use selex_cli::output::{escape_invisible_characters, print_line};
+use selex_cli::output::{escape_invisible_characters, print_message};
 use selex_cli::progress::Progress;
 use selex_config::{ClientKey, ClusterDirectory, check_client_name};
 use selex_margin::limits::MAX_INSTRUMENT_COUNT;
@@ -53,7 +53,7 @@ impl selex_cli::Import for ImportArguments {
         })?;
         records.into_iter().for_each(|(id, record)| builder.add_client(id, record, None));
         builder.finish(Sequence(0))?;
-        print_line(&totals)?;
+        print_message(&totals);
         Ok(format!("{firm_count} firms, {portfolio_count} portfolios"))
     }
 
@@ -65,7 +65,7 @@ impl selex_cli::Import for ImportArguments {
         let import = read_import(&self.import, temporary_directory)?;
         loader.set_rules(import.get_rules());
         loader.set_source_digest(compute_client_digest(&import));
-        print_line(write_objects(import, loader)?)?;
+        print_message(write_objects(import, loader)?);
         Ok(())
     }
 }

@@ -8,7 +8,6 @@ use selex_config::ADMINISTRATOR_NAME;
 use selex_types::{AdminCommand, ReplicaSet, ReplicaStatus, Sequence};
 
 use crate::connection::{CallerArguments, ClusterArgument};
-use crate::output::print_line;
 use crate::runtime::block_on;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -43,10 +42,11 @@ pub fn run_command(
             (AdminCommand::ExcludeFromAbort { sequence, replicas }, "all reachable replicas")
         };
         connection.client.call_admin(&identity, command).await?;
-        print_line(format_args!(
+        println!(
             "The command is ordered. Request {sequence} is aborted once {voters} have stopped it \
              without a result."
-        ))
+        );
+        Ok(())
     })
 }
 

@@ -50,9 +50,8 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
                 check_support(&status, version, if force { status.max_fault_count } else { 0 })?;
                 let command = AdminCommand::SetLogicVersion { version };
                 let sequence = connection.client.call_admin(&identity, command).await?.sequence;
-                print_line(format_args!(
-                    "Logic version {version} is in force after sequence {sequence}."
-                ))
+                println!("Logic version {version} is in force after sequence {sequence}.");
+                Ok(())
             }
         }
     })

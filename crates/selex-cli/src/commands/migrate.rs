@@ -9,7 +9,7 @@ use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{ReplicaId, WorkerId};
 
 use crate::connection::ClusterArgument;
-use crate::output::print_line;
+use crate::output::print_message;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -58,14 +58,14 @@ pub fn run_command(
         let data = migrate_process(&directory, process, data_directory.as_deref())
             .with_context(|| format!("cannot migrate {process}"))?;
         match data {
-            MigratedData::Ready(Some(sequence)) => print_line(format_args!(
+            MigratedData::Ready(Some(sequence)) => print_message(format_args!(
                 "{process}: ready, with a checkpoint at sequence {sequence}"
-            ))?,
-            MigratedData::Absent(path) => print_line(format_args!(
+            )),
+            MigratedData::Absent(path) => print_message(format_args!(
                 "{process}: no data in {}; if it is elsewhere, pass --data-directory",
                 path.display()
-            ))?,
-            MigratedData::Ready(None) => print_line(format_args!("{process}: ready"))?,
+            )),
+            MigratedData::Ready(None) => print_message(format_args!("{process}: ready")),
         }
     }
     Ok(())

@@ -43,17 +43,18 @@ impl CrashFiles {
 impl CrashLog {
     pub fn open(path: &Path) -> io::Result<Self> {
         let bytes = match read_durable_file(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             // A failed append can leave that. The tasks will record themselves again.
             Err(error) if error.raw_os_error() == Some(libc::EIO) => {
                 tracing::warn!(%error, "replacing the unreadable {}", path.display());
-                Vec::new()
+                None
             }
-            result => result?,
+            result => Some(result?),
         };
-        // This drops a torn entry, and what a failed write has left in the page cache.
-        let (entries, _) = bytes.as_chunks();
-        replace_durable_file(path, entries.as_flattened())?;
+        let (entries, torn_entry) = bytes.as_deref().unwrap_or_default().as_chunks();
+        if bytes.is_none() || !torn_entry.is_empty() {
+            replace_durable_file(path, entries.as_flattened())?;
+        }
         let log = File::options().append(true).custom_flags(libc::O_DSYNC).open(path)?;
         let (running_tasks, ended) = RunningTasks::open(&path.with_file_name(RUNNING_TASKS_FILE))?;
         let mut log = Self {

@@ -1,8 +1,12 @@
 //! An abort never contradicts a result, and no interrupted request stays without an outcome.
 
-use selex_sim::byzantine::{FalseAbortVotes, Traffic, Withhold};
-use selex_sim::{AgreementKind, Operation, RequestHandle, run_abort_seed};
-use selex_types::{AccessMode, AdminCommand, Failure, Sequence};
+use selex_sim::byzantine::{FalseAbortVotes, FixedProposal, Traffic, Withhold};
+use selex_sim::{
+    AgreementKind, CLUSTER, Operation, RequestHandle, create_node_key, run_abort_seed,
+};
+use selex_types::{
+    AbortEvidence, AbortVote, AccessMode, AdminCommand, BlockPayload, Failure, Sequence,
+};
 
 use crate::stalls::{STALL_DURATION, expire_watchdogs, force_abort, set_stalling};
 use crate::*;
@@ -103,6 +107,29 @@ fn administrator_cannot_abort_a_request_that_was_accepted_before_a_power_loss() 
         (vec![Sequence(1)], vec![])
     );
     cluster.wait_for_checkpoint();
+}
+
+#[test]
+fn block_aborts_only_with_a_quorum_of_distinct_signed_and_unexpired_votes() {
+    // The third vote's voter, signer and expiry.
+    for third in [(1, 1, false), (2, 1, false), (9, 2, false), (2, 2, true), (2, 2, false)] {
+        let mut cluster = start_cluster(1);
+        let request = hang_request_without(&mut cluster, ReplicaId(3));
+        let create_vote = |(voter, signer, is_expired)| {
+            let deadline =
+                if is_expired { cluster.now() - SECOND } else { cluster.now() + 9 * SECOND };
+            let evidence = AbortEvidence { is_unanswered: true, is_reproducible: true };
+            let vote =
+                AbortVote { voter: ReplicaId(voter), sequence: Sequence(1), evidence, deadline };
+            create_node_key(signer).sign(CLUSTER, vote)
+        };
+        let abort_votes = [(0, 0, false), (1, 1, false), third].map(create_vote).into();
+        let payload: BlockPayload = BlockPayload { abort_votes, ..BlockPayload::default() };
+        cluster.add_behavior(ReplicaId(0), FixedProposal(payload.encode()));
+        cluster.run_for(4 * SECOND);
+        let is_aborted = cluster.get_submission(request).get_answer().is_some();
+        assert_eq!(is_aborted, third == (2, 2, false), "{third:?}");
+    }
 }
 
 #[test]

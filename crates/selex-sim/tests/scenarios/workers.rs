@@ -54,3 +54,24 @@ fn long_task_gets_no_backup() {
     cluster.call_operation(CLIENT, operation).unwrap();
     assert_eq!(count_backups(&cluster), 0);
 }
+
+#[test]
+fn chain_of_writes_is_rebuilt_in_few_rounds_after_all_workers_restart() {
+    let mut options = Options { checkpoint_interval_ms: 20_000, ..Options::new(1) };
+    options.hardware.one_way_delay = 5 * MILLISECOND;
+    let mut cluster = Cluster::start(options);
+    cluster.wait_for_checkpoint();
+    for _ in 0..1000 {
+        cluster.submit_operation(CLIENT, Operation { cost_us: 500, ..Operation::write(OBJECT) });
+        cluster.run_for(MILLISECOND);
+    }
+    cluster.wait_for_all_answers();
+    cluster.run_for(SECOND);
+    for replica in cluster.get_replicas().iter() {
+        cluster.crash_worker(replica, WorkerId(0));
+        cluster.resume_replica(replica);
+    }
+    let request = cluster.submit_operation(CLIENT, Operation::read(OBJECT));
+    let latency = cluster.wait_for_answer(request).get_latency().unwrap();
+    assert!(latency < 2 * SECOND, "{latency:?}");
+}

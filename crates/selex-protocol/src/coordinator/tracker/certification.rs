@@ -182,10 +182,12 @@ impl RequestTracker {
         let outcome = stored.tally.get_trusted().expect("the outcome is trusted");
         // The replicas decide these together, so they say nothing of the service's logic.
         let is_imposed = outcome.result.as_ref().is_err_and(Failure::is_imposed);
-        if self.fingerprints.is_recorded(sequence)
-            && !is_imposed
-            && !self.fingerprints.is_equal(sequence, outcome)
-        {
+        let has_changed = self.fingerprints.is_recorded(sequence)
+            && !self.fingerprints.is_equal(sequence, outcome);
+        if has_changed && outcome.result == Err(Failure::Aborted) {
+            tracing::error!(%sequence, "an abort has replaced a certified outcome");
+            self.fingerprints.discard_from(sequence);
+        } else if has_changed && !is_imposed {
             return outbox.push(Action::Halt(format!(
                 "request {sequence} has another outcome than before the restart, so the service's \
                  logic has changed without a new logic version; start the previous binary"

@@ -1,5 +1,6 @@
 //! Gives tasks to this replica's workers, and tells them where the inputs are.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selex_types::{
@@ -312,6 +313,9 @@ impl RequestTracker {
     }
 
     /// Executes the request that wrote `version` again, for a worker that cannot fetch its output.
+    ///
+    /// Its inputs may be unavailable too, and finding that out takes a round of fetches. So each
+    /// further round executes twice as many of the requests that it depends on.
     pub fn rebuild_version(
         &mut self,
         context: &Context,
@@ -319,8 +323,24 @@ impl RequestTracker {
         worker: WorkerId,
         version: Sequence,
     ) {
-        if self.log.get(version).is_some_and(|producer| !producer.is_running()) {
-            self.start_execution(context, outbox, version, Purpose::Replay, Some(worker));
+        let is_idle = |version| self.log.get(version).is_some_and(|stored| !stored.is_running());
+        if !is_idle(version) {
+            return;
+        }
+        let count = self.log[version].rebuild_count;
+        let (mut producers, mut remaining) = (Vec::new(), BTreeSet::from([version]));
+        while producers.len() < count as usize
+            && let Some(producer) = remaining.pop_last()
+        {
+            producers.push(producer);
+            let inputs = self.log[producer].iter_inputs().map(|input| input.version);
+            remaining.extend(inputs.filter(|&input| is_idle(input)));
+        }
+        for producer in remaining {
+            self.log[producer].rebuild_count = count.saturating_mul(2);
+        }
+        for &producer in producers.iter().rev() {
+            self.start_execution(context, outbox, producer, Purpose::Replay, Some(worker));
         }
     }
 

@@ -50,6 +50,11 @@ impl Fingerprints {
         }
     }
 
+    /// Forgets the requests from `sequence` on, whose outcomes a forced abort may have changed.
+    pub fn discard_from(&mut self, sequence: Sequence) {
+        self.recorded.split_off(&sequence);
+    }
+
     /// Forgets the requests that a checkpoint on disk covers.
     pub fn discard_through(&mut self, sequence: Sequence) {
         self.recorded = self.recorded.split_off(&sequence.next());

@@ -47,6 +47,8 @@ pub(crate) struct StoredRequest {
     pub(super) abort_rule: AbortRule,
     /// A worker has left while it had the task.
     pub(super) has_lost_worker: bool,
+    /// How many requests are executed again if an output of this one is unavailable.
+    pub(super) rebuild_count: u32,
     pub request: Arc<PlannedRequest>,
     /// A copy, so that scans of the log need not read `request`.
     pub charge: Charge,

@@ -54,6 +54,7 @@ impl RequestTracker {
             caller,
             abort_rule: AbortRule::default(),
             has_lost_worker: false,
+            rebuild_count: 1,
             logic_version,
             charge: request.get_charge(assignment.input_bytes),
             request,

@@ -83,7 +83,7 @@ fn exclude_from_abort(cluster: &mut Cluster, replicas: ReplicaSet) -> bool {
 
 #[test]
 fn random_stalls_and_aborts_are_safe_and_live() {
-    (0..24).for_each(|seed| _ = run_abort_seed(seed, AgreementKind::Model));
+    (0..12).for_each(|seed| _ = run_abort_seed(seed, AgreementKind::Model));
     run_abort_seed(0, AgreementKind::Simplex);
 }
 

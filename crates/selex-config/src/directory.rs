@@ -68,8 +68,12 @@ impl ClusterDirectory {
         self.get_process_path(process).join("private.key")
     }
 
+    pub fn get_client_key_directory(&self) -> PathBuf {
+        self.0.join("clients")
+    }
+
     pub fn get_client_key_path(&self, name: &str) -> PathBuf {
-        self.0.join("clients").join(format!("{name}.key"))
+        self.get_client_key_directory().join(format!("{name}.key"))
     }
 
     fn get_genesis_path(&self) -> PathBuf {

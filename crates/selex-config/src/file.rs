@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use toml::de::{DeTable, Deserializer};
 
 /// The `version` of every file in a cluster directory.
 pub const FORMAT_VERSION: i64 = 1;
@@ -42,13 +43,19 @@ impl ConfigError {
 
 /// Reads a TOML file that has no `version` key.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    let text = std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))?;
-    toml::from_str(&text).map_err(|error| {
-        // The error's own display quotes the line, which may hold a key or a token.
-        let offset = error.span().map_or(0, |span| span.start);
-        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        ConfigError::invalid(path, format!("line {line_number}: {}", error.message()))
-    })
+    let text = read_text(path)?;
+    toml::from_str(&text).map_err(|error| describe_parse_error(path, &text, &error))
+}
+
+fn read_text(path: &Path) -> Result<String, ConfigError> {
+    std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))
+}
+
+/// The error's own display quotes the line, which may hold a key or a token.
+fn describe_parse_error(path: &Path, text: &str, error: &toml::de::Error) -> ConfigError {
+    let offset = error.span().map_or(0, |span| span.start);
+    let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+    ConfigError::invalid(path, format!("line {line_number}: {}", error.message()))
 }
 
 /// The contents of one kind of file.
@@ -63,14 +70,21 @@ pub(crate) trait ConfigFile: Serialize + DeserializeOwned {
     }
 
     fn read_file(path: &Path) -> Result<Self, ConfigError> {
-        let mut table: toml::Table = read_toml(path)?;
-        let version = table.remove("version").and_then(|version| version.as_integer());
+        // A `toml::Table` cannot hold a u64 above i64::MAX, which `write_file` may have written.
+        let text = read_text(path)?;
+        let mut table =
+            DeTable::parse(&text).map_err(|error| describe_parse_error(path, &text, &error))?;
+        let version = table.get_mut().remove("version").and_then(|version| {
+            let integer = version.get_ref().as_integer()?;
+            i64::from_str_radix(integer.as_str(), integer.radix()).ok()
+        });
         if version != Some(FORMAT_VERSION) {
             let version = version.map_or("missing".into(), |version| version.to_string());
             let cause = format!("version is {version}; this release reads {FORMAT_VERSION}");
             return Err(ConfigError::invalid(path, cause));
         }
-        let contents: Self = table.try_into().map_err(|error| match Self::REDACTED_ERROR {
+        let contents = Self::deserialize(Deserializer::from(table));
+        let contents = contents.map_err(|error| match Self::REDACTED_ERROR {
             Some(cause) => ConfigError::invalid(path, cause),
             None => ConfigError::invalid(path, error),
         })?;

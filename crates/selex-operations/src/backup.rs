@@ -14,12 +14,12 @@ use selex_replica::StagingDirectory;
 use selex_types::limits::MAX_SHARED_OBJECT_BYTES;
 use selex_types::{
     CheckpointHeader, ClusterId, Object, ObjectEntry, ObjectId, ObjectVersion, Sequence, Snapshot,
-    StableCheckpoint,
+    StableCheckpoint, TrustError,
 };
 
 use crate::error::{OperationError, Result};
 use crate::file::{ValueReader, ValueWriter};
-use crate::trust::{create_cluster_config, select_trusted_cluster, verify_trust};
+use crate::trust::{TrustAnchor, create_cluster_config, select_trusted_cluster};
 use crate::{CheckpointReader, RemoteCluster};
 
 const CHECKPOINT_FILE_NAME: &str = "checkpoint.bin";
@@ -97,12 +97,25 @@ impl Backup {
     /// Verifies the backup against `trusted`, or else against the cluster file within it, which
     /// detects damage but not forgery.
     pub fn open(directory: &Path, trusted: Option<&ClusterConfig>) -> Result<Self> {
+        Self::open_with_anchor(directory, trusted, |config, _| TrustAnchor::from_config(config))
+    }
+
+    pub(crate) fn open_with_anchor(
+        directory: &Path,
+        trusted: Option<&ClusterConfig>,
+        find_anchor: impl FnOnce(&ClusterConfig, &CheckpointHeader) -> TrustAnchor,
+    ) -> Result<Self> {
+        let is_config_trusted = trusted.is_some();
         let mut file =
             ValueReader::open(&directory.join(CHECKPOINT_FILE_NAME), &[CHECKPOINT_FORMAT])?;
         let trusted = select_trusted_cluster(directory, trusted)?;
         let header: CheckpointHeader = file.read_value()?;
-        verify_trust(&header, trusted.id, &trusted.membership)
-            .map_err(|error| file.reject_file(error))?;
+        find_anchor(&trusted, &header).verify_checkpoint(&header).map_err(|cause| match cause {
+            TrustError::TooFewTrustedVotes { .. } if is_config_trusted => {
+                OperationError::UntrustedFile { path: directory.into(), cause }
+            }
+            _ => file.reject_file(cause),
+        })?;
         let checkpoint = header.into_checkpoint(file.read_value()?);
         let checkpoint = checkpoint.map_err(|error| file.reject_file(error))?;
         file.check_end()?;
@@ -172,6 +185,11 @@ pub(crate) struct ObjectIndex {
 }
 
 impl ObjectIndex {
+    /// Iterates over the objects that the backup lacks.
+    pub fn iter_lost_entries(&self) -> impl Iterator<Item = ObjectEntry> {
+        self.snapshot.iter_objects().filter(|entry| !self.extents.contains_key(&entry.object))
+    }
+
     /// Returns the verified version, or `None` if it is not the one in the backup's checkpoint.
     pub fn read_version(&self, key: ObjectVersion) -> Result<Option<Object>> {
         let entry = self.snapshot.find_object(key.object).filter(|entry| entry.key() == key);

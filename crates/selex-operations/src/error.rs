@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use selex_config::ConfigError;
 use selex_store::StoreError;
-use selex_types::{ObjectId, ObjectVersion, Sequence};
+use selex_types::{ObjectId, ObjectVersion, Sequence, TrustError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OperationError {
@@ -49,8 +49,7 @@ pub enum OperationError {
     HistoryUnavailable { first_missing: Sequence, discarded_count: usize },
     #[error(
         "no replica offered a certificate after request {after} that the members of epoch {epoch}, \
-         the archive's last, have signed; if this lasts while all replicas are healthy, start a new \
-         archive in another directory, then take a new backup"
+         the archive's last, have signed"
     )]
     CertificateUnavailable { after: Sequence, epoch: u64 },
     #[error("{path} is locked by another archiver; stop that one or use another directory")]
@@ -66,6 +65,16 @@ pub enum OperationError {
     OutcomeMismatch { sequence: Sequence, cause: String },
     #[error("{path} is invalid: {cause}")]
     InvalidFile { path: PathBuf, cause: String },
+    #[error(
+        "{path} is not authentic under the trusted cluster.toml: {cause}; if replicas were replaced \
+         in between, use a cluster.toml from the time at which it was written"
+    )]
+    UntrustedFile { path: PathBuf, cause: TrustError },
+    #[error(
+        "the archive revokes every administrator after request {sequence}; restore to a later \
+         request, or pass --omit-later-access-changes"
+    )]
+    NoAdministrator { sequence: Sequence },
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
     #[error(transparent)]

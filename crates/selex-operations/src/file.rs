@@ -101,3 +101,13 @@ impl ValueReader {
         }
     }
 }
+
+/// Lists the files with `extension`, in order.
+pub(crate) fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
+    let paths =
+        std::fs::read_dir(directory).and_then(|entries| entries.map(|e| Ok(e?.path())).collect());
+    let mut paths: Vec<PathBuf> = paths.map_err(OperationError::from_io("list", directory))?;
+    paths.retain(|path| path.extension() == Some(extension.as_ref()));
+    paths.sort();
+    Ok(paths)
+}

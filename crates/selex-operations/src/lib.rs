@@ -5,16 +5,19 @@
 
 mod archive;
 mod backup;
+mod clients;
 mod error;
+mod executor;
 mod file;
 mod remote;
 mod replay;
 mod restore;
 mod trust;
 
-pub use archive::{Archive, Archiver, ArchiverMonitor, AuditSummary};
+pub use archive::{Archive, Archiver, ArchiverMonitor, Attachment, AuditSummary};
 pub use backup::{Backup, CreatedBackup, create_backup};
+pub use clients::{LaterCommands, RestoredClients};
 pub use error::{OperationError, format_objects};
 pub use remote::{CheckpointReader, RemoteCluster};
 pub use replay::{RecoveredState, ReplayOptions};
-pub use restore::{LostObjectPolicy, load_state, restore_cluster};
+pub use restore::{LostObjectPolicy, OmittedObject, RestoredCluster, load_state, restore_cluster};

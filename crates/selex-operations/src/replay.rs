@@ -1,31 +1,17 @@
 //! Executes an archive's requests again from a backup, and compares the outcomes. An audit stops
 //! there, and a restore goes on to copy the resulting state.
-//!
-//! Unchanged objects are read from the backup, and new versions are kept in a temporary object
-//! store, so memory does not grow with their bytes. A request waits only for the requests that
-//! produce its inputs, and all others of a batch run in parallel.
 
-use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
-use std::sync::Arc;
 
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
-use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
-use selex_protocol::coordinator::{RecordReplayer, ReplayTask, check_outcome};
-use selex_service::{Service, ServiceFactory, abort_request, run_request};
-use selex_store::{Loaded, ObjectStore};
-use selex_types::{
-    Digest, Failure, HistoryPosition, HistoryRecord, Object, ObjectId, ObjectVersion, Sequence,
-};
-use tempfile::TempDir;
+use selex_protocol::coordinator::RecordReplayer;
+use selex_service::ServiceFactory;
+use selex_types::{HistoryPosition, Sequence};
 
-use crate::backup::ObjectIndex;
 use crate::error::{OperationError, Result};
+use crate::executor::{Executor, Losses, VersionStore};
 use crate::{Archive, Backup};
 
 const BATCH_RECORD_COUNT: usize = 1024;
-const CACHE_BYTES: u64 = 256 << 20;
 
 /// How to bring a backup forward.
 pub struct ReplayOptions<'a> {
@@ -43,6 +29,7 @@ pub struct RecoveredState {
     pub(crate) replayer: RecordReplayer,
     /// `None` if no request was applied.
     pub(crate) versions: Option<VersionStore>,
+    pub(crate) losses: Losses,
     executed_count: u64,
 }
 
@@ -58,7 +45,7 @@ impl RecoveredState {
         let replayer = RecordReplayer::new(backup.checkpoint().snapshot.clone());
         let replayer =
             replayer.map_err(|error| OperationError::invalid_file(backup.path(), error))?;
-        Ok(Self { backup, replayer, versions: None, executed_count: 0 })
+        Ok(Self { backup, replayer, versions: None, losses: Losses::default(), executed_count: 0 })
     }
 
     /// Applies the archived requests after `backup`, and fails unless each has its recorded outcome.
@@ -75,7 +62,7 @@ impl RecoveredState {
         let service =
             service.map_err(|cause| OperationError::invalid_file(backup.path(), cause))?;
         let versions = VersionStore::create(options.scratch_directory, snapshot.bucket_count())?;
-        let executor = Executor { service, backup: backup.index_objects()?, versions };
+        let executor = Executor::new(service, backup.index_objects()?, versions);
         let (mut state, mut batch) = (Self::open_backup(backup)?, Vec::new());
         options.archive.read_records(start.sequence, last, |position, record| {
             if position.sequence == start.sequence && position != start {
@@ -100,6 +87,7 @@ impl RecoveredState {
         assert_eq!(state.get_sequence(), last, "the archive's last file ends at its name");
         state.replayer.upgrade_rules();
         state.versions = Some(executor.versions);
+        state.losses = executor.losses.into_inner();
         Ok(state)
     }
 
@@ -111,6 +99,12 @@ impl RecoveredState {
     /// The last request that the state includes.
     pub fn get_sequence(&self) -> Sequence {
         self.replayer.get_sequence()
+    }
+
+    /// Iterates over the requests whose outcomes are unchecked, because the cluster executed them on
+    /// an object that the backup lacks. What they changed is lost too.
+    pub fn iter_unchecked_sequences(&self) -> impl Iterator<Item = Sequence> {
+        self.losses.unchecked_sequences.iter().copied()
     }
 
     /// How many requests were executed. The order alone decides the outcomes of the others.
@@ -133,130 +127,5 @@ fn select_last_sequence(backup: &Backup, options: &ReplayOptions) -> Result<Sequ
     match options.until_sequence.unwrap_or(last) {
         until if (start..=last).contains(&until) => Ok(until),
         until => Err(OperationError::UnreachableSequence { until, first: start, last }),
-    }
-}
-
-#[derive(Clone)]
-struct ObjectWeighter;
-
-impl Weighter<ObjectVersion, Object> for ObjectWeighter {
-    fn weight(&self, _: &ObjectVersion, object: &Object) -> u64 {
-        (size_of::<(ObjectVersion, Object)>() + object.len()) as u64
-    }
-}
-
-/// The versions that the requests have written.
-pub(crate) struct VersionStore {
-    // Dropped before `directory`.
-    store: ObjectStore,
-    cache: Cache<ObjectVersion, Object, ObjectWeighter>,
-    directory: TempDir,
-}
-
-impl VersionStore {
-    fn create(parent: &Path, bucket_count: u16) -> Result<Self> {
-        let directory = TempDir::with_prefix_in("selex-replay-", parent);
-        let directory =
-            directory.map_err(OperationError::from_io("create a directory in", parent))?;
-        // One shard, since a shard's capacity limits the size of a cached object.
-        let options = quick_cache::OptionsBuilder::new()
-            .shards(1)
-            .estimated_items_capacity(4096)
-            .weight_capacity(CACHE_BYTES)
-            .build();
-        let options = options.expect("the cache's options are valid");
-        let cache = Cache::with_options(options, ObjectWeighter, <_>::default(), <_>::default());
-        Ok(Self { store: ObjectStore::open(directory.path(), bucket_count)?, cache, directory })
-    }
-
-    pub fn load_version(&self, key: ObjectVersion) -> Result<Object> {
-        match self.store.load_version(key)? {
-            Loaded::Found { version, object } if version == key.version => Ok(object),
-            _ => {
-                let cause = format!("the temporary copy of object {} is damaged", key.object);
-                Err(OperationError::invalid_file(self.directory.path(), cause))
-            }
-        }
-    }
-}
-
-struct Executor {
-    service: Arc<dyn Service>,
-    backup: ObjectIndex,
-    versions: VersionStore,
-}
-
-impl Executor {
-    fn execute_batch(&self, batch: &[(ReplayTask, HistoryRecord)]) -> Result<()> {
-        // A request's depth exceeds that of each request of the batch that produces an input of it.
-        let mut levels: BTreeMap<usize, Vec<_>> = BTreeMap::new();
-        let mut last_writes: HashMap<ObjectId, (Sequence, usize)> = HashMap::new();
-        for (task, record) in batch {
-            let producers = task.plan.accesses.iter().filter_map(|a| last_writes.get(&a.object));
-            let depth = producers.map(|&(_, depth)| depth + 1).max().unwrap_or(0);
-            last_writes.extend(task.plan.iter_writes().map(|id| (id, (record.sequence, depth))));
-            levels.entry(depth).or_default().push((task, record));
-        }
-        for level in levels.values() {
-            let results: Vec<_> =
-                level.par_iter().map(|(task, record)| self.execute_task(task, record)).collect();
-            results.into_iter().collect::<Result<()>>()?;
-        }
-        let create_key = |(object, (version, _))| ObjectVersion { object, version };
-        let newest_keys: Vec<_> = last_writes.into_iter().map(create_key).collect();
-        self.versions.store.prune_older_versions(&newest_keys)?;
-        // Only a sync returns the pruned versions' space.
-        Ok(self.versions.store.sync()?)
-    }
-
-    fn execute_task(&self, task: &ReplayTask, record: &HistoryRecord) -> Result<()> {
-        let (ReplayTask { context, payload, plan, rejection, inputs }, sequence) =
-            (task, record.sequence);
-        let inputs = plan.accesses.iter().zip(inputs).map(|(access, version)| match *version {
-            Some(version) => self.load_input(ObjectVersion { object: access.object, version }),
-            None => Ok(Object::default()),
-        });
-        let inputs: Vec<Object> = inputs.collect::<Result<_>>()?;
-        let failure = match &record.outcome.result {
-            Err(failure @ (Failure::Aborted | Failure::ObjectLost(_))) => Some(failure),
-            _ => rejection.as_deref(),
-        };
-        let service = &*self.service;
-        let (mut outcome, outputs) = match failure.cloned() {
-            Some(failure) => abort_request(service, context, payload, plan, &inputs, failure),
-            None => run_request(service, context, payload, plan, &inputs),
-        };
-        // The cluster lost what these stand for, and this execution has just rebuilt it.
-        if record.outcome.result == Err(Failure::OutcomeLost) {
-            outcome.result = Err(Failure::OutcomeLost);
-            outcome.size_classes.0.clear();
-        }
-        for (digest, &recorded) in
-            outcome.write_digests.iter_mut().zip(&record.outcome.write_digests)
-        {
-            if recorded == Digest::LOST {
-                *digest = recorded;
-            }
-        }
-        check_outcome(Some(&outcome), record)
-            .map_err(|cause| OperationError::OutcomeMismatch { sequence, cause })?;
-        for (object, output) in plan.iter_writes().zip(outputs) {
-            let key = ObjectVersion { object, version: sequence };
-            self.versions.store.write_version(key, &output)?;
-            self.versions.cache.insert(key, output);
-        }
-        Ok(())
-    }
-
-    fn load_input(&self, key: ObjectVersion) -> Result<Object> {
-        if let Some(object) = self.versions.cache.get(&key) {
-            return Ok(object);
-        }
-        let object = match self.backup.read_version(key)? {
-            Some(object) => object,
-            None => self.versions.load_version(key)?,
-        };
-        self.versions.cache.insert(key, object.clone());
-        Ok(object)
     }
 }

@@ -4,23 +4,41 @@
 //! one is valid in it. It has the old one's objects, clients and logic version, and continues its
 //! sequence numbers.
 
-use std::path::Path;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
-use selex_config::{ClusterDirectory, ConfigError, SourceCluster};
+use selex_config::{ClusterDirectory, SourceCluster};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
-use selex_types::{ClientId, ClientRecord, Digest, ObjectVersion, SecretKey};
+use selex_service::TableLoss;
+use selex_types::{ClientId, ClientRecord, Digest, ObjectId, ObjectVersion};
 
-use crate::RecoveredState;
 use crate::error::{OperationError, Result};
+use crate::{RecoveredState, RestoredClients};
 
 /// What to do about objects that a backup lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LostObjectPolicy {
     Refuse,
-    /// They do not exist in the new cluster.
+    /// They do not exist in the new cluster. A table is replaced by a [`TableLoss`].
     Omit,
+}
+
+/// A cluster that has been created, and what it lacks.
+#[derive(Debug)]
+pub struct RestoredCluster {
+    pub directory: ClusterDirectory,
+    pub omitted_objects: Vec<OmittedObject>,
+    /// The source's key files that were not copied, each with the cause.
+    pub skipped_key_files: Vec<(PathBuf, String)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OmittedObject {
+    pub object: ObjectId,
+    /// The ordinary object whose table node this is.
+    pub parent: Option<ObjectId>,
 }
 
 /// Creates the cluster in `directory`, completely or not at all. It receives the private keys that
@@ -30,12 +48,13 @@ pub enum LostObjectPolicy {
 /// If `topology` is not local, each machine then loads its share with [`load_state`].
 pub fn restore_cluster(
     state: &RecoveredState,
+    clients: RestoredClients,
     directory: &Path,
     topology: &Topology,
     key_source: Option<&ClusterDirectory>,
     policy: LostObjectPolicy,
     report_progress: impl Fn(u64, u64) + Sync,
-) -> Result<ClusterDirectory> {
+) -> Result<RestoredCluster> {
     let parameters = state.backup.checkpoint().snapshot.control().parameters.clone();
     let mut builder = ClusterBuilder::create(directory, topology, parameters)?;
     let mut config = builder.directory().load_cluster()?;
@@ -45,73 +64,93 @@ pub fn restore_cluster(
         .push(SourceCluster { id: state.backup.cluster(), sequence: state.get_sequence() });
     builder.directory().save_cluster(&config)?;
     builder.set_rules(state.replayer.get_rules().clone());
-    for (client, record) in iter_clients(state) {
-        let key = key_source.map(|source| find_client_key(source, &record)).transpose()?;
-        builder.add_client(client, record, key.flatten());
+    let skipped_key_files =
+        key_source.map(|source| clients.copy_key_files(source, builder.directory()));
+    let skipped_key_files = skipped_key_files.transpose()?.unwrap_or_default();
+    for (client, record) in clients.records {
+        builder.add_client(client, record, None);
     }
-    add_objects(state, builder.loader(), policy, report_progress)?;
-    Ok(builder.finish(state.get_sequence())?)
+    let lost_objects = add_objects(state, builder.loader(), policy, report_progress)?;
+    let omitted_objects = find_parents(state, lost_objects);
+    Ok(RestoredCluster {
+        directory: builder.finish(state.get_sequence())?,
+        omitted_objects,
+        skipped_key_files,
+    })
 }
 
-/// Loads one machine's share of a restored cluster. Returns what [`StateLoader::finish`] returns.
+/// Loads one machine's share of a restored cluster, whose `genesis.toml` has `clients`. Returns what
+/// [`StateLoader::finish`] returns.
 pub fn load_state(
     state: &RecoveredState,
+    clients: impl IntoIterator<Item = (ClientId, ClientRecord)>,
     mut loader: StateLoader,
     policy: LostObjectPolicy,
     report_progress: impl Fn(u64, u64) + Sync,
 ) -> Result<Option<Digest>> {
     loader.set_rules(state.replayer.get_rules().clone());
     add_objects(state, &loader, policy, report_progress)?;
-    Ok(loader.finish(state.get_sequence(), iter_clients(state))?)
+    Ok(loader.finish(state.get_sequence(), clients)?)
 }
 
+/// Returns the objects that are omitted, in ascending order.
 fn add_objects(
-    RecoveredState { backup, replayer, versions, .. }: &RecoveredState,
+    RecoveredState { backup, replayer, versions, losses, .. }: &RecoveredState,
     loader: &StateLoader,
     policy: LostObjectPolicy,
     report_progress: impl Fn(u64, u64) + Sync,
-) -> Result<()> {
-    let changed = replayer.list_changed_versions();
+) -> Result<Vec<ObjectId>> {
+    let changed = replayer.list_changed_versions().into_iter();
+    let (lost_keys, changed): (Vec<_>, Vec<_>) = changed
+        .map(|(object, version)| ObjectVersion { object, version })
+        .partition(|key| losses.digests.contains_key(key));
     let total_count = (backup.checkpoint().snapshot.iter_objects().count() + changed.len()) as u64;
     let done_count = AtomicU64::new(0);
     let count_object =
         || report_progress(done_count.fetch_add(1, Ordering::Relaxed) + 1, total_count);
-    let lost_objects = backup.read_objects(|entry, object| {
+    let is_unchanged = |object| replayer.find_changed_version(object).is_none();
+    let mut lost_objects = backup.read_objects(|entry, object| {
         count_object();
-        if replayer.find_changed_version(entry.object).is_none() {
+        if is_unchanged(entry.object) {
             loader.add_object(entry.object, entry.version, &object)?;
         }
         Ok(())
     })?;
+    lost_objects.retain(|&object| is_unchanged(object));
+    lost_objects.extend(lost_keys.iter().map(|key| key.object));
+    lost_objects.sort_unstable();
     if policy == LostObjectPolicy::Refuse && !lost_objects.is_empty() {
         return Err(OperationError::IncompleteBackup { objects: lost_objects });
     }
-    let Some(versions) = versions else { return Ok(()) };
-    changed.into_par_iter().try_for_each(|(object, version)| {
-        count_object();
-        let contents = versions.load_version(ObjectVersion { object, version })?;
-        Ok(loader.add_object(object, version, &contents)?)
-    })
-}
-
-/// Iterates over the clients without their sessions. No request of those is valid in a new cluster.
-fn iter_clients(state: &RecoveredState) -> impl Iterator<Item = (ClientId, ClientRecord)> {
-    state.replayer.iter_clients().map(|(client, record)| {
-        let ClientRecord { is_revoked, created_object_count, .. } = *record;
-        let profile = record.profile.clone();
-        (client, ClientRecord { is_revoked, created_object_count, ..ClientRecord::new(profile) })
-    })
-}
-
-fn find_client_key(
-    source: &ClusterDirectory,
-    record: &ClientRecord,
-) -> Result<Option<SecretKey>, ConfigError> {
-    let name = &record.profile.name;
-    if selex_config::check_client_name(name).is_err() || !source.get_client_key_path(name).exists()
-    {
-        return Ok(None);
+    let (rules, sequence) = (replayer.get_rules(), replayer.get_sequence());
+    for &table in lost_objects.iter().filter(|object| object.is_key_table()) {
+        // An intact key index shows whether a key of the current revision is new.
+        let key_expiry = match table.is_key_index_node() {
+            true => rules.compute_key_expiry(),
+            false => rules.unindexed_key_expiry,
+        };
+        let loss = TableLoss { sequence, time: rules.running_time, key_expiry };
+        loader.add_object(table, sequence, &loss.create_object(table))?;
     }
-    let key = source.load_client_key(name)?.key;
-    Ok((key.public_key() == record.profile.key).then_some(key))
+    if let Some(versions) = versions {
+        changed.into_par_iter().try_for_each(|key| -> Result<()> {
+            count_object();
+            Ok(loader.add_object(key.object, key.version, &versions.load_version(key)?)?)
+        })?;
+    }
+    Ok(lost_objects)
+}
+
+fn find_parents(state: &RecoveredState, objects: Vec<ObjectId>) -> Vec<OmittedObject> {
+    let mut parents: HashMap<_, _> =
+        objects.iter().map(|object| (object.get_root_node(), None)).collect();
+    let stored = state.backup.checkpoint().snapshot.iter_objects().map(|entry| entry.object);
+    let changed = state.replayer.list_changed_versions().into_iter().map(|(object, _)| object);
+    for parent in stored.chain(changed).filter(|object| object.is_ordinary()) {
+        let root = ObjectId::table(parent, Digest::ZERO).get_root_node();
+        parents.entry(root).and_modify(|entry| *entry = Some(parent));
+    }
+    let add_parent =
+        |object: ObjectId| OmittedObject { object, parent: parents[&object.get_root_node()] };
+    objects.into_iter().map(add_parent).collect()
 }

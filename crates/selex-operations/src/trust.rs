@@ -6,8 +6,7 @@ use selex_config::{ClusterConfig, ClusterDirectory, ConfigError};
 pub(crate) use selex_types::verify_trust;
 use selex_types::{CheckpointHeader, ClusterId, Membership, TrustError};
 
-/// The memberships that verify an archive's next file. The archiver and the audit apply this one
-/// rule, so that no file is written that the audit rejects.
+/// The memberships that verify an archive's next file.
 pub(crate) struct TrustAnchor {
     cluster: ClusterId,
     membership: Membership,

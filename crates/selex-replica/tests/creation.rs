@@ -51,6 +51,7 @@ fn check_stored_objects(standby_count: Option<u8>, expected_copy_count: usize) {
         address: String::new(),
         thread_count: 8,
         proof: selex_types::Signature([0; 64]),
+        max_logic_version: selex_types::LogicVersion::INITIAL,
     });
     for replica in placement.quorums().all().iter() {
         for worker in &workers {

@@ -13,7 +13,7 @@ use crate::inputs::Inputs;
 use crate::key_slots::{KeySlots, Slot};
 use crate::{
     Access, AccessMode, Context, Digest, ObjectId, ObjectView, Plan, RetentionTable, Revision,
-    Sequence, Service, TableFull, call_service,
+    Sequence, Service, TableFull, TableLoss, call_service,
 };
 
 /// Before [`Revision::R3`], a shared table without a success retains no failure beyond this size.
@@ -52,8 +52,11 @@ pub(crate) fn execute_once(
         compute_fingerprint(canonical.as_deref().unwrap_or(payload))
     };
     let fingerprint = compute_canonical_fingerprint(context.revision);
+    let mut last_lost_sequence = None;
     let find_value = |slot: Slot| {
         let table = inputs.create_view(Access { object: slot.table, mode: AccessMode::Read });
+        let losses = TableLoss::iter_losses(&table).filter(|loss| now < loss.key_expiry);
+        last_lost_sequence = last_lost_sequence.max(losses.map(|loss| loss.sequence).max());
         Some((slot.table, slot.get_namespace().find_value(&table, slot.key, now)?))
     };
     if let Some((table, value)) =
@@ -75,6 +78,9 @@ pub(crate) fn execute_once(
             });
         }
         return fail(result.map_or_else(identity, |reply| Failure::Repeated { sequence, reply }));
+    }
+    if let Some(sequence) = last_lost_sequence {
+        return fail(Failure::IdempotencyKeyUnresolved { sequence });
     }
     let (result, mut outputs) = execute();
     // A caller that may not read an object makes no replica store anything.

@@ -8,6 +8,7 @@ mod inputs;
 mod key_slots;
 mod retention_table;
 mod run;
+mod table_loss;
 mod view;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub use selex_types::{
     Access, AccessMode, Caller, ClientId, Digest, LogicVersion, Object, ObjectId, Plan, Revision,
     Sequence, Timestamp,
 };
+pub use table_loss::TableLoss;
 pub use view::ObjectView;
 
 /// A deterministic state machine over objects.

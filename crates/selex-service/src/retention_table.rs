@@ -41,13 +41,25 @@ impl Namespace {
 
     /// See [`RetentionTable::find_value`].
     pub fn find_value(self, object: &ObjectView, key: Digest, now: Timestamp) -> Option<Vec<u8>> {
+        self.iter_values(object, key, now).next().map(<[u8]>::to_vec)
+    }
+
+    /// Iterates over the value of `key` in each node on the path to `object`, from the last to the root.
+    pub fn iter_values(
+        self,
+        object: &ObjectView,
+        key: Digest,
+        now: Timestamp,
+    ) -> impl Iterator<Item = &[u8]> {
         let key = truncate_key(key);
         let nodes = once(object).chain(&object.ancestors);
-        let mut entries =
-            nodes.flat_map(|node| iter_leaf(node, find_leaf(node, key).page_index, now));
-        let entry =
-            entries.find(|entry| entry.starts_with(&key) && get_namespace(entry) == self)?;
-        Some(entry[HEADER_BYTES..].to_vec())
+        nodes
+            .flat_map(move |node| {
+                let entries = iter_leaf(node, find_leaf(node, key).page_index, now);
+                entries.take_while(move |entry| entry[..KEY_BYTES] <= key[..])
+            })
+            .filter(move |entry| entry.starts_with(&key) && get_namespace(entry) == self)
+            .map(|entry| &entry[HEADER_BYTES..])
     }
 
     /// See [`RetentionTable::insert_value`].

@@ -391,3 +391,24 @@ fn rejected_read_retains_nothing() {
     assert!(matches!(server.call(create_key(1), b"fail"), Err(Failure::Service(_))));
     assert!(server.objects.values().all(Object::is_empty));
 }
+
+#[test]
+fn key_without_evidence_is_unresolved_until_the_keys_of_a_lost_table_have_expired() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.call(create_key(1), b"a").unwrap();
+    let (sequence, time) = (Sequence(1), server.context.running_time);
+    let loss = TableLoss { sequence, time, key_expiry: time + IDEMPOTENCY_KEY_RETENTION };
+    let mut call_after_loss = |is_lost: fn(ObjectId) -> bool| {
+        let tables = server.objects.iter_mut().filter(|(id, _)| is_lost(**id));
+        tables.for_each(|(&id, table)| *table = loss.create_object(id));
+        server.call(create_key(1), b"a")
+    };
+    assert!(matches!(call_after_loss(ObjectId::is_key_index_node), Err(Failure::Repeated { .. })));
+    assert_eq!(
+        call_after_loss(ObjectId::is_key_table),
+        Err(Failure::IdempotencyKeyUnresolved { sequence })
+    );
+    assert_eq!(server.count_appended_bytes(), 1);
+    server.context.running_time = loss.key_expiry;
+    server.call(create_key(1), b"a").unwrap();
+}

@@ -125,13 +125,20 @@ pub enum Query {
     HistoryCheckpoint {
         after: Sequence,
     },
-    /// Says that an archive has the records through this one, so that the replica protects the
+    /// Says that an archive has these records, so that the replica protects the
     /// later ones. `None` says that no archiver will fetch them.
-    AcknowledgeArchive(Option<Sequence>),
+    AcknowledgeArchive(Option<ArchivedRange>),
     /// Asks for the replica's time of day.
     Clock,
     /// Makes the replica verify all its stored objects at once.
     Scrub,
+}
+
+/// The requests of an archive: those after `base` up to `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchivedRange {
+    pub base: Sequence,
+    pub last: Sequence,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -155,7 +162,8 @@ pub enum QueryResponse {
     },
     /// An earlier checkpoint if the requester is far behind, else the latest, if that is late enough.
     HistoryCheckpoint(Option<Box<CheckpointHeader>>),
-    ArchiveAcknowledged,
+    /// The archiver's position, once it is on the replica's disk.
+    ArchiveAcknowledged(Option<Sequence>),
     /// It ends at the latest certified request at most, also if that precedes the requested one.
     Changes(ChangeBatch),
     /// The replica has released the next request, or never had it.

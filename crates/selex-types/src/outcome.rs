@@ -50,10 +50,10 @@ pub enum Failure {
         "the request may have taken effect, but its outcome and its objects are lost; restore the cluster from a backup and its archive"
     )]
     OutcomeLost,
-    /// Not a rejection: the request at `sequence` used the idempotency key, possibly for the same
-    /// operation. An earlier release retained it in another notation, or a restore omitted its result.
+    /// Not a rejection: a request up to `sequence` may have used the idempotency key for the same
+    /// operation. An earlier release retained it in another notation, or a restore omitted its table.
     #[error(
-        "the request at sequence {sequence} used the idempotency key, and may be the same operation; read the state or the history before you send it with another key"
+        "a request at or before sequence {sequence} may have used the idempotency key for the same operation; read the state or the history before you send it with another key"
     )]
     IdempotencyKeyUnresolved { sequence: Sequence },
 }

@@ -12,6 +12,8 @@ use crate::{FaultKind, ReplicaId, ReplicaSet, ReplicaStatus, Timestamp};
 pub struct Progress {
     /// Why requests are not being accepted now.
     pub outage: Option<Outage>,
+    /// No block arrives, and a peer announces this newer membership epoch, which f + 1 do not confirm.
+    pub unconfirmed_epoch: Option<u64>,
     /// Requests were refused, or waited long to be ordered, in the last few seconds.
     pub is_overloaded: bool,
     /// f.
@@ -30,6 +32,17 @@ pub struct Progress {
     pub expected_worker_count: u16,
     /// The latest demotions and restorations, oldest first.
     pub demotion_events: Vec<DemotionEvent>,
+}
+
+impl Progress {
+    /// Explains an [`Self::unconfirmed_epoch`], with the remedy.
+    pub fn describe_unconfirmed_epoch(epoch: u64) -> String {
+        format!(
+            "no block arrives, and a peer reports the newer epoch {epoch}, which fewer than f + 1 \
+             known members confirm; if replicas were replaced, restart this one with the newest \
+             cluster.toml"
+        )
+    }
 }
 
 impl ReplicaStatus {

@@ -27,6 +27,9 @@ pub struct Rules {
     pub running_time: Timestamp,
     /// The running time by which all idempotency keys of [`Revision::R1`] have expired.
     pub legacy_key_expiry: Timestamp,
+    /// The running time by which all idempotency keys from before [`Revision::R3`], which are in no
+    /// key index, have expired.
+    pub unindexed_key_expiry: Timestamp,
     /// Requests with an idempotency key that a client may send per retention and unit of its weight.
     pub key_quota_per_weight: u32,
     /// The version of the service's logic under which the next request executes.
@@ -105,6 +108,7 @@ impl Rules {
         revision: Revision::R0,
         running_time: Timestamp(0),
         legacy_key_expiry: Timestamp(0),
+        unindexed_key_expiry: Timestamp(0),
         key_quota_per_weight: 100 * IDEMPOTENCY_KEY_RETENTION.as_secs() as u32,
         logic_version: LogicVersion::UNVERSIONED,
         checkpoint_interval_bytes: 32 << 20,
@@ -147,6 +151,12 @@ impl Rules {
         if self.revision >= Revision::R2 { self.running_time } else { block_time }
     }
 
+    /// Returns the running time by which every idempotency key that exists now has expired.
+    pub fn compute_key_expiry(&self) -> Timestamp {
+        // A table rounds an expiry up to the next minute.
+        self.running_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_mins(1)
+    }
+
     /// Returns the running time of a request of the current revision in a state with `clients`.
     pub fn compute_upgraded_running_time<'a>(
         &self,
@@ -180,6 +190,7 @@ impl Rules {
         }
         if self.revision >= Revision::R3 {
             self.key_quota_per_weight.serialize(writer)?;
+            self.unindexed_key_expiry.serialize(writer)?;
         }
         Ok(())
     }
@@ -211,6 +222,7 @@ impl Rules {
         }
         if revision >= Revision::R3 {
             rules.key_quota_per_weight = u32::deserialize_reader(reader)?;
+            rules.unindexed_key_expiry = Timestamp::deserialize_reader(reader)?;
         }
         Ok(rules)
     }

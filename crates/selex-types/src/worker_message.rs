@@ -21,9 +21,11 @@ pub struct WorkerInfo {
     /// `host:port` at which the worker serves fetches.
     pub address: String,
     pub thread_count: u16,
-    /// Signs the other fields and the worker's replica with `key`. Without it, a faulty replica could
+    /// Signs the fields above and the worker's replica with `key`. Without it, a faulty replica could
     /// claim correct workers, and have its own fetches charged to them or theirs to itself.
     pub proof: Signature,
+    /// The newest version that the worker's build implements. Only its own coordinator uses it.
+    pub max_logic_version: LogicVersion,
 }
 
 #[derive(BorshSerialize)]
@@ -45,6 +47,7 @@ impl WorkerInfo {
         worker: WorkerAddress,
         address: &str,
         thread_count: u16,
+        max_logic_version: LogicVersion,
     ) -> Self {
         let proof = key.sign(cluster, WorkerStatement { worker, address, thread_count }).signature;
         Self {
@@ -53,6 +56,7 @@ impl WorkerInfo {
             address: address.into(),
             thread_count,
             proof,
+            max_logic_version,
         }
     }
 

@@ -157,6 +157,16 @@ pub enum MarginError {
          use another portfolio"
     )]
     RetentionFull(Name),
+    #[error(
+        "trade {0} may be booked already: a restore less than 24 hours ago omitted the portfolio's \
+         trade identifiers; check the history, and book a new trade in another portfolio"
+    )]
+    LostTradeTable(Name),
+    #[error(
+        "order {0} may be filled already: a recent restore omitted the portfolio's order identifiers; \
+         use another portfolio"
+    )]
+    LostOrderTable(Name),
     #[error("portfolio {0} has {MAX_RESERVATION_COUNT} reservations; release one")]
     TooManyReservations(Name),
     #[error("the trade was cleared between two portfolios; counterparty must name the other one")]

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use selex_service::{Digest, ObjectId, ObjectView, RetentionTable, TableFull, Timestamp};
+use selex_service::{
+    Digest, ObjectId, ObjectView, RetentionTable, TableFull, TableLoss, Timestamp,
+};
 
 use crate::limits::MAX_RESERVATION_MS;
 use crate::risk::Reservation;
@@ -13,6 +15,11 @@ use crate::{MarginError, Name};
 pub(crate) const ORDER_PREFIX: [u8; 2] = [0; 2];
 /// A growing table needs one retention per key, so it is that of the longest reservation.
 const RETENTION: Duration = Duration::from_millis(MAX_RESERVATION_MS as u64);
+
+/// Returns whether a restore has omitted a part of `table` whose orders may not have expired.
+pub(crate) fn has_lost_orders(table: &ObjectView, now: Timestamp) -> bool {
+    TableLoss::iter_losses(table).any(|loss| now <= loss.time + RETENTION)
+}
 
 /// The digest of a portfolio's object and an order's identifier.
 #[derive(Clone, Copy)]

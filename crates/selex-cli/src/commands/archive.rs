@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use selex_operations::{Archive, Archiver, ArchiverMonitor, OperationError};
+use selex_operations::{Archive, Archiver, ArchiverMonitor, Attachment, OperationError};
 use selex_types::Sequence;
 
 use crate::connection::AdministratorArguments;
@@ -47,10 +47,14 @@ pub fn run_command(
             output.display()
         );
         follow_history(archiver, &monitor, until_sequence.unwrap_or(Sequence(u64::MAX))).await?;
-        if !cluster.acknowledge_archive(Some(archiver.sequence())).await {
-            eprintln!(
+        match cluster.attach_archive(archiver.get_range()).await {
+            Attachment::Confirmed => {}
+            Attachment::WaitingForOtherArchive { sequence } => {
+                eprintln!("warning: {}", describe_other_archive(sequence));
+            }
+            Attachment::Unconfirmed => eprintln!(
                 "warning: fewer than 2f + 1 replicas confirmed that they keep the later records"
-            );
+            ),
         }
         Ok(())
     })?;
@@ -71,8 +75,15 @@ pub fn run_command(
     Ok(())
 }
 
+fn describe_other_archive(sequence: Sequence) -> String {
+    format!(
+        "another archive ends at request {sequence}, before this one begins, and the replicas keep \
+         all later records for it; continue that one, or run `archive --detach` to abandon it"
+    )
+}
+
 async fn detach_archiver(administrator: &AdministratorArguments) -> anyhow::Result<()> {
-    let is_confirmed = administrator.connect()?.acknowledge_archive(None).await;
+    let is_confirmed = administrator.connect()?.detach_archive().await?;
     anyhow::ensure!(
         is_confirmed,
         "fewer than 2f + 1 replicas confirmed; check the cluster and the key"
@@ -86,9 +97,15 @@ async fn follow_history(
     monitor: &ArchiverMonitor,
     until_sequence: Sequence,
 ) -> anyhow::Result<()> {
+    let mut reported_sequence = None;
     while archiver.sequence() < until_sequence {
         let result = archiver.archive_records().await;
         monitor.record_step(&result, archiver.sequence());
+        if let Attachment::WaitingForOtherArchive { sequence } = archiver.attachment()
+            && reported_sequence.replace(sequence) != Some(sequence)
+        {
+            queue_warning(format_args!("{}", describe_other_archive(sequence)));
+        }
         match result {
             Ok(true) => continue,
             Ok(false) => {}

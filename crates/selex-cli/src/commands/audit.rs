@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use selex_operations::{ReplayOptions, format_objects};
 use selex_service::ServiceFactory;
 
-use super::recovery::{SourceArgument, replay_archive};
+use super::recovery::{SourceArgument, describe_outcomes, replay_archive};
 use crate::output::print_line;
 use crate::progress::Progress;
 
@@ -44,7 +44,7 @@ pub fn run_command(
         ))?;
     }
     let Some(backup) = backup else { return Ok(()) };
-    let backup = source.open_backup(&backup)?;
+    let backup = archive.open_backup(&backup)?;
     let lost_objects = backup.read_objects(|_, _| Ok(()))?;
     if !lost_objects.is_empty() {
         eprintln!("warning: the backup lacks the lost objects {}", format_objects(&lost_objects));
@@ -53,7 +53,8 @@ pub fn run_command(
     let scratch_directory = &scratch_directory.unwrap_or_else(std::env::temp_dir);
     let options =
         ReplayOptions { archive, until_sequence: None, create_service, scratch_directory };
-    let count = replay_archive(backup, &options)?.get_executed_count();
-    println!("Executed {count} requests after request {start} again; every outcome matches.");
+    let state = replay_archive(backup, &options)?;
+    let (count, outcomes) = (state.get_executed_count(), describe_outcomes(&state));
+    println!("Executed {count} requests after request {start} again; {outcomes}.");
     Ok(())
 }

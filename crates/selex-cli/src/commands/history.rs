@@ -70,13 +70,20 @@ pub fn run_command<A: Application>(arguments: Arguments<A>) -> anyhow::Result<()
     let service = A::SERVICE(&archive.parameters().service).map_err(anyhow::Error::msg)?;
     let client = client.map(|client| find_client(&client, &source)).transpose()?;
     let (base, end) = (archive.base_sequence(), archive.last_sequence());
-    let first = sequence.or(from_sequence).map_or(base.next(), |first| first.max(Sequence(1)));
-    let last = sequence.or(until_sequence).unwrap_or(end);
-    anyhow::ensure!(
-        first > base && last <= end,
-        "the archive has the requests from {} to {end}, and not all from {first} to {last}",
-        base.next()
-    );
+    let first = sequence.or(from_sequence.map(|first| first.max(Sequence(1))));
+    let last = sequence.or(until_sequence);
+    for bound in first.into_iter().chain(last) {
+        anyhow::ensure!(base < end, "the archive has no requests; it starts after request {base}");
+        anyhow::ensure!(
+            (base.next()..=end).contains(&bound),
+            "the archive has the requests from {} to {end}, and not request {bound}",
+            base.next()
+        );
+    }
+    if let Some((first, last)) = first.zip(last) {
+        anyhow::ensure!(first <= last, "--from-sequence {first} is after --until-sequence {last}");
+    }
+    let (first, last) = (first.unwrap_or(base.next()), last.unwrap_or(end));
     let mut output = BufWriter::new(io::stdout().lock());
     let result = archive.read_records(Sequence(first.0 - 1), last, |_, record| {
         if client.is_none_or(|client| record.caller.client == client)

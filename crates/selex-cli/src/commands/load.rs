@@ -56,12 +56,19 @@ pub fn run_command<A: Application>(
         )
         .map(|loader| loader.expect_state_digest(state_digest))
     };
+    let clients = genesis.clients.into_iter().map(|client| (client.id, client.into_record()));
     let root = if let Some(path) = backup {
-        let backup = recovery.source.open_backup(&path)?;
+        let (backup, archive) = recovery.open_sources(&path)?;
         // Release 0.1 did not record the sequence of a restored cluster.
         let until_sequence =
             Some(genesis.sequence).filter(|&last| last > Sequence(0) || recovery.archive.is_some());
-        let state = recovery.recover_state(backup, until_sequence, A::SERVICE, directory.path())?;
+        let state = recovery.recover_state(
+            backup,
+            archive.as_ref(),
+            until_sequence,
+            A::SERVICE,
+            directory.path(),
+        )?;
         let actual = state.get_sequence();
         ensure!(
             until_sequence.is_none_or(|expected| expected == actual),
@@ -70,7 +77,9 @@ pub fn run_command<A: Application>(
             genesis.sequence
         );
         let (progress, policy) = (Progress::new("objects"), recovery.get_lost_object_policy());
-        load_state(&state, open_loader()?, policy, |done, total| progress.set_counts(done, total))?
+        load_state(&state, clients, open_loader()?, policy, |done, total| {
+            progress.set_counts(done, total)
+        })?
     } else {
         ensure!(
             genesis.sequence == Sequence(0) && recovery.archive.is_none(),
@@ -85,7 +94,6 @@ pub fn run_command<A: Application>(
                 generate_state(&loader, &*A::GENERATOR(&parameters)?)?
             }
         }
-        let clients = genesis.clients.into_iter().map(|client| (client.id, client.into_record()));
         loader.finish(Sequence(0), clients)?
     };
     println!("Loaded {process} in {:.1?}.", started_at.elapsed());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use selex_client::ClusterStatus;
 use selex_config::ADMINISTRATOR_NAME;
-use selex_types::{AdminCommand, LogicVersion};
+use selex_types::{AdminCommand, LogicVersion, ReplicaStatus};
 
 use crate::connection::{CallerArguments, ClusterArgument, Connection};
 use crate::output::print_line;
@@ -74,15 +74,53 @@ fn check_support(
     version: LogicVersion,
     allowed_count: usize,
 ) -> anyhow::Result<()> {
-    let lacking = status.replicas.iter().filter(|report| {
-        report.status.as_ref().is_none_or(|status| status.max_logic_version < version)
+    let causes = status.replicas.iter().filter_map(|report| {
+        Some(format!(
+            "replica {} {}",
+            report.replica,
+            find_obstacle(report.status.as_ref(), version)?
+        ))
     });
-    let lacking: Vec<u8> = lacking.map(|report| report.replica.0).collect();
+    let causes: Vec<_> = causes.collect();
     ensure!(
-        lacking.len() <= allowed_count,
-        "replicas {lacking:?} do not report that they implement logic version {version}; upgrade \
-         them first. With --force, up to {} may lack it, and stop until they are upgraded",
+        causes.len() <= allowed_count,
+        "not all replicas report that they implement logic version {version}: {}. With --force, up \
+         to {} may lack it, and stop until they are upgraded",
+        causes.join("; "),
         status.max_fault_count
     );
     Ok(())
+}
+
+fn find_obstacle(status: Option<&ReplicaStatus>, version: LogicVersion) -> Option<&'static str> {
+    let Some(status) = status else { return Some("is unreachable") };
+    if status.max_logic_version >= version {
+        None
+    } else if status.worker_count < status.progress.expected_worker_count {
+        Some("has a worker that is not connected")
+    } else {
+        Some("needs an upgrade of its coordinator or a worker")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_names_the_cause_for_each_replica() {
+        let reports = [(2, 1), (1, 0), (1, 1), (2, 1)].map(|(version, worker_count)| {
+            let max_logic_version = LogicVersion(version);
+            let mut status =
+                ReplicaStatus { max_logic_version, worker_count, ..Default::default() };
+            status.progress.expected_worker_count = 1;
+            Ok(status)
+        });
+        let mut status = ClusterStatus::compare_reports(reports.into());
+        status.replicas[0].status = None;
+        let message = check_support(&status, LogicVersion(2), 0).unwrap_err().to_string();
+        let expected = "replica 0 is unreachable; replica 1 has a worker that is not connected; \
+                        replica 2 needs an upgrade of its coordinator or a worker. With";
+        assert!(message.contains(expected), "{message}");
+    }
 }

@@ -22,7 +22,7 @@ impl SourceArgument {
         self.source_cluster.as_ref().map(ClusterDirectory::new)
     }
 
-    pub fn open_backup(&self, path: &Path) -> anyhow::Result<Backup> {
+    fn open_backup(&self, path: &Path) -> anyhow::Result<Backup> {
         Ok(Backup::open(path, self.load_cluster()?.as_ref())?)
     }
 
@@ -52,17 +52,26 @@ pub struct RecoveryArguments {
 }
 
 impl RecoveryArguments {
+    /// Opens the backup in `path`, and the archive if one is given.
+    pub fn open_sources(&self, path: &Path) -> anyhow::Result<(Backup, Option<Archive>)> {
+        let Some(archive) = &self.archive else {
+            return Ok((self.source.open_backup(path)?, None));
+        };
+        let archive = self.source.open_archive(archive)?;
+        Ok((archive.open_backup(path)?, Some(archive)))
+    }
+
     /// Returns the state for the cluster in `cluster_path`.
     pub fn recover_state(
         &self,
         backup: Backup,
+        archive: Option<&Archive>,
         until_sequence: Option<Sequence>,
         create_service: ServiceFactory,
         cluster_path: &Path,
     ) -> anyhow::Result<RecoveredState> {
-        let Some(path) = &self.archive else { return Ok(RecoveredState::from_backup(backup)?) };
-        let (archive, cluster_path) =
-            (&self.source.open_archive(path)?, std::path::absolute(cluster_path)?);
+        let Some(archive) = archive else { return Ok(RecoveredState::from_backup(backup)?) };
+        let cluster_path = std::path::absolute(cluster_path)?;
         let parent = cluster_path.ancestors().skip(1).find(|path| path.is_dir());
         let scratch_directory =
             self.scratch_directory.as_deref().or(parent).unwrap_or(&cluster_path);
@@ -83,4 +92,13 @@ pub fn replay_archive(backup: Backup, options: &ReplayOptions) -> anyhow::Result
     Ok(RecoveredState::replay_archive(backup, options, |done, total| {
         progress.set_counts(done, total)
     })?)
+}
+
+/// Says which outcomes a replay has checked.
+pub fn describe_outcomes(state: &RecoveredState) -> String {
+    let sequences: Vec<_> = state.iter_unchecked_sequences().map(|sequence| sequence.0).collect();
+    if sequences.is_empty() {
+        return "every outcome matches".into();
+    }
+    format!("requests {sequences:?} need an object that the backup lacks, and all others match")
 }

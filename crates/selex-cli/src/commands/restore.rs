@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 
-use selex_operations::restore_cluster;
+use selex_operations::{LaterCommands, OmittedObject, RestoredClients, restore_cluster};
 use selex_replica::StagingDirectory;
 use selex_types::{FeedPosition, Sequence};
 
-use super::recovery::RecoveryArguments;
+use super::recovery::{RecoveryArguments, describe_outcomes};
 use crate::Application;
 use crate::connection::ClusterArgument;
+use crate::output::escape_invisible_characters;
 use crate::progress::Progress;
 use crate::topology::{TopologyArguments, print_next_steps};
 
@@ -24,22 +25,40 @@ pub struct Arguments {
     /// The last request to apply [default: the last in the archive]
     #[arg(long, value_name = "SEQUENCE", requires = "archive")]
     until_sequence: Option<Sequence>,
+    /// Also undo the revocations and the changes of keys and roles after --until-sequence
+    #[arg(long, requires = "until_sequence")]
+    omit_later_access_changes: bool,
     #[command(flatten)]
     topology: TopologyArguments,
 }
 
 pub fn run_command<A: Application>(
-    Arguments { backup, cluster, recovery, until_sequence, topology }: Arguments,
+    Arguments { backup, cluster, recovery, until_sequence, omit_later_access_changes, topology }: Arguments,
 ) -> anyhow::Result<()> {
-    let (backup, topology) = (recovery.source.open_backup(&backup)?, topology.create_topology()?);
+    let ((backup, archive), topology) =
+        (recovery.open_sources(&backup)?, topology.create_topology()?);
     let (directory, key_source) = (cluster.get_directory(), recovery.source.get_directory());
     // An occupied directory must be reported before a replay that may take hours.
     drop(StagingDirectory::create(directory.path())?);
-    let state = recovery.recover_state(backup, until_sequence, A::SERVICE, directory.path())?;
+    let state = recovery.recover_state(
+        backup,
+        archive.as_ref(),
+        until_sequence,
+        A::SERVICE,
+        directory.path(),
+    )?;
+    let later = archive.map(|archive| LaterCommands::read(&archive, state.get_sequence()));
+    let (later, mut clients) = (later.unwrap_or_default(), RestoredClients::from_state(&state));
+    let kept_sequences = if omit_later_access_changes {
+        Vec::new()
+    } else {
+        clients.apply_access_changes(&later)?
+    };
     let (progress, policy) = (Progress::new("objects"), recovery.get_lost_object_policy());
     let report_progress = |done, total| progress.set_counts(done, total);
     let restored = restore_cluster(
         &state,
+        clients,
         directory.path(),
         &topology,
         key_source.as_ref(),
@@ -54,15 +73,53 @@ pub fn run_command<A: Application>(
     let load_command = if recovery.archive.is_some() {
         let last = state.get_sequence();
         let count = last.0 - sequence.0;
-        println!("Applied {count} archived requests, up to request {last}; every outcome matches.");
+        let outcomes = describe_outcomes(&state);
+        println!("Applied {count} archived requests, up to request {last}; {outcomes}.");
         "load --backup DIR --archive DIR"
     } else {
         println!("Later requests, including revocations, are not applied. --archive applies them.");
         "load --backup DIR"
     };
+    print_later_commands(&later, &kept_sequences)?;
+    for &omitted in &restored.omitted_objects {
+        println!("Omitted the lost {}.", describe_omission(omitted, A::OBJECT_NOUN));
+    }
+    for (path, cause) in &restored.skipped_key_files {
+        eprintln!("warning: {} is not copied: {cause}", path.display());
+    }
     println!("Clients keep their keys, and need the new {path}/cluster.toml.");
-    let position = FeedPosition::new(restored.load_cluster()?.id, state.get_sequence());
+    let position = FeedPosition::new(restored.directory.load_cluster()?.id, state.get_sequence());
     println!("Clients that follow changes undo any later ones, and resume at position {position}.");
     print_next_steps(A::NAME, &directory, &topology, load_command);
     Ok(())
+}
+
+fn print_later_commands(later: &LaterCommands, kept_sequences: &[Sequence]) -> anyhow::Result<()> {
+    for (sequence, command) in &later.commands {
+        let action = match kept_sequences.binary_search(sequence) {
+            Ok(_) => "Kept the revocation, key or roles of",
+            Err(_) => "Omitted",
+        };
+        let command = escape_invisible_characters(serde_json::to_string(command)?);
+        println!("{action} the later request {sequence}: {command}");
+    }
+    for error in &later.errors {
+        eprintln!("warning: later revocations may be missing: {error}");
+    }
+    Ok(())
+}
+
+fn describe_omission(OmittedObject { object, parent }: OmittedObject, noun: &str) -> String {
+    const CONSEQUENCE: &str = "until they expire, no request that may repeat one is executed";
+    match parent {
+        Some(parent) => format!(
+            "table {object}, with idempotency keys and retained identifiers of {noun} {parent}; {CONSEQUENCE}"
+        ),
+        None if object.is_key_table() => {
+            format!("table {object}, with idempotency keys of a client; {CONSEQUENCE}")
+        }
+        None if object.is_ordinary() => format!("{noun} {object}"),
+        None if object.is_shared() => format!("shared object {object}"),
+        None => format!("companion object {object}"),
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use comfy_table::{Table, presets};
 use selex_client::{ClusterStatus, ReplicaReport};
-use selex_types::ReplicaStatus;
+use selex_types::{Progress, ReplicaStatus};
 
 use crate::connection::{ClusterArgument, Connection};
 use crate::output::print_line;
@@ -63,6 +63,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
         print_line(error)?;
     }
     status.replicas.iter().filter_map(format_clock_warning).try_for_each(print_line)?;
+    status.replicas.iter().filter_map(format_epoch_warning).try_for_each(print_line)?;
     for event in &status.events[status.events.len().saturating_sub(PRINTED_EVENT_COUNT)..] {
         let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
         print_line(format_args!("{time:.0}  {event}"))?;
@@ -98,6 +99,12 @@ fn format_clock_warning(report: &ReplicaReport) -> Option<String> {
             report.replica
         )
     })
+}
+
+fn format_epoch_warning(report: &ReplicaReport) -> Option<String> {
+    let cause =
+        Progress::describe_unconfirmed_epoch(report.status.as_ref()?.progress.unconfirmed_epoch?);
+    Some(format!("WARNING: on replica {}, {cause}.", report.replica))
 }
 
 fn format_row(report: &ReplicaReport) -> Vec<String> {

@@ -5,19 +5,23 @@ use std::path::{Path, PathBuf};
 
 use selex_config::ClusterDirectory;
 use selex_filesystem::lock_directory;
-use selex_types::{CheckpointHeader, HistoryPosition, Sequence};
+use selex_types::{ArchivedRange, CheckpointHeader, HistoryPosition, Sequence};
 use tempfile::TempPath;
 
+use super::Attachment;
 use super::history_file::{
-    FORMAT, HistoryHeader, HistoryReader, get_file_path, list_files, list_history_files,
+    FORMAT, HistoryHeader, HistoryReader, get_file_path, list_history_files,
 };
 use crate::RemoteCluster;
 use crate::error::{OperationError, Result};
-use crate::file::ValueWriter;
+use crate::file::{ValueWriter, list_files};
 use crate::remote::{HistoryDownloader, NextCheckpoints, RecordSink};
 use crate::trust::{TrustAnchor, create_cluster_config, verify_trust};
 
 const TEMPORARY_EXTENSION: &str = "partial";
+/// After this many attempts without a certificate that the last file verifies, the cluster's current
+/// one is used. Replicas that joined under release 0.2 have none of earlier epochs.
+const MAX_CERTIFICATE_ATTEMPT_COUNT: u32 = 20;
 
 /// A file that is being written, and is removed unless it is published.
 struct PartialFile {
@@ -37,7 +41,11 @@ pub struct Archiver {
     directory: PathBuf,
     /// The locked directory.
     handle: File,
+    /// The last request before the first file.
+    base_sequence: Sequence,
     position: HistoryPosition,
+    attachment: Attachment,
+    certificate_attempt_count: u32,
     /// That of the last file. The cluster file may have a much later membership.
     anchor: TrustAnchor,
     downloader: HistoryDownloader,
@@ -53,14 +61,37 @@ impl Archiver {
         for path in list_files(directory, TEMPORARY_EXTENSION)? {
             fs::remove_file(&path).map_err(OperationError::from_io("remove", &path))?;
         }
-        let checkpoint = match list_history_files(directory)?.last() {
+        let paths = list_history_files(directory)?;
+        let checkpoint = match paths.last() {
             Some(path) => resume_archive(cluster, path)?,
             None => start_archive(cluster, directory, &handle).await?,
         };
         let position = HistoryPosition::from_manifest(&checkpoint.manifest);
         let anchor = TrustAnchor::from_checkpoint(cluster.id(), &checkpoint);
         let (cluster, downloader) = (cluster.clone(), HistoryDownloader::new(cluster));
-        Ok(Self { cluster, directory: directory.into(), handle, position, anchor, downloader })
+        let first_reader = paths.iter().find_map(|path| HistoryReader::open(path).ok());
+        let base_sequence = first_reader.map_or(position, |reader| reader.header.base).sequence;
+        Ok(Self {
+            cluster,
+            directory: directory.into(),
+            handle,
+            base_sequence,
+            position,
+            attachment: Attachment::Unconfirmed,
+            certificate_attempt_count: 0,
+            anchor,
+            downloader,
+        })
+    }
+
+    /// The requests that are durably archived.
+    pub fn get_range(&self) -> ArchivedRange {
+        ArchivedRange { base: self.base_sequence, last: self.sequence() }
+    }
+
+    /// What the replicas said during the latest [`Self::archive_records`].
+    pub fn attachment(&self) -> Attachment {
+        self.attachment
     }
 
     /// The last request that is durably archived.
@@ -76,11 +107,25 @@ impl Archiver {
     /// [`OperationError::HistoryDiscarded`] is a permanent gap.
     pub async fn archive_records(&mut self) -> Result<bool> {
         let base = self.position;
-        let (_, offers) = tokio::join!(
-            self.cluster.acknowledge_archive(Some(base.sequence)),
+        let (attachment, offers) = tokio::join!(
+            self.cluster.attach_archive(self.get_range()),
             self.downloader.collect_next_checkpoints(base.sequence),
         );
-        let Some(checkpoint) = self.select_checkpoint(offers?)? else { return Ok(false) };
+        self.attachment = attachment;
+        let checkpoint = match self.select_checkpoint(offers?) {
+            Err(error @ OperationError::CertificateUnavailable { .. }) => {
+                self.certificate_attempt_count += 1;
+                if self.certificate_attempt_count <= MAX_CERTIFICATE_ATTEMPT_COUNT {
+                    return Err(error);
+                }
+                // A correct replica has reached the lowest offer.
+                let recent = self.cluster.collect_offers().await?.headers.pop();
+                Some(recent.filter(|header| header.sequence() > base.sequence).ok_or(error)?)
+            }
+            result => result?,
+        };
+        self.certificate_attempt_count = 0;
+        let Some(checkpoint) = checkpoint else { return Ok(false) };
         self.cluster.adopt_membership(checkpoint.membership());
         let header = HistoryHeader { base, checkpoint };
         let create_sink = || create_file(&self.directory, &header);

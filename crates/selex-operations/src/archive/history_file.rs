@@ -3,14 +3,13 @@
 //! The checkpoint certifies the running hash after the last record. Since the hash is a chain, that
 //! also authenticates every record and the base.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_types::{CheckpointHeader, HistoryPosition, HistoryRecord, Sequence};
 
 use crate::error::{OperationError, Result};
-use crate::file::ValueReader;
+use crate::file::{ValueReader, list_files};
 
 pub(super) const FORMAT: &str = "selex history 2";
 const EXTENSION: &str = "history";
@@ -40,16 +39,6 @@ pub(super) fn get_last_sequence(path: &Path) -> Result<Sequence> {
     sequence.ok_or_else(|| {
         OperationError::invalid_file(path, "its name is not a sequence number of 20 digits")
     })
-}
-
-/// Lists the files with `extension`, in order.
-pub(super) fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
-    let paths =
-        fs::read_dir(directory).and_then(|entries| entries.map(|e| Ok(e?.path())).collect());
-    let mut paths: Vec<PathBuf> = paths.map_err(OperationError::from_io("list", directory))?;
-    paths.retain(|path| path.extension() == Some(extension.as_ref()));
-    paths.sort();
-    Ok(paths)
 }
 
 pub(super) fn list_history_files(directory: &Path) -> Result<Vec<PathBuf>> {

@@ -1,10 +1,12 @@
 //! The archive: every ordered request with its outcome, in files that end at certified checkpoints.
 
 mod archiver;
+mod attachment;
 mod history_file;
 mod monitoring;
 mod reader;
 
 pub use archiver::Archiver;
+pub use attachment::Attachment;
 pub use monitoring::ArchiverMonitor;
 pub use reader::{Archive, AuditSummary};

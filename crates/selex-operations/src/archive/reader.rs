@@ -1,22 +1,28 @@
 //! Reads and verifies an archive without the cluster.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 
 use selex_config::ClusterConfig;
 use selex_types::{
-    ClusterId, Digest, Failure, HistoryPosition, HistoryRecord, Parameters, Sequence,
+    CheckpointHeader, ClusterId, Digest, Failure, HistoryPosition, HistoryRecord, Parameters,
+    Sequence, TrustError,
 };
 
 use super::history_file::{HistoryReader, get_last_sequence, list_history_files};
+use crate::Backup;
 use crate::error::{OperationError, Result};
 use crate::trust::{TrustAnchor, select_trusted_cluster};
 
 /// An archive's files, which are verified as they are read.
 ///
-/// The first file is verified against a trusted membership, and each later one against the
-/// membership of the file before it.
+/// Each certificate is verified against its own membership, which detects damage. Against forgery, a
+/// file is *authentic* if the trusted membership or that of an earlier authentic file has signed it,
+/// or if the running hash links it to a later file for which that holds.
 pub struct Archive {
-    trusted: ClusterConfig,
+    /// The trusted cluster file, or else the archive's own.
+    config: ClusterConfig,
+    is_config_trusted: bool,
     /// Each file with its last request, in order. There is at least one.
     files: Vec<(Sequence, PathBuf)>,
     base_sequence: Sequence,
@@ -41,7 +47,12 @@ pub struct AuditSummary {
 struct Cursor {
     anchor: TrustAnchor,
     position: Option<HistoryPosition>,
+    /// The index of the next file to verify.
+    next_index: usize,
 }
+
+/// The positions before and after a file's records.
+type FileRange = (HistoryPosition, HistoryPosition);
 
 impl Archive {
     /// Lists the archive in `directory`. It will be verified against `trusted`, or else against the
@@ -54,17 +65,29 @@ impl Archive {
             return Err(OperationError::invalid_file(directory, "it has no history files"));
         };
         let base_sequence = HistoryReader::open(first_path)?.header.base.sequence;
-        Ok(Self { trusted: select_trusted_cluster(directory, trusted)?, files, base_sequence })
+        let config = select_trusted_cluster(directory, trusted)?;
+        Ok(Self { config, is_config_trusted: trusted.is_some(), files, base_sequence })
+    }
+
+    /// Like [`Backup::open`], but it also trusts the memberships to which the archive leads.
+    pub fn open_backup(&self, directory: &Path) -> Result<Backup> {
+        if !self.is_config_trusted {
+            return Backup::open(directory, None);
+        }
+        Backup::open_with_anchor(directory, Some(&self.config), |_, header| {
+            let index = self.find_file_after(header.sequence());
+            self.find_anchor(header, index + 1)
+        })
     }
 
     /// The cluster that wrote the archive.
     pub fn cluster(&self) -> ClusterId {
-        self.trusted.id
+        self.config.id
     }
 
     /// That cluster's parameters.
     pub fn parameters(&self) -> &Parameters {
-        &self.trusted.parameters
+        &self.config.parameters
     }
 
     /// The last request before the archive.
@@ -80,18 +103,19 @@ impl Archive {
     /// Verifies every certificate and record, and that each file continues the one before it.
     /// `report_progress` receives the files done and their total.
     pub fn audit_files(&self, mut report_progress: impl FnMut(u64, u64)) -> Result<AuditSummary> {
-        let mut cursor = Cursor { anchor: TrustAnchor::from_config(&self.trusted), position: None };
+        let anchor = TrustAnchor::from_config(&self.config);
+        let mut cursor = Cursor { anchor, position: None, next_index: 0 };
         let mut imposed_failures = Vec::new();
-        for (done_count, (_, path)) in (1..).zip(&self.files) {
-            self.verify_file(path, &mut cursor, |record| {
+        while cursor.next_index < self.files.len() {
+            self.authenticate_files(&mut cursor, |record| {
                 let failure = record.outcome.result.err().filter(Failure::is_imposed);
                 imposed_failures.extend(failure.map(|failure| (record.sequence, failure)));
             })?;
-            report_progress(done_count, self.files.len() as u64);
+            report_progress(cursor.next_index as u64, self.files.len() as u64);
         }
         let end = cursor.position.expect("an archive has a file");
         Ok(AuditSummary {
-            cluster: self.trusted.id,
+            cluster: self.config.id,
             base_sequence: self.base_sequence,
             last_sequence: end.sequence,
             history_digest: end.digest,
@@ -109,15 +133,17 @@ impl Archive {
         through: Sequence,
         mut handle_record: impl FnMut(HistoryPosition, HistoryRecord) -> Result<(), E>,
     ) -> Result<(), E> {
-        let first_index = self.files.partition_point(|&(last, _)| last <= after);
+        let first_index = self.find_file_after(after);
         if first_index == self.files.len() || after >= through {
             return Ok(());
         }
-        let mut cursor = Cursor { anchor: self.find_anchor(first_index)?, position: None };
-        for (last, path) in &self.files[first_index..] {
-            let is_first = cursor.position.is_none();
-            let (base, end) = self.verify_file(path, &mut cursor, drop)?;
-            if is_first && base.sequence > after {
+        let (mut cursor, mut ranges) = (self.create_cursor(first_index)?, VecDeque::new());
+        for (index, (last, path)) in self.files.iter().enumerate().skip(first_index) {
+            if ranges.is_empty() {
+                ranges = self.authenticate_files(&mut cursor, drop)?;
+            }
+            let (base, end) = ranges.pop_front().expect("at least one file was verified");
+            if index == first_index && base.sequence > after {
                 return Err(create_gap_error(after, base.sequence, path).into());
             }
             // Reading twice keeps a file of any size out of memory. The hash covers this pass too.
@@ -141,15 +167,105 @@ impl Archive {
         Ok(())
     }
 
-    /// Returns the positions before and after the file's records.
+    /// Returns what `select_record` makes of the verified records after `after`, and why any files
+    /// were skipped or are missing.
+    pub(crate) fn collect_intact_records<T>(
+        &self,
+        mut after: Sequence,
+        select_record: impl Fn(HistoryRecord) -> Option<T>,
+    ) -> (Vec<T>, Vec<OperationError>) {
+        let (mut items, mut errors) = (Vec::new(), Vec::new());
+        let (mut index, mut previous_cursor) = (self.find_file_after(after), None);
+        while let Some((_, path)) = self.files.get(index) {
+            let verified_count = items.len();
+            let cursor = previous_cursor.take().map_or_else(|| self.create_cursor(index), Ok);
+            index += 1;
+            let result = cursor.and_then(|cursor| {
+                // A gap before a file must not make it invalid.
+                let cursor = previous_cursor.insert(Cursor { position: None, ..cursor });
+                let result = self.authenticate_files(cursor, |record| {
+                    if record.sequence > after {
+                        items.extend(select_record(record));
+                    }
+                });
+                index = cursor.next_index;
+                result
+            });
+            match result.map(|ranges| ranges[0].0.sequence) {
+                Ok(base) if base > after => errors.push(create_gap_error(after, base, path)),
+                Ok(_) => {}
+                Err(error) => {
+                    items.truncate(verified_count);
+                    errors.push(error);
+                }
+            }
+            after = self.files[index - 1].0;
+        }
+        (items, errors)
+    }
+
+    /// Returns the index of the first file that ends after `sequence`.
+    fn find_file_after(&self, sequence: Sequence) -> usize {
+        self.files.partition_point(|&(last, _)| last <= sequence)
+    }
+
+    fn create_cursor(&self, index: usize) -> Result<Cursor> {
+        let target = HistoryReader::open(&self.files[index].1)?.header.checkpoint;
+        let file_count = if self.is_config_trusted { index } else { 0 };
+        Ok(Cursor {
+            anchor: self.find_anchor(&target, file_count),
+            position: None,
+            next_index: index,
+        })
+    }
+
+    /// Verifies the next file, and as many later ones as it takes to make all of them authentic.
+    fn authenticate_files(
+        &self,
+        cursor: &mut Cursor,
+        mut inspect_record: impl FnMut(HistoryRecord),
+    ) -> Result<VecDeque<FileRange>> {
+        let (mut ranges, mut first_error) = (VecDeque::new(), None);
+        for (_, path) in &self.files[cursor.next_index..] {
+            cursor.next_index += 1;
+            let (range, checkpoint) = self.verify_file(path, cursor, &mut inspect_record)?;
+            ranges.push_back(range);
+            let Err(cause) = self.verify_signers(&cursor.anchor, &checkpoint) else {
+                cursor.anchor = TrustAnchor::from_checkpoint(self.config.id, &checkpoint);
+                return Ok(ranges);
+            };
+            first_error.get_or_insert(OperationError::UntrustedFile { path: path.clone(), cause });
+        }
+        Err(first_error.expect("the cursor is before the last file"))
+    }
+
+    fn verify_signers(
+        &self,
+        anchor: &TrustAnchor,
+        header: &CheckpointHeader,
+    ) -> Result<(), TrustError> {
+        if !self.is_config_trusted {
+            return Ok(());
+        }
+        match anchor.verify_checkpoint(header) {
+            Err(_) if self.config.membership.epoch > anchor.epoch() => {
+                TrustAnchor::from_config(&self.config).verify_checkpoint(header)
+            }
+            result => result,
+        }
+    }
+
+    /// Checks that the file is intact, and that it continues the one before it.
     fn verify_file(
         &self,
         path: &Path,
         cursor: &mut Cursor,
         mut inspect_record: impl FnMut(HistoryRecord),
-    ) -> Result<(HistoryPosition, HistoryPosition)> {
+    ) -> Result<(FileRange, CheckpointHeader)> {
         let mut reader = HistoryReader::open(path)?;
-        let result = cursor.anchor.verify_checkpoint(&reader.header.checkpoint);
+        let checkpoint = &reader.header.checkpoint;
+        let result =
+            TrustAnchor::from_checkpoint(self.config.id, checkpoint).verify_checkpoint(checkpoint);
         result.map_err(|error| OperationError::invalid_file(path, error))?;
         while let Some(record) = reader.read_record()? {
             inspect_record(record);
@@ -166,25 +282,22 @@ impl Archive {
             }
             _ => {}
         }
-        cursor.anchor = TrustAnchor::from_checkpoint(self.trusted.id, &reader.header.checkpoint);
-        Ok((base, end))
+        Ok(((base, end), reader.header.checkpoint))
     }
 
-    /// Returns an anchor with which to verify the file at `index`. Earlier files are needed only
-    /// if it is more than f replacements away from the trusted one.
-    fn find_anchor(&self, index: usize) -> Result<TrustAnchor> {
-        let mut anchor = TrustAnchor::from_config(&self.trusted);
-        let target = HistoryReader::open(&self.files[index].1)?.header.checkpoint;
-        if anchor.verify_checkpoint(&target).is_ok() {
-            return Ok(anchor);
+    /// Follows the memberships of the first `file_count` files until one verifies `target`.
+    fn find_anchor(&self, target: &CheckpointHeader, file_count: usize) -> TrustAnchor {
+        let mut anchor = TrustAnchor::from_config(&self.config);
+        let readers =
+            self.files.iter().take(file_count).flat_map(|(_, path)| HistoryReader::open(path));
+        let mut checkpoints = readers.map(|reader| reader.header.checkpoint);
+        while anchor.verify_checkpoint(target).is_err()
+            && let Some(next) = checkpoints
+                .find(|next| anchor.is_older_than(next) && anchor.verify_checkpoint(next).is_ok())
+        {
+            anchor = TrustAnchor::from_checkpoint(self.config.id, &next);
         }
-        for reader in self.files[..index].iter().flat_map(|(_, path)| HistoryReader::open(path)) {
-            let checkpoint = reader.header.checkpoint;
-            if anchor.is_older_than(&checkpoint) && anchor.verify_checkpoint(&checkpoint).is_ok() {
-                anchor = TrustAnchor::from_checkpoint(self.trusted.id, &checkpoint);
-            }
-        }
-        Ok(anchor)
+        anchor
     }
 }
 

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use selex_types::limits::{MAX_PAYLOAD_BYTES, MAX_REPLY_BYTES};
 use selex_types::{
     CheckpointHeader, HistoryPosition, HistoryRecord, Query, QueryResponse, ReplicaId, Sequence,
@@ -94,25 +92,6 @@ impl RemoteCluster {
             }
         }
         Ok(())
-    }
-
-    /// Tells the replicas that an archive has the records through `archived`, or with `None` that no
-    /// archiver will fetch further records. Returns whether 2f + 1 have confirmed it.
-    pub async fn acknowledge_archive(&self, archived: Option<Sequence>) -> bool {
-        let quorums = self.get_quorums();
-        // The tasks outlive this call, so that the query also reaches the slower replicas.
-        let send_query = |replica| {
-            let (cluster, query) = (self.clone(), Query::AcknowledgeArchive(archived));
-            tokio::spawn(async move { cluster.send_query(replica, query).await })
-        };
-        let responses: FuturesUnordered<_> = quorums.all().iter().map(send_query).collect();
-        let confirmations = responses.filter(|response| {
-            std::future::ready(matches!(response, Ok(Some(QueryResponse::ArchiveAcknowledged))))
-        });
-        // A detachment is not repeated, so it waits for every replica that responds.
-        let awaited_count =
-            if archived.is_some() { quorums.strong() } else { quorums.replica_count };
-        confirmations.take(awaited_count).count().await >= quorums.strong()
     }
 }
 

@@ -7,10 +7,10 @@ use selex_operations::{
     Archive, Archiver, Backup, LostObjectPolicy, OperationError, RecoveredState, ReplayOptions,
 };
 use selex_service::ServiceFactory;
-use selex_types::{Failure, RequestBody, RequestTerms, Sequence};
+use selex_types::{Failure, ObjectId, RequestBody, RequestTerms, Sequence};
 use tempfile::{TempDir, tempdir};
 
-use crate::backup::{restore_genesis, run_backup};
+use crate::backup::{restore_genesis, restore_state, run_backup};
 use crate::flip_bit;
 use crate::ledger::AppendService;
 use crate::mock_cluster::{Behavior, FAULTY_BEHAVIORS, MockCluster};
@@ -256,4 +256,104 @@ async fn lost_outcome_is_listed_by_an_audit_and_rebuilt_by_a_restore() {
     let genesis = restore_genesis(&state, &scratch.path().join("new"), LostObjectPolicy::Refuse);
     let entry = genesis.iter_objects().find(|entry| entry.version == sequence).unwrap();
     assert_eq!(entry.digest, cluster.lock_state().ledger.versions[&entry.key()].digest());
+}
+
+#[tokio::test]
+async fn archive_and_backup_verify_under_the_first_and_the_last_membership_and_after_pruning() {
+    let cluster = MockCluster::start(Behavior::Correct).await;
+    let [directory, backup] = [(); 2].map(|()| tempdir().unwrap());
+    let first_config = cluster.get_config();
+    for index in 0..10 {
+        archive_requests(&cluster, directory.path(), 5).await;
+        cluster.replace_replica(index).await;
+    }
+    archive_requests(&cluster, directory.path(), 5).await;
+    run_backup(&cluster.connect(), backup.path()).await.unwrap();
+    for config in [&first_config, &cluster.get_config()] {
+        let archive = Archive::open(directory.path(), Some(config)).unwrap();
+        assert_eq!(archive.audit_files(|_, _| ()).unwrap().last_sequence, Sequence(105));
+        assert_eq!(read_sequences(&archive, 54, 56).unwrap(), [55, 56]);
+        archive.open_backup(backup.path()).unwrap();
+    }
+
+    let mut other_config = MockCluster::start(Behavior::Correct).await.get_config();
+    other_config.id = first_config.id;
+    let archive = Archive::open(directory.path(), Some(&other_config)).unwrap();
+    let errors = [
+        archive.audit_files(|_, _| ()).err(),
+        read_sequences(&archive, 54, 56).err(),
+        archive.open_backup(backup.path()).err(),
+    ];
+    assert!(
+        errors.iter().all(|error| matches!(error, Some(OperationError::UntrustedFile { .. }))),
+        "{errors:?}"
+    );
+
+    (50..100).step_by(5).for_each(|last| fs::remove_file(get_file_path(&directory, last)).unwrap());
+    assert_eq!(get_audited_range(&directory).unwrap(), (95, 105));
+}
+
+fn read_sequences(archive: &Archive, after: u64, through: u64) -> Result<Vec<u64>, OperationError> {
+    let mut sequences = Vec::new();
+    archive.read_records(Sequence(after), Sequence(through), |_, record| {
+        sequences.push(record.sequence.0);
+        Ok::<_, OperationError>(())
+    })?;
+    Ok(sequences)
+}
+
+#[tokio::test]
+async fn archive_continues_if_no_replica_has_the_certificates_of_earlier_epochs() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    archive_requests(&cluster, directory.path(), 10).await;
+    for index in 0..10 {
+        cluster.replace_replica(index).await;
+    }
+    cluster.execute_requests(5);
+    let mut archiver = Archiver::open(&cluster.connect(), directory.path()).await.unwrap();
+    for _ in 0..30 {
+        drop(archiver.archive_records().await);
+    }
+    assert_eq!(get_audited_range(&directory).unwrap(), (50, 65));
+    let archive = Archive::open(directory.path(), Some(&cluster.get_config())).unwrap();
+    assert_eq!(read_sequences(&archive, 59, 61).unwrap(), [60, 61]);
+}
+
+#[tokio::test]
+async fn detachment_reaches_the_members_that_the_cluster_file_lacks() {
+    let cluster = MockCluster::start(Behavior::Correct).await;
+    let remote = cluster.connect();
+    for index in 6..10 {
+        cluster.replace_replica(index).await;
+    }
+    cluster.execute_requests(1);
+    assert!(remote.detach_archive().await.unwrap());
+}
+
+/// The object was found again after the backup, so the archive has requests that used its bytes.
+#[tokio::test]
+async fn restore_omits_what_was_computed_from_an_object_that_the_backup_lacks() {
+    let cluster = MockCluster::start(Behavior::Correct).await;
+    let [archive, backup, scratch] = [(); 3].map(|()| tempdir().unwrap());
+    let (lost, versions) = (ObjectId(8), cluster.lock_state().ledger.versions.clone());
+    cluster.lock_state().ledger.versions.retain(|key, _| key.object != lost);
+    run_backup(&cluster.connect(), backup.path()).await.unwrap();
+    cluster.lock_state().ledger.versions = versions;
+    archive_requests(&cluster, archive.path(), 200).await;
+
+    let options = ReplayOptions {
+        archive: &Archive::open(archive.path(), None).unwrap(),
+        until_sequence: None,
+        create_service: |_| Ok(Arc::new(AppendService { divergence: u64::MAX })),
+        scratch_directory: scratch.path(),
+    };
+    let (backup, path) = (Backup::open(backup.path(), None).unwrap(), scratch.path().join("new"));
+    let state = RecoveredState::replay_archive(backup, &options, |_, _| ()).unwrap();
+    assert!(state.iter_unchecked_sequences().count() > 0);
+    let result = restore_state(&state, &path, None, LostObjectPolicy::Refuse);
+    let Err(OperationError::IncompleteBackup { objects }) = result else { panic!("{result:?}") };
+    assert!(objects.contains(&lost) && (2..50).contains(&objects.len()), "{objects:?}");
+    let snapshot = cluster.lock_state().ledger.checkpoints.pop().unwrap().snapshot;
+    let expected = snapshot.iter_objects().filter(|entry| !objects.contains(&entry.object));
+    assert!(restore_genesis(&state, &path, LostObjectPolicy::Omit).iter_objects().eq(expected));
 }

@@ -232,6 +232,7 @@ impl MockState {
                     address,
                     thread_count: 1,
                     proof: selex_types::Signature([0; 64]),
+                    max_logic_version: selex_types::LogicVersion::INITIAL,
                 }])
             }
             _ if behavior == Behavior::Stalling => return None,
@@ -253,7 +254,9 @@ impl MockState {
                 QueryResponse::Sync(SyncResponse::Chunk { id, bytes: Some(bytes.into()) })
             }
             Query::History { first } => self.serve_history(behavior, first),
-            Query::AcknowledgeArchive(_) => QueryResponse::ArchiveAcknowledged,
+            Query::AcknowledgeArchive(range) => {
+                QueryResponse::ArchiveAcknowledged(range.map(|range| range.last))
+            }
             Query::Changes { .. }
             | Query::Status
             | Query::Membership

@@ -93,7 +93,14 @@ impl<'a> Replica<'a> {
         for worker in (0..WORKER_COUNT).map(WorkerId) {
             let key = workload::create_key("worker", u32::from(id.0) << 16 | u32::from(worker.0));
             let worker = selex_types::WorkerAddress { replica: id, worker };
-            let info = WorkerInfo::create_signed(CLUSTER, &key, worker, "", THREAD_COUNT);
+            let info = WorkerInfo::create_signed(
+                CLUSTER,
+                &key,
+                worker,
+                "",
+                THREAD_COUNT,
+                selex_types::LogicVersion::INITIAL,
+            );
             tracking.handle_input(get_time(0), Input::WorkerJoined(info));
         }
         let (worker_events, jobs, cpu_times, tracking_events) = Default::default();

@@ -92,6 +92,16 @@ impl Context {
         self.is_voting && self.is_caught_up
     }
 
+    /// Returns the newest logic version that the coordinator and all expected workers implement.
+    pub fn find_common_logic_version(&self) -> LogicVersion {
+        // The build of a worker that is not connected is unknown.
+        let in_force = self.state.control.rules.logic_version.max(LogicVersion::INITIAL);
+        let infos =
+            self.config.expected_workers.iter().map(|&worker| self.workers.get_info(worker));
+        let versions = infos.map(|info| info.map_or(in_force, |info| info.max_logic_version));
+        versions.fold(self.max_logic_version, Ord::min)
+    }
+
     /// Returns every replica but this one.
     pub fn get_peer_ids(&self) -> ReplicaSet {
         self.quorums.all().without(self.config.replica)

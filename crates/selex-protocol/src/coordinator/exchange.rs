@@ -134,6 +134,8 @@ pub(crate) struct Conditions {
     pub over_share_clients: Vec<ClientId>,
     /// No block has had this process's start nonce, so it would not know a new request as new.
     pub is_starting: bool,
+    /// See [`super::Context::find_common_logic_version`].
+    pub common_logic_version: selex_types::LogicVersion,
     /// Totals since the start.
     pub certified_count: u64,
     pub certification_wait_us: u64,

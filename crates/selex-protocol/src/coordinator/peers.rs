@@ -145,6 +145,11 @@ impl Peers {
         announcers.count() >= self.quorums.weak()
     }
 
+    /// Returns the highest epoch that any peer has announced to [`Self::record_membership`].
+    pub fn find_newest_epoch(&self) -> Option<u64> {
+        self.peers.iter().filter_map(|peer| Some(peer.membership.as_ref()?.epoch)).max()
+    }
+
     /// Charges the peer's budget for work worth `byte_count`, unless the budget is used up.
     pub fn charge_budget(
         &mut self,
@@ -168,7 +173,14 @@ mod tests {
 
     fn create_worker(replica: u8, id: u16) -> WorkerInfo {
         let worker = WorkerAddress { replica: ReplicaId(replica), worker: WorkerId(id) };
-        WorkerInfo::create_signed(CLUSTER, &SecretKey::generate(), worker, "host:1", 4)
+        WorkerInfo::create_signed(
+            CLUSTER,
+            &SecretKey::generate(),
+            worker,
+            "host:1",
+            4,
+            selex_types::LogicVersion::INITIAL,
+        )
     }
 
     #[test]

@@ -47,9 +47,9 @@ impl TrackingHalf {
             Query::HistoryCheckpoint { after } => {
                 self.history.serve_checkpoint(&mut self.outbox, requester, after)?
             }
-            Query::AcknowledgeArchive(sequence) => {
-                self.history.acknowledge_archive(sequence);
-                QueryResponse::ArchiveAcknowledged
+            Query::AcknowledgeArchive(range) => {
+                self.history.acknowledge_archive(range);
+                self.history.confirm_archived_sequence(requester)?
             }
         })
     }
@@ -94,7 +94,7 @@ impl TrackingHalf {
             started_at: self.context.started_at.block,
             epoch: self.context.config.membership.epoch,
             logic_version: self.context.state.control.rules.logic_version,
-            max_logic_version: self.context.max_logic_version,
+            max_logic_version: self.context.find_common_logic_version(),
             is_voting: self.context.is_voting,
             is_ready: self.context.is_ready(),
             progress: self.progress.get_progress(&self.context, self.tracker.get_log(), &scrub),

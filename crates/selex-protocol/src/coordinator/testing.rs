@@ -48,6 +48,7 @@ pub(super) fn create_context(worker_count: u16) -> Context {
             address: String::new(),
             thread_count: 2,
             proof: Signature([0; 64]),
+            max_logic_version: selex_types::LogicVersion::INITIAL,
         });
     }
     context.workers.assign_buckets(&context.state.placement);

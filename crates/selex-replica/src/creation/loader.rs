@@ -251,6 +251,7 @@ fn assign_buckets(
         address: String::new(),
         thread_count,
         proof: selex_types::Signature([0; 64]),
+        max_logic_version: selex_types::LogicVersion::INITIAL,
     };
     let workers: Vec<Vec<_>> =
         workers.iter().map(|workers| workers.iter().map(create_info).collect()).collect();

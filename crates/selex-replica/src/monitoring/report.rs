@@ -274,6 +274,8 @@ fn list_unready_reasons(status: &ReplicaStatus, connected_peer_count: usize) -> 
     if status.worker_count == 0 {
         reasons.push("no worker is connected".into());
     }
-    reasons.extend(status.progress.outage.map(|outage| outage.to_string()));
+    let cause =
+        status.progress.unconfirmed_epoch.map(selex_types::Progress::describe_unconfirmed_epoch);
+    reasons.extend(cause.or_else(|| status.progress.outage.map(|outage| outage.to_string())));
     reasons
 }

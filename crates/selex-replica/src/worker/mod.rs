@@ -98,6 +98,7 @@ impl WorkerDriver {
                 address,
                 &settings.address,
                 thread_count,
+                service.get_max_logic_version(),
             ),
             config: WorkerConfig {
                 address,

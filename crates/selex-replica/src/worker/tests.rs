@@ -206,7 +206,14 @@ async fn announced_worker_is_dialed_before_any_request() {
     let source = WorkerAddress { replica: ReplicaId(2), worker: WorkerId(0) };
     let address = listener.local_address().to_string();
     let mut directory = worker.directory.unwrap();
-    directory.workers.push(vec![WorkerInfo::create_signed(CLUSTER, &key, source, &address, 1)]);
+    directory.workers.push(vec![WorkerInfo::create_signed(
+        CLUSTER,
+        &key,
+        source,
+        &address,
+        1,
+        selex_types::LogicVersion::INITIAL,
+    )]);
     worker.commands.send(vec![WorkerCommand::Directory(directory.into())]).unwrap();
     let connection = tokio::time::timeout(Duration::from_secs(60), listener.accept()).await;
     assert_eq!(connection.unwrap().peer_key(), Some(worker.info.key));

@@ -66,9 +66,14 @@ impl TestCluster {
 
     /// Restarts `replica` as another build.
     pub fn install_build(&mut self, replica: ReplicaId, build: &str) {
+        self.write_build(replica, build);
+        self.processes.restart(replica).unwrap();
+    }
+
+    /// Sets the build as which each process of `replica` starts the next time.
+    pub fn write_build(&self, replica: ReplicaId, build: &str) {
         let path = self.processes.directory().get_process_path(ProcessId::coordinator(replica));
         std::fs::write(path.join(BUILD_FILE), build).unwrap();
-        self.processes.restart(replica).unwrap();
     }
 
     /// Sends a request, and meanwhile restarts each process that crashes, as a supervisor does.

@@ -61,6 +61,7 @@ fn main() -> ExitCode {
         crashes::hung_worker_ends_although_its_coordinator_is_gone,
         versions::rolling_upgrade_changes_the_logic_at_one_position,
         versions::build_without_the_version_in_force_refuses_to_run,
+        versions::version_is_not_ordered_while_separate_workers_lack_it,
         versions::unversioned_change_stops_the_replicas_instead_of_changing_a_result,
     ];
     libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit()

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use selex_config::ProcessId;
 use selex_types::ReplicaId;
 
 use crate::cluster::{REPLICAS, TIMEOUT, TestCluster};
@@ -61,4 +62,19 @@ pub fn unversioned_change_stops_the_replicas_instead_of_changing_a_result() {
         }
     }
     assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 21);
+}
+
+pub fn version_is_not_ordered_while_separate_workers_lack_it() {
+    let mut cluster = TestCluster::start_with_workers(1000, 1);
+    for replica in REPLICAS {
+        cluster.write_build(replica, BUILD_WITH_VERSION_2);
+        cluster.processes.restart(ProcessId::coordinator(replica)).unwrap();
+    }
+    cluster.processes.wait_until_ready(TIMEOUT).unwrap();
+    assert!(cluster.set_logic_version(2, SHORT_TIMEOUT).is_err());
+    assert_eq!((cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), cluster.restart_count), (1, 0));
+
+    REPLICAS.iter().for_each(|&replica| cluster.install_build(replica, BUILD_WITH_VERSION_2));
+    cluster.set_logic_version(2, TIMEOUT).unwrap();
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 101);
 }

@@ -58,6 +58,7 @@ impl Disks {
             worker,
             "worker:1",
             thread_count,
+            selex_types::LogicVersion::INITIAL,
         );
         let (versions, changed_objects, unsynced, buckets, uncached) = Default::default();
         self.stores.insert(

@@ -48,6 +48,7 @@ fn wait_until_history_is_complete(cluster: &mut Cluster, replica: ReplicaId) {
 }
 
 fn acknowledge_archive(cluster: &mut Cluster, archived: Option<Sequence>) {
+    let archived = archived.map(|last| selex_types::ArchivedRange { base: Sequence(0), last });
     for replica in cluster.get_replicas().iter() {
         query_as_administrator(cluster, replica, Query::AcknowledgeArchive(archived));
     }

@@ -52,6 +52,7 @@ proptest! {
     #[test]
     fn removing_a_worker_moves_only_its_buckets(ids in btree_set(any::<u16>(), 2..6), bucket: u16) {
         let create_worker = |id: u16| WorkerInfo {
+max_logic_version: selex_types::LogicVersion::INITIAL,
             id: WorkerId(id),
             key: PublicKey([0; 32]),
             address: String::new(),

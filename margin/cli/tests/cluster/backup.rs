@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use selex_replica::{Faults, allocate_ports, set_faults};
-use selex_types::{ObjectVersion, ReplicaId, Sequence};
+use selex_types::{ObjectId, ObjectVersion, ReplicaId, Sequence};
 use serde_json::Value;
 
 use crate::common::deposits::Deposits;
@@ -23,6 +23,21 @@ pub fn destroy_replicas(workspace: &Workspace) {
         fs::rename(from, to).unwrap();
     }
     fs::remove_dir_all(workspace.get_path("cluster")).unwrap();
+}
+
+/// Deletes every copy of `object` from four stopped replicas.
+pub fn delete_object(workspace: &Workspace, object: ObjectId) {
+    let key = ObjectVersion { object, version: Sequence(u64::MAX) };
+    for store in (0..4).map(|replica| workspace.open_object_store(replica)) {
+        store.prune_older_versions(&[key]).unwrap();
+        store.sync().unwrap();
+    }
+}
+
+pub fn write_host_list(workspace: &Workspace) {
+    let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\n".repeat(4);
+    let host_list = format!("[defaults]\nfirst_port = {}\n{replicas}", allocate_ports(16).unwrap());
+    fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
 }
 
 fn assert_state_continues(workspace: &Workspace, deposit: &Value) {
@@ -83,11 +98,7 @@ fn backup_and_archive_taken_among_three_faulty_replicas_restore_and_reexecute() 
 fn backup_reports_a_loss_only_after_every_replica_has_searched() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let object = selex_margin::get_portfolio_object(&"50".parse().unwrap());
-    let key = ObjectVersion { object, version: Sequence(u64::MAX) };
-    for store in (0..4).map(|replica| workspace.open_object_store(replica)) {
-        store.prune_older_versions(&[key]).unwrap();
-        store.sync().unwrap();
-    }
+    delete_object(&workspace, object);
     let mut cluster = workspace.start_cluster();
     cluster.kill(ReplicaId(3)).unwrap();
     workspace.assert_error("backup --output backup --timeout 8", "no replica delivered version");
@@ -134,9 +145,7 @@ fn backup_of_separate_workers_is_restored_onto_a_host_list() {
     drop(cluster);
     destroy_replicas(&workspace);
 
-    let replicas = "[[replicas]]\ncoordinator = '127.0.0.1'\n".repeat(4);
-    let host_list = format!("[defaults]\nfirst_port = {}\n{replicas}", allocate_ports(16).unwrap());
-    fs::write(workspace.get_path("hosts.toml"), host_list).unwrap();
+    write_host_list(&workspace);
     let sources = "--backup backup --archive archive --source-cluster source";
     workspace.run_command(&format!("restore {sources} --until-sequence 3 --hosts hosts.toml"));
     workspace.assert_error("load --replica 0 --backup backup", "restored to request 3");
@@ -298,7 +307,11 @@ fn restore_applies_the_archive_up_to_any_request_and_history_prints_it() {
     let filters =
         "--client administrator --source-cluster source --from-sequence 5 --until-sequence 6";
     assert_eq!(read_history(&workspace, filters), select(&[4]));
-    workspace.assert_error("history --archive archive --sequence 10", "from 1 to 9");
+    for range in ["--sequence 10", "--from-sequence 10", "--until-sequence 0"] {
+        workspace.assert_error(&format!("history --archive archive {range}"), "from 1 to 9");
+    }
+    workspace
+        .assert_error("history --archive archive --from-sequence 5 --until-sequence 4", "is after");
 
     let restore = "restore --backup backup --archive archive --source-cluster source --replicas 4";
     workspace.assert_error(&format!("{restore} --until-sequence 10"), "not request 10");

@@ -8,7 +8,7 @@ use super::trading::Order;
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
 use crate::limits::MAX_RESERVATION_COUNT;
-use crate::order_table::OrderKey;
+use crate::order_table::{OrderKey, has_lost_orders};
 use crate::risk::{Balance, Reservation, ReservationLimits, ReservationOrigin};
 use crate::{MarginError, Name, ReplyBody, Status};
 
@@ -94,7 +94,11 @@ impl Execution<'_> {
         }
         let Some(table) = &account.order_table else { return Ok(None) };
         let key = OrderKey::new(account.portfolio.get_id(), order_id);
-        Ok(key.find_order(table, self.running_time)?.filter(|order| !self.is_expired(order)))
+        let order = key.find_order(table, self.running_time)?;
+        if order.is_none() && has_lost_orders(table, self.running_time) {
+            return Err(MarginError::LostOrderTable(order_id.clone()));
+        }
+        Ok(order.filter(|order| !self.is_expired(order)))
     }
 
     /// Returns whether a fill of `order` lowers the requirement, both before and after the fills

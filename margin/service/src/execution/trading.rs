@@ -1,10 +1,10 @@
 //! Orders, trades and transfers. One function decides them all, so a check and a booking agree.
 
-use selex_service::Revision;
+use selex_service::{Revision, TableLoss};
 
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
-use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT};
+use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT, TRADE_RETENTION};
 use crate::market::Quote;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
 use crate::risk::Balance;
@@ -313,8 +313,13 @@ impl Execution<'_> {
         let tables = account.trade_table.as_deref().into_iter().chain(account.legacy_trade_table);
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
         let find_lot = || account.portfolio.find_lot(trade_id);
-        let record = TradeRecord::find(tables, key, self.running_time)?;
-        Ok(record.or_else(|| find_lot().map(|(_, lot)| TradeRecord::from_lot(&lot))))
+        let record = TradeRecord::find(tables.clone(), key, self.running_time)?;
+        let record = record.or_else(|| find_lot().map(|(_, lot)| TradeRecord::from_lot(&lot)));
+        let is_recent = |loss: TableLoss| self.running_time <= loss.time + TRADE_RETENTION;
+        if record.is_none() && tables.flat_map(TableLoss::iter_losses).any(is_recent) {
+            return Err(MarginError::LostTradeTable(trade_id.clone()));
+        }
+        Ok(record)
     }
 
     /// Retains a trade that stands, and returns its lot.

@@ -2,8 +2,8 @@
 
 use selex_margin::limits::{MAX_COLLATERAL, TRADE_RETENTION};
 use selex_margin::*;
-use selex_service::Revision;
-use serde_json::Value;
+use selex_service::{Revision, Sequence, TableLoss};
+use serde_json::{Value, json};
 
 use crate::amendments::{cancel_trade, clear_trade, get_trade};
 use crate::fixture::*;
@@ -120,4 +120,26 @@ fn replies_do_not_depend_on_when_tables_grow() {
         assert_eq!(growing.try_call(caller, name, fields), expected, "seed {seed}");
     }
     assert!(growing.list_trade_tables().len() > 2 * fixture.list_trade_tables().len());
+}
+
+#[test]
+fn netted_trade_is_not_booked_again_after_a_restore_omitted_its_table_node() {
+    let mut fixture = create_traded(Revision::CURRENT, 1);
+    let root = fixture.list_trade_tables()[0];
+    fixture.table_node_bytes = 1;
+    assert_eq!(fixture.book_with_id(1, 1, 90), "applied");
+    fixture.set_lots(MAX_COLLATERAL, Vec::new());
+    let time = fixture.running_time;
+    let loss = TableLoss { sequence: Sequence(2), time, key_expiry: time };
+    fixture.objects.insert(root, loss.create_object(root));
+
+    let order =
+        json!({"portfolio": 1, "order_id": 0, "instrument": 0, "quantity": 1, "duration_ms": 1});
+    fixture.assert_error(HOUSE, "reserve_margin", order, "order 0 may be filled already");
+    fixture.advance_time(TRADE_RETENTION);
+    let trade = json!({"portfolio": 1, "trade_id": 0, "instrument": 0, "quantity": 1, "price": 90});
+    fixture.assert_error(HOUSE, "book_trade", trade, "trade 0 may be booked already");
+    assert_eq!(fixture.book_with_id(1, 1, 90), "duplicate_trade", "the node below is intact");
+    fixture.advance_time(TRADE_RETENTION);
+    assert_eq!(fixture.book_with_id(0, 1, 90), "applied");
 }

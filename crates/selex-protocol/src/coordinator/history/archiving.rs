@@ -1,17 +1,56 @@
 //! Tracks the archiver's position, and protects the records that it lacks.
 
-use selex_types::{ClientId, HistoryItem, Sequence};
+use selex_types::{ArchivedRange, ClientId, HistoryItem, QueryResponse, Sequence};
 
 use super::{History, count_bytes};
+use crate::coordinator::Requester;
+
+/// Acknowledgements that may wait for one write. A further one gets no response.
+const MAX_CONFIRMATION_COUNT: usize = 64;
+
+/// The responses that wait until the archiver's position in them is synced.
+#[derive(Default)]
+pub(super) struct Confirmations {
+    pub after_running_write: Vec<(Requester, QueryResponse)>,
+    pub after_next_write: Vec<(Requester, QueryResponse)>,
+}
+
+fn is_archive_mark(item: &HistoryItem) -> bool {
+    matches!(item, HistoryItem::Archived(_))
+}
 
 impl History {
-    /// Protects the records after `archived` for an archiver, or with `None` stops that.
-    pub fn acknowledge_archive(&mut self, archived: Option<Sequence>) {
+    /// Protects the records after `range` for an archiver, or with `None` stops that.
+    pub fn acknowledge_archive(&mut self, range: Option<ArchivedRange>) {
         let Some(certified) = &self.certified else { return };
-        self.has_archiver_reported = true;
+        let known = self.index.get_archived_sequence();
+        // An archive that begins after the position does not have the records in between.
+        self.has_archiver_reported =
+            range.zip(known).is_none_or(|(range, known)| range.base <= known);
+        if !self.has_archiver_reported {
+            return;
+        }
         // Of several archivers, the most advanced one shows which records are safe.
-        let known = self.index.get_archived_sequence().unwrap_or_default();
-        self.set_archived_sequence(archived.map(|last| last.min(certified.sequence()).max(known)));
+        self.set_archived_sequence(
+            range
+                .map(|range| range.last.min(certified.sequence()).max(known.unwrap_or(range.base))),
+        );
+    }
+
+    /// Answers with the archiver's position once it is synced. `None` means that the answer follows.
+    pub fn confirm_archived_sequence(&mut self, requester: Requester) -> Option<QueryResponse> {
+        let response = QueryResponse::ArchiveAcknowledged(self.index.get_archived_sequence());
+        let queue = if self.next_write.items.iter().any(is_archive_mark) {
+            &mut self.confirmations.after_next_write
+        } else if self.is_writing {
+            &mut self.confirmations.after_running_write
+        } else {
+            return Some(response);
+        };
+        if queue.len() < MAX_CONFIRMATION_COUNT {
+            queue.push((requester, response));
+        }
+        None
     }
 
     /// Lists the clients that have used up their share of the records that an archiver lacks.
@@ -52,10 +91,11 @@ impl History {
         // An archiver that lacks a released record has a gap, which no share can prevent anymore.
         let released = self.index.get_released_sequence();
         self.passed_archived_sequence = sequence.take_if(|last| *last < released);
-        let was_attached = self.index.get_archived_sequence().is_some();
+        let previous = self.index.get_archived_sequence();
         self.index.set_archived_sequence(sequence);
         self.shares.update_shares(self.get_unarchived_bytes(), self.get_max_bytes());
-        if was_attached != sequence.is_some() {
+        if previous != sequence {
+            self.next_write.items.retain(|item| !is_archive_mark(item));
             self.next_write.items.push(HistoryItem::Archived(sequence));
         }
     }

@@ -35,6 +35,7 @@ use selex_types::{
 };
 
 use super::{Action, CoordinatorConfig, Outbox};
+use archiving::Confirmations;
 use backfill::Backfill;
 pub(super) use backfill::FetchedHistory;
 use certificates::CertificateFetcher;
@@ -108,10 +109,11 @@ pub(super) struct History {
     fetched_bytes_since_checkpoint: usize,
     certificates: CertificateFetcher,
     has_unwritten_epoch: bool,
-    /// An archiver has attached or detached since this replica started.
+    /// The latest acknowledgement since this replica started has set the archiver's position.
     has_archiver_reported: bool,
     /// The position of an archiver that lacks records which this replica has released.
     passed_archived_sequence: Option<Sequence>,
+    confirmations: Confirmations,
 
     read_limits: ReadLimits,
     feed: ChangeFeed,
@@ -160,6 +162,7 @@ impl History {
             has_unwritten_epoch: false,
             has_archiver_reported: false,
             passed_archived_sequence: None,
+            confirmations: Confirmations::default(),
             read_limits: ReadLimits::default(),
             feed: ChangeFeed::new(service),
             next_tick_at: LocalTime::default(),
@@ -247,6 +250,9 @@ impl History {
 
     pub fn handle_written(&mut self, outbox: &mut Outbox, written: HistoryWritten) {
         (self.is_writing, self.writing_base, self.free_bytes) = (false, None, written.free_bytes);
+        for (requester, response) in self.confirmations.after_running_write.drain(..) {
+            outbox.respond_to_query(requester, response);
+        }
         self.has_unwritten_epoch = !self.next_write.permanent_items.is_empty();
         if self.queued_fetched_bytes == 0 {
             self.backfill.finish_writes();
@@ -344,6 +350,8 @@ impl History {
         write.segment_bytes = segment_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES) as u32;
         write.restart_sequence = self.restart_sequence;
         self.is_writing = true;
+        self.confirmations.after_running_write =
+            std::mem::take(&mut self.confirmations.after_next_write);
         self.queued_fetched_bytes = 0;
         outbox.push(Action::WriteHistory(write));
     }

@@ -46,6 +46,8 @@ pub(super) struct ProgressMonitor {
     refused_count: u64,
     pool_waits: DurationHistogram,
     demotion_events: VecDeque<DemotionEvent>,
+    /// This replica's epoch when it last logged an unconfirmed one.
+    logged_epoch: Option<u64>,
 }
 
 impl ProgressMonitor {
@@ -61,6 +63,7 @@ impl ProgressMonitor {
             refused_count: 0,
             pool_waits: DurationHistogram::default(),
             demotion_events: VecDeque::new(),
+            logged_epoch: None,
         }
     }
 
@@ -100,6 +103,12 @@ impl ProgressMonitor {
         if context.state.position.height != self.last_block.0 {
             self.last_block = (context.state.position.height, context.block_clock);
         }
+        let own_epoch = context.config.membership.epoch;
+        if let Some(epoch) = self.find_unconfirmed_epoch(context)
+            && self.logged_epoch.replace(own_epoch) != Some(own_epoch)
+        {
+            tracing::warn!("{}", Progress::describe_unconfirmed_epoch(epoch));
+        }
         let (counters, pool_waits) = (&outbox.counters, outbox.stages.get_histogram(Stage::Pool));
         // This includes the requests that the order alone decides.
         let finished_count = counters.ordered_request_count - log.uncertified_count;
@@ -137,6 +146,7 @@ impl ProgressMonitor {
         let checkpoint = context.state.base.position();
         Progress {
             outage: self.find_outage(context),
+            unconfirmed_epoch: self.find_unconfirmed_epoch(context),
             is_overloaded: context.now < self.overloaded_until,
             max_fault_count: context.quorums.max_faults() as u8,
             voters: ReplicaSet::EMPTY,
@@ -147,6 +157,16 @@ impl ProgressMonitor {
             expected_worker_count: context.config.expected_workers.len() as u16,
             demotion_events: self.demotion_events.iter().copied().collect(),
         }
+    }
+
+    fn find_unconfirmed_epoch(&self, context: &Context) -> Option<u64> {
+        // Just after a start, the other announcements may still arrive.
+        let is_stalled = context.now > context.started_at.local + OUTAGE_THRESHOLD
+            && self.find_outage(context) == Some(Outage::NotOrdering);
+        context
+            .peers
+            .find_newest_epoch()
+            .filter(|&epoch| is_stalled && epoch > context.config.membership.epoch)
     }
 
     fn find_outage(&self, context: &Context) -> Option<Outage> {
@@ -176,6 +196,20 @@ impl ProgressMonitor {
 mod tests {
     use super::*;
     use crate::coordinator::testing::create_context;
+
+    #[test]
+    fn newer_epoch_of_one_peer_is_reported_only_while_no_block_arrives() {
+        let mut context = create_context(1);
+        let monitor = ProgressMonitor::new(&context);
+        let membership = selex_types::Membership { epoch: 4, ..context.config.membership.clone() };
+        assert!(!context.peers.record_membership(ReplicaId(1), &membership));
+        assert_eq!(monitor.find_unconfirmed_epoch(&context), None);
+        context.now = context.now + 2 * OUTAGE_THRESHOLD;
+        context.block_clock = context.block_clock + 2 * OUTAGE_THRESHOLD;
+        assert_eq!(monitor.find_unconfirmed_epoch(&context), Some(4));
+        context.state.position.time = context.block_clock;
+        assert_eq!(monitor.find_unconfirmed_epoch(&context), None);
+    }
 
     #[test]
     fn expiry_of_a_pooled_request_is_no_progress() {

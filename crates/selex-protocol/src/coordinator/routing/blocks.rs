@@ -59,6 +59,7 @@ impl TrackingHalf {
             checkpoint_backlog: context.checkpoint_backlog,
             over_share_clients: self.history.list_over_share_clients(),
             is_starting: !self.tracker.is_start_ordered(),
+            common_logic_version: context.find_common_logic_version(),
             certified_count: outbox.counters.certified_request_count,
             certification_wait_us: outbox.counters.certification_wait_us,
         }));

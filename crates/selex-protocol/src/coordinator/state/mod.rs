@@ -16,7 +16,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::{
     AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
     LogicVersion, ObjectId, Placement, Position, Report, RequestResult, ResultSlot, Revision,
@@ -192,9 +191,10 @@ impl ReplicatedState {
         if rules.revision < Revision::R2 && revision >= Revision::R2 {
             let clients = self.registry.iter().map(|(_, record)| record);
             rules.running_time = rules.compute_upgraded_running_time(clients, self.position.time);
-            // A table rounds an expiry up to the next minute.
-            rules.legacy_key_expiry =
-                rules.running_time + IDEMPOTENCY_KEY_RETENTION + Duration::from_mins(1);
+            rules.legacy_key_expiry = rules.compute_key_expiry();
+        }
+        if rules.revision < Revision::R3 && revision >= Revision::R3 {
+            rules.unindexed_key_expiry = rules.compute_key_expiry();
         }
         rules.revision = revision;
     }

@@ -48,6 +48,7 @@ fn create_directory(worker_count: u16) -> Directory {
         address: String::new(),
         thread_count: 1,
         proof: selex_types::Signature([0; 64]),
+        max_logic_version: selex_types::LogicVersion::INITIAL,
     };
     Directory {
         parameters: Parameters::new(ExecutionMode::Selective, 0, Bytes::new()),

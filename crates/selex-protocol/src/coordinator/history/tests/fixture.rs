@@ -42,6 +42,7 @@ pub struct Fixture {
     /// The cluster's history, ten records per chunk, all at running time 0.
     pub chunks: Vec<HistoryChunk>,
     pub stored_items: BTreeMap<HistoryLocation, HistoryItem>,
+    query_response: Option<QueryResponse>,
     config: CoordinatorConfig,
     epoch: u64,
     now: LocalTime,
@@ -72,6 +73,7 @@ impl Fixture {
             peers: vec![Peer { behavior: Behavior::Correct, inventory }; 9],
             chunks: chunks.take(chunk_count).collect(),
             stored_items: BTreeMap::new(),
+            query_response: None,
             config: context.config,
             epoch,
             now: context.now,
@@ -102,6 +104,14 @@ impl Fixture {
             self.run_step();
         }
         self.now.duration_since(start)
+    }
+
+    pub fn run_until_response(&mut self) -> QueryResponse {
+        let response = (0..1000).find_map(|_| {
+            self.run_step();
+            self.query_response.take()
+        });
+        response.expect("the query has a response")
     }
 
     pub fn get_first_sequence(&self) -> u64 {
@@ -181,6 +191,11 @@ impl Fixture {
             Action::RunJob(job) => {
                 let Output::HistoryFetched(fetched) = job.run().0 else { panic!("unexpected job") };
                 history.handle_fetched(outbox, fetched, *now);
+            }
+            Action::SendToClient {
+                message: ServerMessage::QueryResponse { response, .. }, ..
+            } => {
+                self.query_response = Some(response);
             }
             Action::SendToPeers { recipients, message, .. } => {
                 recipients.iter().for_each(|peer| self.answer_request(peer, &message));

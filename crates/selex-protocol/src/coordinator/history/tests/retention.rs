@@ -1,8 +1,9 @@
 use std::time::Duration;
 
-use selex_types::Sequence;
+use selex_types::{ArchivedRange, HistoryItem, QueryResponse, Sequence};
 
 use super::fixture::{Behavior, Fixture, SECOND};
+use crate::coordinator::{ConnectionId, Requester};
 
 const TWO_DAYS: Duration = Duration::from_secs(48 * 3600);
 
@@ -10,6 +11,10 @@ fn create_complete_fixture() -> Fixture {
     let mut fixture = Fixture::new(5, 1, 2);
     fixture.run_until_complete();
     fixture
+}
+
+fn create_range(base: u64, last: u64) -> ArchivedRange {
+    ArchivedRange { base: Sequence(base), last: Sequence(last) }
 }
 
 /// Makes the peers report `sequences` as the archiver's position, and returns the replica's own.
@@ -34,7 +39,7 @@ fn records_expire_by_running_time_and_epoch_certificates_never() {
 #[test]
 fn unarchived_records_are_released_only_for_space() {
     let mut fixture = create_complete_fixture();
-    fixture.history.acknowledge_archive(Some(Sequence(25)));
+    fixture.history.acknowledge_archive(Some(create_range(0, 25)));
     fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
     assert_eq!(fixture.get_first_sequence(), 21);
 
@@ -62,7 +67,7 @@ fn stale_inventories_do_not_undo_a_detachment() {
 #[test]
 fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
     let mut fixture = create_complete_fixture();
-    fixture.history.acknowledge_archive(Some(Sequence(15)));
+    fixture.history.acknowledge_archive(Some(create_range(0, 15)));
     fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
     let byte_count = fixture.history.get_status().byte_count;
     let chunk_bytes = fixture.chunks[0].records.len() as u64;
@@ -79,4 +84,31 @@ fn records_that_were_released_for_space_are_fetched_again_once_they_fit() {
     fixture.peers.iter_mut().for_each(|peer| peer.behavior = Behavior::Correct);
     fixture.run_until_complete();
     assert_eq!((report_archiver(&mut fixture, &[]), fixture.get_first_sequence()), (Some(15), 11));
+}
+
+#[test]
+fn second_archive_releases_no_record_from_before_its_base() {
+    let mut fixture = create_complete_fixture();
+    fixture.history.acknowledge_archive(Some(create_range(0, 15)));
+    fixture.history.acknowledge_archive(Some(create_range(30, 40)));
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    assert_eq!(fixture.get_first_sequence(), 11);
+
+    fixture.history.acknowledge_archive(Some(create_range(0, 30)));
+    fixture.history.acknowledge_archive(Some(create_range(30, 40)));
+    fixture.certify_checkpoint(TWO_DAYS, TWO_DAYS);
+    assert_eq!(fixture.get_first_sequence(), 41);
+}
+
+#[test]
+fn archiver_position_is_confirmed_only_once_it_is_written() {
+    let mut fixture = create_complete_fixture();
+    let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };
+    for range in [Some(create_range(0, 15)), Some(create_range(0, 25)), None] {
+        fixture.history.acknowledge_archive(range);
+        assert_eq!(fixture.history.confirm_archived_sequence(requester), None);
+        let expected = range.map(|range| range.last);
+        assert_eq!(fixture.run_until_response(), QueryResponse::ArchiveAcknowledged(expected));
+        assert_eq!(fixture.stored_items.values().last(), Some(&HistoryItem::Archived(expected)));
+    }
 }

@@ -1,0 +1,98 @@
+//! Restores that leave out later requests or lost objects.
+
+use std::fs;
+
+use selex_operations::Backup;
+use selex_types::Digest;
+
+use crate::backup::{complete_archive, delete_object, destroy_replicas, write_host_list};
+use crate::common::Workspace;
+
+const SOURCES: &str = "--backup backup --archive archive --source-cluster source";
+
+#[test]
+fn restore_to_an_earlier_request_keeps_later_revocations_keys_and_roles() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    workspace.run_command(&format!("client update 100 --object-quota {}", u64::MAX));
+    workspace.run_command("client add 5000 --new-key-file old.key");
+    workspace.run_command("backup --output backup");
+    complete_archive(&workspace);
+    workspace.run_command("client revoke 100");
+    workspace.run_command("client update 101 --roles firm,suspended");
+    workspace.run_command("client rekey 5000 --new-key-file new.key");
+    workspace.run_command("client add 5001 --new-key-file added.key");
+    complete_archive(&workspace);
+    drop(cluster);
+    destroy_replicas(&workspace);
+    fs::write(workspace.get_path(format!("archive/{:020}.history", 4)), "damaged").unwrap();
+
+    write_host_list(&workspace);
+    let restore = format!("restore {SOURCES} --until-sequence 3 --hosts hosts.toml");
+    let output =
+        workspace.run_command(&format!("{restore} --cluster other --omit-later-access-changes"));
+    assert_eq!(output.matches("Omitted the later request").count(), 4, "{output}");
+    let output = workspace.create_command(&restore).output().unwrap();
+    let [output, warnings] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(output.contains(r#"Omitted the later request 8: {"command":"add_client""#), "{output}");
+    assert!(warnings.contains("4.history is invalid"), "{warnings}");
+    for replica in 0..4 {
+        workspace.run_command(&format!("load --replica {replica} {SOURCES}"));
+    }
+    let _cluster = workspace.start_cluster();
+    workspace.call_operation("--key-file new.key open_portfolio 700");
+    workspace.assert_error("call --key-file old.key get_margin 700", "unauthorized");
+    workspace.assert_error("call --as firm-100 get_margin 0", "unauthorized");
+    workspace.assert_error("call --as firm-101 get_margin 1", "suspended");
+}
+
+#[test]
+fn restore_names_omitted_objects_and_repeats_no_request_whose_key_they_had() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let cluster = workspace.start_cluster();
+    let keyed_deposit = "call adjust_collateral 51 --amount 7 --idempotency-key first";
+    workspace.run_command(keyed_deposit);
+    workspace.run_command("backup --output intact");
+    drop(cluster);
+    // A restored cluster has no requests to execute again, which would rebuild the tables.
+    destroy_replicas(&workspace);
+    workspace.run_command("restore --backup intact --source-cluster source --replicas 4");
+    fs::remove_dir_all(workspace.get_path("source")).unwrap();
+    let [lost, parent] =
+        ["52", "51"].map(|name| selex_margin::get_portfolio_object(&name.parse().unwrap()));
+    let table = selex_types::ObjectId::table(parent, Digest::ZERO).get_root_node();
+    let backup = Backup::open(&workspace.get_path("intact"), None).unwrap();
+    let mut entries = backup.checkpoint().snapshot.iter_objects();
+    let index = entries.find(|entry| entry.object.is_key_index_node()).unwrap().object;
+    [lost, table, index].into_iter().for_each(|object| delete_object(&workspace, object));
+
+    let cluster = workspace.start_cluster();
+    workspace.run_command("archive --output archive --until-sequence 0");
+    workspace.assert_error("backup --output backup", "lacks the objects");
+    workspace.assert_error(keyed_deposit, "lost");
+    workspace.assert_error("call adjust_collateral 52 --amount 7", "lost");
+    workspace.assert_error("call get_margin 52", "lost");
+    let deposit = workspace.call_operation("adjust_collateral 51 --amount 9");
+    complete_archive(&workspace);
+    drop(cluster);
+    destroy_replicas(&workspace);
+
+    let output = workspace.run_command(&format!("audit {SOURCES}"));
+    assert!(output.contains("every outcome matches"), "{output}");
+    workspace.assert_error(&format!("restore {SOURCES} --replicas 4"), "--omit-lost-objects");
+    let output =
+        workspace.run_command(&format!("restore {SOURCES} --replicas 4 --omit-lost-objects"));
+    for expected in [
+        format!("lost portfolio {lost}."),
+        format!("of portfolio {parent};"),
+        format!("lost table {index},"),
+    ] {
+        assert!(output.contains(&expected), "{output}");
+    }
+    let _cluster = workspace.start_cluster();
+    workspace.assert_error(keyed_deposit, "may have used the idempotency key");
+    assert_eq!(workspace.call_operation("get_margin 51")["margin"], deposit["margin"]);
+    workspace.call_operation("adjust_collateral 51 --amount 7 --idempotency-key second");
+}

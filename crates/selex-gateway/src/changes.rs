@@ -6,13 +6,14 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use selex_client::{ChangeFeed, Client, Identity, WatchError};
 use selex_types::{FeedPosition, Sequence};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
 
+use crate::gateway::parse_timeout;
 use crate::response::{ErrorBody, ErrorCode, JsonResponse};
 use crate::socket::Caller;
 
@@ -91,7 +92,13 @@ struct Change {
 #[utoipa::path(
     get,
     path = "/v1/changes",
-    params(Parameters),
+    params(
+        Parameters,
+        (
+            "Request-Timeout" = Option<f64>, Header, nullable = false,
+            description = "Seconds to wait for changes. It can only shorten the gateway's timeout."
+        ),
+    ),
     responses(
         (status = 200, body = ChangeBatch, description = "No change before `next_sequence` is omitted."),
         (status = 400, body = ErrorBody, description = "The query is malformed."),
@@ -106,6 +113,7 @@ struct Change {
 pub(crate) async fn get_changes(
     State(changes): State<Arc<Changes>>,
     Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
     parameters: Result<Query<Parameters>, QueryRejection>,
 ) -> Result<JsonResponse, ErrorBody> {
     let parameters =
@@ -116,7 +124,7 @@ pub(crate) async fn get_changes(
             .with_message(format!("{MAX_CONCURRENT_POLL_COUNT} calls are waiting for changes"))
     })?;
     let feed = changes.feed.get_or_init(|| ChangeFeed::connect(&changes.client, &changes.identity));
-    let fetch = feed.fetch_changes_from(position, changes.timeout);
+    let fetch = feed.fetch_changes_from(position, parse_timeout(&headers)?.min(changes.timeout));
     match caller.run_until_disconnected(fetch).await.ok_or_else(ErrorBody::for_disconnect)? {
         Ok(batch) => {
             let body = batch.format_json(feed.cluster_id()).into();

@@ -9,7 +9,7 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
-use selex_client::{CallContext, CallError, Client, Identity, PreparedRequest, Uncertainty};
+use selex_client::{CallContext, Client, Identity, Uncertainty};
 use selex_config::ClusterDirectory;
 use selex_types::{Digest, IdempotencyKey, RequestOptions};
 use tokio::sync::Semaphore;
@@ -77,6 +77,8 @@ impl Gateway {
         let changes = Changes::new(client.clone(), identity.clone(), timeout);
         let call_permits = Semaphore::new(MAX_CONCURRENT_CALL_COUNT);
         let gateway = Self { client, identity, timeout, directory, stored_keys, call_permits };
+        let gateway = Arc::new(gateway);
+        tokio::spawn(gateway.clone().resolve_stored_requests());
         let measurement = middleware::from_fn_with_state(monitoring.clone(), measure_call);
         let router = Router::new()
             .route("/v1/call", post(call_operation::<A>).layer(measurement))
@@ -84,7 +86,7 @@ impl Gateway {
             .route("/metrics", get(get_metrics).with_state(monitoring.clone()))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(middleware::from_fn_with_state(access, check_access))
-            .with_state(Arc::new(gateway))
+            .with_state(gateway)
             .merge(create_documentation_routes::<A>()?);
         let router = router.merge(monitoring.create_probe_routes());
         let mut server = Server::bind(options.address, router).await?;
@@ -117,6 +119,17 @@ impl Gateway {
         let request = self.identity.prepare_request_with(payload.clone(), options);
         let result = self.client.send_request_with(&request, context).await;
         Ok(JsonResponse::from_result::<A>(&operation, &payload, result))
+    }
+
+    /// Learns their outcomes before the cluster evicts their sessions.
+    async fn resolve_stored_requests(self: Arc<Self>) {
+        for (record, request) in self.stored_keys.iter_prepared() {
+            // A repeat of the key reports the error.
+            let _ = self
+                .stored_keys
+                .resolve_request(record, request, &self.client, Duration::MAX)
+                .await;
+        }
     }
 
     /// Returns the outcome of `key`'s use through a gateway of release 0.1, if that had an effect or
@@ -154,17 +167,12 @@ impl Gateway {
         };
         let request = match &record.progress {
             Progress::Settled(response) => return Some(response.clone()),
-            Progress::Prepared(request) => PreparedRequest::restore((**request).clone()),
+            Progress::Prepared(request) => request,
         };
-        match self
-            .client
-            .resolve_request(&request, timeout.saturating_sub(started_at.elapsed()))
-            .await
-        {
-            // A request in the old format can no longer be ordered.
-            Err(CallError::Expired { .. }) => None,
-            result => Some(JsonResponse::from_result::<A>(operation, &payload, result)),
-        }
+        let timeout = timeout.saturating_sub(started_at.elapsed());
+        let result =
+            self.stored_keys.resolve_request(record, request, &self.client, timeout).await?;
+        Some(JsonResponse::from_result::<A>(operation, &payload, result))
     }
 }
 
@@ -211,18 +219,18 @@ async fn call_operation<A: Api>(
     let _permit = gateway.call_permits.try_acquire().map_err(|_| {
         ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
     })?;
-    let timeout = headers.get("request-timeout").map(parse_timeout).transpose()?;
     let observed_caller = caller.clone();
     let context = CallContext {
         started_at: caller.received_at,
-        timeout: timeout.unwrap_or(Duration::MAX).min(gateway.timeout),
+        timeout: parse_timeout(&headers)?.min(gateway.timeout),
         is_cancelled: Some(Arc::new(move || observed_caller.is_disconnected())),
     };
     let call = gateway.send_operation::<A>(operation, headers.get("idempotency-key"), context);
     caller.run_until_disconnected(call).await.ok_or_else(ErrorBody::for_disconnect)?
 }
 
-fn parse_timeout(value: &HeaderValue) -> Result<Duration, ErrorBody> {
+pub(crate) fn parse_timeout(headers: &HeaderMap) -> Result<Duration, ErrorBody> {
+    let Some(value) = headers.get("request-timeout") else { return Ok(Duration::MAX) };
     let seconds = value.to_str().ok().and_then(|text| text.parse().ok());
     let timeout = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     timeout.filter(|timeout| !timeout.is_zero()).ok_or_else(|| {

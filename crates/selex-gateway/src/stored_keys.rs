@@ -3,15 +3,22 @@
 //! The cluster has no evidence of those keys, so only these files prevent their second effect. A
 //! file is a sequence of batches, each with a checksum, a length, a version and records. A crash
 //! can have damaged only its last batch, whose requests were never sent. Zeros follow that batch.
+//!
+//! A request without a stored response has its outcome only in its session, until that is evicted.
+//! So the gateway adds a file with each [`Resolution`] that it learns.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use selex_client::{Accepted, CallError, CallResult, Client, PreparedRequest, Rejection};
 use selex_config::SourceCluster;
-use selex_types::{ClientId, ClusterId, Digest, Request, Sequence, Timestamp, decode};
+use selex_types::{
+    ClientId, ClusterId, Digest, Request, RequestResult, Sequence, Timestamp, decode, encode,
+};
 
 use crate::StartError;
 use crate::response::JsonResponse;
@@ -20,6 +27,9 @@ const VERSION: u8 = 1;
 /// Marks the start of a batch, so that intact batches can be found behind a damaged one.
 const MAGIC: &[u8; 4] = b"sxik";
 
+/// The outcome of a [`Progress::Prepared`] request. `None` if it never takes effect.
+type Resolution = Option<(Sequence, RequestResult)>;
+
 /// All that is known about one key.
 #[derive(BorshDeserialize)]
 pub(crate) struct Record {
@@ -27,6 +37,8 @@ pub(crate) struct Record {
     pub payload_digest: Digest,
     created_at: Timestamp,
     pub progress: Progress,
+    #[borsh(skip)]
+    resolution: OnceLock<Box<Resolution>>,
 }
 
 #[derive(BorshDeserialize)]
@@ -36,16 +48,49 @@ pub(crate) enum Progress {
     Settled(JsonResponse),
 }
 
-impl Progress {
-    /// Returns the request's sequence number, if the stored response has one.
+impl Record {
+    fn get_resolution_path(&self, directory: &Path) -> PathBuf {
+        directory.join(format!("{}-{}.outcome", self.key, self.created_at.0))
+    }
+
+    fn load_resolution(&mut self, directory: &Path) -> Result<(), StartError> {
+        let path = self.get_resolution_path(directory);
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result.map_err(StartError::from_io(&path))?,
+        };
+        let Some(Ok((VERSION, resolution))) =
+            split_batch(&bytes).map(|(body, _)| decode::<(u8, Resolution)>(body))
+        else {
+            return Err(StartError::DamagedLog { path, offset: 0 });
+        };
+        self.resolution = Box::new(resolution).into();
+        Ok(())
+    }
+
+    fn store_resolution(&self, directory: &Path, resolution: Resolution) -> &Resolution {
+        self.resolution.get_or_init(|| {
+            let (path, body) = (self.get_resolution_path(directory), encode(&(VERSION, &resolution)));
+            let batch = encode(&(MAGIC, Digest::of_bytes(&body), body));
+            if let Err(error) = selex_filesystem::replace_durable_file(&path, &batch) {
+                tracing::warn!(%error, ?path, "a stored key's outcome is known only until the next start");
+            }
+            Box::new(resolution)
+        })
+    }
+
+    /// Returns the request's sequence number, if it is known.
     fn get_sequence(&self) -> Option<Sequence> {
-        let Self::Settled(response) = self else { return None };
+        let Progress::Settled(response) = &self.progress else {
+            return Option::as_ref(self.resolution.get()?).map(|(sequence, _)| *sequence);
+        };
         let body: serde_json::Value = serde_json::from_slice(&response.body).ok()?;
         body["sequence"].as_u64().map(Sequence)
     }
 }
 
 pub(crate) struct StoredKeys {
+    directory: PathBuf,
     scope: (ClusterId, ClientId),
     /// A record's digest covers the cluster of its time, which may since have been restored.
     source_clusters: Vec<SourceCluster>,
@@ -73,7 +118,58 @@ impl StoredKeys {
                 }
             }
         }
-        Ok(Self { scope, source_clusters: source_clusters.into(), retention, records })
+        for record in
+            records.values_mut().filter(|record| matches!(record.progress, Progress::Prepared(_)))
+        {
+            record.load_resolution(directory)?;
+        }
+        Ok(Self {
+            directory: directory.into(),
+            scope,
+            source_clusters: source_clusters.into(),
+            retention,
+            records,
+        })
+    }
+
+    pub fn iter_prepared(&self) -> impl Iterator<Item = (&Record, &Request)> {
+        self.records.values().filter_map(|record| match &record.progress {
+            Progress::Prepared(request) => Some((record, &**request)),
+            Progress::Settled(_) => None,
+        })
+    }
+
+    /// Returns the outcome of the `request` of `record`, or `None` if it never takes effect.
+    pub async fn resolve_request(
+        &self,
+        record: &Record,
+        request: &Request,
+        client: &Client,
+        timeout: Duration,
+    ) -> Option<CallResult> {
+        let resolution = match record.resolution.get() {
+            Some(resolution) => resolution,
+            None => {
+                let request = PreparedRequest::restore(request.clone());
+                let resolution = match client.resolve_request(&request, timeout).await {
+                    Ok(Accepted { sequence, reply, .. }) => Some((sequence, Ok(reply))),
+                    Err(CallError::Rejected(Rejection::Failed { sequence, failure })) => {
+                        Some((sequence, Err(failure)))
+                    }
+                    // A request in the old format can no longer be ordered.
+                    Err(CallError::Expired { .. }) => None,
+                    result => return Some(result),
+                };
+                record.store_resolution(&self.directory, resolution)
+            }
+        };
+        let (sequence, result) = Resolution::clone(resolution)?;
+        Some(match result {
+            Ok(reply) => {
+                Ok(Accepted { sequence, reply, was_refused: false, quorum_wait: Duration::ZERO })
+            }
+            Err(failure) => Err(Rejection::Failed { sequence, failure }.into()),
+        })
     }
 
     /// Returns the record of `key`, unless its retention has passed at `cluster_time`. That time is
@@ -85,7 +181,7 @@ impl StoredKeys {
         };
         let find_in_source = |source: &SourceCluster| {
             find_in_cluster(source.id)
-                .filter(|record| record.progress.get_sequence() <= Some(source.sequence))
+                .filter(|record| record.get_sequence() <= Some(source.sequence))
         };
         let record = find_in_cluster(cluster)
             .or_else(|| self.source_clusters.iter().find_map(find_in_source))?;
@@ -169,6 +265,28 @@ mod tests {
             let keys = StoredKeys::load(directory.path(), scope, &sources, Duration::MAX).unwrap();
             assert_eq!(keys.find_record(b"a", None).is_some(), is_found);
         }
+    }
+
+    #[test]
+    fn learned_outcome_survives_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let identity =
+            selex_client::Identity::new(SCOPE.0, SCOPE.1, selex_types::SecretKey::generate());
+        let request = identity.prepare_request(Bytes::new());
+        request.sign_attempt(Timestamp(0), Duration::MAX);
+        let record = (Digest::ZERO, Digest::ZERO, 1_u64, 0_u8, request.get_attempt().unwrap());
+        let body = encode(&(VERSION, vec![record]));
+        let batch = encode(&(MAGIC, Digest::of_bytes(&body), body));
+        std::fs::write(directory.path().join("0000000000.keys"), batch).unwrap();
+        let load_record = || {
+            let keys = StoredKeys::load(directory.path(), SCOPE, &[], Duration::MAX).unwrap();
+            keys.records.into_values().next().unwrap()
+        };
+        assert_eq!(load_record().resolution.get(), None);
+        let resolution = Some((Sequence(7), Ok("reply".into())));
+        load_record().store_resolution(directory.path(), resolution.clone());
+        assert_eq!(load_record().resolution.get(), Some(&Box::new(resolution)));
+        assert_eq!(load_record().get_sequence(), Some(Sequence(7)));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The listener's side of the handshake.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::connection_limit::ConnectionLimit;
 use crate::endpoint::{HANDSHAKE_TIMEOUT, Hello, prepare_socket};
 use crate::{Connection, Endpoint, Purpose, TransportError, tls};
 
-/// One more handshake aborts the oldest, so stalled dialers cannot lock others out.
+/// One more handshake aborts another, so stalled dialers cannot lock others out.
 const MAX_HANDSHAKE_COUNT: usize = 256;
 /// The pause after an error of `accept`, such as a lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -28,7 +28,7 @@ pub struct Listener {
     local_address: SocketAddr,
     context: HandshakeContext,
     handshakes: JoinSet<Result<Connection, TransportError>>,
-    handshakes_by_age: VecDeque<AbortHandle>,
+    handshakes_by_age: Vec<(IpAddr, AbortHandle)>,
     max_handshake_count: usize,
 }
 
@@ -58,7 +58,7 @@ impl Listener {
                 limit: ConnectionLimit::for_process(),
             },
             handshakes: JoinSet::new(),
-            handshakes_by_age: VecDeque::new(),
+            handshakes_by_age: Vec::new(),
             max_handshake_count: selex_filesystem::limit_by_open_files(MAX_HANDSHAKE_COUNT, 16),
         })
     }
@@ -88,18 +88,32 @@ impl Listener {
     }
 
     fn start_handshake(&mut self, socket: TcpStream) {
-        self.handshakes_by_age.retain(|handshake| !handshake.is_finished());
-        if self.handshakes_by_age.len() >= self.max_handshake_count
-            && let Some(oldest) = self.handshakes_by_age.pop_front()
-        {
-            oldest.abort();
+        let Ok(peer_address) = socket.peer_addr() else { return };
+        self.handshakes_by_age.retain(|(_, handshake)| !handshake.is_finished());
+        if self.handshakes_by_age.len() >= self.max_handshake_count.max(1) {
+            let index = select_displaced(self.handshakes_by_age.iter().map(|(host, _)| *host));
+            self.handshakes_by_age.remove(index).1.abort();
         }
         let handshake = self.context.clone().run_handshake(socket);
-        self.handshakes_by_age.push_back(self.handshakes.spawn(async {
+        let task = self.handshakes.spawn(async {
             let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
             result.map_err(|_| TransportError::HandshakeTimeout(HANDSHAKE_TIMEOUT))?
-        }));
+        });
+        self.handshakes_by_age.push((peer_address.ip(), task));
     }
+}
+
+/// Returns the index of the handshake to abort, given the hosts of all, oldest first.
+///
+/// It is the median one of the hosts with the most. The older ones thus finish however many dialers
+/// retry, and a new one outlasts many arrivals.
+fn select_displaced(hosts: impl Iterator<Item = IpAddr> + Clone) -> usize {
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    hosts.clone().for_each(|host| *counts.entry(host).or_default() += 1);
+    let max_count = counts.values().max();
+    let candidates =
+        Vec::from_iter(hosts.enumerate().filter(|(_, host)| counts.get(host) == max_count));
+    candidates[candidates.len() / 2].0
 }
 
 impl HandshakeContext {

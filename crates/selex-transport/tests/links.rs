@@ -271,3 +271,25 @@ async fn mesh_replaces_a_member_at_run_time() {
     new_mesh.send(all, &"from new".into(), Immediate);
     assert_eq!(receiver.receive().await, (ReplicaId(1), "from new".into()));
 }
+
+#[tokio::test]
+async fn flood_of_handshakes_displaces_neither_the_oldest_nor_one_of_another_host() {
+    let Server { mut listener, address, .. } = Server::start().await;
+    tokio::spawn(async move { listener.accept().await });
+    let mut sockets = Vec::new();
+    for index in 0..560 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, if index == 200 { 2 } else { 1 }], 0).into()).unwrap();
+        let started_at = std::time::Instant::now();
+        sockets.push((socket.connect(address.parse().unwrap()).await.unwrap(), started_at));
+        tokio::task::yield_now().await;
+    }
+    let measure_lifetime = async |index: usize| {
+        let (socket, started_at) = &sockets[index];
+        drop(socket.peek(&mut [0]).await);
+        started_at.elapsed()
+    };
+    // Only the handshake timeout closes them.
+    let (oldest, other) = tokio::join!(measure_lifetime(0), measure_lifetime(200));
+    assert!(oldest.min(other) >= Duration::from_secs(3), "{oldest:?}, {other:?}");
+}

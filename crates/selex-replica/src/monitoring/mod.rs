@@ -25,12 +25,13 @@ use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use selex_faults::{FaultSwitch, Faults};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 
 use crate::listening::select_listen_address;
 pub(crate) use report::Report;
 
+/// A further connection evicts the oldest that has sent no request.
 const MAX_CONNECTION_COUNT: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 pub(crate) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -94,15 +95,31 @@ impl MonitoringServer {
             MAX_CONNECTION_COUNT,
             32,
         )));
-        while let Ok(permit) = permits.clone().acquire_owned().await {
+        let eviction = Arc::new(Notify::new());
+        loop {
             let socket = selex_transport::accept_socket(&self.0).await;
-            let handler = handler.clone();
+            if permits.available_permits() == 0 {
+                eviction.notify_one();
+            }
+            let permit = permits.clone().acquire_owned().await;
+            let (handler, eviction) = (handler.clone(), eviction.clone());
             tokio::spawn(async move {
-                let service = service_fn(|request| handler.respond(request).never_error());
+                let request_received = Notify::new();
+                let service = service_fn(|request| {
+                    request_received.notify_one();
+                    handler.respond(request).never_error()
+                });
                 let mut builder = http1::Builder::new();
                 builder.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
                 let connection = builder.serve_connection(TokioIo::new(socket), service);
-                drop((timeout(CONNECTION_TIMEOUT, connection).await, permit));
+                let mut connection = std::pin::pin!(timeout(CONNECTION_TIMEOUT, connection));
+                tokio::select! {
+                    biased;
+                    _ = &mut connection => {}
+                    () = request_received.notified() => drop(connection.await),
+                    () = eviction.notified() => {}
+                }
+                drop(permit);
             });
         }
     }
@@ -155,4 +172,30 @@ fn create_response(status: StatusCode, text: &str) -> Response<String> {
     let mut response = Response::new(format!("{text}\n"));
     *response.status_mut() = status;
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connections_do_not_delay_a_probe() {
+        // A blocking task keeps the paused clock still, so no connection reaches its timeout.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(20)));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, started_at) = (listener.local_addr().unwrap(), tokio::time::Instant::now());
+        MonitoringServer(listener).start(FaultSwitch::default(), || async { None::<Report> });
+        let mut sockets = Vec::new();
+        for _ in 0..=MAX_CONNECTION_COUNT {
+            sockets.push(TcpStream::connect(address).await.unwrap());
+        }
+        let probe = sockets.last_mut().unwrap();
+        probe.write_all(b"GET /livez HTTP/1.1\r\n\r\n").await.unwrap();
+        probe.read_u8().await.unwrap();
+        assert!(started_at.elapsed() < CONNECTION_TIMEOUT);
+    }
 }

@@ -147,3 +147,14 @@ fn keyed_repeat_with_a_name_that_only_this_machine_lacks_has_an_unknown_outcome(
     let arguments = "call open_portfolio A --owner remote --idempotency-key a";
     assert_eq!(workspace.create_command(arguments).output().unwrap().status.code(), Some(5));
 }
+
+#[test]
+fn request_timeout_shortens_a_poll_for_changes() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let gateway = Gateway::start(&workspace, "firm-100", "--timeout 600");
+    let mut socket = TcpStream::connect(&gateway.address).unwrap();
+    socket.set_read_timeout(Some(crate::common::TIMEOUT / 3)).unwrap();
+    write!(socket, "GET /v1/changes HTTP/1.1\r\nHost: localhost\r\nRequest-Timeout: 0.1\r\n\r\n")
+        .unwrap();
+    assert_eq!(read_status(socket), 504);
+}

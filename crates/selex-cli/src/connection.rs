@@ -156,7 +156,8 @@ impl Drop for Connection {
     fn drop(&mut self) {
         let membership = self.client.watch_membership().borrow().clone();
         if membership.epoch > self.cluster.membership.epoch
-            && let Err(error) = self.directory.save_client_membership(self.cluster.id, &membership)
+            && let Err(error) =
+                Client::store_membership(&self.directory, self.cluster.id, &membership)
         {
             eprintln!(
                 "warning: the membership of epoch {} is not stored: {error}",

@@ -1,8 +1,11 @@
 //! Opens a client from the files that `selex init` writes.
 
+use std::fs::File;
+use std::io;
 use std::path::Path;
 
 use selex_config::{ClientKey, ClusterDirectory, ConfigError};
+use selex_types::{ClusterId, Membership};
 
 use crate::{Client, ClientOptions, Identity};
 
@@ -19,13 +22,29 @@ impl Client {
             while changes.changed().await.is_ok() {
                 let (directory, membership) =
                     (directory.clone(), changes.borrow_and_update().clone());
-                let save = move || directory.save_client_membership(cluster.id, &membership);
+                let save = move || Self::store_membership(&directory, cluster.id, &membership);
                 if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
                     tracing::warn!(%error, "the new membership is in use, but was not stored");
                 }
             }
         });
         Ok(client)
+    }
+
+    /// Stores `membership` of `cluster`, unless another process has stored a later one. It blocks.
+    pub fn store_membership(
+        directory: &ClusterDirectory,
+        cluster: ClusterId,
+        membership: &Membership,
+    ) -> io::Result<()> {
+        // `membership.toml` itself is replaced, and so cannot carry the lock.
+        let lock = File::open(directory.path().join("cluster.toml"))?;
+        lock.lock()?;
+        let stored = directory.load_cluster_for_client().map_err(io::Error::other)?;
+        if stored.id != cluster || stored.membership.epoch >= membership.epoch {
+            return Ok(());
+        }
+        directory.save_client_membership(cluster, membership).map_err(io::Error::other)
     }
 
     /// Loads an identity of this client's cluster from a key file.

@@ -169,6 +169,12 @@ async fn membership_of_a_weak_quorum_is_adopted_and_stored() {
     while directory.load_cluster_for_client().unwrap().membership != membership {
         tokio::time::sleep(std::time::Duration::from_millis(5)).await;
     }
+    // Another process stores what it learned earlier, or from the cluster before a restore.
+    for (id, epoch) in [(CLUSTER, 3), (CLUSTER, 2), (ClusterId([4; 16]), 9)] {
+        Client::store_membership(&directory, id, &Membership { epoch, ..membership.clone() })
+            .unwrap();
+        assert_eq!(directory.load_cluster_for_client().unwrap().membership.epoch, 3);
+    }
 }
 
 #[tokio::test]

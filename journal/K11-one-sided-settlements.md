@@ -10,11 +10,11 @@ credit stayed after an export.
 **Fix:** From revision 3, the prices stay until the next start, whose amounts include any skipped settlement. The export carries the open
 settlement and each portfolio's amounts. A lot stores its credit in one more record, which the export carries too.
 
-Two cases remain. A market of several hundred thousand instruments may have no space for the prices of a finished settlement, and then
+Two cases remain. A market that nearly fills its 24 MiB may have no space for the prices of a finished settlement, and then
 discards them rather than refuse prices. The lots of earlier releases have no credit.
 
 **Test:** `early_finish_undoes_no_part_of_the_settlement`, `cancellation_takes_back_the_credit_of_an_old_or_exported_trade`
 (margin/service/tests). `open_settlement_is_completed_in_the_imported_cluster` (margin/cli/tests/cluster).
 
-**Cost:** An instrument's first price change after a start rewrites the saved prices, now also after the finish. A trade with a credit takes
-32 more bytes.
+**Cost:** 8 bytes per instrument for the prices; keeping the earlier list of changed prices was [too slow](ledger-3-settlement-snapshot.md). A trade
+with a credit takes 32 more bytes.

@@ -81,13 +81,17 @@ fn row_is_a_total_only_if_it_cannot_be_data() {
     for rows in ["Total collateral,All firms,4300", "Subtotal,,4300\nGrand total:,,4300"] {
         assert_eq!(import_rows(rows), import_rows(""), "{rows}");
     }
-    for rows in ["Total GSI,GSI,2500", "GSI Total,GSI,2500", "Total,GSI,4300"] {
+    for rows in ["Total GSI,GSI,2500", "GSI Total,GSI,2500", "Total,GSI,4300", "ALL,GSI Total,2500"]
+    {
         assert_error(import_rows(rows), "the row may be a total");
     }
     assert_error(import_rows("Total,,4300\nGrand total,,9900"), "but the rows sum to 4300");
     let text = "owner,portfolio,collateral\nGSI,7,5\nGSI,9,5\nGSI,Total,10\n";
     assert_error(import_file("portfolios.csv", text), "the row may be a total");
-    assert_eq!(import_rows("'Total Return,GSI,1\nSUM-HOUSE,Total,2").unwrap().portfolios.len(), 4);
+    let text =
+        "note,portfolio,owner,collateral\n,7,A,5\n,9,B,5\nGrand total,2 accounts,2 firms,10\n";
+    assert_error(import_file("portfolios.csv", text), "the row may be a total");
+    assert_eq!(import_rows("'Total Return,GSI,1\nSUM-HOUSE,'Total,2").unwrap().portfolios.len(), 4);
 
     let text = format!("{PORTFOLIOS}Total Return,GSI,1\n");
     let book = import_export(3, "logic_version = 1", &[("portfolios.csv", text.as_bytes())]);
@@ -113,15 +117,35 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         import_files(&[("portfolios.csv", text.as_bytes()), ("prices.csv", prices.as_bytes())])
     };
     let titles = "Collateral (USD '000)|Amounts in $000|In USD thousand|USD million|Collateral ($m)|\
-                  in TEUR|in Mio. EUR|amounts x 1,000|in US cent|USDk|Collateral (k)|US$ MM|in 1.000";
+                  in TEUR|in Mio. EUR|amounts x 1,000|in US cent|USDk|Collateral (k)|US$ MM|in 1.000|\
+                  in Mill. USD|Amounts in 10,000 USD";
     for title in titles.split('|') {
         assert_error(import_title(title, " (USD)"), "may state the unit");
     }
-    for title in ["All amounts in EUR", "Collateral (€)", "in euros", "Amounts in CZK"] {
+    for title in [
+        "All amounts in EUR",
+        "Collateral (€)",
+        "in euros",
+        "Amounts in CZK",
+        "Canadian dollars",
+        "Collateral (HK$)",
+        "Values are in rupees",
+        "Book (in CZK)",
+        "Currency: HUF",
+    ] {
         assert_error(import_title(title, " (USD)"), "may state the currency");
     }
+    assert_error(import_title(&"a ".repeat(1 << 20), ""), "exceeds 4096 bytes");
     assert_error(import_title("Amounts in USD", ""), "may state the currency");
-    for title in ["Amounts in USD ($)", "J. K. Smith, 4:00 p.m.", "16:00:00.000, 25,000 rows"] {
+    for title in [
+        "Amounts in USD ($)",
+        "Amounts in U.S. dollars (US$)",
+        "All times in UTC",
+        "Open positions in CME futures",
+        "Currency futures, page 1 of 10",
+        "J. K. Smith, 4:00 p.m.",
+        "16:00:00.000, 25,000 rows",
+    ] {
         assert_eq!(import_title(title, " (USD)"), import_title("", " (USD)"), "{title}");
     }
 }

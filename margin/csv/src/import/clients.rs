@@ -9,7 +9,7 @@ use selex_types::{ClientId, ClientRecord, ClientTemplate, PublicKey};
 
 use super::source::Source;
 use crate::schema::{CLIENTS, PORTFOLIOS};
-use crate::table::{Cell, NameForm, Number, classify_name};
+use crate::table::{Cell, NameForm, Number, classify_name, is_totals_label};
 
 const MAX_IMPORTED_CLIENT_COUNT: usize = MAX_CLIENT_COUNT - FIRST_FIRM_CLIENT.0 as usize;
 
@@ -152,6 +152,9 @@ impl Registry {
         }
         if self.folded_names.contains(&name.to_lowercase()) {
             return cell.reject("an earlier row has it in another letter case");
+        }
+        if is_totals_label(cell.bytes()) {
+            return cell.reject_totals_label();
         }
         check_new_name(cell, name)?;
         let firm = ClientTemplate { name: name.into(), ..create_firm_template(FIRST_FIRM_CLIENT) };

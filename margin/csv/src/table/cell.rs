@@ -14,7 +14,7 @@ use super::number::{
 };
 use super::unit::{BookCurrency, Unit};
 use crate::report::{Cause, ErrorKind};
-use crate::text::unescape_text;
+use crate::text::{TEXT_PREFIX, unescape_text};
 
 const MAX_QUOTED_CHARACTERS: usize = 70;
 const MAX_DECIMAL_COUNT: u32 = 18;
@@ -219,6 +219,12 @@ impl<'a> Cell<'a> {
             Ok(()) => Some(()),
             Err(currency) => self.reject_currency(currency),
         }
+    }
+
+    pub fn reject_totals_label<T>(self) -> Option<T> {
+        let advice =
+            format_args!("; remove it, or if its label is a name, put {TEXT_PREFIX} before that");
+        self.reject_with("the row may be a total", advice)
     }
 
     fn reject_currency<T>(self, currency: &str) -> Option<T> {

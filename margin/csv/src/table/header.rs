@@ -15,6 +15,8 @@ use crate::schema::{Column, Schema};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROW_COUNT: usize = 50;
+/// The search for units takes quadratic time.
+const MAX_TITLE_BYTES: usize = 4_096;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_COLUMN_COUNT: usize = 1_000;
 
@@ -167,6 +169,11 @@ impl<const COLUMN_COUNT: usize> Header<COLUMN_COUNT> {
             ));
         }
         let words = fields.join(" ");
+        if words.len() > MAX_TITLE_BYTES {
+            return Err(format!(
+                "a row above the header exceeds {MAX_TITLE_BYTES} bytes; remove it"
+            ));
+        }
         self.title_currencies.extend(list_currencies(&words));
         match find_scale_word(&words) {
             Some(word) => Err(format!(

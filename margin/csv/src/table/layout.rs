@@ -12,7 +12,7 @@ use super::chunk::{Chunk, create_reader, read_record};
 use super::header::Header;
 use super::number::{DecimalMark, Number, parse_formatted_number, parse_plain_number};
 use super::shape::{RowShape, UNCLOSED_QUOTE, has_several_rows};
-use super::totals::{is_totals_label, is_totals_row};
+use super::totals::{is_totals_label, is_totals_row, starts_with_bare_label};
 use super::unit::{BookCurrency, Unit};
 use crate::report::{ErrorKind, ErrorReport};
 use crate::schema::{CURRENCY, POSITIONS, Schema};
@@ -192,7 +192,7 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
                 let is_complete = (!is_last
                     || self.shape.check_last_row(&row, &chunk.bytes[start..]))
                     && self.check_fields(&row)
-                    && self.check_name(cells[0]);
+                    && self.check_name(&record, cells[0]);
                 summary.row_count += 1;
                 summary.add_value(if is_complete { handle_row(cells) } else { None });
             }
@@ -203,14 +203,13 @@ impl<const COLUMN_COUNT: usize> Layout<COLUMN_COUNT> {
         summary
     }
 
-    /// Returns whether `name`, the row's first column, cannot be the label of a total.
+    /// Returns whether a row that defines `name` cannot be a total.
     #[inline]
-    fn check_name(&self, name: Cell) -> bool {
-        let is_label = self.refuses_totals_labels && is_totals_label(name.bytes());
+    fn check_name(&self, record: &ByteRecord, name: Cell) -> bool {
+        let is_label = self.refuses_totals_labels
+            && (is_totals_label(name.bytes()) || starts_with_bare_label(record));
         if is_label {
-            let advice =
-                format_args!("; remove it, or if this is a name, put {TEXT_PREFIX} before it");
-            name.reject_with::<()>("the row may be a total", advice);
+            name.reject_totals_label::<()>();
         }
         !is_label
     }

@@ -5,13 +5,19 @@ use super::unit::Unit;
 
 /// Each may also end with `s`.
 #[rustfmt::skip]
-const SCALE_WORDS: [&str; 22] = [
+const SCALE_WORDS: [&str; 25] = [
     "hundred", "thousand", "million", "billion", "trillion", "lakh", "crore", "tausend", "millier",
     "millionen", "tsd", "thou", "mio", "mil", "mln", "mrd", "bln", "cent", "penny", "pence",
-    "percent", "gbx",
+    "percent", "gbx", "mill", "milliard", "bil",
 ];
 /// These are also initials, so they count only in parentheses, after `in`, or beside a currency.
 const SCALE_ABBREVIATIONS: [&str; 8] = ["k", "t", "m", "b", "c", "mm", "mn", "bn"];
+/// What follows one of these and `in` is a unit.
+#[rustfmt::skip]
+const AMOUNT_WORDS: [&str; 11] = [
+    "amount", "value", "figure", "number", "price", "balance", "collateral", "expressed", "stated",
+    "denominated", "reported",
+];
 const CURRENCY_WORDS: [(&str, &str); 6] = [
     ("dollar", "$"),
     ("euro", "EUR"),
@@ -29,37 +35,76 @@ pub(super) fn find_scale_word(title: &str) -> Option<&str> {
         let previous = index.checked_sub(1).map_or("", |previous| tokens[previous]);
         let next = tokens.get(index + 1).copied().unwrap_or_default();
         let has_context = previous.eq_ignore_ascii_case("in")
-            || [previous, next].into_iter().any(|token| parse_currency(token).is_some())
+            || [previous, next]
+                .into_iter()
+                .any(|token| token.ends_with('$') || parse_currency(token).is_some())
             || title.contains(&format!("({token})"));
         SCALE_WORDS.iter().any(|word| is_form_of(token, word))
             || is_abbreviation(token) && has_context
             || is_scaled_currency(token)
     };
-    let numbers = title.split(|it: char| !it.is_ascii_digit() && !",.:/-".contains(it));
-    let mut numbers = numbers.map(|number| number.trim_matches([',', '.', ':']));
-    let is_factor = |number: &&str| {
-        matches!(&*number.replace([',', '.'], ""), "000" | "1000" | "000000" | "1000000")
-    };
-    (0..tokens.len()).find(is_scale).map(|index| tokens[index]).or_else(|| numbers.find(is_factor))
+    (0..tokens.len()).find(is_scale).map(|index| tokens[index]).or_else(|| find_factor(title))
 }
 
-/// Returns the codes and symbols of the currencies that `title` names.
+/// Finds `000` or `1,000` anywhere, and any power of ten after `in` or `x`.
+fn find_factor(title: &str) -> Option<&str> {
+    let is_numeric = |character: char| character.is_ascii_digit() || ",.:/-".contains(character);
+    let numbers = title.split(|character| !is_numeric(character));
+    numbers.map(|number| number.trim_matches([',', '.', ':'])).find(|number| {
+        let digits = number.replace([',', '.'], "");
+        let has_prefix = |prefix| title.to_lowercase().contains(&format!("{prefix}{number}"));
+        matches!(&digits[..], "000" | "1000" | "000000" | "1000000")
+            || digits.len() > 1
+                && digits.trim_end_matches('0') == "1"
+                && ["in ", "x ", "x", "units of "].into_iter().any(has_prefix)
+    })
+}
+
+/// Returns what `title` may name as a currency: a known one by its code or symbol, and any other as
+/// it is written.
 pub(super) fn list_currencies(title: &str) -> Vec<String> {
-    let tokens = split_tokens(title);
-    let pairs = [""].into_iter().chain(tokens.iter().copied()).zip(&tokens);
-    let currencies = pairs.filter_map(|(previous, &token)| {
-        let is_code = token.len() == 3 && token.bytes().all(|byte| byte.is_ascii_uppercase());
-        parse_currency(token).or((previous == "in" && is_code).then_some(token))
-    });
-    currencies.map(str::to_owned).collect()
+    let title = title
+        .replace("U.S.", "US")
+        .replace("US$", "USD")
+        .replace("US dollar", "USD ")
+        .replace("US Dollar", "USD ");
+    let tokens = split_tokens(&title);
+    let find_currency = |(index, &token): (usize, &&str)| {
+        let mut earlier = tokens[..index]
+            .iter()
+            .rev()
+            .map(|word| word.to_lowercase())
+            .filter(|word| word != "are");
+        let [previous, subject] = [(); 2].map(|()| earlier.next().unwrap_or_default());
+        let is_unit_statement = match &previous[..] {
+            "in" => {
+                subject.is_empty()
+                    || AMOUNT_WORDS.iter().any(|word| is_form_of(&subject, word))
+                    || title.contains(&format!("(in {token}"))
+            }
+            "currency" | "ccy" => title.contains(&format!(": {token}")),
+            _ => false,
+        };
+        // `Canadian dollars` and `HK$` are not the dollars of every book.
+        if is_form_of(token, "dollar") && !["", "in"].contains(&&previous[..]) {
+            return Some(tokens[index - 1..=index].join(" "));
+        }
+        parse_currency(token)
+            .or((is_unit_statement || token.ends_with('$')).then_some(token))
+            .map(str::to_owned)
+    };
+    tokens.iter().enumerate().filter_map(find_currency).collect()
 }
 
-/// Returns the runs of letters, and the currency symbols.
+/// Returns the runs of letters, with any `$` that follows, and the other currency symbols.
 fn split_tokens(title: &str) -> Vec<&str> {
     let parts = title.split_inclusive(|character: char| !character.is_alphabetic());
     let tokens = parts.flat_map(|part| {
         let word = part.trim_end_matches(|character: char| !character.is_alphabetic());
         let sign = &part[word.len()..];
+        if sign == "$" {
+            return [part, ""];
+        }
         [word, parse_currency(sign).map_or("", |_| sign)]
     });
     tokens.filter(|token| !token.is_empty()).collect()

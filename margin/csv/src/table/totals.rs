@@ -17,6 +17,14 @@ pub(crate) fn is_totals_label(field: &[u8]) -> bool {
     !field.starts_with(b"'") && words.next().into_iter().chain(words.next_back()).any(is_label)
 }
 
+/// Whether the first value of `record`, in any column, is only `Total`, `Grand total` or the like.
+pub(super) fn starts_with_bare_label(record: &ByteRecord) -> bool {
+    let first = record.iter().map(<[u8]>::trim_ascii).find(|field| !field.is_empty());
+    let first = first.unwrap_or_default().to_ascii_lowercase();
+    let label = first.strip_prefix(b"grand ").unwrap_or(&first);
+    LABEL_WORDS.contains(&label.strip_suffix(b":").unwrap_or(label))
+}
+
 /// Whether `record` has a totals label, and names nothing in its other text columns.
 #[inline]
 pub(super) fn is_totals_row(record: &ByteRecord, columns: &[(&Column, Field)]) -> bool {

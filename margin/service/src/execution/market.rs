@@ -197,12 +197,14 @@ fn change_sections(
     change(&mut sections)?;
     sections.header.price_version = sections.header.price_version.wrapping_add(1);
     let mut result = sections.write_object(object, max_bytes);
-    if result.is_err() && std::mem::take(&mut sections.header.has_finished_prices) {
-        sections.saved_values.clear();
+    if result.is_err() && sections.header.has_finished_prices {
+        sections.discard_settlement_prices();
         result = sections.write_object(object, max_bytes);
     }
     result.map_err(|error| match error {
-        MarginError::MarketFull { .. } if !sections.saved_values.is_empty() => {
+        MarginError::MarketFull { .. }
+            if !sections.saved_values.is_empty() || !sections.snapshot.is_empty() =>
+        {
             MarginError::SettlementPricesFull(sections.header.settlement.id)
         }
         error => error,

@@ -83,7 +83,14 @@ fn write_settlement(
     }
     sections.header.has_finished_prices = revision >= Revision::R3 && !settlement.is_open;
     if !sections.header.has_finished_prices {
-        sections.saved_values.clear();
+        sections.discard_settlement_prices();
+    }
+    if revision >= Revision::R3 && settlement.is_open {
+        sections.snapshot = sections.quotes.iter().map(|quote| quote.value).collect();
+        if sections.write_object(object, MAX_SHARED_OBJECT_BYTES).is_ok() {
+            return Ok(());
+        }
+        sections.snapshot.clear();
     }
     sections.write_object(object, MAX_SHARED_OBJECT_BYTES)
 }

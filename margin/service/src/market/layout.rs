@@ -8,7 +8,7 @@
 //! | words | in format 3, a [`CompactWord`] per instrument |
 //! | details | the [`Details`] of each instrument after the numbered ones |
 //! | index | a hash table from those instruments' names to their indexes, with linear probing |
-//! | saved values | the [`SavedValues`] of the latest settlement |
+//! | saved values | the snapshot or the [`SavedValues`] of the latest settlement |
 //!
 //! The numbered instruments are the first ones, as long as each is named by its index and has a
 //! multiplier of 1.
@@ -61,6 +61,8 @@ pub(crate) struct Header {
     pub saved_value_count: u32,
     /// The settlement is finished, and still has its prices for portfolios that have not stored it.
     pub has_finished_prices: bool,
+    /// The saved values are [`StoredMarket::snapshot`].
+    pub has_snapshot: bool,
 }
 
 impl Header {
@@ -81,6 +83,7 @@ impl Header {
             settlement: Settlement::default(),
             saved_value_count: 0,
             has_finished_prices: false,
+            has_snapshot: false,
         }
     }
 
@@ -126,7 +129,8 @@ impl Header {
     }
 
     pub fn get_object_bytes(&self) -> usize {
-        self.get_saved_values_offset() + self.saved_value_count as usize * SAVED_VALUE_BYTES
+        let entry_bytes = if self.has_snapshot { size_of::<i64>() } else { SAVED_VALUE_BYTES };
+        self.get_saved_values_offset() + self.saved_value_count as usize * entry_bytes
     }
 
     fn get_named_count(&self) -> usize {
@@ -221,6 +225,8 @@ pub(crate) struct StoredMarket {
     pub marks: Vec<i64>,
     pub details: Vec<Details>,
     pub saved_values: SavedValues,
+    /// Each instrument's value at the start of the latest settlement. It replaces `saved_values`.
+    pub snapshot: Vec<i64>,
     /// Those of the retained settlements before the latest, newest first.
     pub earlier_price_versions: Vec<u64>,
 }
@@ -270,12 +276,15 @@ impl StoredMarket {
             numbered_count: (self.quotes.len() - self.details.len()) as u32,
             mark_count: self.marks.len() as u32,
             wide_count: 0,
-            saved_value_count: self.saved_values.len() as u32,
+            saved_value_count: (self.saved_values.len() + self.snapshot.len()) as u32,
+            has_snapshot: !self.snapshot.is_empty(),
             ..self.header
         };
-        let compact = (header.get_object_bytes() > MAX_OBJECT_BYTES).then(|| self.compact_quotes());
+        // A snapshot changes the format only if it would not fit otherwise.
+        let preferred_bytes = max_bytes.min(MAX_OBJECT_BYTES + size_of_val(&self.snapshot[..]));
+        let compact = (header.get_object_bytes() > preferred_bytes).then(|| self.compact_quotes());
         let compact = compact.filter(|compact| {
-            compact.convert_header(header).get_object_bytes() <= MAX_OBJECT_BYTES
+            compact.convert_header(header).get_object_bytes() <= preferred_bytes
                 || header.get_object_bytes() > max_bytes
         });
         if let Some(compact) = &compact {
@@ -311,7 +320,14 @@ impl StoredMarket {
         }
         bytes.extend_from_slice(slots.as_flattened());
         bytes.extend(encode_saved_values(&self.saved_values));
+        self.snapshot.iter().for_each(|value| bytes.extend_from_slice(&value.to_le_bytes()));
         Ok(bytes)
+    }
+
+    pub fn discard_settlement_prices(&mut self) {
+        self.header.has_finished_prices = false;
+        self.saved_values.clear();
+        self.snapshot.clear();
     }
 
     fn compact_quotes(&self) -> CompactSections {

@@ -157,6 +157,7 @@ impl MarketData {
             marks: Vec::new(),
             details: Vec::new(),
             saved_values: SavedValues::new(),
+            snapshot: Vec::new(),
             earlier_price_versions: Vec::new(),
         };
         self.instruments

@@ -1,6 +1,7 @@
 //! The latest settlement, and its prices.
 //!
-//! The prices are copied on write. Until the next settlement, the object's last section has the
+//! Until the next settlement, the object's last section is a snapshot of all instruments' values.
+//! Before revision 3, or if that does not fit, they are copied on write: the section then has the
 //! previous value of each instrument whose price has changed, sorted by the instrument's index.
 
 use std::collections::BTreeMap;
@@ -66,6 +67,10 @@ impl MarketView<'_> {
     }
 
     pub(crate) fn find_saved_value(&self, index: u32) -> Option<i64> {
+        if self.header.has_snapshot {
+            return (index < self.header.saved_value_count)
+                .then(|| self.read_snapshot_value(index));
+        }
         let (mut start, mut end) = (0, self.header.saved_value_count);
         while start < end {
             let middle = start.midpoint(end);
@@ -79,7 +84,18 @@ impl MarketView<'_> {
     }
 
     pub(crate) fn load_saved_values(&self) -> SavedValues {
-        (0..self.header.saved_value_count).map(|entry| self.read_saved_value(entry)).collect()
+        let count = if self.header.has_snapshot { 0 } else { self.header.saved_value_count };
+        (0..count).map(|entry| self.read_saved_value(entry)).collect()
+    }
+
+    pub(super) fn load_snapshot(&self) -> Vec<i64> {
+        let count = if self.header.has_snapshot { self.header.saved_value_count } else { 0 };
+        (0..count).map(|index| self.read_snapshot_value(index)).collect()
+    }
+
+    fn read_snapshot_value(&self, index: u32) -> i64 {
+        let offset = self.header.get_saved_values_offset() + index as usize * size_of::<i64>();
+        i64::from_le_bytes(self.read_aligned(offset))
     }
 
     fn read_saved_value(&self, entry_index: u32) -> (u32, i64) {

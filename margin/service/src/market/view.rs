@@ -276,6 +276,7 @@ impl<'a> MarketView<'a> {
             marks: (0..self.header.mark_count).map(|index| self.get_mark(index)).collect(),
             details: indexes.filter_map(|index| self.get_details(index)).collect(),
             saved_values: self.load_saved_values(),
+            snapshot: self.load_snapshot(),
             earlier_price_versions: self.list_earlier_price_versions()?,
         })
     }

@@ -227,3 +227,19 @@ fn cancellation_takes_back_the_credit_of_an_old_or_exported_trade() {
         assert_fields(&margin, json!({"equity": 1_000, "pending_credit": 0}));
     }
 }
+
+#[test]
+fn price_update_after_a_start_writes_only_the_header_and_its_quote() {
+    let market = create_market(vec![create_class("A", 1_000)], &vec![(100, 0); 5_000]);
+    let mut fixture = Fixture::new(&market);
+    fixture.set_lots(1_000, vec![create_lot(4_999, 10, 95, None)]);
+    start_settlement(&mut fixture);
+    finish_settlement(&mut fixture, 1);
+    let previous = fixture.objects[&MARKET_OBJECT].clone();
+    fixture.set_price(4_999, 101);
+    let current = &fixture.objects[&MARKET_OBJECT];
+    let pages = previous.pages().iter().zip(current.pages());
+    assert_eq!(pages.filter(|(old, new)| old.bytes() != new.bytes()).count(), 2);
+    assert_eq!(current.len(), previous.len());
+    assert_eq!(report_settlement(&mut fixture, 1, 1)["amount"], 50);
+}

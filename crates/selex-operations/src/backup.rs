@@ -41,6 +41,9 @@ pub struct CreatedBackup {
 /// Writes a recent checkpoint that covers `min_sequence` to `directory`, which appears only once it
 /// is complete and durable. `report_progress` receives the objects written and their total.
 ///
+/// If objects may be lost, but not all replicas can confirm that, it saves the others beside
+/// `directory` and fails with [`OperationError::PartialBackup`].
+///
 /// It blocks on the file system, so call it directly in `block_on` of a multi-threaded runtime.
 pub async fn create_backup(
     cluster: &RemoteCluster,
@@ -58,6 +61,7 @@ pub async fn create_backup(
     let total_count = checkpoint.snapshot.iter_objects().count() as u64;
     let mut objects = pin!(reader.read_objects(checkpoint.snapshot.iter_objects()));
     let (mut written_count, mut lost_objects) = (0, Vec::new());
+    let mut first_unavailable = None;
     while let Some(result) = objects.next().await {
         match result {
             Ok((_, object)) => {
@@ -67,6 +71,11 @@ pub async fn create_backup(
             Err(OperationError::ObjectLost { key }) => {
                 file.write_value(&LOST_LENGTH)?;
                 lost_objects.push(key.object);
+            }
+            Err(error @ OperationError::ObjectUnavailable { key, is_denied: true, .. }) => {
+                file.write_value(&LOST_LENGTH)?;
+                lost_objects.push(key.object);
+                first_unavailable.get_or_insert(error);
             }
             Err(error) => return Err(error),
         }
@@ -81,6 +90,12 @@ pub async fn create_backup(
     let mut config = create_cluster_config(&header, cluster.id());
     config.restored_from.clone_from(&cluster.restored_from);
     staging.directory().save_cluster(&config)?;
+    if let Some(cause) = first_unavailable.map(Box::new) {
+        let extension = format!("incomplete-{}", checkpoint.snapshot.position().height);
+        let directory = staging.with_added_extension(&extension).publish()?.path().into();
+        let missing_count = lost_objects.len();
+        return Err(OperationError::PartialBackup { directory, missing_count, cause });
+    }
     staging.publish()?;
     Ok(CreatedBackup { checkpoint: checkpoint.clone(), lost_objects })
 }

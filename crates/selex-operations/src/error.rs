@@ -21,7 +21,17 @@ pub enum OperationError {
         "no replica delivered version {} of object {} in {timeout:?}; try again once all \
          replicas run and have finished repairing", key.version, key.object
     )]
-    ObjectUnavailable { key: ObjectVersion, timeout: Duration },
+    ObjectUnavailable {
+        key: ObjectVersion,
+        timeout: Duration,
+        /// 2f + 1 replicas have answered without it. Only the search of all proves a loss.
+        is_denied: bool,
+    },
+    #[error(
+        "{cause}. {} has all but {missing_count} objects, for use only if those stay unavailable",
+        directory.display()
+    )]
+    PartialBackup { directory: PathBuf, missing_count: usize, cause: Box<OperationError> },
     #[error(
         "object {} is lost: all replicas searched, and none has version {} of it",
         key.object, key.version

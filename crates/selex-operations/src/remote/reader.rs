@@ -1,6 +1,6 @@
 //! Streams the objects of one stable checkpoint from the workers that hold them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -43,6 +43,9 @@ struct ObjectFetcher {
     /// The workers of each replica, once it has announced them.
     workers: Vec<watch::Receiver<Workers>>,
     hedger: Hedger,
+    /// The 2f + 1 or more replicas that answered without the first object that timed out. An object
+    /// that they all lack too does not wait for the others again.
+    responsive_replicas: OnceLock<ReplicaSet>,
     window: Window,
 }
 
@@ -74,6 +77,7 @@ impl CheckpointReader {
             placement: control.create_placement(),
             demoted: control.get_demoted(),
             workers: control.membership.quorums().all().iter().map(start_tracker).collect(),
+            responsive_replicas: OnceLock::new(),
             hedger: Hedger::new(HEDGE_DELAY),
             window: Window::default(),
         });
@@ -112,12 +116,13 @@ impl ObjectFetcher {
             let channel = self.workers[replica.index()].borrow().find_owner(bucket);
             channel.map_or(0, |channel| channel.get_received_bytes())
         };
+        let lacking = watch::Sender::new(ReplicaSet::EMPTY);
         let retry = async {
             loop {
                 // A substitute or a former maintainer may have the only reachable copy.
                 let mut replicas = self.hedger.rank_replicas(self.placement.quorums().all().iter());
                 replicas.sort_by_key(|&replica| !maintainers.contains(replica));
-                let attempt = |replica| self.fetch_from_replica(replica, bucket, entry);
+                let attempt = |replica| self.fetch_from_replica(replica, bucket, entry, &lacking);
                 if let Ok(object) =
                     self.hedger.run_attempts(replicas, get_received_bytes, attempt).await
                 {
@@ -129,12 +134,23 @@ impl ObjectFetcher {
                 sleep(RETRY_DELAY).await;
             }
         };
-        let result =
-            run_with_idle_timeout(self.cluster.timeout, || self.sum_received_bytes(), retry).await;
-        result.unwrap_or(Err(OperationError::ObjectUnavailable {
-            key,
-            timeout: self.cluster.timeout,
-        }))
+        let (timeout, mut receiver) = (self.cluster.timeout, lacking.subscribe());
+        let has_all_responsive = |lacking: &ReplicaSet| {
+            let responsive = self.responsive_replicas.get();
+            responsive.is_some_and(|responsive| responsive.difference(*lacking).is_empty())
+        };
+        let result = tokio::select! {
+            result = run_with_idle_timeout(timeout, || self.sum_received_bytes(), retry) => result,
+            _ = receiver.wait_for(has_all_responsive) => None,
+        };
+        result.unwrap_or_else(|| {
+            let lacking = *lacking.borrow();
+            let is_denied = lacking.len() >= self.placement.quorums().strong();
+            if is_denied {
+                self.responsive_replicas.get_or_init(|| lacking);
+            }
+            Err(OperationError::ObjectUnavailable { key, timeout, is_denied })
+        })
     }
 
     fn sum_received_bytes(&self) -> u64 {
@@ -163,16 +179,21 @@ impl ObjectFetcher {
         confirmation_count == quorums.weak()
     }
 
+    /// Adds `replica` to `lacking` if it answers without the object.
     async fn fetch_from_replica(
         &self,
         replica: ReplicaId,
         bucket: BucketId,
         entry: ObjectEntry,
+        lacking: &watch::Sender<ReplicaSet>,
     ) -> Result<Object, ()> {
         let channel = self.find_owner(replica, bucket).await.ok_or(())?;
         let key = entry.key();
         let request = |fetch_id| encode(&FetchMessage::Request { fetch_id, key, base: Vec::new() });
         let delta = channel.send_request(request).await.ok_or(())?;
+        if delta.is_none() {
+            lacking.send_modify(|lacking| _ = lacking.insert(replica));
+        }
         let object = delta.and_then(|delta| Object::default().apply_delta(delta).ok());
         object.filter(|object| object.digest() == entry.digest).ok_or(())
     }

@@ -56,6 +56,12 @@ impl StagingDirectory {
         &self.directory
     }
 
+    /// Changes the final path to `PATH.EXTENSION`.
+    pub fn with_added_extension(mut self, extension: &str) -> Self {
+        self.final_path.add_extension(extension);
+        self
+    }
+
     /// Makes all files durable, and renames the directory to its final path.
     pub fn publish(self) -> anyhow::Result<ClusterDirectory> {
         let rename_directory = || {

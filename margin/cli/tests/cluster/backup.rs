@@ -111,6 +111,29 @@ fn backup_reports_a_loss_only_after_every_replica_has_searched() {
 }
 
 #[test]
+fn backup_saves_the_other_objects_if_some_are_missing_while_a_replica_is_away() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let get_key = |number: u32| ObjectVersion {
+        object: selex_margin::get_portfolio_object(&number.to_string().parse().unwrap()),
+        version: Sequence(u64::MAX),
+    };
+    for store in (0..4).map(|replica| workspace.open_object_store(replica)) {
+        store.prune_older_versions(&(10..90).map(get_key).collect::<Vec<_>>()).unwrap();
+        store.sync().unwrap();
+    }
+    let cluster = workspace.start_cluster();
+    cluster.pause(ReplicaId(3)).unwrap();
+    workspace.assert_error("backup --output backup --timeout 8", "all but 80 objects");
+    assert!(!workspace.get_path("backup").exists());
+    let entries = std::fs::read_dir(workspace.get_path("")).unwrap();
+    let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|name| name.starts_with("backup.incomplete-")).unwrap();
+    let restore = format!("restore --backup {name} --cluster restored --replicas 4");
+    workspace.assert_error(&restore, "--omit-lost-objects");
+    workspace.run_command(&format!("{restore} --omit-lost-objects"));
+}
+
+#[test]
 fn backup_without_a_quorum_needs_an_explicit_sequence() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut cluster = workspace.start_cluster();

@@ -193,3 +193,72 @@ pub(super) fn halt_for_abort(outbox: &mut Outbox, sequence: Sequence) {
         "an execution of request {sequence} returned during its abort; a restart discards the result"
     )));
 }
+
+#[cfg(test)]
+mod tests {
+    use selex_types::Outcome;
+
+    use super::*;
+    use crate::coordinator::testing::create_context;
+
+    const WORKER: WorkerId = WorkerId(0);
+
+    fn create_result(sequence: u64) -> WorkerEvent {
+        WorkerEvent::Executed {
+            sequence: Sequence(sequence),
+            outcome: Outcome::from_result(Ok("reply".into())),
+            usage: Default::default(),
+            is_imposed: false,
+        }
+    }
+
+    fn create_tracker(state: AbortVoteState) -> (Context, Outbox, RequestTracker) {
+        let context = create_context(1);
+        let mut tracker = RequestTracker::new(&context, Vec::new());
+        tracker.restore_vote_state(state);
+        (context, Outbox::default(), tracker)
+    }
+
+    #[test]
+    fn request_that_a_state_sync_applies_again_may_have_had_a_result() {
+        let (context, mut outbox, mut tracker) = create_tracker(AbortVoteState::default());
+        tracker.record_ordered_start();
+        tracker.reset(&context, &mut outbox, Sequence(9));
+        assert!(tracker.is_new(Sequence(9)));
+        tracker.reset(&context, &mut outbox, Sequence(5));
+        assert!(!tracker.is_new(Sequence(9)) && tracker.is_new(Sequence(10)));
+    }
+
+    #[test]
+    fn result_of_a_listed_request_and_all_later_ones_wait_for_the_disk() {
+        let state = AbortVoteState { unanswered: [Sequence(1)].into(), ..Default::default() };
+        let (context, mut outbox, mut tracker) = create_tracker(state);
+        for (sequence, is_admitted) in [(3, true), (1, false), (2, false)] {
+            let event =
+                tracker.admit_worker_event(&context, &mut outbox, WORKER, create_result(sequence));
+            assert_eq!(event.is_some(), is_admitted, "request {sequence}");
+        }
+        let actions = outbox.drain(context.now);
+        assert!(
+            matches!(&actions[..], [Action::SaveAbortVotes(state)] if state.unanswered.is_empty())
+        );
+        let deferred = tracker.handle_votes_saved(&mut outbox);
+        assert_eq!(deferred, [(WORKER, create_result(1)), (WORKER, create_result(2))]);
+        for (worker, event) in deferred {
+            assert!(tracker.admit_worker_event(&context, &mut outbox, worker, event).is_some());
+        }
+    }
+
+    #[test]
+    fn result_halts_the_replica_until_a_block_after_the_deadline_of_its_vote() {
+        for (block_time, is_admitted) in [(50, false), (51, true)] {
+            let deadlines = [(Sequence(1), Timestamp(50))].into();
+            let (context, mut outbox, mut tracker) =
+                create_tracker(AbortVoteState { deadlines, ..Default::default() });
+            tracker.vote_state.expire_votes(Timestamp(block_time));
+            let event = tracker.admit_worker_event(&context, &mut outbox, WORKER, create_result(1));
+            assert_eq!(event.is_some(), is_admitted);
+            assert_eq!(matches!(outbox.drain(context.now)[..], [Action::Halt(_)]), !is_admitted);
+        }
+    }
+}

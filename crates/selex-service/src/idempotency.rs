@@ -13,7 +13,7 @@ use crate::inputs::Inputs;
 use crate::key_slots::{KeySlots, Slot};
 use crate::{
     Access, AccessMode, Context, Digest, ObjectId, ObjectView, Plan, RetentionTable, Revision,
-    Sequence, Service, TableFull, TableLoss, call_service,
+    Sequence, Service, TableFull, TableLoss, Timestamp, call_service,
 };
 
 /// Before [`Revision::R3`], a shared table without a success retains no failure beyond this size.
@@ -52,9 +52,11 @@ pub(crate) fn execute_once(
         compute_fingerprint(canonical.as_deref().unwrap_or(payload))
     };
     let fingerprint = compute_canonical_fingerprint(context.revision);
+    let create_view =
+        |slot: Slot| inputs.create_view(Access { object: slot.table, mode: AccessMode::Read });
     let mut last_lost_sequence = None;
     let find_value = |slot: Slot| {
-        let table = inputs.create_view(Access { object: slot.table, mode: AccessMode::Read });
+        let table = create_view(slot);
         let losses = TableLoss::iter_losses(&table).filter(|loss| now < loss.key_expiry);
         last_lost_sequence = last_lost_sequence.max(losses.map(|loss| loss.sequence).max());
         Some((slot.table, slot.get_namespace().find_value(&table, slot.key, now)?))
@@ -79,7 +81,22 @@ pub(crate) fn execute_once(
         }
         return fail(result.map_or_else(identity, |reply| Failure::Repeated { sequence, reply }));
     }
-    if let Some(sequence) = last_lost_sequence {
+    // In a state without sessions, the stop for the upgrade counts against a legacy key's retention.
+    // The order supplies such tables only for one retention after the upgrade.
+    let find_expired_use = |slot: Slot| {
+        let value = slot.get_namespace().find_value(&create_view(slot), slot.key, Timestamp(0))?;
+        let (first_fingerprint, sequence, _) = decode_evidence(&value);
+        [fingerprint, compute_fingerprint(payload)].contains(&first_fingerprint).then_some(sequence)
+    };
+    let has_legacy_table = context.revision >= Revision::R3
+        && inputs.plan.accesses.iter().any(|access| access.object.is_legacy_key_table());
+    let expired_sequence = has_legacy_table.then(|| {
+        slots
+            .iter_slots()
+            .filter(|slot| slot.table.is_legacy_key_table())
+            .find_map(find_expired_use)
+    });
+    if let Some(sequence) = last_lost_sequence.or(expired_sequence.flatten()) {
         return fail(Failure::IdempotencyKeyUnresolved { sequence });
     }
     let (result, mut outputs) = execute();

@@ -412,3 +412,16 @@ fn key_without_evidence_is_unresolved_until_the_keys_of_a_lost_table_have_expire
     server.context.running_time = loss.key_expiry;
     server.call(create_key(1), b"a").unwrap();
 }
+
+#[test]
+fn repeat_of_revision_1_has_no_effect_although_the_stop_for_the_upgrade_expired_its_key() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.context.revision = Revision::R1;
+    server.call(create_key(1), b"a").unwrap();
+    server.context.revision = Revision::CURRENT;
+    server.context.running_time = server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;
+    let expected = Failure::IdempotencyKeyUnresolved { sequence: Sequence(1) };
+    assert_eq!(server.call(create_key(1), b"a"), Err(expected));
+    assert_eq!(server.count_appended_bytes(), 1);
+    server.call(create_key(1), b"b").unwrap();
+}

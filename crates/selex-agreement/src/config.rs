@@ -68,7 +68,7 @@ pub struct Timeouts {
     pub view: Duration,
     /// How long a busy leader may send nothing, beyond the duration of a typical view.
     pub silent_leader: Duration,
-    /// The limit of the view timeout's backoff.
+    /// The limit of the view timeout's backoff, unless votes are measured to need more.
     pub max_view: Duration,
     /// The time between the empty blocks of an idle cluster.
     pub idle_block_interval: Duration,

@@ -6,6 +6,9 @@
 //!
 //! Peers normally assemble each certificate from the votes, so a certificate has no frame of its
 //! own: it leaves with the next vote, or after a delay.
+//!
+//! The engine repeats only nullify votes. The other votes of a stalled view are repeated from here, or
+//! each lost one would end a term and raise the view timeout.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -27,10 +30,14 @@ pub struct Outbox {
     certificates: BTreeMap<Kind, ReleasedCertificate>,
     /// When the oldest unsent certificate was released.
     unsent_since: Option<Instant>,
+    /// The released notarize and finalize votes that peers may still need.
+    recent_votes: BTreeMap<(Position, Kind), Message>,
+    /// When a vote was last released or repeated.
+    voted_at: Option<Instant>,
 }
 
 enum Output {
-    Vote(Message),
+    Vote(Option<(Position, Kind)>, Message),
     Resolver(ReplicaSet, Message),
     Certificate(Position, Kind, Bytes),
 }
@@ -51,14 +58,21 @@ struct ReleasedCertificate {
 const MAX_HELD_COUNT: usize = 4096;
 /// Any peer can cause resolver responses, so they must leave capacity for votes and certificates.
 const MAX_HELD_COUNT_FOR_RESOLVER: usize = MAX_HELD_COUNT / 4;
+/// Both votes of the current view and of the previous one.
+const MAX_REPEATED_VOTE_COUNT: usize = 4;
 
 impl Outbox {
     pub fn add_vote(&mut self, epoch: u64, bytes: Bytes, log: &mut Log) {
         self.last_vote_write = log.request_write();
-        if Statement::decode(&bytes).is_some_and(|vote| vote.kind == Kind::Finalize) {
+        let key =
+            Statement::decode(&bytes).map(|vote| (Position { epoch, view: vote.view }, vote.kind));
+        if matches!(key, Some((_, Kind::Finalize))) {
             self.last_finalize_vote_write = self.last_vote_write;
         }
-        self.hold_output(Output::Vote(Message::Engine { epoch, channel: Channel::Vote, bytes }));
+        self.hold_output(Output::Vote(
+            key,
+            Message::Engine { epoch, channel: Channel::Vote, bytes },
+        ));
     }
 
     pub fn add_resolver_message(&mut self, epoch: u64, recipients: ReplicaSet, bytes: Bytes) {
@@ -98,7 +112,11 @@ impl Outbox {
     ) -> Option<(ReplicaSet, Vec<Message>)> {
         loop {
             match pop_durable(&mut self.held, log)? {
-                Output::Vote(vote) => {
+                Output::Vote(key, vote) => {
+                    if let Some(key @ (_, Kind::Notarize | Kind::Finalize)) = key {
+                        self.recent_votes.insert(key, vote.clone());
+                        self.voted_at = Some(now);
+                    }
                     let mut messages = self.take_unsent_certificates();
                     messages.push(vote);
                     return Some((peers, messages));
@@ -126,6 +144,21 @@ impl Outbox {
                 certificate.to_message()
             })
             .collect()
+    }
+
+    pub fn remove_votes_before(&mut self, position: Position) {
+        self.recent_votes.retain(|key, _| key.0 >= position);
+    }
+
+    /// Returns since when no vote has left, if there are any to repeat.
+    pub fn get_voted_at(&self) -> Option<Instant> {
+        self.voted_at.filter(|_| !self.recent_votes.is_empty())
+    }
+
+    /// Returns the oldest recent votes, to be sent again.
+    pub fn repeat_votes(&mut self, now: Instant) -> Vec<Message> {
+        self.voted_at = Some(now);
+        self.recent_votes.values().take(MAX_REPEATED_VOTE_COUNT).cloned().collect()
     }
 
     pub fn has_held_output(&self) -> bool {

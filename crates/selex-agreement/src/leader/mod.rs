@@ -6,6 +6,7 @@
 mod pacemaker;
 mod suspicion;
 mod view_timeout;
+mod write_latency;
 
 pub use self::pacemaker::Pacemaker;
 pub use self::suspicion::Suspicion;

@@ -21,6 +21,7 @@ use selex_types::{Digest, Quorums, ReplicaId};
 
 use super::Suspicion;
 use super::view_timeout::ViewTimeout;
+use super::write_latency::WriteLatency;
 use crate::Timeouts;
 use crate::engine::{TERM_LENGTH, get_leader, get_next_term_start, get_term};
 use crate::wire::{Header, Position};
@@ -31,6 +32,7 @@ const MAX_TIMER_DELAY: Duration = Duration::from_millis(2);
 
 pub struct Pacemaker {
     pub suspicion: Suspicion,
+    pub write_latency: WriteLatency,
     replica: ReplicaId,
     quorums: Quorums,
     timeouts: Timeouts,
@@ -61,6 +63,8 @@ struct View {
     proposal_due_at: Option<Instant>,
     /// The leader's proposal is invalid, or conflicts with another of its proposals.
     is_leader_faulty: bool,
+    first_nullified_at: Option<Instant>,
+    /// The latest repetition of the nullify vote.
     nullified_at: Option<Instant>,
 }
 
@@ -71,6 +75,7 @@ impl View {
             entered_at,
             proposal_due_at: None,
             is_leader_faulty: false,
+            first_nullified_at: None,
             nullified_at: None,
         }
     }
@@ -80,6 +85,7 @@ impl Pacemaker {
     pub fn new(replica: ReplicaId, quorums: Quorums, timeouts: Timeouts, now: Instant) -> Self {
         Self {
             suspicion: Suspicion::new(replica, quorums, timeouts.slow_leader, now),
+            write_latency: WriteLatency::default(),
             replica,
             quorums,
             timeouts,
@@ -128,6 +134,13 @@ impl Pacemaker {
             self.suspicion.record_view_duration(leader, now - due_at, now);
             self.view_timeout
                 .set_typical_view_duration(self.suspicion.compute_typical_view_duration());
+        }
+        if let Some(nullified_at) = previous.first_nullified_at
+            && get_term(previous.position.view) != get_term(position.view)
+        {
+            // This replica counts its own vote before the peers get it.
+            let delay = (now - nullified_at).max(self.write_latency.get_write_duration());
+            self.view_timeout.record_vote_delay(delay, now);
         }
         let is_same_epoch = previous.position.epoch == position.epoch;
         self.early_proposals.retain(|&view, _| is_same_epoch && view >= position.view);
@@ -201,6 +214,12 @@ impl Pacemaker {
         } else {
             self.view.proposal_due_at = Some(due_at);
         }
+    }
+
+    /// Returns the first view whose votes a peer may wait for: the previous one, unless it is final.
+    pub fn get_first_open_position(&self) -> Position {
+        let position = self.view.position;
+        Position { view: position.view.saturating_sub(1).max(self.finalized.view + 1), ..position }
     }
 
     /// Returns whether `view` follows the current one.
@@ -322,6 +341,7 @@ impl Pacemaker {
         } else if !self.is_leader_skipped(own, own.position.view) {
             return false;
         }
+        self.view.first_nullified_at.get_or_insert(now);
         self.view.nullified_at = Some(now);
         true
     }

@@ -1,59 +1,83 @@
-//! The view timeout: the configured one, raised by consecutive timeouts and by a slow network.
+//! The view timeout: the configured one, raised by consecutive timeouts and by slow links or disks.
+//!
+//! Timeouts alone raise it only to `max_view`, since terms also fail for reasons that no timeout ends.
+//! It grows beyond that, without a limit, while a quorum's votes are measured to need it.
 
 use std::time::{Duration, Instant};
 
-use selex_types::Backoff;
-
 use crate::Timeouts;
 
-/// The timeout is at least this multiple of the typical duration of a view.
+/// The timeout is at least this multiple of the typical duration of a view, and of a round of votes.
 const VIEW_DURATION_FACTOR: u32 = 6;
-/// The backoff halves after this long without a timeout.
+/// The backoff halves after this long without a timeout or a slow finalization.
 const DECAY_INTERVAL: Duration = Duration::from_secs(1);
+/// A finalization is slow if it takes more than the backoff divided by this.
+const SLOW_FINALIZATION_DIVISOR: u32 = 8;
 
 pub struct ViewTimeout {
-    minimum: Duration,
-    backoff: Backoff,
+    timeouts: Timeouts,
+    backoff: Duration,
     changed_at: Instant,
+    finalized_at: Instant,
     /// A term timed out, and no view was finalized since.
     is_failing: bool,
     typical_view_duration: Duration,
+    /// The latest sample of [`Self::record_vote_delay`] since the backoff last decayed.
+    vote_delay: Duration,
 }
 
 impl ViewTimeout {
     pub fn new(timeouts: &Timeouts, now: Instant) -> Self {
         Self {
-            minimum: timeouts.view,
-            backoff: Backoff::new(timeouts.view, timeouts.max_view),
+            timeouts: *timeouts,
+            backoff: timeouts.view,
             changed_at: now,
+            finalized_at: now,
             is_failing: false,
             typical_view_duration: Duration::ZERO,
+            vote_delay: Duration::ZERO,
         }
     }
 
     pub fn get_timeout(&self) -> Duration {
-        self.backoff.get_delay().max(self.get_base_timeout())
+        self.backoff.max(self.get_base_timeout())
     }
 
     /// Returns the timeout without its backoff.
     pub fn get_base_timeout(&self) -> Duration {
-        self.minimum
-            .max(self.typical_view_duration * VIEW_DURATION_FACTOR)
-            .min(self.backoff.get_maximum())
+        (self.typical_view_duration * VIEW_DURATION_FACTOR)
+            .clamp(self.timeouts.view, self.timeouts.max_view)
     }
 
     /// One timeout is attributed to the leader. A second in a row doubles the timeout.
     pub fn record_timeout(&mut self, now: Instant) {
         if std::mem::replace(&mut self.is_failing, true) {
-            self.backoff.record_failure();
+            self.backoff = (self.backoff * 2).min(self.timeouts.max_view).max(self.backoff);
         }
         self.changed_at = now;
     }
 
+    /// Records how long the votes took that ended a term. No leader, and no f replicas, can delay them.
+    ///
+    /// An outage causes one long delay, so only two in a row count, and for at most one doubling.
+    pub fn record_vote_delay(&mut self, delay: Duration, now: Instant) {
+        let lasting_delay = std::mem::replace(&mut self.vote_delay, delay).min(delay);
+        let limit = (self.backoff * 2).max(self.timeouts.max_view);
+        let needed = (lasting_delay * VIEW_DURATION_FACTOR).min(limit);
+        if needed > self.get_timeout() {
+            self.backoff = needed;
+            self.changed_at = now;
+        }
+    }
+
     pub fn record_finalization(&mut self, now: Instant) {
         self.is_failing = false;
-        if now >= self.changed_at + DECAY_INTERVAL {
-            self.backoff.halve_delay();
+        let interval = now - std::mem::replace(&mut self.finalized_at, now);
+        if interval > self.timeouts.idle_block_interval + self.backoff / SLOW_FINALIZATION_DIVISOR {
+            self.changed_at = now;
+        } else if now >= self.changed_at + DECAY_INTERVAL {
+            self.backoff = (self.backoff / 2).max(self.timeouts.view);
+            self.vote_delay = Duration::ZERO;
             self.changed_at = now;
         }
     }

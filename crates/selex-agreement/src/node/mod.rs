@@ -173,6 +173,7 @@ impl Node {
 
     pub fn handle_write_completion(&mut self) {
         self.log.complete_write();
+        self.pacemaker.write_latency.record_completion(self.now);
     }
 
     /// Processes everything that was passed in, and returns the actions to perform.
@@ -191,7 +192,10 @@ impl Node {
         self.poll_rejoin();
         self.poll_timeout();
         self.run_until_stalled()?;
-        self.actions.extend(self.log.start_write().map(Action::Write));
+        if let Some(write) = self.log.start_write() {
+            self.pacemaker.write_latency.record_start(self.now);
+            self.actions.push(Action::Write(write));
+        }
         self.send_due_frames();
         Ok(self.actions.drain(..))
     }
@@ -333,6 +337,7 @@ impl Node {
             self.fetcher.get_deadline(),
             self.get_proposal_deadline(),
             self.get_announcement_deadline(),
+            self.get_vote_repeat_deadline(),
         ];
         // A deadline that has passed was either acted on, or also waits for an input.
         let future = deadlines.into_iter().flatten().filter(|&deadline| deadline > self.now);

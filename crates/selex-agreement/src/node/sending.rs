@@ -30,6 +30,11 @@ impl Node {
         {
             self.send_messages(recipients, messages);
         }
+        self.outbox.remove_votes_before(self.pacemaker.get_first_open_position());
+        if self.get_vote_repeat_deadline().is_some_and(|deadline| deadline <= self.now) {
+            let votes = self.outbox.repeat_votes(self.now);
+            self.send_messages(self.peers, votes);
+        }
         self.fetches.extend(self.chain.list_fetches());
         let (suspects, timeout) =
             (self.pacemaker.suspicion.get_suspects(), self.pacemaker.get_timeout());
@@ -43,6 +48,11 @@ impl Node {
             let certificates = self.outbox.take_unsent_certificates();
             self.send_messages(self.peers, certificates);
         }
+    }
+
+    pub(super) fn get_vote_repeat_deadline(&self) -> Option<Instant> {
+        let voted_at = self.outbox.get_voted_at().filter(|_| !self.pacemaker.has_nullified())?;
+        Some(voted_at + self.pacemaker.get_retry_interval())
     }
 
     /// Returns when the header and the unsent certificates need a frame of their own, because no

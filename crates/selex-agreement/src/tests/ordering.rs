@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use selex_types::limits::{MAX_BLOCK_BYTES, MEMBERSHIP_ACTIVATION_DELAY};
 use selex_types::{Height, ReplicaId, ReplicaSet, Timestamp};
+use tokio::time::Instant;
 
 use super::application::Behavior;
 use super::cluster::Cluster;
@@ -146,9 +147,55 @@ async fn ordering_resumes_soon_after_a_long_loss_of_quorum() {
 
 #[tokio::test(start_paused = true)]
 async fn ordering_continues_under_message_loss() {
+    // Without repeated votes, seed 133 exceeds the limit.
+    for seed in (1..=16).chain(133..=137) {
+        println!("seed {seed}");
+        let mut cluster = Cluster::start(4, seed).await;
+        cluster.links.lock().loss_probability = 0.2;
+        println!("the longest wait is {:?}", cluster.measure_max_latency(millis(5000)).await);
+        (0..4).for_each(|index| cluster.crash_instance(index));
+    }
+}
+
+/// Gives each running replica of four its log write latency, and then makes the disks fast again.
+async fn check_slow_logs(latencies_ms: &[u64]) {
     let mut cluster = Cluster::start(4, 1).await;
-    cluster.links.lock().loss_probability = 0.2;
-    cluster.measure_max_latency(millis(5000)).await;
+    (latencies_ms.len()..4).for_each(|index| cluster.crash_instance(index));
+    for (instance, &latency_ms) in cluster.instances.iter().zip(latencies_ms) {
+        instance.disk.0.lock().latency = millis(latency_ms);
+    }
+    let max_latency = millis(*latencies_ms.iter().max().unwrap());
+    // A request needs three votes, each of which can wait for two writes, after the previous blocks.
+    // The first requests also wait for the timeout to adapt.
+    for write_count in [24, 24, 14, 14, 14, 14, 14, 14, 14, 14] {
+        let (request_count, started_at) = (cluster.world.lock().submitted_at.len(), Instant::now());
+        let is_done = |cluster: &Cluster| cluster.world.lock().latencies.len() > request_count;
+        cluster.wait_until(max_latency * write_count, "the delivery of a request", is_done).await;
+        println!("a request took {:?}", started_at.elapsed());
+    }
+    cluster.instances.iter().for_each(|instance| instance.disk.0.lock().latency = millis(1));
+    let is_reset = |cluster: &Cluster| cluster.get_status(0).view_timeout < millis(200);
+    cluster.wait_until(max_latency * 8 + millis(10_000), "a short view timeout", is_reset).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordering_continues_with_one_slow_log_in_the_quorum() {
+    check_slow_logs(&[1, 1, 2500]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordering_continues_with_half_of_the_logs_slow() {
+    check_slow_logs(&[1, 2500, 1, 2500]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordering_continues_while_views_take_longer_than_the_backoff_limit() {
+    check_slow_logs(&[800; 4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordering_continues_while_every_log_write_exceeds_the_block_time_lag() {
+    check_slow_logs(&[2500, 3000, 3500, 4000]).await;
 }
 
 #[tokio::test(start_paused = true)]

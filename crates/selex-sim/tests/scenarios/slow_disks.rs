@@ -217,8 +217,11 @@ fn throughput_holds_while_a_replica_is_down_and_every_disk_is_slow() {
     cluster.crash_replica(ReplicaId(1), DataLoss::None);
     let load = Load { zipf_exponent: 0.3, ..Load::new(300) };
     // Until its demotion, each of the stopped replica's turns as leader times out, with any disks.
+    let mut elapsed_s = 0;
     while cluster.get_status(ReplicaId(0)).demoted.is_empty() {
+        assert!(elapsed_s < 10, "the stopped replica is not demoted after {elapsed_s} s");
         cluster.run_load(&load, SECOND);
+        elapsed_s += 1;
     }
     let report = cluster.run_load(&load, 40 * SECOND);
     assert!(

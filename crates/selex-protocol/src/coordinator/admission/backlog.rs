@@ -8,10 +8,10 @@ use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-use selex_types::{ClientId, Digest, Sequence, prefetch};
+use selex_types::{ClientId, Digest, ObjectId, Plan, Sequence, prefetch};
 
 use super::PlannedRequest;
-use super::chains::{Chains, Link};
+use super::chains::{Chains, Link, get_chain_object};
 use crate::coordinator::prefetching::{GROUP_LENGTH, Group};
 use crate::{HashMap, RandomHashMap};
 
@@ -28,6 +28,8 @@ pub(super) struct Backlog {
     ordered_cost_us: u64,
     client_times_ns: RandomHashMap<ClientId, u64>,
     chains: Chains,
+    /// The number of each object's writes that have a low priority.
+    low_write_counts: RandomHashMap<ObjectId, u64>,
 }
 
 struct Item {
@@ -74,6 +76,12 @@ impl Backlog {
         &self.chains
     }
 
+    /// Returns whether a request with a low priority writes an object of `plan`.
+    pub fn has_low_priority_write(&self, plan: &Plan) -> bool {
+        let mut objects = plan.accesses.iter().map(|access| get_chain_object(access.object));
+        objects.any(|object| self.low_write_counts.contains_key(&object))
+    }
+
     pub fn is_proposed(&self, digest: Digest) -> bool {
         self.proposed_counts.contains_key(&self.hash_digest(digest))
     }
@@ -92,6 +100,9 @@ impl Backlog {
         self.normal_time_ns += u64::from(is_normal) * time_ns;
         self.cost_us += cost_us;
         *self.client_times_ns.entry(client).or_default() += time_ns;
+        for object in request.plan.iter_writes().filter(|_| !is_normal) {
+            *self.low_write_counts.entry(get_chain_object(object)).or_default() += 1;
+        }
         let digest_hash = self.hash_digest(request.digest);
         *self.proposed_counts.entry(digest_hash).or_default() += 1;
         let (chain_us, link) = self.chains.add_request(&request.plan, cost_us);
@@ -167,6 +178,9 @@ impl Backlog {
         subtract_from_entry(&mut self.client_times_ns, client, time_ns);
         if let Some(link) = link {
             self.chains.finish_write(&request.plan, link);
+            for object in request.plan.iter_writes().filter(|_| !is_normal) {
+                subtract_from_entry(&mut self.low_write_counts, get_chain_object(object), 1);
+            }
         }
     }
 }
@@ -187,7 +201,7 @@ pub(super) fn subtract_from_entry<K: Hash + Eq>(
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{ObjectId, RequestNumber};
+    use selex_types::RequestNumber;
 
     use super::*;
     use crate::coordinator::testing::create_planned_request;

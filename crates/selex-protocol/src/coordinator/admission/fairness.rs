@@ -17,6 +17,9 @@ const CLIENT_BYTES_PER_WEIGHT: usize = 8 << 20;
 /// and for all of its class, is below these limits.
 const CLIENT_BURST_NS: u64 = 8_000_000;
 const CLASS_BURST_NS: u64 = 200_000_000;
+/// An urgent request moves ahead by this much of its client's work. So a backlog of urgent requests
+/// takes at most this much beyond its client's share, however long it is.
+const URGENCY_LEAD_NS: u64 = 100_000_000;
 /// A request is expected to wait for at most this many times the backlog that it finds.
 const MAX_PASSING_FACTOR: f64 = 2.0;
 
@@ -62,12 +65,14 @@ pub(super) struct Tag {
     class: Class,
     virtual_start: u64,
     arrival_number: u64,
+    pub is_urgent: bool,
 }
 
 impl Tag {
-    /// Returns a tag at the front of the class. The flow's later tags still include the request.
-    pub fn to_urgent(self) -> Self {
-        Self { virtual_start: 0, ..self }
+    /// Returns the earlier tag of an urgent request. The flow's later tags still include the request.
+    pub fn to_urgent(self, demand: Demand) -> Self {
+        let lead = if self.is_urgent { 0 } else { URGENCY_LEAD_NS / u64::from(demand.weight) };
+        Self { virtual_start: self.virtual_start.saturating_sub(lead), is_urgent: true, ..self }
     }
 }
 
@@ -183,7 +188,12 @@ impl FairQueue {
         let flow_ns = flow.usage.time_ns;
         self.update_longest_flow(demand, flow_ns);
         self.arrival_count += 1;
-        Tag { class: demand.class, virtual_start, arrival_number: self.arrival_count }
+        Tag {
+            class: demand.class,
+            virtual_start,
+            arrival_number: self.arrival_count,
+            is_urgent: false,
+        }
     }
 
     pub fn remove_request(&mut self, demand: Demand, tag: Tag) {

@@ -5,10 +5,11 @@
 //! | Step | Modules |
 //! |---|---|
 //! | Answer, refuse or queue a request | `verification`, `requests`, `shedding`, `pool`, `fairness`, `lanes`, `timers` |
-//! | Bound the unfinished work | `backlog`, `cost`, `window`, `chains`, `pacing` |
+//! | Bound the unfinished work | `backlog`, `cost`, `window`, `byte_window`, `chains`, `pacing` |
 //! | Propose and vote | `planning`, `proposing`, `voting` |
 
 mod backlog;
+mod byte_window;
 mod chains;
 mod cost;
 mod fairness;
@@ -51,6 +52,7 @@ pub(super) struct Admission {
     forbidden_request_limits: shedding::ForbiddenRequestLimits,
     costs: cost::CostModel,
     window: window::Window,
+    byte_window: byte_window::ByteWindow,
     pacing: pacing::Pacing,
     /// Until then, heavy clients have their shorter window.
     heavy_clients_limited_until: LocalTime,
@@ -68,11 +70,16 @@ impl Admission {
             forbidden_request_limits: Default::default(),
             costs: Default::default(),
             window: Default::default(),
+            byte_window: Default::default(),
             pacing: Default::default(),
             heavy_clients_limited_until: LocalTime(0),
             unapplied_blocks: VecDeque::new(),
             backlog: Default::default(),
         }
+    }
+
+    pub fn get_service(&self) -> &dyn Service {
+        self.service.as_ref()
     }
 
     pub fn count_pooled_requests(&self) -> usize {

@@ -78,6 +78,8 @@ impl Admission {
             format!("this build of the service cannot plan final block {}: {cause}", block.height)
         })?;
         self.review_heavy_clients(context);
+        let delay = context.block_clock.duration_since(block.time);
+        self.byte_window.record_final_block(block.payload.len(), delay, context.now);
         Ok(self.unapplied_blocks.pop_front().expect("the block was just set"))
     }
 

@@ -55,6 +55,13 @@ pub(super) struct PooledRequest {
     state: State,
 }
 
+impl PooledRequest {
+    /// Returns whether one of its attempts has reached the last third of its time.
+    pub fn is_urgent(&self) -> bool {
+        self.tag.is_urgent
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Unranked,
@@ -260,10 +267,10 @@ impl Pool {
         self.timers.insert(pooled.timer, index);
     }
 
-    /// Moves an urgent request ahead of the fair order, so that what was admitted is also served.
+    /// Moves an urgent request ahead in the fair order, so that what was admitted is also served.
     fn promote_request(&mut self, index: usize) {
         let pooled = &mut self.requests[index];
-        let tag = pooled.tag.to_urgent();
+        let tag = pooled.tag.to_urgent(pooled.demand);
         if let State::Ranked(lane) = pooled.state {
             self.lanes.remove(lane, pooled.tag);
             self.lanes.insert(lane, tag, index);

@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES};
+use selex_types::limits::{MAX_BLOCK_BYTES, MAX_CLIENT_MESSAGE_BYTES, MAX_REQUEST_COST_US};
 use selex_types::{
     AbortVote, Block, BlockPayload, ObjectId, Report, SelectionHints, Signed, StartNonce, Timestamp,
 };
@@ -29,7 +29,8 @@ use crate::coordinator::state::demotion::is_report_effective;
 const HEAVY_CLIENT_DIVISOR: u64 = 16;
 /// Heavy clients get the normal window once only they have had requests in it for this long.
 const HEAVY_CLIENT_DELAY: Duration = Duration::from_secs(2);
-/// A blocked request that has waited this long keeps later requests off its objects.
+/// A blocked request that is urgent or has waited this long keeps later requests off its objects. Requests
+/// with a low priority come last, so they instead exceed their limits, one at a time.
 const RESERVATION_AGE: Duration = Duration::from_secs(1);
 /// A longer block would stall every coordinator, and its executors, for tens of milliseconds.
 const MAX_PROPOSED_REQUEST_COUNT: usize = 2048;
@@ -136,16 +137,23 @@ impl Admission {
         let max_cost_us = self.get_max_proposed_cost_us(context);
         let light_time_ns = limit.time_ns / HEAVY_CLIENT_DIVISOR;
         let are_heavy_clients_limited = context.now < self.heavy_clients_limited_until;
+        let unapplied_bytes = self.unapplied_blocks.iter().map(|block| block.payload.len()).sum();
+        let open_bytes =
+            self.byte_window.get_limit_bytes(context.now).saturating_sub(unapplied_bytes);
         let (backlog, mut reserved_objects) = (&mut self.backlog, BTreeSet::new());
-        let (mut byte_count, mut ineffective_bytes) = (REPORT_BYTES_RESERVE, 0);
+        let (mut byte_count, mut ineffective_bytes) = (0, 0);
         self.pool.visit_requests(|pooled| {
             let (request, demand) = (&pooled.request, pooled.demand);
             if backlog.is_proposed(request.digest) || request.get_deadline() < block_time {
                 return Visit::Withdraw;
             }
+            let is_overdue = pooled.is_urgent()
+                || context.now.duration_since(pooled.arrived_at) > RESERVATION_AGE;
+            let has_low_priority_work = backlog.get_time_ns() > backlog.get_normal_time_ns();
             let class_time_ns = match demand.class {
                 Class::Administration => u64::MAX,
                 Class::Normal => limit.time_ns,
+                Class::Low if is_overdue && !has_low_priority_work => limit.time_ns,
                 Class::Low => low_limit.time_ns,
             };
             // Each access adds at most a size class or a full node to the hints.
@@ -154,7 +162,8 @@ impl Admission {
             if backlog.get_time_ns() >= class_time_ns
                 || (demand.class != Class::Administration && backlog.get_cost_us() > max_cost_us)
                 || requests.len() == MAX_PROPOSED_REQUEST_COUNT
-                || byte_count + block_bytes > MAX_BLOCK_BYTES
+                || byte_count >= open_bytes
+                || byte_count + block_bytes > MAX_BLOCK_BYTES - REPORT_BYTES_RESERVE
             {
                 return Visit::Stop;
             }
@@ -162,6 +171,9 @@ impl Admission {
             let is_heavy = are_heavy_clients_limited
                 && client_time_ns
                     > (light_time_ns * u64::from(demand.weight)).min(low_limit.time_ns);
+            let may_join_full_chain = demand.class == Class::Low
+                && is_overdue
+                && !backlog.has_low_priority_write(&request.plan);
             let chain_limit_us = match demand.class {
                 Class::Normal
                     if is_heavy && backlog.get_normal_time_ns() >= heavy_limit.time_ns =>
@@ -170,17 +182,22 @@ impl Admission {
                 }
                 Class::Normal if is_heavy => heavy_limit.chain_us,
                 Class::Administration | Class::Normal => limit.chain_us,
+                // The declared cost of the longest chain that normal requests can form.
+                Class::Low if may_join_full_chain => {
+                    limit.chain_us + u64::from(MAX_REQUEST_COST_US)
+                }
                 Class::Low => low_limit.chain_us,
             };
+            let is_reserved = |object: &ObjectId| {
+                !may_join_full_chain && reserved_objects.contains(&get_chain_object(*object))
+            };
             let mut objects = request.plan.accesses.iter().map(|access| access.object);
-            let blocking_object = objects
-                .find(|object| reserved_objects.contains(&get_chain_object(*object)))
-                .or_else(|| {
-                    let (wait_us, object) =
-                        backlog.get_chains().find_slowest_input(&request.plan)?;
-                    (wait_us as f64 * self.costs.get_factor(demand.client) > chain_limit_us as f64)
-                        .then_some(object)
-                });
+            let blocking_object = objects.find(is_reserved).or_else(|| {
+                let (wait_us, object) = backlog.get_chains().find_slowest_input(&request.plan)?;
+                let factor =
+                    if may_join_full_chain { 1.0 } else { self.costs.get_factor(demand.client) };
+                (wait_us as f64 * factor > chain_limit_us as f64).then_some(object)
+            });
             // All requests wait for a shared write, so it must not wait for its client's other keys.
             let is_shared_write = request.plan.iter_writes().any(ObjectId::is_shared);
             let is_busy_index = |&object: &ObjectId| {
@@ -191,14 +208,10 @@ impl Admission {
             if let Some(object) =
                 blocking_object.or_else(|| request.plan.iter_writes().find(is_busy_index))
             {
-                if context.now.duration_since(pooled.arrived_at) > RESERVATION_AGE {
-                    reserved_objects.extend(
-                        request
-                            .plan
-                            .iter_writes()
-                            .filter(|object| !object.is_shared())
-                            .map(get_chain_object),
-                    );
+                for object in
+                    request.plan.iter_writes().filter(|object| is_overdue && !object.is_shared())
+                {
+                    reserved_objects.insert(get_chain_object(object));
                 }
                 return Visit::WaitFor(get_chain_object(object));
             }

@@ -107,12 +107,15 @@ impl Admission {
         let disposition = match client {
             Ok(record) => {
                 let demand = self.compute_demand(context, record, &request);
-                if self.pool.queue.has_space(demand, context.state.registry.get_client_count()) {
+                if !self.pool.queue.has_space(demand, context.state.registry.get_client_count()) {
+                    Disposition::Refused(demand.get_refusal())
+                } else if !self.try_charge_forbidden_request(context, record, &request) {
+                    Disposition::Refused(Refusal::Throttled)
+                } else {
                     let pooled = self.pool.insert(request, demand, context.get_now());
                     pooled.subscribers.add(connection, false);
                     return outbox.notify_work();
                 }
-                Disposition::Refused(demand.get_refusal())
             }
             Err(disposition) => disposition,
         };

@@ -82,7 +82,7 @@ impl Admission {
     }
 
     pub(super) fn find_refusal(
-        &mut self,
+        &self,
         context: &Context,
         record: &ClientRecord,
         request: &PlannedRequest,
@@ -100,29 +100,36 @@ impl Admission {
         {
             return Some(demand.get_refusal());
         }
-        self.is_forbidden_too_often(context, record, request).then_some(Refusal::Throttled)
+        let limiter = self.forbidden_request_limits.0.get(&demand.client);
+        let is_at_limit = limiter.is_some_and(|limiter| !limiter.has_capacity(context.now));
+        (is_at_limit && !self.is_allowed(record, request)).then_some(Refusal::Throttled)
     }
 
-    fn is_forbidden_too_often(
+    /// Counts `request` against its client's limit if it is forbidden, and returns whether it may be
+    /// pooled. Its signature must be verified, or anyone could use up that limit.
+    pub(super) fn try_charge_forbidden_request(
         &mut self,
         context: &Context,
         record: &ClientRecord,
         request: &PlannedRequest,
     ) -> bool {
+        if self.is_allowed(record, request) {
+            return true;
+        }
+        let limiter = self.forbidden_request_limits.0.entry(request.request.body.id.client);
+        let limiter = limiter.or_insert_with(|| RateLimiter::new(FORBIDDEN_REQUEST_BURST));
+        limiter.try_charge(context.now, FORBIDDEN_REQUEST_INTERVAL)
+    }
+
+    fn is_allowed(&self, record: &ClientRecord, request: &PlannedRequest) -> bool {
         let body = &request.request.body;
         let caller = Caller { client: body.id.client, roles: record.profile.roles };
-        let is_allowed = match &body.command {
+        match &body.command {
             Command::Service(payload) => {
                 call_service(|| self.service.authorize(caller, payload)).is_ok()
             }
             _ => record.profile.is_administrator,
-        };
-        if is_allowed {
-            return false;
         }
-        let limiter = self.forbidden_request_limits.0.entry(caller.client);
-        let limiter = limiter.or_insert_with(|| RateLimiter::new(FORBIDDEN_REQUEST_BURST));
-        !limiter.try_charge(context.now, FORBIDDEN_REQUEST_INTERVAL)
     }
 }
 

@@ -5,9 +5,9 @@ use std::ops::Range;
 use selex_testing::IncrementService;
 use selex_types::limits::{MAX_ACCESS_COUNT, MAX_BLOCK_BYTES};
 use selex_types::{
-    Access, AccessMode, Answer, Block, ClientProfile, ClientRecord, Command, ControlState, Digest,
-    Height, Now, ObjectId, PublicKey, RequestNumber, RequestOptions, RequestPriority, RequestTerms,
-    Revision, ServerMessage, Snapshot, get_encoded_length,
+    Access, AccessMode, AdminCommand, Answer, Block, ClientProfile, ClientRecord, Command,
+    ControlState, Digest, Height, Now, ObjectId, PublicKey, RequestNumber, RequestOptions,
+    RequestPriority, RequestTerms, Revision, ServerMessage, Snapshot, get_encoded_length,
 };
 
 use super::*;
@@ -25,6 +25,8 @@ struct Fixture {
     outbox: Outbox,
     ancestors: Vec<Block>,
     request_count: u64,
+    /// Keeps the byte window open, so that it hides no other limit.
+    final_bytes_per_tick: usize,
     /// Of the next requests.
     lifetime: Duration,
     options: RequestOptions,
@@ -63,6 +65,7 @@ impl Fixture {
             outbox,
             ancestors,
             request_count,
+            final_bytes_per_tick: MAX_BLOCK_BYTES,
             lifetime: 1000 * MILLISECOND,
             options,
         };
@@ -74,6 +77,11 @@ impl Fixture {
         self.context.now = self.context.now + duration;
         self.context.block_clock = self.context.block_clock + duration;
         self.context.state.position.time = self.context.block_clock;
+        self.admission.byte_window.record_final_block(
+            self.final_bytes_per_tick,
+            Duration::ZERO,
+            self.context.now,
+        );
         self.admission.handle_tick(&self.context, &mut self.outbox);
     }
 
@@ -117,6 +125,25 @@ impl Fixture {
         assert!(!self.propose_block().is_empty());
         let block = DecodedBlock::new(&self.ancestors.pop().unwrap());
         self.admission.check_block(&self.context, &block, &self.ancestors)
+    }
+
+    /// Proposes a block, applies it, and returns the object of each request.
+    fn order_block(&mut self) -> Vec<u64> {
+        self.propose_block();
+        self.ancestors.clear();
+        let Some(block) = self.admission.unapplied_blocks.pop_front() else { return Vec::new() };
+        self.apply_requests(&block)
+    }
+
+    fn apply_requests(&mut self, block: &PlannedBlock) -> Vec<u64> {
+        let order_request = |request: &Arc<PlannedRequest>| {
+            let sequence = &mut self.context.state.position.sequence;
+            *sequence = sequence.next();
+            self.admission.backlog.apply_oldest(Some(*sequence));
+            self.admission.pool.remove(request.digest);
+            request.plan.accesses[0].object.0
+        };
+        block.requests.iter().map(order_request).collect()
     }
 
     /// Returns the object of each request of the next block.
@@ -318,4 +345,124 @@ fn proposal_stays_within_the_limit_of_the_voters_at_any_measured_throughput() {
     assert_eq!(fixture.submit_writes(BUSY, 0..2000), 2000);
     let verdict = fixture.check_own_proposal();
     assert!(matches!(verdict, BlockVerdict::Valid { .. }), "{verdict:?}");
+}
+
+#[test]
+fn urgent_backlog_delays_another_client_by_at_most_two_windows() {
+    let mut fixture = Fixture::new();
+    fixture.lifetime = 10_000 * MILLISECOND;
+    assert_eq!(fixture.submit_writes(BUSY, 0..2000), 2000);
+    fixture.advance_clock(7000 * MILLISECOND);
+    for object in 5000..5005 {
+        assert_eq!(fixture.submit_writes(OTHER, [object]), 1);
+        let ordered = fixture.order_block();
+        fixture.admission.finish_through(Sequence(u64::MAX));
+        let ordered = [ordered, fixture.order_block()].concat();
+        fixture.admission.finish_through(Sequence(u64::MAX));
+        assert!(ordered.contains(&object), "request {object} is pooled");
+    }
+}
+
+/// Keeps the chain of object 7 full of normal writes for 4 s, with `low_count` pooled writes of a low
+/// priority. Returns how many requests of each of the two priorities are ordered.
+fn run_busy_chain(
+    thread_count: u16,
+    caller_count: usize,
+    low_count: usize,
+    low_lifetime_ms: u32,
+) -> [usize; 2] {
+    let mut fixture = Fixture::new();
+    fixture.context.conditions.median_thread_count = thread_count.into();
+    fixture.advance_clock(Duration::ZERO);
+    fixture.lifetime = low_lifetime_ms * MILLISECOND;
+    fixture.options.priority = RequestPriority::Low;
+    assert_eq!(fixture.submit_writes(OTHER, vec![7; low_count]), low_count);
+    fixture.options.priority = RequestPriority::Normal;
+    fixture.lifetime = 30_000 * MILLISECOND;
+    assert_eq!(fixture.submit_writes(BUSY, vec![7; caller_count]), caller_count);
+    let count_low = |fixture: &Fixture| {
+        fixture.admission.pool.iter().filter(|pooled| pooled.demand.client == OTHER).count()
+    };
+    let (mut ordered_count, mut ordered_low_count) = (0, 0);
+    for sequence in 1..=200 {
+        let pooled_low_count = count_low(&fixture);
+        ordered_count += fixture.order_block().len();
+        ordered_low_count += pooled_low_count - count_low(&fixture);
+        fixture.advance_clock(20 * MILLISECOND);
+        fixture.admission.finish_through(Sequence(sequence));
+        fixture.submit_writes(BUSY, [7]);
+    }
+    [ordered_count - ordered_low_count, ordered_low_count]
+}
+
+#[test]
+fn busy_object_does_not_starve_a_request_with_a_low_priority() {
+    // With 100 callers, the normal requests wait long enough to reserve the object.
+    for (thread_count, caller_count) in [(8, 10), (8, 100), (1, 10)] {
+        for lifetime_ms in [30_000, 900] {
+            assert_eq!(run_busy_chain(thread_count, caller_count, 1, lifetime_ms)[1], 1);
+        }
+    }
+}
+
+#[test]
+fn backlog_with_a_low_priority_leaves_most_of_a_busy_object_to_normal_requests() {
+    let [normal_count, low_count] = run_busy_chain(8, 10, 150, 30_000);
+    assert!(low_count > 0 && normal_count > 3 * low_count, "{normal_count} and {low_count}");
+}
+
+#[test]
+fn only_verified_requests_count_against_the_limit_on_forbidden_ones() {
+    let mut fixture = Fixture::new();
+    let forbid_request = |planned: &mut PlannedRequest| {
+        let (roles, weight, object_quota) = Default::default();
+        let command = AdminCommand::UpdateClient { client: OTHER, roles, weight, object_quota };
+        planned.request.body.command = Command::Admin(command.into());
+    };
+    let Fixture { admission, context, outbox, options, lifetime, .. } = &mut fixture;
+    let mut unsigned = create_planned_request(BUSY, RequestNumber(0), ObjectId(0));
+    unsigned.request.body.terms =
+        Some(RequestTerms::new(context.block_clock + *lifetime, *options));
+    forbid_request(&mut unsigned);
+    let requests = vec![UnverifiedRequest(Arc::new(unsigned)); 100];
+    admission.filter_new_requests(context, outbox, ConnectionId(1), requests);
+    assert_eq!(fixture.submit_modified_writes(BUSY, 0..100, forbid_request), 11);
+}
+
+/// Orders a burst of 90 requests of 50 kB after an idle time, where a block becomes final after 10 ms
+/// and its transfer at `bytes_per_second`. Returns that delay for each block.
+fn order_burst(bytes_per_second: f64) -> Vec<Duration> {
+    const REQUEST_BYTES: usize = 50_000;
+    let mut fixture = Fixture::new();
+    (fixture.final_bytes_per_tick, fixture.lifetime) = (0, 50_000 * MILLISECOND);
+    fixture.advance_clock(10_000 * MILLISECOND);
+    let admitted_count = fixture.submit_modified_writes(BUSY, 0..90, |planned| {
+        planned.request.body.command = Command::Service(vec![0; REQUEST_BYTES].into());
+        (planned.plan.cost_us, planned.byte_count) = (1, REQUEST_BYTES);
+    });
+    assert_eq!(admitted_count, 90);
+    let mut delays = Vec::new();
+    while fixture.admission.count_pooled_requests() > 0 {
+        assert!(!fixture.propose_block().is_empty());
+        assert_eq!(fixture.propose_block().len(), 0);
+        let block = fixture.ancestors.pop().unwrap();
+        let transfer_time = Duration::from_secs_f64(block.payload.len() as f64 / bytes_per_second);
+        let delay = 10 * MILLISECOND + transfer_time;
+        delays.push(delay);
+        fixture.context.now = fixture.context.now + delay;
+        fixture.context.block_clock = fixture.context.block_clock + delay;
+        let planned = fixture.admission.begin_final_block(&fixture.context, &block).unwrap();
+        fixture.apply_requests(&planned);
+        fixture.admission.finish_through(Sequence(u64::MAX));
+    }
+    delays
+}
+
+#[test]
+fn proposed_bytes_follow_the_speed_of_the_links() {
+    // 5 Mbit/s, shared by three recipients.
+    let slow_delays = order_burst(5e6 / 8.0 / 3.0);
+    assert!(slow_delays.iter().all(|&delay| delay < 1000 * MILLISECOND), "{slow_delays:?}");
+    let fast_delays = order_burst(1e9);
+    assert!(fast_delays.len() <= 7, "{fast_delays:?}");
 }

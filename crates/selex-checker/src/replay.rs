@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use selex_service::{Context, Service, run_request};
+use selex_service::{Context, Service, call_service, run_request};
 use selex_types::{AccessMode, Failure, Object, ObjectId, Outcome, Plan, RequestResult, Sequence};
 
 use crate::history::History;
@@ -246,6 +246,7 @@ impl<'a> Replay<'a> {
     }
 
     fn collect_inputs(&self, step: &Step) -> Inputs {
+        let mut is_creation = false;
         let inputs = step.plan.accesses.iter().map(|access| {
             match (self.objects.get_object(access.object), access.mode, &step.ordered.result) {
                 (Some(object), ..) => Ok(object),
@@ -259,11 +260,20 @@ impl<'a> Replay<'a> {
                         | Failure::ObjectIdConflict(_)),
                     ),
                 ) => Err(failure.clone()),
-                (None, AccessMode::Create, _) => Ok(Object::default()),
+                (None, AccessMode::Create, _) => {
+                    is_creation = true;
+                    Ok(Object::default())
+                }
                 (None, ..) => Err(Failure::UnknownObject(access.object)),
             }
         });
-        inputs.collect()
+        let inputs = inputs.collect::<Inputs>()?;
+        if is_creation {
+            let Context { caller, revision, .. } = step.create_context();
+            call_service(|| self.service.authorize_creation(caller, step.payload, revision))
+                .map_err(Failure::Service)?;
+        }
+        Ok(inputs)
     }
 
     /// From the first gap on, any unresolved request may have taken effect.

@@ -61,6 +61,18 @@ pub trait Service: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Refuses a request of `revision` that would create an object, at its position in the order.
+    /// The error is then its outcome, and it creates nothing and uses no quota. This decides the
+    /// replicated state: like a plan, it is the same in every build, and must not crash or hang.
+    fn authorize_creation(
+        &self,
+        _caller: Caller,
+        _payload: &[u8],
+        _revision: Revision,
+    ) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Returns bytes that are equal for all payloads that mean the same request, if a request has
     /// several encodings. A repeat of an idempotency key is compared with its first use by them.
     /// Like a plan, they are the same in every build, and computing them must not crash or hang.

@@ -112,6 +112,8 @@ pub fn abort_request(
 ) -> (Outcome, Vec<Object>) {
     let inputs = Inputs { plan, objects: inputs };
     let fail = || (Err(failure.clone()), inputs.create_outputs());
+    // A service's failure without an execution is that of `Service::authorize_creation`.
+    let is_rejection = !failure.is_from_execution() || matches!(failure, Failure::Service(_));
     let is_table_lost = matches!(failure, Failure::ObjectLost(object) if object.is_key_table());
     let (result, outputs) = if is_table_lost || context.revision < Revision::R2 {
         fail()
@@ -119,7 +121,7 @@ pub fn abort_request(
         let service_plan = recover_service_plan(service, context, payload, plan);
         match execute_once(service, context, payload, &service_plan, inputs, fail) {
             // Only the result tells a replay that it must not execute the request.
-            (Err(Failure::IdempotencyKeyQuotaExceeded), _) if failure.is_from_execution() => fail(),
+            (Err(Failure::IdempotencyKeyQuotaExceeded), _) if !is_rejection => fail(),
             execution => execution,
         }
     };

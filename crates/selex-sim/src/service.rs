@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::{Context, ObjectView, Service};
 use selex_types::limits::PAGE_BYTES;
-use selex_types::{Access, AccessMode, Caller, Digest, ObjectId, Plan, Task, decode, encode};
+use selex_types::{
+    Access, AccessMode, Caller, Digest, ObjectId, Plan, Revision, Task, decode, encode,
+};
 
 use crate::genesis::TAIL_BYTES;
 
@@ -52,7 +54,7 @@ impl Operation {
     }
 }
 
-fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
+pub(crate) fn decode_operation(payload: &[u8]) -> Result<Operation, String> {
     decode::<(u64, Operation)>(payload).map(|pair| pair.1).map_err(|error| error.to_string())
 }
 
@@ -80,6 +82,15 @@ impl Service for DigestService {
             Operation { ending: Ending::Panic, .. } => std::panic::resume_unwind(Box::new(())),
             _ => Err("forbidden".into()),
         }
+    }
+
+    fn authorize_creation(
+        &self,
+        caller: Caller,
+        payload: &[u8],
+        _: Revision,
+    ) -> Result<(), String> {
+        self.authorize(caller, payload)
     }
 
     fn execute(

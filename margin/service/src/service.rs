@@ -72,9 +72,16 @@ impl Service for MarginService {
     }
 
     fn authorize(&self, caller: Caller, payload: &[u8]) -> Result<(), String> {
-        decode_authorized(caller, payload, Revision::CURRENT)
-            .map(|_| ())
-            .map_err(|error| error.to_string())
+        self.authorize_creation(caller, payload, Revision::CURRENT)
+    }
+
+    fn authorize_creation(
+        &self,
+        caller: Caller,
+        payload: &[u8],
+        revision: Revision,
+    ) -> Result<(), String> {
+        decode_authorized(caller, payload, revision).map(|_| ()).map_err(|error| error.to_string())
     }
 
     fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {

@@ -330,6 +330,11 @@ impl Oracle {
             Err(Failure::UnknownObject(object)) => {
                 absent.any(|access| access.object == *object && access.mode != AccessMode::Create)
             }
+            Err(Failure::Service(_)) => {
+                crate::service::decode_operation(payload)
+                    .is_ok_and(|operation| operation.is_forbidden)
+                    && absent.any(|access| access.mode == AccessMode::Create)
+            }
             Err(Failure::ObjectQuotaExceeded { .. } | Failure::ObjectIdConflict(_)) => {
                 absent.any(|access| access.mode == AccessMode::Create)
             }

@@ -168,6 +168,25 @@ fn object_creation_ends_at_the_quota() {
 }
 
 #[test]
+fn forbidden_creation_uses_no_quota_and_no_identifier() {
+    let mut cluster = start_cluster(1);
+    let create =
+        |objects: std::ops::Range<u64>| Operation::new(AccessMode::Create, objects.map(ObjectId));
+    let forbidden = Operation { is_forbidden: true, ..create(100..104) };
+    let expected = Err(Failure::Service("forbidden".into()));
+    assert_eq!(cluster.call_operation(CLIENT, forbidden.clone()), expected);
+    for _ in 0..2 {
+        let keyed = cluster.submit_with_key(CLIENT, forbidden.clone(), "a");
+        assert_eq!(cluster.wait_for_answer(keyed).get_result(), &expected);
+        cut_power(&mut cluster);
+    }
+    cluster.call_operation(CLIENT, create(200..204)).unwrap();
+    let conflicting = ObjectId(100).iter_conflicting_ids().last();
+    cluster.call_operation(OTHER_CLIENT, Operation::new(AccessMode::Create, conflicting)).unwrap();
+    cluster.wait_until_settled();
+}
+
+#[test]
 fn unacknowledged_replies_end_at_the_quota_until_they_are_acknowledged() {
     let mut cluster = start_cluster(1);
     let operation =

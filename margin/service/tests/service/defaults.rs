@@ -1,7 +1,7 @@
 //! A firm in deficit: what it may still do, and what the clearing house does with it.
 
 use selex_margin::*;
-use selex_service::{Caller, Service};
+use selex_service::{Caller, Revision, Service};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -84,6 +84,19 @@ fn reduce_only_firm_lowers_its_risk_and_nothing_else() {
         assert_eq!(fixture.call(firm, "reserve_margin", order)["status"], expected);
     }
     assert_eq!(fixture.book_trade(firm, 1, (1, -20, 100)), "applied");
+}
+
+#[test]
+fn order_refuses_to_create_a_forbidden_portfolio() {
+    let service = Fixture::with_empty_portfolios().service;
+    let authorize_opening = |caller, owner| {
+        let payload = Operation::OpenPortfolio { portfolio: 9.into(), owner }.encode();
+        service.authorize_creation(caller, &payload, Revision::CURRENT)
+    };
+    let suspended = Caller { roles: ROLE_FIRM | ROLE_SUSPENDED, ..FIRM };
+    assert_eq!(authorize_opening(FIRM, None), Ok(()));
+    assert_eq!(authorize_opening(suspended, None).unwrap_err(), "client 100 is suspended");
+    assert!(authorize_opening(FIRM, Some(101.into())).unwrap_err().contains("clearing_house"));
 }
 
 #[test]

@@ -154,7 +154,7 @@ impl OrderingHalf {
         for group in block.requests.chunks(GROUP_LENGTH) {
             admission.prefetch_inputs(context, group.iter().map(Arc::as_ref));
             for mut request in group.iter().cloned() {
-                match context.state.apply_request(&mut request) {
+                match context.state.apply_request(admission.get_service(), &mut request) {
                     Ok(ordered) => {
                         let subscribers = admission
                             .handle_ordered_request(context, outbox, block, &request, &ordered);

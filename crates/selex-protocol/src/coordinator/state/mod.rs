@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use selex_service::{Service, call_service};
 use selex_types::{
     AccessMode, Block, Caller, ClientTable, ClusterId, Command, ControlState, DecodeError, Failure,
     LogicVersion, ObjectId, Placement, Position, Report, RequestResult, ResultSlot, Revision,
@@ -131,6 +132,7 @@ impl ReplicatedState {
     /// request with tables may change.
     pub fn apply_request(
         &mut self,
+        service: &dyn Service,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<OrderedRequest, Disposition> {
         self.selector.begin_request(&request.plan);
@@ -150,7 +152,7 @@ impl ReplicatedState {
         let result_slot = session::record_request(rules, record, request, sequence, time)?;
         let caller = Caller { client, roles: record.profile.roles };
         self.position.sequence = sequence;
-        let decision = self.decide_request(caller, request);
+        let decision = self.decide_request(service, caller, request);
         let (logic_version, running_time) =
             (self.control.rules.logic_version, self.get_running_time());
         Ok(OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision })
@@ -160,12 +162,13 @@ impl ReplicatedState {
     /// order alone decides that.
     fn decide_request(
         &mut self,
+        service: &dyn Service,
         caller: Caller,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, RequestResult> {
         let body = &request.request.body;
         match &body.command {
-            Command::Service(_) => self.assign_with_tables(caller, request).map_err(Err),
+            Command::Service(_) => self.assign_with_tables(service, caller, request).map_err(Err),
             Command::Acknowledge => unreachable!("an acknowledgement takes no sequence number"),
             Command::Admin(command) => {
                 let height = self.position.height;
@@ -257,6 +260,7 @@ impl ReplicatedState {
 
     fn assign_request(
         &mut self,
+        service: &dyn Service,
         caller: Caller,
         request: &PlannedRequest,
     ) -> Result<Assignment, Failure> {
@@ -275,6 +279,13 @@ impl ReplicatedState {
             }
         }
         if created_count > 0 {
+            let revision = request.request.body.get_revision();
+            if let Command::Service(payload) = &request.request.body.command
+                && revision >= Revision::R3
+            {
+                call_service(|| service.authorize_creation(caller, payload, revision))
+                    .map_err(Failure::Service)?;
+            }
             self.registry.charge_created_objects(caller.client, created_count)?;
         }
         let sequence = self.position.sequence;

@@ -57,7 +57,7 @@ impl RecordReplayer {
         state.upgrade_rules(body.get_revision());
         state.control.rules.running_time = record.running_time;
         state.selector.full_nodes = Vec::from_iter(record.full_node);
-        let decision = state.decide_request(record.caller, &mut planned);
+        let decision = state.decide_request(service, record.caller, &mut planned);
         let logic_version = state.control.rules.logic_version;
         if logic_version > service.get_max_logic_version() {
             return Err(format!(

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use selex_service::{find_last_node, resolve_tables, restrict_to_key_tables};
+use selex_service::{Service, find_last_node, resolve_tables, restrict_to_key_tables};
 use selex_types::{Caller, Failure, ObjectId, Revision, Rules};
 
 use super::{Assignment, ReplicatedState};
@@ -62,6 +62,7 @@ impl ReplicatedState {
     /// Does what [`Self::assign_request`] does, and makes `request` describe what is executed.
     pub(super) fn assign_with_tables(
         &mut self,
+        service: &dyn Service,
         caller: Caller,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, Failure> {
@@ -69,32 +70,37 @@ impl ReplicatedState {
             true => self.registry.charge_keyed_request(caller.client, &self.control.rules),
             false => Ok(()),
         };
-        charge.and_then(|()| self.assign_resolved_request(caller, request)).or_else(|failure| {
-            let body = &request.request.body;
-            let key = body.get_idempotency_key().filter(|_| body.get_revision() >= Revision::R2);
-            let Some(key) = key else { return Err(failure) };
-            let mut plan = request.plan.clone();
-            restrict_to_key_tables(&mut plan, caller.client, key, body.get_revision(), |id| {
-                self.contains_object(id)
-            });
-            if plan.accesses.is_empty() {
-                return Err(failure);
-            }
-            let rejected = Arc::make_mut(request);
-            (rejected.plan, rejected.rejection) = (plan, Some(Box::new(failure)));
-            self.assign_resolved_request(caller, request)
-        })
+        charge.and_then(|()| self.assign_resolved_request(service, caller, request)).or_else(
+            |failure| {
+                let body = &request.request.body;
+                let key =
+                    body.get_idempotency_key().filter(|_| body.get_revision() >= Revision::R2);
+                let Some(key) = key else { return Err(failure) };
+                let mut plan = request.plan.clone();
+                restrict_to_key_tables(&mut plan, caller.client, key, body.get_revision(), |id| {
+                    self.contains_object(id)
+                });
+                if plan.accesses.is_empty() {
+                    return Err(failure);
+                }
+                let rejected = Arc::make_mut(request);
+                (rejected.plan, rejected.rejection) = (plan, Some(Box::new(failure)));
+                self.assign_resolved_request(service, caller, request)
+            },
+        )
     }
 
     /// Leaves `request` unchanged after a failure.
     fn assign_resolved_request(
         &mut self,
+        service: &dyn Service,
         caller: Caller,
         request: &mut Arc<PlannedRequest>,
     ) -> Result<Assignment, Failure> {
         let (rules, full_nodes) = (&self.control.rules, &self.selector.full_nodes);
         let resolved = resolve_request(request, rules, full_nodes, |id| self.contains_object(id));
-        let assignment = self.assign_request(caller, resolved.as_ref().unwrap_or(request))?;
+        let assignment =
+            self.assign_request(service, caller, resolved.as_ref().unwrap_or(request))?;
         if let Some(resolved) = resolved {
             *request = resolved;
         }

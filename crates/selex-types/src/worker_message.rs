@@ -295,6 +295,9 @@ pub enum WorkerEvent {
     },
     /// Sent after the first change to the store, and then whenever the value changes.
     DiskSpace(DiskSpace),
+    /// Whether workers of f + 1 other replicas are connected to this one's fetch address. It is sent
+    /// at each change, and true is the initial value.
+    Reachable(bool),
     /// A stored version of this object was damaged and has been removed.
     Damaged(ObjectId),
     /// A worker of this replica served bytes that do not match their digest.

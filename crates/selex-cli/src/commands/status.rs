@@ -128,6 +128,9 @@ fn format_row(report: &ReplicaReport) -> Vec<String> {
 
 /// Returns the number of buckets to repair, or without any, what else the replica waits for.
 fn describe_repair(status: &ReplicaStatus) -> String {
+    if let Some(worker) = status.unreachable_workers.first() {
+        return format!("address of worker {worker}");
+    }
     match status.incomplete_bucket_count {
         0 if !status.history.is_complete => "history".into(),
         0 if !status.recovery.is_complete() => "checkpoint".into(),

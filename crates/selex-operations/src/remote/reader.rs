@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
 use selex_transport::Purpose;
 use selex_types::limits::MAX_WORKER_COUNT;
 use selex_types::{
@@ -117,12 +118,16 @@ impl ObjectFetcher {
             channel.map_or(0, |channel| channel.get_received_bytes())
         };
         let lacking = watch::Sender::new(ReplicaSet::EMPTY);
+        let asked = Mutex::new(ReplicaSet::EMPTY);
         let retry = async {
             loop {
                 // A substitute or a former maintainer may have the only reachable copy.
                 let mut replicas = self.hedger.rank_replicas(self.placement.quorums().all().iter());
                 replicas.sort_by_key(|&replica| !maintainers.contains(replica));
-                let attempt = |replica| self.fetch_from_replica(replica, bucket, entry, &lacking);
+                let attempt = |replica| {
+                    let is_repeat = !asked.lock().insert(replica);
+                    self.fetch_from_replica(replica, bucket, entry, is_repeat, &lacking)
+                };
                 if let Ok(object) =
                     self.hedger.run_attempts(replicas, get_received_bytes, attempt).await
                 {
@@ -179,23 +184,35 @@ impl ObjectFetcher {
         confirmation_count == quorums.weak()
     }
 
-    /// Adds `replica` to `lacking` if it answers without the object.
+    /// Adds `replica` to `lacking` if all its workers answer without the object.
+    /// A repeat asks all workers of `replica`, since a former owner keeps the leased versions.
     async fn fetch_from_replica(
         &self,
         replica: ReplicaId,
         bucket: BucketId,
         entry: ObjectEntry,
+        is_repeat: bool,
         lacking: &watch::Sender<ReplicaSet>,
     ) -> Result<Object, ()> {
-        let channel = self.find_owner(replica, bucket).await.ok_or(())?;
-        let key = entry.key();
+        let owner = self.find_owner(replica, bucket).await.ok_or(())?;
+        let channels = self.workers[replica.index()].borrow().channels.clone();
+        let (key, mut denial_count) = (entry.key(), 0);
         let request = |fetch_id| encode(&FetchMessage::Request { fetch_id, key, base: Vec::new() });
-        let delta = channel.send_request(request).await.ok_or(())?;
-        if delta.is_none() {
+        let asked = channels.iter().filter(|channel| is_repeat || Arc::ptr_eq(channel, &owner));
+        let mut responses: FuturesUnordered<_> =
+            asked.map(|channel| channel.send_request(request)).collect();
+        while let Some(response) = responses.next().await {
+            denial_count += usize::from(matches!(response, Some(None)));
+            let object =
+                response.flatten().and_then(|delta| Object::default().apply_delta(delta).ok());
+            if let Some(object) = object.filter(|object| object.digest() == entry.digest) {
+                return Ok(object);
+            }
+        }
+        if denial_count == channels.len().max(1) {
             lacking.send_modify(|lacking| _ = lacking.insert(replica));
         }
-        let object = delta.and_then(|delta| Object::default().apply_delta(delta).ok());
-        object.filter(|object| object.digest() == entry.digest).ok_or(())
+        Err(())
     }
 
     async fn find_owner(

@@ -47,6 +47,8 @@ pub struct MockState {
     pub oldest_retained: Sequence,
     /// Correct replicas lack the latest checkpoint and its records.
     pub is_latest_checkpoint_private: bool,
+    /// Each replica also announces this worker.
+    pub added_worker: Option<WorkerInfo>,
     link: Option<Arc<Mutex<SlowLink>>>,
 }
 
@@ -67,6 +69,7 @@ impl MockCluster {
             behaviors,
             oldest_retained: Sequence(1),
             is_latest_checkpoint_private: false,
+            added_worker: None,
             link,
         };
         let cluster = Self(Arc::new(Mutex::new(state)));
@@ -226,14 +229,17 @@ impl MockState {
             Query::Workers => {
                 let member = self.ledger.control.membership.members[index].clone();
                 let (key, address) = (member.key, member.client_address);
-                QueryResponse::Workers(vec![WorkerInfo {
+                let worker = WorkerInfo {
                     id: WorkerId(0),
                     key,
                     address,
                     thread_count: 1,
                     proof: selex_types::Signature([0; 64]),
                     max_logic_version: selex_types::LogicVersion::INITIAL,
-                }])
+                };
+                QueryResponse::Workers(
+                    [worker].into_iter().chain(self.added_worker.clone()).collect(),
+                )
             }
             _ if behavior == Behavior::Stalling => return None,
             Query::Sync(SyncRequest::Chunk(id)) if behavior == Behavior::Slow => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selex_operations::Archiver;
-use selex_types::{Object, ObjectId, Sequence};
+use selex_types::{Member, Object, ObjectId, Sequence, Signature, WorkerId, WorkerInfo};
 use tempfile::tempdir;
 use tokio::time::{sleep, timeout};
 
@@ -82,4 +82,24 @@ async fn archiver_asks_the_other_replicas_again_while_one_is_slow() {
         cluster.lock_state().is_latest_checkpoint_private = false;
     };
     timeout(TEST_TIMEOUT, futures::future::join(archive, publish_checkpoint)).await.unwrap();
+}
+
+#[tokio::test]
+async fn backup_finds_versions_on_the_former_owners_of_their_buckets() {
+    let (cluster, directory) = (MockCluster::start(Behavior::Correct).await, tempdir().unwrap());
+    // Replica 0 has no objects. As a worker with many threads, it owns nearly all buckets.
+    let Member { key, client_address: address, .. } =
+        cluster.get_config().membership.members.remove(0);
+    let (id, proof) = (WorkerId(1), Signature([0; 64]));
+    cluster.lock_state().behaviors[0] = Behavior::Outdated;
+    cluster.lock_state().added_worker = Some(WorkerInfo {
+        id,
+        key,
+        address,
+        thread_count: 1000,
+        proof,
+        max_logic_version: selex_types::LogicVersion::INITIAL,
+    });
+    let remote = cluster.connect().with_timeout(Duration::from_secs(10));
+    assert_eq!(run_backup(&remote, directory.path()).await.unwrap().lost_objects, []);
 }

@@ -74,6 +74,7 @@ impl TrackingHalf {
         let start_height = self.recovery.get_start_height();
         let complete = self.replicator.find_complete_position().filter(|position| {
             self.replicator.is_redundancy_confirmed(start_height)
+                && self.context.workers.list_unreachable().is_empty()
                 && self.history.is_complete()
                 && position.sequence <= self.history.get_synced_sequence()
         });
@@ -121,6 +122,7 @@ impl TrackingHalf {
             uncertified_request_count: self.tracker.get_log().uncertified_count,
             pooled_request_count: self.ordering.pooled_request_count,
             worker_count: self.context.workers.len() as u16,
+            unreachable_workers: self.context.workers.list_unreachable(),
             history: self.history.get_status(),
             counters: self.outbox.counters,
             stages: self.outbox.stages.clone(),

@@ -10,6 +10,7 @@ use selex_types::{
 struct Worker {
     info: WorkerInfo,
     counters: WorkerCounters,
+    is_reachable: bool,
 }
 
 #[derive(Default)]
@@ -52,7 +53,7 @@ impl Workers {
 
     pub fn insert(&mut self, info: WorkerInfo) {
         let counters = WorkerCounters::default();
-        self.workers.insert(info.id, Worker { info, counters });
+        self.workers.insert(info.id, Worker { info, counters, is_reachable: true });
     }
 
     pub fn remove(&mut self, worker: WorkerId) {
@@ -82,6 +83,16 @@ impl Workers {
 
     pub fn set_counters(&mut self, worker: WorkerId, counters: WorkerCounters) {
         self.workers.entry(worker).and_modify(|worker| worker.counters = counters);
+    }
+
+    pub fn set_reachable(&mut self, worker: WorkerId, is_reachable: bool) {
+        self.workers.entry(worker).and_modify(|worker| worker.is_reachable = is_reachable);
+    }
+
+    /// Returns the workers whose copies other replicas may be unable to fetch.
+    pub fn list_unreachable(&self) -> Vec<WorkerId> {
+        let unreachable = self.workers.values().filter(|worker| !worker.is_reachable);
+        unreachable.map(|worker| worker.info.id).collect()
     }
 
     pub fn add_step_durations(&mut self, durations: &DurationHistogram) {

@@ -17,8 +17,8 @@ use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Connection, FrameReceiver, FrameSender, Limits, Purpose};
 use selex_types::limits::{MAX_FETCH_RESPONSE_BYTES, MAX_SHARED_OBJECT_BYTES, PAGE_BYTES};
 use selex_types::{
-    Digest, Directory, FetchMessage, LocalTime, PublicKey, RateLimiter, ReplicaId, decode,
-    get_encoded_length,
+    Digest, Directory, FetchMessage, LocalTime, PublicKey, RateLimiter, ReplicaId, ReplicaSet,
+    decode, get_encoded_length,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -105,6 +105,8 @@ pub struct InboundConnections {
     permits: HashMap<u64, Vec<Permits>>,
     pub rejected_count: u64,
     next_id: u64,
+    /// f + 1.
+    required_peer_count: usize,
     requests: SelectAll<BoxStream<'static, (u64, RequestEvent)>>,
 }
 
@@ -120,6 +122,7 @@ impl InboundConnections {
             permits,
             rejected_count: 0,
             next_id: 0,
+            required_peer_count: usize::MAX,
             requests,
         }
     }
@@ -128,8 +131,16 @@ impl InboundConnections {
         self.requesters.is_some()
     }
 
+    /// Returns whether a correct replica other than `own_replica` is connected.
+    pub fn is_reachable(&self, own_replica: ReplicaId) -> bool {
+        let replicas = self.connections.values().filter_map(|connection| connection.requester);
+        replicas.collect::<ReplicaSet>().without(own_replica).len() >= self.required_peer_count
+    }
+
     pub fn set_directory(&mut self, directory: &Directory) {
-        let replicas = directory.membership.quorums().all().iter().zip(&directory.workers);
+        let quorums = directory.membership.quorums();
+        self.required_peer_count = quorums.weak().min(quorums.replica_count - 1);
+        let replicas = quorums.all().iter().zip(&directory.workers);
         let workers = replicas.flat_map(|(replica, workers)| {
             workers.iter().map(move |info| (info.key, Some(replica)))
         });

@@ -1,25 +1,30 @@
 //! The links on which this worker fetches. A handshake takes three round trips, so each worker is
-//! dialed once when it is first announced. After that, only a request opens a link.
+//! dialed when it is first announced. Lost links are dialed again slowly, since a worker learns from
+//! its connections whether its address is reachable.
 //!
 //! A link ends if its source sends anything but one response per request. It also ends if it cannot
 //! connect and is not used, since a faulty replica can announce any host's address.
 
 use std::collections::{HashMap, HashSet};
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use selex_protocol::worker::{Input, Peer};
 use selex_transport::{Endpoint, FrameSender, Limits, Link, LinkEvent, Purpose};
 use selex_types::limits::MAX_FETCH_RESPONSE_BYTES;
-use selex_types::{Directory, FetchMessage, WorkerAddress, WorkerInfo, decode};
+use selex_types::{Directory, FetchMessage, ReplicaId, WorkerAddress, WorkerInfo, decode};
 
 use super::faults::FaultInjector;
 
 const LINK_LIMITS: Limits = Limits::new(MAX_FETCH_RESPONSE_BYTES, 1 << 20);
 /// Limits [`OutboundLinks::dial_new_workers`], so that handshakes do not hold up requests.
 const MAX_DIAL_COUNT: usize = 8;
+/// The workers of one replica that are dialed again in each `REDIAL_INTERVAL`.
+const MAX_REDIAL_COUNT: usize = 4;
+const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
 
 struct OpenLink {
     info: WorkerInfo,
@@ -44,6 +49,8 @@ pub struct OutboundLinks {
     /// Every worker that was ever announced.
     known_workers: HashSet<WorkerAddress>,
     undialed_workers: Vec<WorkerAddress>,
+    own_address: WorkerAddress,
+    redialed_at: Instant,
     pub rejected_count: u64,
     events: SelectAll<BoxStream<'static, (WorkerAddress, LinkEvent)>>,
 }
@@ -61,6 +68,8 @@ impl OutboundLinks {
             links: HashMap::new(),
             known_workers: HashSet::from([own_address]),
             undialed_workers: Vec::new(),
+            own_address,
+            redialed_at: Instant::now(),
             rejected_count: 0,
             events: SelectAll::new(),
         }
@@ -78,8 +87,20 @@ impl OutboundLinks {
         self.undialed_workers.shuffle(&mut rand::rng());
     }
 
-    /// Dials some of the workers that have never been dialed. Call it periodically.
+    /// Dials some of the workers that have no link. Call it periodically.
     pub fn dial_new_workers(&mut self, context: &mut Context) {
+        if self.undialed_workers.is_empty() && self.redialed_at.elapsed() >= REDIAL_INTERVAL {
+            self.redialed_at = Instant::now();
+            for (workers, replica) in self.workers.iter().zip((0..).map(ReplicaId)) {
+                let addresses =
+                    workers.iter().map(|info| WorkerAddress { replica, worker: info.id });
+                let unlinked = addresses.filter(|address| {
+                    *address != self.own_address && !self.links.contains_key(address)
+                });
+                self.undialed_workers
+                    .extend(unlinked.choose_multiple(&mut rand::rng(), MAX_REDIAL_COUNT));
+            }
+        }
         let first_index = self.undialed_workers.len().saturating_sub(MAX_DIAL_COUNT);
         for source in self.undialed_workers.split_off(first_index) {
             self.open_link(context, source);

@@ -32,6 +32,8 @@ pub struct Session<'a> {
     disk: DiskClient,
     inbound: InboundConnections,
     outbound: OutboundLinks,
+    /// The last [`WorkerEvent::Reachable`].
+    is_reachable: bool,
     timer: Pin<Box<Sleep>>,
     maintenance_timer: Interval,
     inputs: Vec<Input>,
@@ -63,6 +65,7 @@ impl<'a> Session<'a> {
             outbound: OutboundLinks::new(driver.config.address, driver.endpoint.clone(), faults),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             maintenance_timer,
+            is_reachable: true,
             inputs: Vec::new(),
             actions: Vec::new(),
             step_durations: Box::default(),
@@ -86,6 +89,10 @@ impl<'a> Session<'a> {
         while self.maintenance_timer.poll_tick(context).is_ready() {
             self.disk.start_scrub_step();
             self.outbound.dial_new_workers(context);
+            let is_reachable = self.inbound.is_reachable(self.driver.config.address.replica);
+            if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
+                events.push(WorkerEvent::Reachable(is_reachable));
+            }
             events.push(WorkerEvent::StepDurations(std::mem::take(&mut self.step_durations)));
             events.push(self.create_counters_event());
             // After the counters, so that they include the damage that the pass found.

@@ -291,3 +291,21 @@ fn full_disks_get_no_writes_until_space_is_free() {
     assert!(cluster.wait_for_checkpoint() < 3 * SECOND);
     cluster.wait_until_settled();
 }
+
+#[test]
+fn renewed_lease_survives_a_restart() {
+    let mut cluster = start_cluster(1);
+    let maintainer = cluster.rank_replicas(OBJECT)[0];
+    let lease = Query::LeaseObjects(cluster.get_status(maintainer).stable_height);
+    query_as_administrator(&mut cluster, maintainer, lease.clone());
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    cluster.run_for(4 * SECOND);
+    restart_replicas(&mut cluster, ReplicaSet::single(maintainer), DataLoss::None);
+    for _ in 0..15 {
+        cluster.run_for(5 * SECOND);
+        query_as_administrator(&mut cluster, maintainer, lease.clone());
+    }
+    assert_eq!(cluster.list_stored_versions(maintainer, OBJECT), [Sequence(0), Sequence(1)]);
+    cluster.run_for(61 * SECOND);
+    assert_eq!(cluster.list_stored_versions(maintainer, OBJECT), [Sequence(1)]);
+}

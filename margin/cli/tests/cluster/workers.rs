@@ -76,3 +76,31 @@ fn coordinator_refuses_a_worker_with_another_key() {
         check_readiness(&address).unwrap_err().to_string().contains("not among the `workers`")
     });
 }
+
+#[test]
+fn replica_is_not_healthy_while_its_peers_cannot_reach_a_worker() {
+    let workspace = Workspace::with_cluster("--replicas 4 --workers 1");
+    let mut cluster = workspace.start_cluster();
+    workspace.run_command("add-worker --replica 1");
+    let settings = workspace.get_directory().load_worker(ReplicaId(1), WorkerId(2)).unwrap();
+    let wrong_address = settings.address.replace("127.0.0.1", "127.0.0.2");
+    let worker = workspace.start_process(&format!(
+        "worker --replica 1 --worker 2 --fetch-listen-address {wrong_address}"
+    ));
+    wait_for_worker_counts(&workspace, [1, 2, 1, 1]);
+    let count_checkpoints = |status: &serde_json::Value| {
+        status["replicas"][1]["status"]["counters"]["stable_checkpoint_count"].as_u64()
+    };
+    let earlier_count = count_checkpoints(&workspace.get_status()).unwrap_or(0);
+    workspace.wait_for_status("ten checkpoints", |status| {
+        count_checkpoints(status) > Some(earlier_count + 10)
+    });
+    assert_ne!(workspace.get_status()["replicas"][1]["state"], "healthy");
+    workspace.wait_for_status("the worker to be named", |status| {
+        status["replicas"][1]["status"]["unreachable_workers"] == serde_json::json!([2])
+    });
+    drop(worker);
+    cluster.start_process(get_worker(1, 2)).unwrap();
+    wait_for_worker_counts(&workspace, [1, 2, 1, 1]);
+    workspace.wait_until_healthy();
+}

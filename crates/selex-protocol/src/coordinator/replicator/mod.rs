@@ -71,7 +71,7 @@ impl Replicator {
                 stable.position().sequence,
             ),
             outdated_copies: standby::OutdatedCopies::default(),
-            retention: retention::Retention::new(stable.clone()),
+            retention: retention::Retention::new(stable.clone(), context.now),
             redundancy: None,
             maintained,
             absent: ReplicaSet::EMPTY,

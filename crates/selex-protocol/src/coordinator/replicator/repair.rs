@@ -124,7 +124,9 @@ impl Replicator {
             self.inventory.bound_unknown_claims(context.state.position.height);
         }
         // Which workers keep outdated copies is unknown until the buckets have owners.
-        let can_release = context.workers.has_owners() && !self.retention.has_object_leases();
+        let can_release = context.workers.has_owners()
+            && context.workers.list_unreachable().is_empty()
+            && !self.retention.has_object_leases();
         self.outdated_copies.assign_buckets(context, outbox, &mut self.inventory);
         for bucket in context.state.placement.iter_buckets() {
             let natural = context.state.placement.get_maintainers(bucket, ReplicaSet::EMPTY);

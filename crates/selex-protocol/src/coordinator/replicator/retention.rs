@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use selex_types::limits::SYNC_CHUNK_BYTES;
 use selex_types::{
-    ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, ReplicaId, Snapshot,
+    ChunkId, DiskSpace, Height, LocalTime, ObjectVersion, Position, ReplicaId, Sequence, Snapshot,
     StableCheckpoint, SyncRequest, SyncResponse, WorkerCommand, WorkerId,
 };
 
@@ -23,6 +23,8 @@ const OBJECT_LEASE: Duration = Duration::from_secs(60);
 const MAX_ADMINISTRATOR_LEASE_COUNT: usize = 4;
 /// Only the oldest object lease costs disk space, and each outlives its reader by a minute.
 const MAX_OBJECT_LEASE_COUNT: usize = 1024;
+/// Leases are only in memory. After a start, their readers have this long to renew them.
+const LEASE_RENEWAL_GRACE: Duration = Duration::from_secs(12);
 /// A nearly full store compacts at each pruning, and then reports its space.
 const CRITICAL_PRUNE_INTERVAL: Duration = Duration::from_secs(1);
 /// Object leases end early when this many superseded versions wait for deletion, or any on a nearly
@@ -54,16 +56,21 @@ pub(super) struct Retention {
     unpruned: VecDeque<(Position, usize)>,
     /// The versions that this checkpoint superseded may be deleted.
     pruned: Position,
+    /// No worker has been told of `pruned`, so an earlier process's leased versions may still exist.
+    may_have_earlier_versions: bool,
     /// When each worker was last told of `pruned`.
     prune_times: BTreeMap<WorkerId, LocalTime>,
 }
 
 impl Retention {
-    pub fn new(stable: Arc<Snapshot>) -> Self {
+    pub fn new(stable: Arc<Snapshot>, now: LocalTime) -> Self {
+        let is_restart = stable.position().height > Height(0);
+        let grace = is_restart.then_some((Height(0), now + LEASE_RENEWAL_GRACE));
         Self {
             stable_positions: VecDeque::new(),
             snapshot_leases: Vec::new(),
-            object_leases: BTreeMap::new(),
+            object_leases: grace.into_iter().collect(),
+            may_have_earlier_versions: is_restart,
             unpruned: VecDeque::new(),
             pruned: stable.position(),
             prune_times: BTreeMap::new(),
@@ -90,7 +97,7 @@ impl Retention {
         let has_capacity = self.object_leases.len() < MAX_OBJECT_LEASE_COUNT
             || self.object_leases.contains_key(&height);
         let is_granted = has_capacity && height >= self.pruned.height;
-        if is_granted {
+        if is_granted || (has_capacity && self.may_have_earlier_versions) {
             self.object_leases.insert(height, now + OBJECT_LEASE);
         }
         is_granted
@@ -113,11 +120,11 @@ impl Retention {
         self.snapshot_leases.retain(|lease| lease.expires_at > now);
         let entry_count: usize = self.unpruned.iter().map(|(_, entry_count)| entry_count).sum();
         let is_over_limit = entry_count >= MAX_UNPRUNED_ENTRY_COUNT || space >= DiskSpace::Critical;
-        let last_change = self.unpruned.iter().rfind(|(_, count)| is_over_limit && *count > 0);
-        let min_height = last_change.map_or(Height(0), |(position, _)| position.height);
+        let last_change = self.unpruned.iter().rfind(|(_, count)| *count > 0);
+        let min_height = last_change.map_or(self.pruned.height, |(position, _)| position.height);
         self.object_leases.retain(|_, expires_at| *expires_at > now);
-        for (height, _) in self.object_leases.extract_if(..min_height, |_, _| true) {
-            tracing::warn!(%height, ?space, entry_count, "ending a lease to delete superseded versions; its backup or export may fail");
+        for (height, _) in self.object_leases.extract_if(..min_height, |_, _| is_over_limit) {
+            tracing::warn!(%height, ?space, entry_count, "ending a lease to delete superseded versions; a running backup or export may fail");
         }
     }
 }
@@ -198,8 +205,15 @@ impl Replicator {
     pub(super) fn prune_versions(&mut self, context: &Context, outbox: &mut Outbox) {
         let space = self.outdated_copies.get_least_disk_space();
         self.retention.expire_leases(context.now, space);
-        let Retention { previous, object_leases, unpruned, pruned, prune_times, .. } =
-            &mut self.retention;
+        let Retention {
+            previous,
+            object_leases,
+            unpruned,
+            pruned,
+            prune_times,
+            may_have_earlier_versions,
+            ..
+        } = &mut self.retention;
         // Peers that lag still fetch the versions of the previous checkpoint.
         let kept = if space == DiskSpace::Full { &context.state.base } else { &*previous };
         let last = object_leases.keys().copied().fold(kept.position().height, Height::min);
@@ -214,9 +228,14 @@ impl Replicator {
             // The initial state supersedes nothing.
             return;
         }
+        if last >= pruned.height && std::mem::take(may_have_earlier_versions) {
+            prune_times.clear();
+        }
+        // Pruning nothing still makes a worker report a full disk before it writes.
+        let sequence = if *may_have_earlier_versions { Sequence(0) } else { pruned.sequence };
         for worker in context.workers.iter_ids() {
             prune_times.entry(worker).or_insert_with(|| {
-                outbox.send_to_worker(worker, WorkerCommand::Prune(pruned.sequence));
+                outbox.send_to_worker(worker, WorkerCommand::Prune(sequence));
                 context.now
             });
         }

@@ -106,6 +106,9 @@ impl TrackingHalf {
             WorkerEvent::DiskSpace(space) => {
                 replicator.record_disk_space(context, outbox, worker, space)
             }
+            WorkerEvent::Reachable(is_reachable) => {
+                context.workers.set_reachable(worker, is_reachable)
+            }
             WorkerEvent::OutputMemory { percent } => {
                 replicator.record_output_percent(worker, percent)
             }

@@ -21,3 +21,6 @@ timeout later.
 **Cost.** After the disks recover, the timeout needs several seconds to return. If every leader's writes take seconds, attempts that expire before a
 block's later time are not ordered. That can affect every attempt of the command line and the gateway, which last 1 s, and a new client's, which last
 2 s. The status still calls such a cluster stalled.
+
+**Still open.** With writes of 2.5 s on every running replica, blocks were ordered, but no `selex call` was accepted in 180 s.
+`short_attempt_is_ordered_while_every_log_write_takes_seconds` shows this, and is expected to fail.

@@ -198,6 +198,24 @@ async fn ordering_continues_while_every_log_write_exceeds_the_block_time_lag() {
     check_slow_logs(&[2500, 3000, 3500, 4000]).await;
 }
 
+/// A known issue: each leader dates its blocks past the deadline of an attempt that lasts 1 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "passed without a block within 1 s of its last request")]
+async fn short_attempt_is_ordered_while_every_log_write_takes_seconds() {
+    let mut cluster = Cluster::start(4, 1).await;
+    cluster.instances.iter().for_each(|instance| instance.disk.0.lock().latency = millis(3000));
+    cluster.run_for(millis(10_000)).await;
+    let initial_count = cluster.world.lock().submitted_at.len();
+    let is_timely = |cluster: &Cluster| {
+        let error_ms = cluster.get_block_time_error_ms();
+        let world = cluster.world.lock();
+        let ordered_count = world.latencies.len();
+        ordered_count > initial_count
+            && world.submitted_at[ordered_count - 1].elapsed().as_millis() as i64 + error_ms < 1000
+    };
+    cluster.wait_until(millis(150_000), "a block within 1 s of its last request", is_timely).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn malformed_frames_harm_nothing() {
     let mut cluster = Cluster::start(4, 1).await;

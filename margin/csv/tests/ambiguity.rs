@@ -78,7 +78,9 @@ fn collateral_whose_point_may_mark_thousands_is_refused() {
 #[test]
 fn row_is_a_total_only_if_it_cannot_be_data() {
     let import_rows = |rows: &str| import_file("portfolios.csv", &format!("{PORTFOLIOS}{rows}\n"));
-    for rows in ["Total collateral,All firms,4300", "Subtotal,,4300\nGrand total:,,4300"] {
+    for rows in
+        ["Total collateral,All firms,4300", "Total,N/A,4300", "Subtotal,,4300\nGrand total:,,4300"]
+    {
         assert_eq!(import_rows(rows), import_rows(""), "{rows}");
     }
     for rows in ["Total GSI,GSI,2500", "GSI Total,GSI,2500", "Total,GSI,4300", "ALL,GSI Total,2500"]
@@ -169,7 +171,16 @@ fn column_is_descriptive_only_if_all_its_words_are() {
         assert_error(import_column(name), "an unknown column");
     }
     assert_error(import_column("as_of_time"), "several dates");
-    for name in ["Firm Name", "symbol_description", "trade_time", "trade_date_time", "notes"] {
+    for name in [
+        "Firm Name",
+        "symbol_description",
+        "trade_time",
+        "trade_date_time",
+        "notes",
+        "user_name",
+        "book_name",
+        "transact_time",
+    ] {
         import_column(name).unwrap();
     }
 }

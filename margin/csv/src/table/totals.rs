@@ -36,7 +36,10 @@ pub(super) fn is_totals_row(record: &ByteRecord, columns: &[(&Column, Field)]) -
     for (column, field) in columns {
         let cell = record.get(field.index).unwrap_or_default().trim_ascii();
         let has_sum = column.is_number && (column.name != MULTIPLIER.name || has_several_names());
-        if has_sum || matches!(cell, b"" | b"-") || column.name == CURRENCY.name {
+        if has_sum
+            || matches!(cell, b"" | b"-" | b"--" | b"*" | b"N/A" | b"n/a" | b"NULL")
+            || column.name == CURRENCY.name
+        {
             continue;
         } else if is_totals_label(cell) {
             label_count += 1;

@@ -10,6 +10,6 @@
 
 That alone was wrong: the replica no longer started, because ext4 answered reads of the unwritten blocks with `EIO` until it was mounted again. A replay now takes a block of a file's last 1 MiB that stays unreadable on a working device as a torn frame. Such a frame could be readable later, so the first checkpoint after any skipped frame is saved whole.
 
-**Tests.** `object_store_starts_without_a_record_that_only_the_cache_has` and its siblings in `crates/selex-store/src/tests/device.rs`, which need a loop device; `store_opens_with_an_unreadable_journal_block_but_not_on_a_failed_device`.
+**Tests.** `object_store_starts_without_a_record_that_only_the_cache_has` and its siblings in `crates/selex-store/src/tests/device.rs`, which need a loop device; `store_opens_after_a_failed_sync_on_a_thinly_provisioned_device`. The rule of the last 1 MiB lost data, and [disks-1](disks-1-read-error-at-a-start.md) replaced it.
 
 **Cost.** A start reads its journals from the device, which most already were, and writes one whole checkpoint after a torn save.

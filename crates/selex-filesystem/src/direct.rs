@@ -11,6 +11,8 @@ use std::path::Path;
 
 use rustix::fs::OFlags;
 
+use crate::extents::is_allocation_pending;
+
 /// The offset, the length and the buffer's address of direct I/O are multiples of this.
 pub const DIRECT_ALIGNMENT: usize = 4096;
 const MAX_READ_BYTES: usize = 1 << 20;
@@ -35,28 +37,43 @@ pub fn get_aligned_slice(buffer: &mut Vec<u8>, length: usize) -> &mut [u8] {
 pub struct DeviceReader {
     file: File,
     /// Where the next read starts.
-    pub offset: u64,
+    offset: u64,
     buffer: Vec<u8>,
+    is_synced: bool,
 }
 
 impl DeviceReader {
     /// The first read starts at `offset`.
     pub fn open(path: &Path, offset: u64) -> io::Result<Self> {
         let file = open_direct(path, File::options().read(true), OFlags::empty())?;
-        Ok(Self { file, offset, buffer: Vec::new() })
+        Ok(Self { file, offset, buffer: Vec::new(), is_synced: false })
     }
 
     /// Reads only what a power loss cannot remove. It syncs first, since a killed process may have
     /// left bytes in the device's volatile cache.
+    ///
+    /// A failed writeback can leave blocks unallocated, and ext4 fails each direct read of those until
+    /// it is mounted again. They read as zeros, as they will then. Every other read error is returned.
     pub fn open_synced(path: &Path) -> io::Result<Self> {
         let reader = Self::open(path, 0)?;
         reader.file.sync_all()?;
-        Ok(reader)
+        Ok(Self { is_synced: true, ..reader })
     }
-}
 
-impl Read for DeviceReader {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+    /// Reads up to the end of the current block.
+    fn read_synced_block(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let block_end = (self.offset + 1).next_multiple_of(DIRECT_ALIGNMENT as u64);
+        let end = block_end.min(self.file.metadata()?.len());
+        let byte_count = bytes.len().min(end.saturating_sub(self.offset) as usize);
+        if !is_allocation_pending(&self.file, self.offset) {
+            return self.read_device(&mut bytes[..byte_count]);
+        }
+        bytes[..byte_count].fill(0);
+        self.offset += byte_count as u64;
+        Ok(byte_count)
+    }
+
+    fn read_device(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         let prefix_bytes = (self.offset % DIRECT_ALIGNMENT as u64) as usize;
         let length = (prefix_bytes + bytes.len()).next_multiple_of(DIRECT_ALIGNMENT);
         let aligned = get_aligned_slice(&mut self.buffer, length.min(MAX_READ_BYTES));
@@ -64,6 +81,15 @@ impl Read for DeviceReader {
         let byte_count = aligned.get(prefix_bytes..end).unwrap_or_default().read(bytes)?;
         self.offset += byte_count as u64;
         Ok(byte_count)
+    }
+}
+
+impl Read for DeviceReader {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        match self.read_device(bytes) {
+            Err(_) if self.is_synced => self.read_synced_block(bytes),
+            result => result,
+        }
     }
 }
 

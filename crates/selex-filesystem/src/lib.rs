@@ -1,6 +1,7 @@
 //! The file operations that every log and store needs to survive a crash.
 
 mod direct;
+mod extents;
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, Read, Write};

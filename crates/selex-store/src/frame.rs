@@ -9,7 +9,7 @@ use std::path::Path;
 use borsh::BorshSerialize;
 use selex_filesystem::DeviceReader;
 
-use crate::directory::{AppendFile, ReplayReader};
+use crate::directory::AppendFile;
 use crate::error::{IoContext, Result};
 
 /// The payload's length (8 bytes), its CRC-32, and the CRC-32 of those two fields.
@@ -69,12 +69,15 @@ pub(crate) fn extract_payload(frame: &[u8]) -> Option<&[u8]> {
 
 /// Passes the offset and the payload of each intact frame in the first `length` bytes of `path` to
 /// `handle_frame`, as the device has it. Returns how many frames were incomplete or damaged.
+/// It fails on a read error, since the caller discards what the frames do not mention.
 pub(crate) fn replay_file(
     path: &Path,
     length: u64,
     handle_frame: impl FnMut(u64, &[u8]),
 ) -> Result<usize> {
-    let file = ReplayReader::open(path, length).add_context("sync", path)?;
+    #[cfg(test)]
+    crate::tests::disk::inject_read_error(path).add_context("read", path)?;
+    let file = DeviceReader::open_synced(path).add_context("sync", path)?;
     read_frames(file, length, handle_frame).add_context("read", path)
 }
 

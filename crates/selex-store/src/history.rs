@@ -17,7 +17,7 @@ use selex_types::{
 };
 
 use crate::directory::{AppendFile, Directory, WriteMode};
-use crate::error::{FailStop, Result};
+use crate::error::{FailStop, IoContext, Result, StoreError};
 use crate::fingerprints::FingerprintLog;
 use crate::frame::{HEADER_BYTES, append_frame, extract_payload, replay_file};
 
@@ -57,9 +57,10 @@ impl HistoryStore {
             let is_in_file = |entry: &HistoryEntry| {
                 u64::from(entry.location.offset) + u64::from(entry.location.byte_count) <= length
             };
-            let indexed =
-                read_index(&directory, number).filter(|entries| entries.iter().all(is_in_file));
-            entries.extend(indexed.map_or_else(|| rebuild_index(&directory, number, length), Ok)?);
+            entries.extend(match read_index(&directory, number) {
+                Ok(Some(indexed)) if indexed.iter().all(is_in_file) => indexed,
+                result => rebuild_index(&directory, number, length, result.err())?,
+            });
         }
         // A power loss may have undone the removal of an index file, but not that of its segment.
         for (number, _) in directory.list_files(INDEX_EXTENSION)? {
@@ -109,8 +110,8 @@ impl HistoryStore {
         self.directory.scrub_markers()
     }
 
-    /// Returns the item at `location`, or `None` if it is damaged or has been removed. No later
-    /// [`Self::open`] lists such an item.
+    /// Returns the item at `location`, or `None` if it is damaged, unreadable or removed. A later
+    /// [`Self::open`] lists no damaged item, and an unreadable one before all that are written later.
     pub fn read_item(&self, location: HistoryLocation) -> Result<Option<HistoryItem>> {
         let offset = location.offset.into();
         self.decode_item(location, |path, frame| File::open(path)?.read_exact_at(frame, offset))
@@ -135,7 +136,10 @@ impl HistoryStore {
             self.directory.read_with_retries(location.segment, SEGMENT_EXTENSION, read_file)?;
         let item = result.and_then(|()| decode(extract_payload(&frame)?).ok());
         if item.is_none() {
-            self.writer.lock().apply_change(|writer| writer.remove_entry(location))?;
+            self.writer.lock().apply_change(|writer| {
+                writer.close_segments_through(location.segment)?;
+                result.map_or(Ok(()), |()| writer.remove_entry(location))
+            })?;
         }
         Ok(item)
     }
@@ -175,16 +179,22 @@ impl Writer {
         Ok(entries)
     }
 
-    /// Removes a damaged item from its segment's index. Otherwise the next start would list it, and
-    /// could prefer it to the copy that has replaced it.
+    /// Closes the active segments up to `number`, in which a read has failed. The next start then does
+    /// not replay that segment, and prefers a replacement of the item, which is in a later one.
+    fn close_segments_through(&mut self, number: u32) -> Result<()> {
+        for active in &mut self.active_segments {
+            // Each write has synced the segment.
+            if let Some(segment) = active.take_if(|segment| segment.number <= number) {
+                replace_index(&self.directory, segment.number, &segment.entries)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes an item with wrong bytes from the index of its closed segment.
     fn remove_entry(&mut self, location: HistoryLocation) -> Result<()> {
         let number = location.segment;
-        // This closes an active segment, since a replay would end at a damaged header.
-        let active = (self.active_segments.iter_mut())
-            .find_map(|active| active.take_if(|segment| segment.number == number));
-        let entries =
-            active.map(|segment| segment.entries).or_else(|| read_index(&self.directory, number));
-        let Some(mut entries) = entries else { return Ok(()) };
+        let Ok(Some(mut entries)) = read_index(&self.directory, number) else { return Ok(()) };
         if entries.extract_if(.., |entry| entry.location == location).count() > 0 {
             replace_index(&self.directory, number, &entries)?;
         }
@@ -237,22 +247,37 @@ fn write_index(
     append_frame(&mut file, &entries).map(|_| file)
 }
 
-fn read_index(directory: &Directory, number: u32) -> Option<Vec<HistoryEntry>> {
-    let frame = std::fs::read(directory.get_file_path(number, INDEX_EXTENSION)).ok()?;
-    decode(extract_payload(&frame)?).ok().filter(|entries: &Vec<_>| !entries.is_empty())
+/// Returns `None` if the file is missing or damaged.
+fn read_index(directory: &Directory, number: u32) -> Result<Option<Vec<HistoryEntry>>> {
+    let path = directory.get_file_path(number, INDEX_EXTENSION);
+    #[cfg(test)]
+    crate::tests::disk::inject_read_error(&path).add_context("read", &path)?;
+    let frame = match std::fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.add_context("read", &path)?,
+    };
+    let entries = extract_payload(&frame).and_then(|payload| decode(payload).ok());
+    Ok(entries.filter(|entries: &Vec<_>| !entries.is_empty()))
 }
 
-/// Reads a segment that was not closed, was truncated, or whose index file is damaged.
+/// Reads a segment that was not closed, was truncated, or whose index file is damaged or failed with
+/// `index_error`. An unreadable index is replaced only if the whole segment is intact, since it may
+/// list items after a damaged header.
 fn rebuild_index(
     directory: &Arc<Directory>,
     number: u32,
     length: u64,
+    index_error: Option<StoreError>,
 ) -> Result<Vec<HistoryEntry>> {
     let mut entries = Vec::new();
-    replay_file(&directory.get_file_path(number, SEGMENT_EXTENSION), length, |offset, payload| {
+    let path = directory.get_file_path(number, SEGMENT_EXTENSION);
+    let skipped_count = replay_file(&path, length, |offset, payload| {
         let item = decode(payload).ok();
         entries.extend(item.map(|item| create_entry(&item, number, offset, payload.len())));
     })?;
+    if let Some(error) = index_error.filter(|_| skipped_count > 0) {
+        return Err(error);
+    }
     if entries.is_empty() {
         return remove_segment(directory, number).map(|()| entries);
     }

@@ -146,19 +146,39 @@ impl Writer {
             Some((index, file)) if index == write.file_index => file,
             _ => {
                 self.finish_preallocation()?;
+                self.replace_unreadable_files(&[write.file_index])?;
                 open_file(&path, OFlags::DSYNC).map_err(describe_failure("open", &path))?
             }
         };
         let aligned = get_aligned_slice(&mut self.buffer, write.bytes.len());
         aligned.copy_from_slice(&write.bytes);
         if write.offset == 0 {
-            self.scrubber.remove_file(&path);
+            self.scrubber.record_empty_file(&path);
         }
         file.write_all_at(aligned, write.offset as u64)
             .and_then(|()| verify_file_path(&file, &path))
             .map_err(describe_failure("write", &path))?;
         self.scrubber.record_write(&path, write);
         self.current = Some((write.file_index, file));
+        self.replace_unreadable_files(&write.free_file_indices)
+    }
+
+    /// Replaces those of `free_indices` that a scrub could not read with empty files.
+    fn replace_unreadable_files(&mut self, free_indices: &[usize]) -> Result<(), Error> {
+        if !self.scrubber.has_unreadable_files() {
+            return Ok(());
+        }
+        for &index in free_indices {
+            let path = get_file_path(&self.directory, index);
+            if self.scrubber.is_unreadable(&path) {
+                self.finish_preallocation()?;
+                self.scrubber.record_empty_file(&path);
+                replace_file(&path)
+                    .and_then(|()| sync_directory(&self.directory))
+                    .map_err(describe_failure("replace", &path))?;
+                self.scrubber.record_replacement(&path);
+            }
+        }
         Ok(())
     }
 
@@ -168,11 +188,15 @@ impl Writer {
         }
         self.finish_preallocation()?;
         let mut indices = std::mem::replace(&mut self.file_count, file_count)..file_count;
-        let directory = self.directory.clone();
+        let (directory, scrubber) = (self.directory.clone(), self.scrubber.clone());
         let preallocate = move || {
             indices.try_for_each(|index| {
                 let path = get_file_path(&directory, index);
-                preallocate_file(&path).map_err(describe_failure("preallocate", &path))
+                if !path.try_exists().map_err(describe_failure("preallocate", &path))? {
+                    preallocate_file(&path).map_err(describe_failure("preallocate", &path))?;
+                    scrubber.record_empty_file(&path);
+                }
+                Ok::<_, Error>(())
             })?;
             sync_directory(&directory).map_err(describe_failure("sync", &directory))
         };
@@ -188,12 +212,16 @@ impl Writer {
     }
 }
 
-/// Creates a file of zeros, unless it exists. `fallocate` would not do: the first write to each of
+fn replace_file(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => preallocate_file(path),
+    }
+}
+
+/// Creates a file of zeros. `fallocate` would not do: the first write to each of
 /// its blocks still commits the file system's journal.
 fn preallocate_file(path: &Path) -> io::Result<()> {
-    if path.try_exists()? {
-        return Ok(());
-    }
     let file = open_file(path, OFlags::CREATE)?;
     let mut buffer = Vec::new();
     let zeros = get_aligned_slice(&mut buffer, PREALLOCATION_CHUNK_BYTES);

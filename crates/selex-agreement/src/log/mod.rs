@@ -52,6 +52,8 @@ pub struct Write {
     pub bytes: Vec<u8>,
     /// The number of files that should exist, so that the next one is ready before it is needed.
     pub file_count: usize,
+    /// The files that hold nothing of use once this write is durable.
+    pub free_file_indices: Vec<usize>,
 }
 
 /// Counts writes from 1.
@@ -206,7 +208,9 @@ impl Log {
         if offset + bytes.len() > SEGMENT_BYTES / 4 {
             self.reserve_free_file();
         }
-        Some(Write { file_index, offset, bytes, file_count: self.file_heights.len() })
+        let file_count = self.file_heights.len();
+        let free_file_indices = self.iter_free_files().collect();
+        Some(Write { file_index, offset, bytes, file_count, free_file_indices })
     }
 
     /// Moves to a new segment, and returns its file.
@@ -219,13 +223,18 @@ impl Log {
         file_index
     }
 
-    /// Returns a file that holds nothing of use, and adds one if necessary. The current file never
-    /// qualifies: it has the journal until the next segment's first batch is durable.
-    fn reserve_free_file(&mut self) -> usize {
-        let is_free = |&index: &usize| {
+    /// Iterates over the files that hold nothing of use. The current file never qualifies: it has the
+    /// journal until the next segment's first batch is durable.
+    fn iter_free_files(&self) -> impl Iterator<Item = usize> {
+        (0..self.file_heights.len()).filter(|&index| {
             Some(index) != self.file_index && self.file_heights[index] <= self.pruned_height
-        };
-        (0..self.file_heights.len()).find(is_free).unwrap_or_else(|| {
+        })
+    }
+
+    /// Returns a free file, and adds one if necessary.
+    fn reserve_free_file(&mut self) -> usize {
+        let free_index = self.iter_free_files().next();
+        free_index.unwrap_or_else(|| {
             self.file_heights.push(Height(0));
             self.file_heights.len() - 1
         })

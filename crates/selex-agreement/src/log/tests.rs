@@ -194,3 +194,31 @@ async fn scrub_finds_a_damaged_batch_and_the_next_segment_has_the_journal() {
     assert_eq!(heights, [1, 4]);
     assert_journal(&log, 4);
 }
+
+#[tokio::test]
+async fn unreadable_file_is_replaced_once_it_holds_nothing_of_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [0, 1, 2].map(|index| directory.path().join(format!("segment-{index}")));
+    paths.iter().for_each(|path| fs::write(path, []).unwrap());
+    let mut disk = FileDisk::open(directory.path()).unwrap();
+    let (mut log, _) = recover_log(&mut disk, 0);
+    write_view(&mut log, &mut disk, 1, 10).await;
+    let scrubber = disk.get_scrubber();
+    for path in &paths {
+        // Each read of a link to itself fails.
+        fs::remove_file(path).unwrap();
+        std::os::unix::fs::symlink(path, path).unwrap();
+        assert!(scrubber.scrub_file(path), "{}", path.display());
+    }
+    log.request_segment();
+    write_view(&mut log, &mut disk, 2, 10).await;
+    assert_eq!(paths.each_ref().map(|path| path.is_symlink()), [true, false, false]);
+    assert!(scrubber.has_unreadable_files());
+    log.prune_files(Height(1));
+    write_view(&mut log, &mut disk, 3, 10).await;
+    assert!(!scrubber.has_unreadable_files());
+    drop(disk);
+    let (log, heights) = recover_log(&mut FileDisk::open(directory.path()).unwrap(), 1);
+    assert_eq!(heights, [2, 3]);
+    assert_journal(&log, 3);
+}

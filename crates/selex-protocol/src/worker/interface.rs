@@ -150,6 +150,8 @@ pub enum Presence {
     Present,
     /// Only older versions. The newest has these page digests.
     Outdated(Vec<Digest>),
+    /// A copy whose last read failed. It needs a replacement, but may be intact.
+    Unreadable,
     Absent,
 }
 

@@ -201,7 +201,7 @@ impl Persister {
         self.finish_superseded_acquisitions(context);
     }
 
-    /// Reports [`WorkerEvent::Absent`] unless the version is in memory or on disk.
+    /// Reports [`WorkerEvent::Absent`] unless the version is in memory or on disk, readable or not.
     pub fn find_version(&mut self, context: &mut Context, entry: ObjectEntry) {
         if context.memory.peek_version(entry.key(), Some(entry.digest)).is_none() {
             let operation = StoreOperation::CheckPresence(vec![entry]);
@@ -301,8 +301,8 @@ impl Persister {
                 }
             }
             Some((PendingOperation::Search(key), StoreResult::Presence(results))) => {
-                let is_present = results == [Presence::Present];
-                if !is_present {
+                let has_copy = matches!(results[..], [Presence::Present | Presence::Unreadable]);
+                if !has_copy {
                     context.outbox.report_event(WorkerEvent::Absent(key));
                 }
             }

@@ -81,7 +81,11 @@ impl Outputs {
                 self.use_history_store(move |store| store.write(&write).map(Input::HistoryWritten));
             }
             Action::ReadHistory(read) => self.use_history_store(|store| {
-                read.run(|location| store.read_item(location)).map(Input::HistoryRead)
+                let read_item = match read.bypasses_cache() {
+                    true => HistoryStore::scrub_item,
+                    false => HistoryStore::read_item,
+                };
+                read.run(|location| read_item(store, location)).map(Input::HistoryRead)
             }),
             Action::ScrubStores(request) => drop(self.scrub_requests.send(request)),
             Action::Halt(reason) => anyhow::bail!(reason),

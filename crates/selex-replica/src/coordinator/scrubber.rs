@@ -25,18 +25,29 @@ pub(super) struct StoreScrubber {
 impl StoreScrubber {
     /// Blocks until an error.
     pub fn serve_requests(self) -> anyhow::Result<ControlEvent> {
+        // The request whose pass has ended, and waits for the replacement of a file of the log.
+        let mut waiting_request = None;
         loop {
             match self.requests.recv_timeout(DIRECTORY_CHECK_INTERVAL) {
                 Err(RecvTimeoutError::Timeout) => {
                     self.checkpoint_store.verify_directory()?;
                     self.history_store.verify_directory()?;
                 }
-                request => self.scrub_stores(request?)?,
+                request => waiting_request = self.scrub_stores(request?)?,
+            }
+            if let Some(request_number) = waiting_request.take_if(|_| self.is_log_readable()) {
+                self.send_event(ScrubEvent::Finished { request_number });
             }
         }
     }
 
-    fn scrub_stores(&self, request: ScrubRequest) -> Result<(), StoreError> {
+    fn is_log_readable(&self) -> bool {
+        let agreement = self.agreement.get_with_log_scrubber();
+        agreement.is_none_or(|(_, scrubber)| !scrubber.has_unreadable_files())
+    }
+
+    /// Returns the number of `request`, unless a later request has interrupted the pass.
+    fn scrub_stores(&self, request: ScrubRequest) -> Result<Option<u64>, StoreError> {
         for is_damaged in
             [self.checkpoint_store.scrub_files()?, self.history_store.scrub_markers()?]
         {
@@ -50,7 +61,7 @@ impl StoreScrubber {
         let mut reported_at = Instant::now();
         for entry in request.history_entries {
             if !self.requests.is_empty() {
-                return Ok(());
+                return Ok(None);
             }
             let item = self.history_store.scrub_item(entry.location)?;
             if item.is_none_or(|item| item.summarize() != entry.summary) {
@@ -61,8 +72,7 @@ impl StoreScrubber {
                 self.send_event(ScrubEvent::Advanced);
             }
         }
-        self.send_event(ScrubEvent::Finished { request_number: request.request_number });
-        Ok(())
+        Ok(Some(request.request_number))
     }
 
     fn scrub_agreement_log(&self) {

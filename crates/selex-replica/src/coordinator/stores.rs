@@ -48,9 +48,11 @@ impl CoordinatorStores {
              to this cluster; remove it, and the replica fetches the history from its peers",
             history_path.display()
         );
-        // In this order, so that a start after a crash in between passes the last check.
+        // In this order, so that a start after a crash or a full disk passes the last check.
         history_store.bind_cluster(cluster.id)?;
-        checkpoint_store.bind_cluster(cluster.id)?;
+        if !history_store.has_unbound_data()? {
+            checkpoint_store.bind_cluster(cluster.id)?;
+        }
         let (checkpoint_store, history_store) = (checkpoint_store.into(), history_store.into());
         Ok(Self { checkpoint_store, stable, history_store, history })
     }

@@ -44,11 +44,6 @@ impl CrashLog {
     pub fn open(path: &Path) -> io::Result<Self> {
         let bytes = match read_durable_file(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            // A failed append can leave that. The tasks will record themselves again.
-            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
-                tracing::warn!(%error, "replacing the unreadable {}", path.display());
-                None
-            }
             result => Some(result?),
         };
         let (entries, torn_entry) = bytes.as_deref().unwrap_or_default().as_chunks();

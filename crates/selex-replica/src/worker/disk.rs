@@ -315,6 +315,7 @@ fn run_operation(
             let stored = store.get_digests(&keys).into_iter().zip(entries);
             let presence = stored.map(|(digest, entry)| match digest == Some(entry.digest) {
                 true => Presence::Present,
+                false if store.has_unreadable_copy(&entry) => Presence::Unreadable,
                 false => store
                     .find_base_digests(entry.key())
                     .map_or(Presence::Absent, Presence::Outdated),

@@ -36,11 +36,15 @@ impl Directory {
     }
 
     /// Records that the data is that of `expected`. Fails if there is data of another cluster.
+    /// On a full disk, unbound data stays unbound until a later call.
     pub fn bind_cluster(&self, expected: ClusterId) -> Result<()> {
         match self.read_marker(CLUSTER_FILE_NAME)? {
             Some(actual) if actual == expected.to_string() => Ok(()),
             Some(actual) if self.has_data()? => {
                 Err(StoreError::ForeignCluster { path: self.path.clone(), expected, actual })
+            }
+            None if self.has_data()? => {
+                self.try_write_marker(CLUSTER_FILE_NAME, &expected.to_string()).map(drop)
             }
             _ => self.write_marker(CLUSTER_FILE_NAME, &expected.to_string()),
         }
@@ -102,8 +106,21 @@ impl Directory {
 
     /// Replaces the marker `name`, atomically and durably.
     pub fn write_marker(&self, name: &'static str, text: &str) -> Result<()> {
+        self.write_text(&self.path.join(name), text)?;
         self.markers.lock().insert(name, text.into());
-        self.write_text(&self.path.join(name), text)
+        Ok(())
+    }
+
+    /// Like [`Self::write_marker`], but returns false if the disk is full. A store must open then,
+    /// since only a running process frees its space.
+    pub fn try_write_marker(&self, name: &'static str, text: &str) -> Result<bool> {
+        match self.write_marker(name, text) {
+            Err(StoreError::DiskFull { path }) => {
+                tracing::warn!("no space is left for {}; the next start writes it", path.display());
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
     }
 
     fn write_text(&self, path: &Path, text: &str) -> Result<()> {
@@ -145,6 +162,8 @@ fn read_text(path: &Path) -> io::Result<String> {
 fn write_atomically(path: &Path, text: &str) -> io::Result<()> {
     let temporary_path = path.with_extension("tmp");
     let mut file = File::create(&temporary_path)?;
+    #[cfg(test)]
+    crate::tests::disk::consume_space(&file, text.as_bytes())?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::rename(temporary_path, path)

@@ -13,8 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use markers::LoadMarker;
 use parking_lot::Mutex;
-pub(crate) use reading::ReplayReader;
-use reading::{RETRY_DELAYS, read_with_retries};
+use reading::read_with_retries;
 use selex_filesystem::{lock_directory, sync_directory, verify_file_path};
 
 use crate::error::{IoContext, Result, StoreError};
@@ -103,7 +102,7 @@ impl Directory {
         mut read_file: impl FnMut(&Path) -> io::Result<T>,
     ) -> Result<Option<T>> {
         let path = self.get_file_path(number, extension);
-        read_with_retries(&path, &RETRY_DELAYS, || read_file(&path)).add_context("read", &path)
+        read_with_retries(&path, || read_file(&path)).add_context("read", &path)
     }
 
     pub fn create_file(

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use selex_types::{ObjectId, ObjectVersion};
+use selex_types::{ObjectEntry, ObjectId, ObjectVersion};
 
 use super::segments::{Extent, SegmentId};
 use super::version::StoredVersion;
@@ -58,6 +58,17 @@ impl ObjectStore {
     /// Returns the objects in which a load, a scrub or compaction has found damage since the last call.
     pub fn take_damaged_objects(&self) -> BTreeSet<ObjectId> {
         std::mem::take(&mut self.shared.damaged_objects.lock())
+    }
+
+    /// Returns whether a load of `entry` fails only for read errors, so that its bytes may be intact.
+    pub fn has_unreadable_copy(&self, entry: &ObjectEntry) -> bool {
+        let index = self.shared.index.read();
+        let stored = index.find_version(entry.key()).filter(|stored| {
+            stored.digest == entry.digest && index.unreadable_pages.affects_version(stored)
+        });
+        let Some(extents) = stored.map(StoredVersion::list_extents) else { return false };
+        drop(index);
+        !extents.into_iter().any(|extent| self.shared.reader.is_page_missing(extent))
     }
 
     /// Reads unreadable pages again until one fails. The versions of the others are present again.

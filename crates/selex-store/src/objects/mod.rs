@@ -119,7 +119,11 @@ impl ObjectStore {
         if directory.has_unbound_data()? {
             let versions = index.iter_after(None).flat_map(|(_, versions)| versions);
             let newest = versions.map(|stored| stored.sequence.0).max().unwrap_or(0);
-            directory.write_marker(ADOPTED_FILE_NAME, &newest.to_string())?;
+            if !directory.try_write_marker(ADOPTED_FILE_NAME, &newest.to_string())? {
+                // The store stays unbound, so the next start adopts all of its versions.
+                index.set_adopted_sequence(Sequence(newest));
+                return directory.remove_load_marker();
+            }
         }
         if let Some(text) = directory.read_marker(ADOPTED_FILE_NAME)? {
             index.set_adopted_sequence(Sequence(text.parse().unwrap_or(u64::MAX)));

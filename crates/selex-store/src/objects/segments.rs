@@ -215,6 +215,14 @@ impl SegmentReader {
         Ok(pages)
     }
 
+    /// Returns whether the file of `extent` is known to be removed, or truncated before its end.
+    pub fn is_page_missing(&self, extent: Extent) -> bool {
+        match self.directory.get_file_path(extent.segment, EXTENSION).metadata() {
+            Ok(metadata) => metadata.len() < extent.get_end(),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
+
     pub fn remove_segment(&self, segment: SegmentId) -> Result<()> {
         self.directory.remove_file(segment, EXTENSION)?;
         // Closing the last handle frees the file's blocks, which is too slow to do under the lock.

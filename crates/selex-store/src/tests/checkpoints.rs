@@ -171,3 +171,13 @@ fn removal_of_a_journal_file_leaves_its_hard_link_intact() {
     assert!(!path.exists());
     assert_eq!(disk::get_length(&link_path), expected_length);
 }
+
+#[test]
+fn unreadable_journal_does_not_count_as_a_damaged_checkpoint() {
+    let directory = tempfile::tempdir().unwrap();
+    CheckpointStore::open(directory.path()).unwrap().save(&create_genesis(1)).unwrap();
+    disk::set_read_errors("journal", usize::MAX);
+    let result = CheckpointStore::open(directory.path()).unwrap().load();
+    disk::set_read_errors("", 0);
+    assert!(matches!(result, Err(StoreError::Io { .. })));
+}

@@ -25,10 +25,7 @@ struct LoopFileSystem {
 impl LoopFileSystem {
     fn mount_image() -> Option<Self> {
         let directory = tempfile::tempdir().unwrap();
-        let run_script = |script| {
-            let output = Command::new("sh").args(["-c", script]).current_dir(&directory).output();
-            output.unwrap().status.success()
-        };
+        let run_script = |script| run_script(&directory, script);
         if !run_script("mkdir root && mkfs.ext4 -q -b 4096 image 16M && mount -o loop image root") {
             eprintln!("skipped: cannot mount a loop device");
             return None;
@@ -53,6 +50,11 @@ impl LoopFileSystem {
         let file = File::options().write(true).open(image_path).unwrap();
         file.write_all_at(&[0; 64], 4096 * index as u64).unwrap();
     }
+}
+
+fn run_script(directory: &TempDir, script: &str) -> bool {
+    let output = Command::new("sh").args(["-c", script]).current_dir(directory).output();
+    output.unwrap().status.success()
 }
 
 fn open_objects(path: &Path) -> ObjectStore {
@@ -148,4 +150,33 @@ fn scrub_finds_an_item_of_the_history_that_is_damaged_on_the_device() {
     assert!(store.scrub_item(location).unwrap().is_some());
     file_system.damage_file("history");
     assert_eq!(store.scrub_item(location).unwrap(), None);
+}
+
+#[test]
+fn store_opens_after_a_failed_sync_on_a_thinly_provisioned_device() {
+    let directory = tempfile::tempdir().unwrap();
+    // The image is sparse after the file system's metadata, so only data writes need space in the pool.
+    let is_mounted = run_script(
+        &directory,
+        "mkdir pool root && mount -t tmpfs -o size=16M,huge=never tmpfs pool \
+         && mkfs.ext4 -q -b 4096 -N 100 -E packed_meta_blocks=1,lazy_itable_init=0 pool/image 32M \
+         && count=$(dumpe2fs pool/image | sed -n 's/^  Free blocks: \\([0-9]*\\)-.*/\\1/p') \
+         && fallocate --length $((count * 4096)) pool/image && mount -o loop pool/image root",
+    );
+    let handles = ["pool", "root"].map(|name| File::open(directory.path().join(name)).unwrap());
+    run_script(&directory, "umount --lazy root; umount --lazy pool");
+    if !is_mounted {
+        return eprintln!("skipped: cannot mount a loop device");
+    }
+    let [filler_path, path] = handles
+        .each_ref()
+        .map(|handle| PathBuf::from(format!("/proc/self/fd/{}/data", handle.as_raw_fd())));
+    let (store, genesis) = (CheckpointStore::open(&path).unwrap(), create_genesis(1000));
+    store.save(&genesis).unwrap();
+    fs::write(&filler_path, vec![1; 16 << 20]).unwrap_err();
+    store.save(&create_successor(&genesis, &Vec::from_iter(0..1000))).unwrap_err();
+    drop(store);
+    fs::remove_file(filler_path).unwrap();
+    let loaded = CheckpointStore::open(&path).unwrap().load().unwrap().unwrap();
+    assert_eq!(loaded.snapshot.root(), genesis.snapshot.root());
 }

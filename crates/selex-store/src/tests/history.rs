@@ -146,3 +146,46 @@ fn next_start_lists_all_but_the_item_that_was_found_damaged() {
         assert_eq!(reopen_entries(directory.path()), entries);
     }
 }
+
+#[test]
+fn unreadable_segment_without_an_index_fails_the_start_and_is_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let written = HistoryStore::open(directory.path()).unwrap().0.write(&create_write(0..2));
+    disk::set_read_errors(".history", usize::MAX);
+    assert!(matches!(HistoryStore::open(directory.path()), Err(StoreError::Io { .. })));
+    disk::set_read_errors("", 0);
+    assert_eq!(reopen_entries(directory.path()), written.unwrap().entries);
+}
+
+#[test]
+fn next_start_lists_an_unreadable_item_before_its_replacement() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = HistoryStore::open(directory.path()).unwrap();
+    let write_fetched = |number| {
+        let write = HistoryWrite { fetched_items: vec![create_item(number)], ..create_write(0..0) };
+        store.write(&write).unwrap().entries[0]
+    };
+    let earlier = write_fetched(0);
+    let original = store.write(&create_write(1..2)).unwrap().entries[0];
+    disk::set_read_errors("1.history", usize::MAX);
+    assert_eq!(store.read_item(original.location).unwrap(), None);
+    let replacement = write_fetched(1);
+    drop(store);
+    let (store, stored) = HistoryStore::open(directory.path()).unwrap();
+    disk::set_read_errors("", 0);
+    assert_eq!(stored.entries, [earlier, original, replacement]);
+    assert_eq!(store.read_item(original.location).unwrap(), Some(create_item(1)));
+}
+
+#[test]
+fn unreadable_index_is_rebuilt_only_from_an_intact_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let written = HistoryStore::open(directory.path()).unwrap().0.write(&create_write(0..4));
+    let entries = written.unwrap().entries;
+    disk::set_read_errors(".index", usize::MAX);
+    assert_eq!(reopen_entries(directory.path()), entries);
+    disk::flip_bit(&disk::list_files(directory.path(), "history")[0], 0);
+    assert!(matches!(HistoryStore::open(directory.path()), Err(StoreError::Io { .. })));
+    disk::set_read_errors("", 0);
+    assert_eq!(reopen_entries(directory.path()), entries);
+}

@@ -4,6 +4,7 @@ use selex_types::{ClusterId, ObjectEntry, Sequence};
 use tempfile::tempdir;
 
 use super::checkpoints::create_genesis;
+use super::disk;
 use super::history::create_write;
 use super::objects::{BUCKET_COUNT, create_key, create_object, open_store};
 use crate::{BulkLoader, CheckpointStore, HistoryStore, StoreError};
@@ -84,5 +85,32 @@ fn load_discards_an_uncommitted_one_unless_a_process_has_used_it() {
         }
         assert!(matches!(load_object(3), Err(StoreError::NotEmpty { .. })));
         assert_eq!(open_store(&directory).get_statistics().object_count, 1);
+    }
+}
+
+#[test]
+fn full_store_of_an_earlier_release_is_usable_and_is_bound_at_a_later_start() {
+    // With 3 bytes, only the first of the two markers fits.
+    for free_bytes in [0, 3] {
+        let directory = tempdir().unwrap();
+        let (older, newer, object) = (create_key(7, 5), create_key(7, 60), create_object(&[1]));
+        let store = open_store(&directory);
+        [older, newer].into_iter().for_each(|key| store.write_version(key, &object).unwrap());
+        store.sync().unwrap();
+        drop(store);
+        disk::set_limits(free_bytes, usize::MAX);
+        let store = open_store(&directory);
+        store.bind_cluster(CLUSTERS[0]).unwrap();
+        assert!(!store.scrub_journal(&mut Default::default(), u64::MAX).unwrap());
+        disk::clear_limits();
+        for is_older_kept in [true, false] {
+            store.prune_superseded_versions(Sequence(100)).unwrap();
+            assert_eq!(store.get_digests(&[older])[0].is_some(), is_older_kept);
+            store.confirm_versions(&[ObjectEntry::new(newer.object, newer.version, &object)]);
+        }
+        drop(store);
+        open_store(&directory).bind_cluster(CLUSTERS[0]).unwrap();
+        let result = open_store(&directory).bind_cluster(CLUSTERS[1]);
+        assert!(matches!(result, Err(StoreError::ForeignCluster { .. })));
     }
 }

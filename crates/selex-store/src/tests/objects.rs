@@ -4,7 +4,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use selex_types::limits::PAGE_BYTES;
 use selex_types::{
-    BucketId, DiskSpace, Object, ObjectId, ObjectPatch, ObjectVersion, Sequence, get_bucket,
+    BucketId, DiskSpace, Object, ObjectEntry, ObjectId, ObjectPatch, ObjectVersion, Sequence,
+    get_bucket,
 };
 use tempfile::{TempDir, tempdir};
 
@@ -391,16 +392,16 @@ fn scrub_rewrites_a_journal_with_a_flipped_bit_but_not_one_with_a_torn_tail() {
 }
 
 #[test]
-fn store_opens_with_an_unreadable_journal_block_but_not_on_a_failed_device() {
+fn store_does_not_open_while_a_short_journal_is_unreadable() {
     let (directory, store) = create_three_versions();
     drop(store);
-    disk::set_read_errors("journal", 3);
-    assert_eq!(list_versions(&open_store(&directory)), [1, 2, 3]);
-    disk::set_read_errors("", usize::MAX);
-    assert!(ObjectStore::open(directory.path(), BUCKET_COUNT).is_err());
-    disk::set_read_errors("journal", usize::MAX);
-    assert_eq!(list_versions(&open_store(&directory)), [0; 0]);
+    for suffix in ["journal", ""] {
+        disk::set_read_errors(suffix, usize::MAX);
+        let result = ObjectStore::open(directory.path(), BUCKET_COUNT);
+        assert!(matches!(result, Err(StoreError::Io { .. })));
+    }
     disk::set_read_errors("", 0);
+    assert_eq!(list_versions(&open_store(&directory)), [1, 2, 3]);
 }
 
 #[test]
@@ -489,4 +490,23 @@ fn compaction_keeps_and_reports_unreadable_pages() {
     disk::set_read_errors("", 0);
     assert_eq!(store.scrub_versions(&mut None, u64::MAX).unwrap(), []);
     assert!(!store.take_damaged_objects().is_empty());
+}
+
+#[test]
+fn unreadable_copy_exists_until_its_file_is_truncated_or_removed() {
+    let (directory, store) = create_three_versions();
+    let has_copy = |version, pages: [u8; 2]| {
+        let entry = ObjectEntry::new(ObjectId(7), Sequence(version), &create_object(&pages));
+        store.has_unreadable_copy(&entry)
+    };
+    assert!(!has_copy(3, [4, 3]));
+    disk::set_read_errors("pages", usize::MAX);
+    assert_eq!(store.load_version(create_key(7, 3)).unwrap(), Loaded::Damaged);
+    disk::set_read_errors("", 0);
+    assert!(has_copy(3, [4, 3]) && has_copy(4, [4, 3]) && !has_copy(4, [5, 3]));
+    let path = &disk::list_files(directory.path(), "pages")[0];
+    disk::truncate_file(path, 3 * PAGE);
+    assert!(!has_copy(3, [4, 3]));
+    fs::remove_file(path).unwrap();
+    assert!(!has_copy(3, [4, 3]));
 }

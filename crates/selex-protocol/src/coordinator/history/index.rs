@@ -53,14 +53,11 @@ pub(super) struct HistoryIndex {
 impl HistoryIndex {
     /// Adds an item. It replaces the items that it overlaps.
     pub fn insert_entry(&mut self, HistoryEntry { summary, location }: HistoryEntry) {
-        *self.segment_item_counts.entry(location.segment).or_default() += 1;
-        self.unused_segments.remove(&location.segment);
+        self.retain_segment(location.segment);
         self.byte_count += u64::from(location.byte_count);
         let replaced = match summary {
             HistorySummary::Chunk(range) => {
-                while let Some(other) = self.find_chunk_after(range.base.sequence)
-                    && other.range.base.sequence < range.end.sequence
-                {
+                while let Some(other) = self.find_overlapping_chunk(range) {
                     self.remove_chunk(other);
                 }
                 let chunk = StoredChunk { range, location };
@@ -108,6 +105,28 @@ impl HistoryIndex {
             self.free_location(location);
         }
         is_removed
+    }
+
+    /// Returns whether an item that is not in the index has been replaced or has left the retention.
+    pub fn is_obsolete(&self, summary: HistorySummary) -> bool {
+        match summary {
+            HistorySummary::Chunk(ChunkRange { base, end, .. }) => {
+                let verified = self.find_verified_range(end.sequence);
+                end.sequence <= self.released_sequence
+                    || verified.is_some_and(|(verified_base, _)| verified_base <= base.sequence)
+            }
+            HistorySummary::Checkpoint(sequence) => {
+                sequence <= self.released_sequence || self.checkpoints.contains_key(&sequence)
+            }
+            HistorySummary::EpochCheckpoint { epoch, .. } => self.has_epoch(epoch),
+            HistorySummary::Archived(_) => true,
+        }
+    }
+
+    /// Returns the first stored chunk that shares a record with `range`.
+    pub fn find_overlapping_chunk(&self, range: ChunkRange) -> Option<StoredChunk> {
+        let chunk = self.find_chunk_after(range.base.sequence);
+        chunk.filter(|chunk| chunk.range.base.sequence < range.end.sequence)
     }
 
     pub fn list_entries(&self) -> Vec<HistoryEntry> {
@@ -320,6 +339,16 @@ impl HistoryIndex {
 
     fn free_location(&mut self, HistoryLocation { segment, byte_count, .. }: HistoryLocation) {
         self.byte_count -= u64::from(byte_count);
+        self.release_segment(segment);
+    }
+
+    /// Keeps `segment` on disk until a matching [`Self::release_segment`].
+    pub fn retain_segment(&mut self, segment: u32) {
+        *self.segment_item_counts.entry(segment).or_default() += 1;
+        self.unused_segments.remove(&segment);
+    }
+
+    pub fn release_segment(&mut self, segment: u32) {
         let item_count = self.segment_item_counts.get_mut(&segment).expect("the item is counted");
         *item_count -= 1;
         if *item_count == 0 {

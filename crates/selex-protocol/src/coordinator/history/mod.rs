@@ -17,6 +17,7 @@ mod inventories;
 mod reading;
 mod refilling;
 mod releasing;
+mod retrying;
 mod serving;
 mod shares;
 mod sources;
@@ -45,6 +46,7 @@ use index::HistoryIndex;
 use inventories::PeerInventories;
 pub use reading::{HistoryRead, HistoryReadOutput};
 use releasing::Releases;
+use retrying::ReadRetries;
 use serving::ReadLimits;
 use shares::ClientShares;
 
@@ -116,6 +118,7 @@ pub(super) struct History {
     confirmations: Confirmations,
 
     read_limits: ReadLimits,
+    read_retries: ReadRetries,
     feed: ChangeFeed,
     next_tick_at: LocalTime,
     shares: ClientShares,
@@ -164,6 +167,7 @@ impl History {
             passed_archived_sequence: None,
             confirmations: Confirmations::default(),
             read_limits: ReadLimits::default(),
+            read_retries: ReadRetries::default(),
             feed: ChangeFeed::new(service),
             next_tick_at: LocalTime::default(),
             shares: ClientShares::default(),
@@ -245,6 +249,7 @@ impl History {
         }
         self.next_tick_at = now + WRITE_INTERVAL;
         self.start_write(outbox);
+        self.read_retries.start_read(outbox, &mut self.index, now);
         self.advance_refill(outbox, now);
     }
 
@@ -272,13 +277,14 @@ impl History {
         self.index.list_entries()
     }
 
-    /// Removes a damaged item from the index, so that it is fetched or written again.
+    /// Removes a damaged or unreadable item from the index until it is fetched, written or read again.
     pub fn remove_damaged_entry(&mut self, outbox: &mut Outbox, entry: HistoryEntry) {
         if !self.index.remove_entry(entry) {
             return;
         }
         tracing::warn!(?entry.location, "a part of the history is damaged; fetching it again");
         outbox.counters.damaged_history_count += 1;
+        self.read_retries.add_entry(&mut self.index, entry);
         if let HistorySummary::Archived(_) = entry.summary {
             self.next_write.items.push(HistoryItem::Archived(self.index.get_archived_sequence()));
         }

@@ -27,6 +27,8 @@ pub(super) enum Reader {
     Receipts { peer: ReplicaId, sequences: BTreeSet<Sequence> },
     /// The change feed, for its cache.
     Changes(Arc<dyn Service>),
+    /// This replica, to find out whether an item is readable again.
+    Retry(HistoryEntry),
 }
 
 #[derive(Debug)]
@@ -36,6 +38,7 @@ pub(super) enum Response {
     Verified { fetched: FetchedCheckpoint, is_trusted: bool },
     Receipts(ReplicaId, Vec<Receipt>),
     Changes(Vec<ChunkChanges>),
+    Retried(HistoryEntry),
 }
 
 /// Work for a thread that may block on the history store.
@@ -61,6 +64,11 @@ impl HistoryRead {
     /// Returns how many bytes the read takes from the disk.
     pub fn get_byte_count(&self) -> usize {
         self.entries.iter().map(|entry| entry.location.byte_count as usize).sum()
+    }
+
+    /// Returns whether the items must come from the device instead of the page cache.
+    pub fn bypasses_cache(&self) -> bool {
+        matches!(self.reader, Reader::Retry(_))
     }
 
     /// Reads the items with `read_item`, which returns `None` for one that is damaged or removed.
@@ -101,6 +109,7 @@ impl HistoryRead {
                 });
                 Response::Verified { fetched, is_trusted }
             }
+            Reader::Retry(entry) => Response::Retried(entry),
             Reader::Changes(service) => {
                 let describe_chunk = |chunk| ChunkChanges::describe_chunk(&*service, chunk);
                 Response::Changes(chunks.iter().map(describe_chunk).collect())

@@ -154,6 +154,10 @@ impl History {
                 self.read_limits.client_read_count -= 1;
                 outbox.respond_to_query(requester, response);
             }
+            Response::Retried(entry) => {
+                let is_intact = output.damaged_entry.is_none();
+                self.read_retries.finish_read(&mut self.index, entry, is_intact, now)
+            }
             Response::Changes(chunks) => self.feed.handle_read(outbox, &self.index, chunks, now),
             Response::Peer(peer, messages) => {
                 self.read_limits.get_peer_limits(peer).read_count -= 1;

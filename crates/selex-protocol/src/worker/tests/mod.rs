@@ -80,6 +80,7 @@ struct Harness {
     disk: BTreeMap<ObjectVersion, Object>,
     /// The disk at the last sync.
     durable_disk: BTreeMap<ObjectVersion, Object>,
+    is_disk_unreadable: bool,
     sync_count: usize,
     load_count: usize,
     events: Vec<WorkerEvent>,
@@ -100,6 +101,7 @@ impl Harness {
             now: LocalTime(1 << 50),
             disk: BTreeMap::new(),
             durable_disk: BTreeMap::new(),
+            is_disk_unreadable: false,
             sync_count: 0,
             load_count: 0,
             events: Vec::new(),
@@ -171,7 +173,10 @@ impl Harness {
             StoreOperation::CheckPresence(entries) => {
                 let get_presence = |entry: &ObjectEntry| {
                     if self.disk.get(&entry.key()).map(Object::digest) == Some(entry.digest) {
-                        return Presence::Present;
+                        return match self.is_disk_unreadable {
+                            true => Presence::Unreadable,
+                            false => Presence::Present,
+                        };
                     }
                     let base = self.find_base(entry.key()).map(Object::get_page_digests);
                     base.map_or(Presence::Absent, Presence::Outdated)

@@ -231,3 +231,18 @@ fn unavailable_entries_do_not_block_the_window() {
     }
     assert_eq!(list_persisted_jobs(&harness), [1]);
 }
+
+#[test]
+fn search_does_not_report_an_unreadable_version_as_absent() {
+    let mut harness = Harness::new();
+    let keys = [create_key(1, 1), create_key(2, 1)];
+    harness.disk.insert(keys[0], create_object(1));
+    harness.is_disk_unreadable = true;
+    let entries = keys.map(|key| ObjectEntry::new(key.object, key.version, &create_object(1)));
+    harness.send_commands(entries.map(WorkerCommand::FindVersion));
+    let absent_keys = harness.events.iter().filter_map(|event| match event {
+        WorkerEvent::Absent(key) => Some(*key),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(absent_keys), [keys[1]]);
+}

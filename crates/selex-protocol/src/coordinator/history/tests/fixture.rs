@@ -42,6 +42,8 @@ pub struct Fixture {
     /// The cluster's history, ten records per chunk, all at running time 0.
     pub chunks: Vec<HistoryChunk>,
     pub stored_items: BTreeMap<HistoryLocation, HistoryItem>,
+    pub removed_segments: Vec<u32>,
+    pub unreadable_segments: Vec<u32>,
     query_response: Option<QueryResponse>,
     config: CoordinatorConfig,
     epoch: u64,
@@ -73,6 +75,8 @@ impl Fixture {
             peers: vec![Peer { behavior: Behavior::Correct, inventory }; 9],
             chunks: chunks.take(chunk_count).collect(),
             stored_items: BTreeMap::new(),
+            removed_segments: Vec::new(),
+            unreadable_segments: Vec::new(),
             query_response: None,
             config: context.config,
             epoch,
@@ -169,6 +173,7 @@ impl Fixture {
         let Self { history, outbox, stored_items, now, .. } = self;
         match action {
             Action::WriteHistory(write) => {
+                self.removed_segments.extend(write.removed_segments);
                 let items = [write.items, write.fetched_items, write.permanent_items];
                 let entries = items.into_iter().flatten().map(|item| {
                     let (segment, byte_count) =
@@ -184,8 +189,12 @@ impl Fixture {
                 );
             }
             Action::ReadHistory(read) => {
-                let Ok(output) =
-                    read.run(|location| Ok::<_, Infallible>(stored_items.get(&location).cloned()));
+                let Ok(output) = read.run(|location| {
+                    let is_readable = !self.unreadable_segments.contains(&location.segment);
+                    Ok::<_, Infallible>(
+                        stored_items.get(&location).filter(|_| is_readable).cloned(),
+                    )
+                });
                 history.handle_read(outbox, *output, *now);
             }
             Action::RunJob(job) => {

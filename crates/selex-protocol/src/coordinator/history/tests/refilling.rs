@@ -143,3 +143,27 @@ fn inventory_with_too_many_epochs_is_not_decoded() {
     inventory.epochs.insert(0);
     assert!(decode::<HistoryInventory>(&encode(&inventory)).is_err());
 }
+
+#[test]
+fn unreadable_items_keep_their_segments_until_they_are_readable_or_replaced() {
+    for has_other_copy in [false, true] {
+        let mut fixture = Fixture::new(5, 1, 0);
+        fixture.run_until_complete();
+        if !has_other_copy {
+            fixture.peers.iter_mut().for_each(|peer| peer.inventory.first = Sequence(31));
+        }
+        let entries = fixture.history.list_entries()[..3].to_vec();
+        let segments = Vec::from_iter(entries.iter().map(|entry| entry.location.segment));
+        fixture.unreadable_segments = segments.clone();
+        for entry in entries {
+            fixture.history.remove_damaged_entry(&mut fixture.outbox, entry);
+        }
+        fixture.run_for(2 * ABSENCE_TIMEOUT);
+        assert_eq!(fixture.get_first_sequence(), if has_other_copy { 1 } else { 31 });
+        fixture.unreadable_segments.clear();
+        fixture.run_for(2 * SECOND);
+        assert_eq!(fixture.get_first_sequence(), 1);
+        fixture.removed_segments.sort_by_key(|removed| segments.iter().position(|s| s == removed));
+        assert_eq!(fixture.removed_segments, if has_other_copy { segments } else { Vec::new() });
+    }
+}

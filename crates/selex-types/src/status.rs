@@ -56,6 +56,8 @@ pub struct ReplicaStatus {
     pub uncertified_request_count: u64,
     pub pooled_request_count: u64,
     pub worker_count: u16,
+    /// A worker has so little disk space that it writes checkpoints slowly, or not at all.
+    pub has_full_disk: bool,
     /// The workers to whose address fewer than f + 1 other replicas are connected.
     pub unreachable_workers: Vec<crate::WorkerId>,
     pub history: HistoryStatus,

@@ -236,8 +236,11 @@ pub enum DiskSpace {
     Low,
     /// Less than the reserve. Outdated copies are deleted, and no lease keeps superseded versions.
     Critical,
-    /// Only what deleting and compacting need. No version is written.
+    /// Too little for a window of writes. Versions are written one at a time, since only new
+    /// checkpoints let a replica delete more.
     Full,
+    /// Too little for the largest object. No version is written.
+    Exhausted,
 }
 
 /// What a task took in its worker.

@@ -64,6 +64,7 @@ fn print_status(status: &ClusterStatus) -> anyhow::Result<()> {
     }
     status.replicas.iter().filter_map(format_clock_warning).try_for_each(print_line)?;
     status.replicas.iter().filter_map(format_epoch_warning).try_for_each(print_line)?;
+    status.replicas.iter().filter_map(format_disk_warning).try_for_each(print_line)?;
     for event in &status.events[status.events.len().saturating_sub(PRINTED_EVENT_COUNT)..] {
         let time = jiff::Timestamp::from_microsecond(event.time.0 as i64)?;
         print_line(format_args!("{time:.0}  {event}"))?;
@@ -105,6 +106,13 @@ fn format_epoch_warning(report: &ReplicaReport) -> Option<String> {
     let cause =
         Progress::describe_unconfirmed_epoch(report.status.as_ref()?.progress.unconfirmed_epoch?);
     Some(format!("WARNING: on replica {}, {cause}.", report.replica))
+}
+
+fn format_disk_warning(report: &ReplicaReport) -> Option<String> {
+    let replica = report.replica;
+    (report.status.as_ref()?.has_full_disk).then(|| {
+        format!("WARNING: a worker's disk of replica {replica} is full, which delays checkpoints.")
+    })
 }
 
 fn format_row(report: &ReplicaReport) -> Vec<String> {

@@ -122,6 +122,7 @@ impl TrackingHalf {
             uncertified_request_count: self.tracker.get_log().uncertified_count,
             pooled_request_count: self.ordering.pooled_request_count,
             worker_count: self.context.workers.len() as u16,
+            has_full_disk: self.replicator.has_full_disk(),
             unreachable_workers: self.context.workers.list_unreachable(),
             history: self.history.get_status(),
             counters: self.outbox.counters,

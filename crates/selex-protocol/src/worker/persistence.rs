@@ -13,8 +13,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use selex_types::{
-    BucketId, Digest, LocalTime, Object, ObjectDelta, ObjectEntry, ObjectPatch, ObjectVersion,
-    PersistJob, PersistJobId, PersistPriority, Sequence, WorkerAddress, WorkerEvent,
+    BucketId, Digest, DiskSpace, LocalTime, Object, ObjectDelta, ObjectEntry, ObjectPatch,
+    ObjectVersion, PersistJob, PersistJobId, PersistPriority, Sequence, WorkerAddress, WorkerEvent,
 };
 
 use super::acquisition::ObjectFetcher;
@@ -307,6 +307,10 @@ impl Persister {
                 }
             }
             Some((PendingOperation::Patch(entries), StoreResult::Patched(results))) => {
+                if self.store.get_disk_space() == DiskSpace::Full {
+                    // Its result tells how much space the patches have left.
+                    self.store.schedule_sync(context.now);
+                }
                 for (entries, is_stored) in entries.into_iter().zip(results) {
                     self.unwritten_patch_count -= 1;
                     match is_stored {
@@ -348,7 +352,7 @@ impl Persister {
                     self.start_acquisition(context, fetcher, entry);
                 }
             }
-            if self.store.is_disk_full() {
+            if self.store.get_disk_space() == DiskSpace::Exhausted {
                 // Versions that are already stored still finish their jobs.
                 let lane = &mut self.lanes[priority as usize];
                 lane.unchecked.append(&mut lane.queued);
@@ -435,10 +439,12 @@ impl Persister {
     }
 
     fn can_write(&self, priority: PersistPriority) -> bool {
-        if self.store.is_disk_full() {
-            return false;
-        }
         let unwritten_bytes = self.store.get_unwritten_bytes(priority);
+        match self.store.get_disk_space() {
+            DiskSpace::Exhausted => return false,
+            DiskSpace::Full => return unwritten_bytes + self.unwritten_patch_count == 0,
+            _ => {}
+        }
         if priority == PersistPriority::Maintainer {
             let patch_bytes = self.unwritten_patch_count * self.mean_bytes;
             return unwritten_bytes + patch_bytes < MAX_WINDOW_BYTES;
@@ -455,7 +461,10 @@ impl Persister {
             !self.is_preempted(priority)
                 && self.fetch_budget.has_capacity(self.get_background_fetch_bytes())
         };
-        count < MIN_ACQUISITION_COUNT || (has_capacity && count < MAX_ACQUISITION_COUNT)
+        count < MIN_ACQUISITION_COUNT
+            || (has_capacity
+                && self.store.get_disk_space() < DiskSpace::Full
+                && count < MAX_ACQUISITION_COUNT)
     }
 
     /// Returns whether entries of a higher priority are waiting to start.

@@ -71,8 +71,8 @@ impl<T> StoreQueue<T> {
         self.unwritten_bytes[priority as usize]
     }
 
-    pub fn is_disk_full(&self) -> bool {
-        self.reported_space == Some(DiskSpace::Full)
+    pub fn get_disk_space(&self) -> DiskSpace {
+        self.reported_space.unwrap_or(DiskSpace::Sufficient)
     }
 
     /// Returns whether the disk's budget allows another background write.

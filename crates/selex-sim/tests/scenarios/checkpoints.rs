@@ -280,7 +280,7 @@ fn full_disks_get_no_writes_until_space_is_free() {
             cluster.set_disk_space(replica, WorkerId(0), space);
         }
     };
-    set_disk_spaces(&mut cluster, DiskSpace::Full);
+    set_disk_spaces(&mut cluster, DiskSpace::Exhausted);
     cluster.run_for(3 * SECOND);
     cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
     cluster.run_for(10 * SECOND);

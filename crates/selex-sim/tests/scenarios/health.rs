@@ -3,7 +3,7 @@
 use selex_client::{ClusterStatus, Health, ReplicaState};
 use selex_sim::byzantine::{Behavior, Rewritten, Sender, send_at_once};
 use selex_sim::{AgreementKind, Operation};
-use selex_types::{Heartbeat, Height, PeerMessage, RecoveryStatus};
+use selex_types::{DiskSpace, Heartbeat, Height, PeerMessage, RecoveryStatus, WorkerId};
 
 use crate::*;
 
@@ -161,4 +161,29 @@ fn requests_that_the_order_alone_decides_are_progress() {
     }
     assert!(cluster.get_status(ReplicaId(0)).applied_sequence.0 > 1900);
     assert_eq!(cluster.get_cluster_status().health, Health::Serving);
+}
+
+#[test]
+fn start_without_one_replica_copies_its_objects_only_to_disks_with_space() {
+    let options = Options {
+        max_standby_count: 0,
+        object_count: 200,
+        mean_object_bytes: Some(3_000_000),
+        ..Options::new(1)
+    };
+    let mut cluster = Cluster::start(options);
+    for object in (0..200).map(ObjectId) {
+        cluster.call_operation(CLIENT, Operation::write(object)).unwrap();
+    }
+    cluster.wait_until_settled();
+    let (replica, all) = (ReplicaId(0), cluster.get_replicas());
+    let version_count = cluster.count_stored_versions(replica);
+    cluster.set_disk_space(replica, WorkerId(0), DiskSpace::Critical);
+    crash_replicas(&mut cluster, all, DataLoss::None);
+    all.without(ReplicaId(3)).iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.count_stored_versions(replica), version_count);
+    assert_eq!(cluster.get_cluster_status().replicas[0].state, ReplicaState::Repairing);
+    cluster.resume_replica(ReplicaId(3));
+    cluster.wait_until_healthy();
 }

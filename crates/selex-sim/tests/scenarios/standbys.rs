@@ -112,6 +112,18 @@ fn full_disk_deletes_outdated_copies() {
 }
 
 #[test]
+fn workers_that_start_on_full_disks_write_checkpoints_and_delete_outdated_copies() {
+    let (mut cluster, ranking) = start_cluster_with_outdated_copy();
+    cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+    for &replica in &ranking {
+        cluster.set_disk_space(replica, WorkerId(0), DiskSpace::Full);
+    }
+    cut_power(&mut cluster);
+    cluster.run_workload(10 * SECOND, 20);
+    assert_eq!(cluster.list_stored_versions(ranking[2], OBJECT), []);
+}
+
+#[test]
 fn full_disk_keeps_claimed_versions_until_the_maintainers_have_them() {
     let (mut cluster, ranking) = start_cluster_with_outdated_copy();
     crash_until_demoted(&mut cluster, ranking[0]);

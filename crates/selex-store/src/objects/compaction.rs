@@ -9,7 +9,7 @@ use selex_types::{DiskSpace, ObjectId};
 use super::index::Index;
 use super::segments::{SEGMENT_BYTES, SegmentId};
 
-/// Bounds the burst after a large deletion. Less garbage than one step is always tolerated.
+/// Bounds the burst after a large deletion. Less garbage than one step is tolerated, unless the disk is full.
 pub(super) const MAX_STEP_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
 
 #[derive(Default)]
@@ -50,7 +50,11 @@ impl Compaction {
 
 /// Returns k.
 fn get_garbage_divisor(space: DiskSpace) -> u64 {
-    if space == DiskSpace::Sufficient { 2 } else { 8 }
+    match space {
+        DiskSpace::Sufficient => 2,
+        DiskSpace::Low | DiskSpace::Critical => 8,
+        DiskSpace::Full | DiskSpace::Exhausted => 64,
+    }
 }
 
 fn select_segment(index: &Index, active_segment: SegmentId, space: DiskSpace) -> Option<SegmentId> {
@@ -60,8 +64,9 @@ fn select_segment(index: &Index, active_segment: SegmentId, space: DiskSpace) ->
     });
     let garbage =
         sealed.clone().map(|(_, usage)| usage.file_bytes.saturating_sub(usage.live_bytes));
+    let min_bytes = if space >= DiskSpace::Full { MAX_STEP_BYTES / 16 } else { MAX_STEP_BYTES };
     if garbage.sum::<u64>()
-        <= MAX_STEP_BYTES.max(index.sum_usage().live_bytes / get_garbage_divisor(space))
+        <= min_bytes.max(index.sum_usage().live_bytes / get_garbage_divisor(space))
     {
         return None;
     }

@@ -40,9 +40,10 @@ use crate::journal::Journal;
 /// writes until compaction has freed the space of the outdated copies.
 const MIN_RESERVE_BYTES: u64 = 4 * MAX_STEP_BYTES;
 const RESERVE_DIVISOR: u64 = 16;
-/// The free space for the writes in flight, the journal and compaction. A small store needs at most
-/// an eighth of its size.
+/// The free space for the writes in flight, the journal and compaction.
 const WORKING_SPACE_BYTES: u64 = 2 * MAX_STEP_BYTES;
+/// The free space for one object and the journal. A small store needs at most an eighth of its size.
+const MIN_WRITE_SPACE_BYTES: u64 = MAX_STEP_BYTES / 2;
 const FORMAT: &str = "selex objects 1";
 /// The marker with the newest version that the store had before it was bound to a cluster.
 const ADOPTED_FILE_NAME: &str = "ADOPTED";
@@ -254,7 +255,8 @@ impl ObjectStore {
         let reserve_bytes = MIN_RESERVE_BYTES + live_bytes / RESERVE_DIVISOR;
         let free_bytes = self.shared.directory.get_free_bytes()?;
         Ok(match free_bytes / reserve_bytes {
-            0 if free_bytes < WORKING_SPACE_BYTES.min(disk_bytes / 8) => DiskSpace::Full,
+            0 if free_bytes < MIN_WRITE_SPACE_BYTES.min(disk_bytes / 8) => DiskSpace::Exhausted,
+            0 if free_bytes < WORKING_SPACE_BYTES => DiskSpace::Full,
             0 => DiskSpace::Critical,
             1 => DiskSpace::Low,
             _ => DiskSpace::Sufficient,

@@ -419,7 +419,7 @@ fn store_on_a_full_disk_frees_its_superseded_versions() {
     drop(store);
     let capacity_bytes = disk::sum_lengths(directory.path(), "pages");
     disk::set_capacity(Some(capacity_bytes));
-    assert_eq!(open_store(&directory).get_disk_space().unwrap(), DiskSpace::Full);
+    assert_eq!(open_store(&directory).get_disk_space().unwrap(), DiskSpace::Exhausted);
     // The first space must return without any write.
     disk::set_limits(0, usize::MAX);
     _ = open_store(&directory).prune_superseded_versions(Sequence(199));

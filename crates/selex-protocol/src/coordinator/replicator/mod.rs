@@ -113,6 +113,10 @@ impl Replicator {
             .max(f64::from(output_percent) / 100.0)
     }
 
+    pub fn has_full_disk(&self) -> bool {
+        self.outdated_copies.get_least_disk_space() >= DiskSpace::Full
+    }
+
     pub fn record_output_percent(&mut self, worker: WorkerId, percent: u16) {
         self.output_percents.insert(worker, percent);
     }

@@ -7,12 +7,16 @@
 
 use std::collections::BTreeMap;
 
+use selex_types::limits::PAGE_BYTES;
 use selex_types::{BucketId, Height, LocalTime, PersistJobId, ReplicaSet, Sequence};
 
 use super::Replicator;
 use super::inventory::Span;
 use crate::coordinator::Context;
 use crate::coordinator::checkpointer::PendingCheckpoint;
+
+/// The most that is copied to a disk without its reserve. Beyond it, the replica waits for others.
+const MAX_RESERVE_COPY_BYTES: u64 = 32 << 20;
 
 pub(super) struct RedundancyCheck {
     start_height: Height,
@@ -22,6 +26,8 @@ pub(super) struct RedundancyCheck {
     copy_at: LocalTime,
     /// The other replicas' buckets that may lack a copy, each with its complete holders so far.
     unconfirmed: BTreeMap<BucketId, ReplicaSet>,
+    /// All versions that may lack a copy have at most `MAX_RESERVE_COPY_BYTES`.
+    pub is_small: bool,
     /// The repairs that confirm a bucket when they finish.
     jobs: BTreeMap<PersistJobId, BucketId>,
 }
@@ -84,6 +90,7 @@ impl Replicator {
                 .filter(|&bucket| !own_buckets.contains(bucket))
                 .map(|bucket| (bucket, ReplicaSet::EMPTY))
                 .collect(),
+            is_small: false,
             jobs: BTreeMap::new(),
         });
         check.unconfirmed.retain(|&bucket, holders| {
@@ -91,6 +98,14 @@ impl Replicator {
             holders.len() < context.quorums.weak()
                 && checkpoint.snapshot.has_changes(bucket, context.maintained_sequence)
         });
+        let changes = (check.unconfirmed.keys())
+            .flat_map(|&bucket| {
+                checkpoint.snapshot.iter_changes(bucket, context.maintained_sequence)
+            })
+            .filter(|entry| entry.version <= check.required_sequence);
+        let mut sizes =
+            changes.map(|entry| entry.size_class.get_byte_count().max(PAGE_BYTES as u64));
+        check.is_small = sizes.try_fold(MAX_RESERVE_COPY_BYTES, u64::checked_sub).is_some();
     }
 
     /// Returns whether no claim as a substitute from before `start_height` matters any longer.

@@ -64,6 +64,7 @@ impl Replicator {
             } else {
                 self.redundancy
                     .as_ref()
+                    .filter(|check| has_space || (check.is_small && !self.has_full_disk()))
                     .and_then(|check| check.find_unconfirmed_span(context, bucket))
             };
             let Some(span) = span else { continue };

@@ -215,7 +215,7 @@ impl Replicator {
             ..
         } = &mut self.retention;
         // Peers that lag still fetch the versions of the previous checkpoint.
-        let kept = if space == DiskSpace::Full { &context.state.base } else { &*previous };
+        let kept = if space >= DiskSpace::Full { &context.state.base } else { &*previous };
         let last = object_leases.keys().copied().fold(kept.position().height, Height::min);
         let count = unpruned.partition_point(|(position, _)| position.height <= last);
         if let Some((position, _)) = unpruned.drain(..count).next_back() {

@@ -65,6 +65,8 @@ impl OutdatedCopies {
         if space == DiskSpace::Critical {
             tracing::warn!(worker = %id, "the worker's disk is nearly full; deleting outdated copies");
         } else if space == DiskSpace::Full {
+            tracing::warn!(worker = %id, "the worker's disk is nearly full; it writes one version at a time");
+        } else if space == DiskSpace::Exhausted {
             tracing::error!(worker = %id, "the worker's disk is full; it writes no checkpoint until space is free");
         }
         let (due_buckets, open_jobs) = Default::default();

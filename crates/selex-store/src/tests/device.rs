@@ -177,6 +177,10 @@ fn store_opens_after_a_failed_sync_on_a_thinly_provisioned_device() {
     store.save(&create_successor(&genesis, &Vec::from_iter(0..1000))).unwrap_err();
     drop(store);
     fs::remove_file(filler_path).unwrap();
+    let journal_path = &disk::list_files(&path, "journal")[0];
+    // The chunk after the failed one was still dirty, so the zeros precede the end of the file.
+    let contents = selex_filesystem::read_durable_file(journal_path).unwrap();
+    assert!(contents.chunks(4096).any(|block| block == [0; 4096]));
     let loaded = CheckpointStore::open(&path).unwrap().load().unwrap().unwrap();
     assert_eq!(loaded.snapshot.root(), genesis.snapshot.root());
 }

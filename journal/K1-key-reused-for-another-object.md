@@ -30,4 +30,4 @@ A key that release 0.3 stored is in no index. Its repeats are found, but its reu
 simulator's oracle, which now has one first use per client and key.
 
 **Cost.** A keyed request fetches index nodes unless its executor has them, and writes one more object. A client has up to 256 more objects until it has
-used about 200,000 keys. A keyed price update can delay all requests by a fetch. Beyond f faults, a lost index node fails a 256th of its client's keyed requests.
+used about 200,000 keys. A keyed price update can delay all requests by a fetch. Beyond f faults, a lost index node fails a 256th of its client's keyed requests, and a loss [can spread](ledger-2-loss-through-the-key-index.md).

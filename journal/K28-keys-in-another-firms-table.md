@@ -9,15 +9,15 @@ that table could not grow, and the portfolio's trades failed.
 
 **Fix.** From revision 3:
 
-- Rejected writes and successful reads are retained in the client's own [key index](K1-key-reused-for-another-object.md). A read that the service
-  rejects retains nothing, like that of an absent object. It has no effect to repeat, but its repeat can now succeed once the cause is gone.
+- Rejections and reads are retained in the client's own [key index](K1-key-reused-for-another-object.md). A [read of another firm's portfolio](ledger-5-rejected-keyed-read.md)
+  retains nothing, like that of an absent one.
 - A reply goes to the index too once the object's node has 2 MiB, so three quarters of a node are the service's. That also covers a firm that chooses a
   portfolio number whose table is another's, or that fills its own portfolio's node to fail a counterparty's trade.
 - The order charges each keyed request to a token bucket in the client's record: 8,640,000 per unit of weight, refilled in 24 hours of running time.
   One client of the clearing house thus has 25,600 a second. The order cannot tell a repeat from a new key, so it charges both. Beyond the quota,
   executors only look the key up: a repeat gets its outcome, and a new key is refused and not retained.
 
-**Tests.** `rejected_read_retains_nothing`, `rejections_are_all_retained_and_only_in_the_index_of_their_client`, `keys_leave_space_for_the_service_in_a_table_that_cannot_grow`,
+**Tests.** `rejected_read_is_retained_unless_access_is_denied`, `rejections_are_all_retained_and_only_in_the_index_of_their_client`, `keys_leave_space_for_the_service_in_a_table_that_cannot_grow`,
 `quota_refuses_new_keys_without_an_effect_and_answers_repeats`. The simulator's oracle now accepts a refusal only beyond the quota.
 
 **What remains.** Nodes are never removed, and expired entries are reclaimed only by insertions into their page. So the quota bounds a client's unexpired keys

@@ -13,7 +13,9 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use selex_protocol::coordinator::{ReplayTask, check_outcome};
-use selex_service::{Service, abort_request, find_loss_failure, run_request};
+use selex_service::{
+    Service, abort_request, find_loss_failure, insert_unresolved_key, run_request,
+};
 use selex_store::{Loaded, ObjectStore};
 use selex_types::{
     Digest, Failure, HistoryRecord, Object, ObjectId, ObjectVersion, Outcome, Sequence,
@@ -144,10 +146,17 @@ impl Executor {
                 .or_else(|| rejection.as_deref().cloned()),
         };
         let service = &*self.service;
-        let (mut outcome, outputs) = match failure {
+        let (mut outcome, mut outputs) = match failure {
             Some(failure) => abort_request(service, context, payload, plan, &inputs, failure),
             None => run_request(service, context, payload, plan, &inputs),
         };
+        if record.outcome.result == Err(Failure::OutcomeLost)
+            && let Some((index, node)) =
+                insert_unresolved_key(service, context, payload, plan, &inputs)
+        {
+            outcome.write_digests[index] = node.digest();
+            outputs[index] = node;
+        }
         for (object, digest) in plan.iter_writes().zip(&mut outcome.write_digests) {
             *digest = find_lost_digest(object).unwrap_or(*digest);
         }
@@ -192,7 +201,7 @@ impl Executor {
 fn adopt_recorded_losses(outcome: &mut Outcome, recorded: &Outcome) {
     if recorded.result == Err(Failure::OutcomeLost) {
         outcome.result = Err(Failure::OutcomeLost);
-        outcome.size_classes.0.clear();
+        outcome.size_classes = recorded.size_classes.clone();
     }
     for (digest, &recorded) in outcome.write_digests.iter_mut().zip(&recorded.write_digests) {
         if recorded == Digest::LOST {

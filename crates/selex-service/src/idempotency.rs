@@ -12,8 +12,8 @@ use selex_types::{Failure, IdempotencyKey, RequestResult, decode, encode};
 use crate::inputs::Inputs;
 use crate::key_slots::{KeySlots, Slot};
 use crate::{
-    Access, AccessMode, Context, Digest, ObjectId, ObjectView, Plan, RetentionTable, Revision,
-    Sequence, Service, TableFull, TableLoss, Timestamp, call_service,
+    Access, AccessMode, Context, Digest, Object, ObjectId, ObjectView, Plan, RetentionTable,
+    Revision, Sequence, Service, TableFull, TableLoss, Timestamp, call_service,
 };
 
 /// Before [`Revision::R3`], a shared table without a success retains no failure beyond this size.
@@ -45,12 +45,8 @@ pub(crate) fn execute_once(
     let Some((slot, output_index)) = writable_slots.next() else { return execute() };
     let fail = |failure| (Err(failure), inputs.create_outputs());
     let now = context.running_time;
-    let compute_canonical_fingerprint = |revision: Revision| {
-        let canonicalize =
-            || call_service(|| Ok(service.canonicalize_for_revision(payload, revision))).ok()?;
-        let canonical = (revision >= Revision::R2).then(canonicalize).flatten();
-        compute_fingerprint(canonical.as_deref().unwrap_or(payload))
-    };
+    let compute_canonical_fingerprint =
+        |revision| compute_operation_fingerprint(service, payload, revision);
     let fingerprint = compute_canonical_fingerprint(context.revision);
     let create_view =
         |slot: Slot| inputs.create_view(Access { object: slot.table, mode: AccessMode::Read });
@@ -100,11 +96,12 @@ pub(crate) fn execute_once(
         return fail(Failure::IdempotencyKeyUnresolved { sequence });
     }
     let (result, mut outputs) = execute();
-    // A caller that may not read an object makes no replica store anything.
-    let is_rejected_read = context.revision >= Revision::R3
-        && matches!(result, Err(Failure::Service(_)))
+    let is_denial =
+        |error| call_service(|| Ok(service.is_access_denial(context.caller, error))) == Ok(true);
+    let is_denied_read = context.revision >= Revision::R3
+        && matches!(&result, Err(Failure::Service(error)) if is_denial(error))
         && service_plan.iter_writes().next().is_none();
-    if is_rejected_read || result == Err(Failure::IdempotencyKeyQuotaExceeded) {
+    if is_denied_read || result == Err(Failure::IdempotencyKeyQuotaExceeded) {
         return (result, outputs);
     }
     let encode_evidence = |result: &RequestResult| encode(&(fingerprint, context.sequence, result));
@@ -138,6 +135,50 @@ pub(crate) fn execute_once(
         Ok(()) => (result, outputs),
         Err(TableFull) => fail(Failure::IdempotencyKeyQuotaExceeded),
     }
+}
+
+/// Returns the node of the key index that a request with [`Failure::OutcomeLost`] writes, with the key
+/// listed as used, after its index among the writes. Losing the node like the other outputs would lose
+/// the outcome of each later request that has a key in it, and their objects.
+pub fn insert_unresolved_key(
+    service: &dyn Service,
+    context: &Context,
+    payload: &[u8],
+    plan: &Plan,
+    inputs: &[Object],
+) -> Option<(usize, Object)> {
+    let Context { caller, revision, sequence, running_time: now, .. } = *context;
+    let slot =
+        KeySlots::new(plan, caller.client, IdempotencyKey(context.idempotency_key?), revision)
+            .index?;
+    let inputs = Inputs { plan, objects: inputs };
+    let index = inputs.find_output_index(slot.table)?;
+    let mut node = inputs.create_outputs().swap_remove(index);
+    if slot.get_namespace().find_value(&node, slot.key, now).is_none() {
+        let fingerprint = compute_operation_fingerprint(service, payload, revision);
+        let evidence: Evidence =
+            (fingerprint, sequence, Err(Failure::IdempotencyKeyUnresolved { sequence }));
+        // If the node is full, the request's execution has refused the key too.
+        _ = slot.get_namespace().insert_value(
+            &mut node,
+            slot.key,
+            &encode(&evidence),
+            now,
+            IDEMPOTENCY_KEY_RETENTION,
+        );
+    }
+    Some((index, node.into_object()))
+}
+
+fn compute_operation_fingerprint(
+    service: &dyn Service,
+    payload: &[u8],
+    revision: Revision,
+) -> Fingerprint {
+    let canonicalize =
+        || call_service(|| Ok(service.canonicalize_for_revision(payload, revision))).ok()?;
+    let canonical = (revision >= Revision::R2).then(canonicalize).flatten();
+    compute_fingerprint(canonical.as_deref().unwrap_or(payload))
 }
 
 fn decode_evidence(value: &[u8]) -> Evidence {

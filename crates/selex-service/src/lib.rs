@@ -14,6 +14,7 @@ mod view;
 use std::sync::Arc;
 
 pub use growing_table::{find_last_node, resolve_tables};
+pub use idempotency::insert_unresolved_key;
 pub use key_slots::{add_key_tables, restrict_to_key_tables};
 pub use retention_table::{RetentionTable, TableFull};
 pub use run::{
@@ -71,6 +72,13 @@ pub trait Service: Send + Sync + 'static {
         _revision: Revision,
     ) -> Result<(), String> {
         Ok(())
+    }
+
+    /// Returns whether `error` from [`Self::execute`] says that an object is not `caller`'s to read.
+    /// Such a read leaves its idempotency key unused, so it makes no replica store anything. Like a
+    /// plan, the answer is the same in every build.
+    fn is_access_denial(&self, _caller: Caller, _error: &str) -> bool {
+        false
     }
 
     /// Returns bytes that are equal for all payloads that mean the same request, if a request has

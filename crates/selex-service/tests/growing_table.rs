@@ -97,7 +97,6 @@ impl Model {
             self.entries.extend(entries.iter().map(|&entry| (entry, (now + RETENTION, byte))));
         }
         let first_use = (context.sequence, operation.clone(), result.clone());
-        let scope = scope.filter(|_| value.is_some() || result.is_ok());
         self.keys.extend(scope.map(|scope| (scope, (now + IDEMPOTENCY_KEY_RETENTION, first_use))));
         result
     }

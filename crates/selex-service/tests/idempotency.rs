@@ -20,6 +20,10 @@ impl Service for AppendService {
         Ok(Plan { accesses: vec![self.access], cost_us: 1, max_reply_bytes: self.max_reply_bytes })
     }
 
+    fn is_access_denial(&self, _: Caller, error: &str) -> bool {
+        error == "denied"
+    }
+
     fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {
         Some(payload.to_ascii_lowercase())
     }
@@ -31,7 +35,12 @@ impl Service for AppendService {
         objects: &mut [ObjectView],
     ) -> Result<Vec<u8>, String> {
         let [object] = objects else { panic!("the service sees the key table") };
-        object.append(payload);
+        if payload == b"deny" {
+            return Err("denied".into());
+        }
+        if self.access.is_write() {
+            object.append(payload);
+        }
         if payload == b"fail" {
             return Err(format!("failed at {}", context.sequence));
         }
@@ -385,11 +394,17 @@ fn key_of_revision_1_is_unresolved_in_another_notation() {
 }
 
 #[test]
-fn rejected_read_retains_nothing() {
+fn rejected_read_is_retained_unless_access_is_denied() {
     let mut server = Server::new(ObjectId(1), 1);
     server.service.access.mode = AccessMode::Read;
-    assert!(matches!(server.call(create_key(1), b"fail"), Err(Failure::Service(_))));
+    assert_eq!(server.call(create_key(1), b"deny"), Err(Failure::Service("denied".into())));
     assert!(server.objects.values().all(Object::is_empty));
+    for _ in 0..2 {
+        assert_eq!(
+            server.call(create_key(1), b"fail"),
+            Err(Failure::Service("failed at 2".into()))
+        );
+    }
 }
 
 #[test]

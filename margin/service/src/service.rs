@@ -84,6 +84,10 @@ impl Service for MarginService {
         decode_authorized(caller, payload, revision).map(|_| ()).map_err(|error| error.to_string())
     }
 
+    fn is_access_denial(&self, caller: Caller, error: &str) -> bool {
+        error.starts_with(&format!("client {} may not access portfolio ", caller.client))
+    }
+
     fn canonicalize_payload(&self, payload: &[u8]) -> Option<Vec<u8>> {
         self.canonicalize_for_revision(payload, Revision::CURRENT)
     }

@@ -1,9 +1,12 @@
 //! What a driver gives the worker, and what it does for it.
 
-use selex_service::{Context, Service, abort_request, find_loss_failure, run_request};
+use selex_service::{
+    Context, Service, abort_request, find_loss_failure, insert_unresolved_key, run_request,
+};
 use selex_types::{
     BucketId, Digest, DiskSpace, Failure, FetchMessage, Object, ObjectEntry, ObjectId, ObjectPatch,
-    ObjectVersion, Outcome, Sequence, Task, TaskMode, WorkerAddress, WorkerCommand, WorkerEvent,
+    ObjectVersion, Outcome, Sequence, SizeClass, SizeClasses, Task, TaskMode, WorkerAddress,
+    WorkerCommand, WorkerEvent,
 };
 
 #[derive(Clone, Debug)]
@@ -185,7 +188,7 @@ impl Execution {
         let lost_objects = self.lost_inputs.iter().map(|&(object, _)| object);
         let failure = match &self.task.mode {
             TaskMode::Fail(failure) => match **failure {
-                Failure::OutcomeLost => return self.lose_outputs(),
+                Failure::OutcomeLost => return self.lose_outputs(service, &context),
                 // Replicas learn of losses in different orders, but each knows them all by now.
                 Failure::ObjectLost(_) if !self.lost_inputs.is_empty() => {
                     find_loss_failure(&context, lost_objects)
@@ -210,15 +213,26 @@ impl Execution {
         }
     }
 
-    fn lose_outputs(&self) -> ExecutionOutput {
-        let write_digests = self.task.plan.iter_writes().map(|_| Digest::LOST).collect();
-        let outcome = Outcome { write_digests, ..Outcome::from_result(Err(Failure::OutcomeLost)) };
-        ExecutionOutput {
-            sequence: self.task.sequence,
-            outcome,
-            versions: Vec::new(),
-            is_imposed: true,
+    /// Only the key index gets a new version with bytes.
+    fn lose_outputs(&self, service: &dyn Service, context: &Context) -> ExecutionOutput {
+        let Task { sequence, ref payload, ref plan, .. } = self.task;
+        let (writes, mut versions) = (Vec::from_iter(plan.iter_writes()), Vec::new());
+        let mut write_digests = vec![Digest::LOST; writes.len()];
+        if let Some((index, node)) =
+            insert_unresolved_key(service, context, payload, plan, &self.inputs)
+            && self.lost_inputs.iter().all(|&(lost, _)| lost != writes[index])
+        {
+            write_digests[index] = node.digest();
+            versions.push((ObjectVersion { object: writes[index], version: sequence }, node));
         }
+        let get_size_class = |&node: &ObjectId| {
+            let version = versions.iter().find(|(key, _)| key.object == node);
+            SizeClass::from_byte_count(version.map_or(0, |(_, bytes)| bytes.len()))
+        };
+        let nodes = writes.iter().filter(|object| object.is_table_node() && !versions.is_empty());
+        let size_classes = SizeClasses(nodes.map(get_size_class).collect());
+        let outcome = Outcome { result: Err(Failure::OutcomeLost), write_digests, size_classes };
+        ExecutionOutput { sequence, outcome, versions, is_imposed: true }
     }
 
     /// A lost object keeps its digest, and has no output.

@@ -79,7 +79,7 @@ impl Oracle {
                     may_exceed_quota,
                     "request {sequence} is within the quota of client {client}"
                 );
-            } else if !(is_read && matches!(result, Err(Failure::Service(_)))) {
+            } else {
                 assert!(
                     !matches!(
                         result,

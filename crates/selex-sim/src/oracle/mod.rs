@@ -33,6 +33,9 @@ struct Record {
     result: Option<RequestResult>,
     write_digests: Option<Vec<Digest>>,
     receipt_digest: Option<Digest>,
+    /// An earlier request has lost its outcome since `write_digests` was stated, and writes the key
+    /// index node that is this request's write with this index.
+    changed_write_index: Option<usize>,
 }
 
 /// A request in the final blocks.
@@ -175,8 +178,33 @@ impl Oracle {
         check_agreement(&mut record.task, &task, sequence);
     }
 
+    /// A lost outcome replaces its key's entry in the index, and so changes that node's later versions.
+    fn permit_index_changes(&mut self, sequence: Sequence) {
+        let Some(Record { task: Some(task), result: Some(result), .. }) =
+            self.records.get(&sequence)
+        else {
+            return;
+        };
+        let node = task.plan.iter_writes().find(|object| object.is_key_index_node());
+        let Some(node) = node.filter(|_| *result != Err(Failure::OutcomeLost)) else { return };
+        for (_, record) in self.records.range_mut(sequence.next()..) {
+            let mut writes = record.task.iter().flat_map(|task| task.plan.iter_writes());
+            if let Some(index) = writes.position(|object| object == node) {
+                (record.changed_write_index, record.receipt_digest) = (Some(index), None);
+            }
+        }
+    }
+
     pub fn record_outcome(&mut self, sequence: Sequence, outcome: &Outcome) {
+        if outcome.result == Err(Failure::OutcomeLost) {
+            self.permit_index_changes(sequence);
+        }
         let record = self.records.entry(sequence).or_default();
+        if let Some((index, digests)) =
+            record.changed_write_index.take().zip(record.write_digests.as_mut())
+        {
+            digests[index] = outcome.write_digests[index];
+        }
         // It contradicts no outcome. The model checks that an input is lost.
         if outcome.result == Err(Failure::OutcomeLost) && sequence > self.modeled_sequence {
             record.result = None;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use selex_service::{
-    Context, abort_request, add_key_tables, find_loss_failure, plan_request, resolve_tables,
-    restrict_to_key_tables, run_request,
+    Context, abort_request, add_key_tables, find_loss_failure, insert_unresolved_key, plan_request,
+    resolve_tables, restrict_to_key_tables, run_request,
 };
 use selex_types::{
     AccessMode, Digest, Failure, IdempotencyKey, Object, ObjectEntry, ObjectId, Outcome, Sequence,
@@ -97,17 +97,27 @@ impl Model {
             }
             _ => Some(failure) == loss_failure.as_ref(),
         });
-        let (mut outcome, outputs) = match imposed_failure.or(task.rejection.as_deref()).cloned() {
-            Some(failure) => {
-                abort_request(&DigestService, &context, &task.payload, &plan, &inputs, failure)
-            }
-            None => run_request(&DigestService, &context, &task.payload, &plan, &inputs),
-        };
+        let (mut outcome, mut outputs) =
+            match imposed_failure.or(task.rejection.as_deref()).cloned() {
+                Some(failure) => {
+                    abort_request(&DigestService, &context, &task.payload, &plan, &inputs, failure)
+                }
+                None => run_request(&DigestService, &context, &task.payload, &plan, &inputs),
+            };
+        let is_outcome_lost = imposed_failure == Some(&Failure::OutcomeLost);
+        if is_outcome_lost
+            && let Some((index, node)) =
+                insert_unresolved_key(&DigestService, &context, &task.payload, &plan, &inputs)
+        {
+            outputs[index] = node;
+        }
         for ((object, output), digest) in
             plan.iter_writes().zip(outputs).zip(&mut outcome.write_digests)
         {
             self.objects.entry(object).or_default().push((sequence, output));
-            if imposed_failure == Some(&Failure::OutcomeLost) {
+            if is_outcome_lost
+                && (!object.is_key_index_node() || self.lost_objects.contains(&object))
+            {
                 self.lost_objects.insert(object);
                 self.first_unknown_versions.entry(object).or_insert(sequence);
             } else if may_lack_input && imposed_failure.is_none() {

@@ -167,3 +167,56 @@ fn false_missing_statements_are_not_amplified() {
     assert_eq!(cluster.sum_statuses(|status| status.lost_object_count), 0);
     assert_eq!((message_count.get(), error_count), (0, 0));
 }
+
+#[test]
+fn lost_outcome_does_not_spread_through_the_key_index() {
+    let mut cluster = start_cluster_after_checkpoint(1);
+    let rejected = Operation { ending: selex_sim::Ending::Error, ..Operation::write(OBJECT) };
+    let operations = [
+        Operation::write(OBJECT),
+        rejected,
+        Operation::write(OTHER_OBJECT),
+        Operation::write(selex_sim::SHARED_OBJECT),
+    ];
+    for (index, operation) in operations.iter().cycle().take(160).enumerate() {
+        cluster.submit_with_key(CLIENT, operation.clone(), &index.to_string());
+    }
+    cluster.wait_for_all_answers();
+    cluster.run_for(SECOND);
+    cluster.lose_object(OBJECT);
+    let table = ObjectId::table(OBJECT, Digest::ZERO).get_root_node();
+    for _ in 0..2 {
+        cut_power(&mut cluster);
+        cluster.wait_for_checkpoint();
+        let entries = Vec::from_iter(cluster.get_stable_snapshot().iter_objects());
+        let lost = entries.iter().filter(|entry| entry.digest == Digest::LOST);
+        assert_eq!(Vec::from_iter(lost.map(|entry| entry.object)), [OBJECT, table]);
+        cluster.call_operation(CLIENT, Operation::write(OTHER_OBJECT)).unwrap();
+    }
+    let reuse = cluster.submit_with_key(CLIENT, Operation::write(OTHER_OBJECT), "0");
+    let result = cluster.wait_for_answer(reuse).get_result();
+    assert!(matches!(result, Err(Failure::IdempotencyKeyConflict { .. })), "{result:?}");
+}
+
+/// Shows the open part of journal/ledger-2-loss-through-the-key-index.md.
+#[test]
+#[should_panic(expected = "the loss has spread")]
+fn loss_of_certified_versions_does_not_spread_through_the_key_index() {
+    let mut cluster = start_cluster_after_checkpoint(1);
+    let maintainers = cluster.get_maintainers(OBJECT);
+    let other_object = (10..40)
+        .map(ObjectId)
+        .find(|&object| cluster.get_maintainers(object) == maintainers)
+        .unwrap();
+    for index in 0..80 {
+        let object = if index < 40 { OBJECT } else { other_object };
+        let handle = cluster.submit_with_key(CLIENT, Operation::write(object), &index.to_string());
+        assert!(cluster.wait_for_answer(handle).get_result().is_ok());
+    }
+    cluster.run_for(SECOND);
+    cluster.lose_object(OBJECT);
+    restart_replicas(&mut cluster, maintainers, DataLoss::None);
+    cluster.wait_for_checkpoint();
+    let result = cluster.call_operation(CLIENT, Operation::write(other_object));
+    assert!(result.is_ok(), "the loss has spread: {result:?}");
+}

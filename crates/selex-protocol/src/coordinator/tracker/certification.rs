@@ -183,7 +183,7 @@ impl RequestTracker {
         // The replicas decide these together, so they say nothing of the service's logic.
         let is_imposed = outcome.result.as_ref().is_err_and(Failure::is_imposed);
         let has_changed = self.fingerprints.is_recorded(sequence)
-            && !self.fingerprints.is_equal(sequence, outcome);
+            && !self.fingerprints.is_equal(sequence, &stored.request.plan, outcome);
         if has_changed && outcome.result == Err(Failure::Aborted) {
             tracing::error!(%sequence, "an abort has replaced a certified outcome");
             self.fingerprints.discard_from(sequence);
@@ -213,7 +213,7 @@ impl RequestTracker {
         self.log.record_certification(sequence);
         let stored = &self.log[sequence];
         let outcome = stored.tally.get_trusted().expect("a certified outcome is trusted");
-        self.fingerprints.record_certified(sequence, outcome);
+        self.fingerprints.record_certified(sequence, &stored.request.plan, outcome);
         if let Err(Failure::ObjectLost(object)) = outcome.result
             && let Some(input) = stored.iter_inputs().find(|input| input.object == object)
         {

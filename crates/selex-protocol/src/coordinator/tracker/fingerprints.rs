@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use selex_types::{Failure, Outcome, OutcomeFingerprint, Sequence, encode};
+use selex_types::{Failure, Outcome, OutcomeFingerprint, Plan, Sequence, encode};
 
 /// Of every outcome with [`Failure::ObjectLost`], so that one is recognized without an execution.
 const OBJECT_LOST_CHECKSUM: u32 = u32::from_le_bytes(*b"lost");
@@ -31,8 +31,10 @@ impl Fingerprints {
     }
 
     /// Returns whether `outcome` is the one that was certified before this start.
-    pub fn is_equal(&self, sequence: Sequence, outcome: &Outcome) -> bool {
-        self.recorded.get(&sequence).is_some_and(|&checksum| checksum == compute_checksum(outcome))
+    pub fn is_equal(&self, sequence: Sequence, plan: &Plan, outcome: &Outcome) -> bool {
+        self.recorded
+            .get(&sequence)
+            .is_some_and(|&checksum| checksum == compute_checksum(plan, outcome))
     }
 
     /// Returns whether this release certified [`Failure::ObjectLost`] before this start.
@@ -40,10 +42,10 @@ impl Fingerprints {
         self.recorded.get(&sequence) == Some(&OBJECT_LOST_CHECKSUM)
     }
 
-    pub fn record_certified(&mut self, sequence: Sequence, outcome: &Outcome) {
+    pub fn record_certified(&mut self, sequence: Sequence, plan: &Plan, outcome: &Outcome) {
         let checksum = match outcome.result {
             Err(Failure::ObjectLost(_)) => OBJECT_LOST_CHECKSUM,
-            _ => compute_checksum(outcome),
+            _ => compute_checksum(plan, outcome),
         };
         if self.recorded.remove(&sequence) != Some(checksum) {
             self.unwritten.push(OutcomeFingerprint { sequence, checksum });
@@ -65,13 +67,16 @@ impl Fingerprints {
     }
 }
 
-fn compute_checksum(outcome: &Outcome) -> u32 {
+fn compute_checksum(plan: &Plan, outcome: &Outcome) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     match &outcome.result {
         Ok(reply) => hasher.update(reply),
         Err(failure) => hasher.update(&encode(failure)),
     }
+    // A key index also changes if an unrelated request with a key in it has lost its outcome.
+    let writes = plan.iter_writes().zip(&outcome.write_digests);
+    let writes = writes.filter(|(object, _)| !object.is_key_index_node());
     // A prefix of a digest is as good as a checksum of it.
-    outcome.write_digests.iter().for_each(|digest| hasher.update(&digest.0[..4]));
+    writes.for_each(|(_, digest)| hasher.update(&digest.0[..4]));
     hasher.finalize()
 }

@@ -108,7 +108,7 @@ impl RequestTracker {
             let result = Err(Failure::ObjectLost(input.object));
             let outcome =
                 Outcome { write_digests: write_digests.clone(), ..Outcome::from_result(result) };
-            self.fingerprints.is_equal(stored.sequence, &outcome)
+            self.fingerprints.is_equal(stored.sequence, &stored.request.plan, &outcome)
         };
         if stored.iter_inputs().any(is_recorded_failure) { LossCertified } else { ResultLost }
     }

@@ -121,7 +121,8 @@ fn burst_of_new_sessions_evicts_none_until_they_are_idle() {
     call_in_new_session(&mut cluster);
     cluster.wait_for_checkpoint();
     let tables = cluster.get_stable_snapshot().decode_client_tables().unwrap();
-    assert_eq!(tables[CLIENT.0 as usize][&CLIENT].sessions.len(), BASE_SESSION_COUNT);
+    // The first session retains a write.
+    assert_eq!(tables[CLIENT.0 as usize][&CLIENT].sessions.len(), BASE_SESSION_COUNT + 1);
 }
 
 #[test]

@@ -3,7 +3,6 @@
 //! Only its session has the outcome of an *unrepeatable* request: a write without an idempotency
 //! key. Sessions with such a reply are therefore evicted last.
 
-use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -66,28 +65,30 @@ impl Evictor<'_> {
         lacks_bytes: bool,
         revision: Revision,
     ) -> Option<SessionId> {
-        let is_over_base = record.sessions.len() > self.rules.base_count as usize;
-        if !is_over_base && !lacks_bytes {
+        let base_count = self.rules.base_count as usize;
+        if record.sessions.len() <= base_count && !lacks_bytes {
             return None;
         }
         let is_over_count = record.sessions.len() > self.rules.max_count as usize;
-        // Short-lived processes leave many sessions, which must not displace one that is in use.
-        let exceeds = |max_bytes| is_over_base && (is_over_count || byte_count > max_bytes);
         let is_idle = |session: &Session| session.last_used <= self.get_idle_before();
         let is_protected = |session: &Session| {
             revision >= Revision::R3
                 && session.unrepeatable_count > 0
                 && self.time < session.last_used + UNREPEATABLE_REPLY_TTL
         };
-        let is_over_idle_share = LazyCell::new(|| {
-            let sessions = record.sessions.iter().map(|(_, session)| session);
-            let sessions = sessions.filter(|session| is_idle(session) && is_protected(session));
-            sessions.map(|session| session.reserved_bytes).sum::<u64>()
-                > self.quota / IDLE_QUOTA_DIVISOR
-        });
+        // These are kept only for their unrepeatable replies, in addition to `base_count` others.
+        let (extra_count, extra_bytes) = (record.sessions.iter())
+            .filter(|(_, session)| is_idle(session) && is_protected(session))
+            .fold((0, 0), |(count, bytes), (_, session)| {
+                (count + 1, bytes + session.reserved_bytes)
+            });
+        let is_over_idle_share = extra_bytes > self.quota / IDLE_QUOTA_DIVISOR;
+        let is_over_base = record.sessions.len() - extra_count > base_count;
+        // Short-lived processes leave many sessions, which must not displace one that is in use.
+        let exceeds = |max_bytes| is_over_base && (is_over_count || byte_count > max_bytes);
         let rank_session = |session: &Session| match (is_idle(session), is_protected(session)) {
-            (true, false) => Some(Rank::Idle),
-            (true, true) if (lacks_bytes || byte_count > self.quota) && *is_over_idle_share => {
+            (true, false) => (is_over_base || lacks_bytes).then_some(Rank::Idle),
+            (true, true) if (lacks_bytes || byte_count > self.quota) && is_over_idle_share => {
                 Some(Rank::LargeAndIdle(Reverse(session.reserved_bytes)))
             }
             (true, true) => is_over_count.then_some(Rank::UnrepeatableAndIdle),
@@ -181,5 +182,25 @@ mod tests {
         assert!(record.evictions.len() <= MIN_EVICTION_RECORD_COUNT + 1);
         assert!((1..900).all(|index| get_answer(2 * index) == Answer::SessionExpired));
         assert_eq!([3, 1799].map(get_answer), [Answer::SessionExpired, Answer::SessionClosed]);
+    }
+
+    #[test]
+    fn idle_sessions_with_unrepeatable_replies_displace_no_other_session() {
+        let (rules, time) = (&Rules::default().sessions, Timestamp(100_000_000));
+        // An idle session within the quota, and an active one that an exempt request took past it.
+        for (last_used, reserved_bytes) in [(Timestamp(1), 0), (time, 1001)] {
+            let profile = ClientTemplate::administrator().into_profile(PublicKey([0; 32]));
+            let mut record = ClientRecord::new(profile);
+            for id in (2..200).map(SessionId) {
+                record.sessions.get_or_insert_with(id, Session::default).unrepeatable_count = 1;
+            }
+            let (current, recent) = (SessionId(0), SessionId(1));
+            record.sessions.get_or_insert_with(current, Session::default).last_used = time;
+            let session = record.sessions.get_or_insert_with(recent, Session::default);
+            (session.last_used, session.reserved_bytes) = (last_used, reserved_bytes);
+            let evictor = Evictor { rules, current, quota: 1000, required_bytes: None, time };
+            evictor.evict_sessions(&mut record, Revision::CURRENT);
+            assert_eq!(record.sessions.len(), 200, "last used at {last_used}");
+        }
     }
 }

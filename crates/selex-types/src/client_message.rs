@@ -106,6 +106,8 @@ pub enum Query {
     Changes {
         client: ClientId,
         after: Sequence,
+        /// Whether `after` is known to be a number of this cluster.
+        is_cluster_known: bool,
     },
     /// This and the following queries need a connection authenticated with an administrator's key.
     Sync(SyncRequest),
@@ -168,6 +170,10 @@ pub enum QueryResponse {
     Changes(ChangeBatch),
     /// The replica has released the next request, or never had it.
     ChangesDiscarded,
+    /// The position names no cluster, and follows the last request that a restore kept.
+    ChangesAmbiguous {
+        restored_sequence: Sequence,
+    },
     Unauthorized,
     Clock(Timestamp),
     /// The scrub has ended when [`crate::ScrubStatus::finished_request_number`] reaches this number.

@@ -120,7 +120,8 @@ impl ChangeFeed {
     /// Returns a position that no later request precedes, from which to follow new changes.
     pub async fn fetch_position(&self, timeout: Duration) -> Result<Sequence, WatchError> {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
-        let mut poll = ChangePoll::new(self.connections.clone(), self.client, Sequence(u64::MAX));
+        let mut poll =
+            ChangePoll::new(self.connections.clone(), self.client, Sequence(u64::MAX), true);
         let quorum = self.get_quorums().strong();
         while Instant::now() < deadline {
             poll.run_round(deadline, |poll| poll.iter_batches().count() >= quorum).await?;
@@ -169,7 +170,7 @@ impl ChangeFeed {
         timeout: Duration,
     ) -> Result<ChangeBatch, WatchError> {
         let (mut after, deadline) = (position.after, Instant::now() + timeout.min(MAX_TIMEOUT));
-        let mut poll = self.resume_poll(after);
+        let mut poll = self.resume_poll(after, position.cluster.is_some());
         let is_done = |poll: &ChangePoll| {
             poll.has_enough_responses() && poll.find_confirmed_batch().is_some()
         };
@@ -187,7 +188,7 @@ impl ChangeFeed {
                     return Ok(batch.clone());
                 }
                 after = batch.through;
-                poll = self.resume_poll(after);
+                poll = self.resume_poll(after, true);
             }
         }
         let is_reachable = after > position.after || poll.is_idle();
@@ -199,11 +200,13 @@ impl ChangeFeed {
     }
 
     /// Returns the poll that an earlier call has left at the position `after`, or else a new one.
-    fn resume_poll(&self, after: Sequence) -> ChangePoll {
+    fn resume_poll(&self, after: Sequence, is_cluster_known: bool) -> ChangePoll {
         let polls = &mut self.state.lock().suspended_polls;
-        let index = polls.iter().position(|poll| poll.is_resumable(after));
+        let index = polls.iter().position(|poll| poll.is_resumable(after, is_cluster_known));
         let poll = index.and_then(|index| polls.remove(index)).map(ChangePoll::resume);
-        poll.unwrap_or_else(|| ChangePoll::new(self.connections.clone(), self.client, after))
+        poll.unwrap_or_else(|| {
+            ChangePoll::new(self.connections.clone(), self.client, after, is_cluster_known)
+        })
     }
 
     /// Fails if `position` is from another cluster, or may be from one that this one was restored from.

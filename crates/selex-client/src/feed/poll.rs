@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use selex_types::{
-    Change, ChangeBatch, ClientId, Query, QueryResponse, Quorums, ReplicaId, Sequence,
+    Change, ChangeBatch, ClientId, FeedPosition, Query, QueryResponse, Quorums, ReplicaId, Sequence,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -33,6 +33,7 @@ pub(super) struct ChangePoll {
     connections: Client,
     client: ClientId,
     after: Sequence,
+    is_cluster_known: bool,
     quorums: Quorums,
     epoch: u64,
     sources: Vec<Source>,
@@ -42,7 +43,12 @@ pub(super) struct ChangePoll {
 }
 
 impl ChangePoll {
-    pub fn new(connections: Client, client: ClientId, after: Sequence) -> Self {
+    pub fn new(
+        connections: Client,
+        client: ClientId,
+        after: Sequence,
+        is_cluster_known: bool,
+    ) -> Self {
         let (membership, now) = (connections.watch_membership().borrow().clone(), Instant::now());
         let create_source =
             |_| Source { response: None, query_due_at: Some(now), timeout: FIRST_RESPONSE_TIMEOUT };
@@ -50,6 +56,7 @@ impl ChangePoll {
             connections,
             client,
             after,
+            is_cluster_known,
             quorums: membership.quorums(),
             epoch: membership.epoch,
             sources: membership.members.iter().map(create_source).collect(),
@@ -60,8 +67,9 @@ impl ChangePoll {
     }
 
     /// Returns whether a call for the position `after` may continue this poll.
-    pub fn is_resumable(&self, after: Sequence) -> bool {
-        self.after == after && self.polled_at.elapsed() < FIRST_RESPONSE_TIMEOUT
+    pub fn is_resumable(&self, after: Sequence, is_cluster_known: bool) -> bool {
+        (self.after, self.is_cluster_known) == (after, is_cluster_known)
+            && self.polled_at.elapsed() < FIRST_RESPONSE_TIMEOUT
     }
 
     /// Keeps the outstanding queries, and the responses that cannot be outdated.
@@ -82,7 +90,8 @@ impl ChangePoll {
         is_done: impl Fn(&Self) -> bool,
     ) -> Result<(), WatchError> {
         if self.connections.watch_membership().borrow().epoch != self.epoch {
-            *self = Self::new(self.connections.clone(), self.client, self.after);
+            *self =
+                Self::new(self.connections.clone(), self.client, self.after, self.is_cluster_known);
         }
         self.polled_at = Instant::now();
         self.send_due_queries();
@@ -102,7 +111,11 @@ impl ChangePoll {
     fn send_due_queries(&mut self) {
         for (replica, source) in self.quorums.all().iter().zip(&mut self.sources) {
             if source.query_due_at.take_if(|due_at| *due_at <= self.polled_at).is_some() {
-                let query = Query::Changes { client: self.client, after: self.after };
+                let query = Query::Changes {
+                    client: self.client,
+                    after: self.after,
+                    is_cluster_known: self.is_cluster_known,
+                };
                 let (connections, timeout) = (self.connections.clone(), source.timeout);
                 let response = async move {
                     (replica, connections.query_replica(replica, query, timeout).await)
@@ -131,6 +144,16 @@ impl ChangePoll {
             |response: &Response| matches!(response, Err(QueryError::Unauthorized { .. }));
         if self.count_responses(is_refusal) >= self.quorums.strong() {
             return Err(WatchError::Unauthorized(self.client));
+        }
+        if let Some(Ok(refusal @ QueryResponse::ChangesAmbiguous { restored_sequence })) =
+            &self.sources[replica.index()].response
+            && self.count_responses(|other| other.as_ref() == Ok(refusal)) >= self.quorums.weak()
+        {
+            let position = FeedPosition::new(self.connections.cluster_id(), self.after);
+            return Err(WatchError::AmbiguousSequence {
+                restored_sequence: *restored_sequence,
+                position,
+            });
         }
         if self.is_discarded() {
             return Err(WatchError::Discarded {

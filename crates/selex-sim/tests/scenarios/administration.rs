@@ -97,7 +97,8 @@ fn restarted_replica_does_not_refuse_a_key_that_it_has_yet_to_register_again() {
     run_command(&mut cluster, ADMINISTRATOR, command).unwrap();
     cut_power(&mut cluster);
     for _ in 0..2000 {
-        let query = Query::Changes { client: CLIENT, after: Sequence(u64::MAX) };
+        let query =
+            Query::Changes { client: CLIENT, after: Sequence(u64::MAX), is_cluster_known: true };
         let response = cluster.query_replica(ReplicaId(0), Some(key), query);
         assert_ne!(response, QueryResponse::Unauthorized);
         assert_ne!(response, QueryResponse::ChangesDiscarded);

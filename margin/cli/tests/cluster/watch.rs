@@ -115,7 +115,8 @@ async fn changes_of_another_firm_are_refused() {
     for administrator_key in [None, Some(key)] {
         let options = ClientOptions { administrator_key, ..ClientOptions::default() };
         let client = Client::open(&workspace.get_path("cluster"), options).unwrap();
-        let query = Query::Changes { client: ClientId(100), after: Sequence(0) };
+        let query =
+            Query::Changes { client: ClientId(100), after: Sequence(0), is_cluster_known: true };
         let result = client.query_replica(ReplicaId(0), query, TIMEOUT).await;
         assert!(matches!(result, Err(QueryError::Unauthorized { .. })), "{result:?}");
     }
@@ -152,6 +153,14 @@ fn restored_cluster_refuses_a_position_of_its_source() {
     for query in ["from_position=1@2", "from_position=1&from_sequence=1"] {
         assert_eq!(gateway.get_page(&format!("/v1/changes?{query}")).0, 400);
     }
+
+    // Release 0.3 wrote no `restored_from`.
+    let path = workspace.get_path("cluster/cluster.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.split_once("[[restored_from]]").unwrap().0).unwrap();
+    let next = make_deposit(&workspace, 0);
+    let command = format!("watch --as firm-100 --from-sequence {next} --until-sequence {next}");
+    workspace.assert_error(&command, "this cluster was restored");
 }
 
 #[test]

@@ -242,6 +242,12 @@ impl HistoryIndex {
     }
 
     /// Returns whether `epoch` has its checkpoint. The first epoch needs none.
+    /// Returns the last request that a restore kept, while the first record after it is stored.
+    pub fn find_restored_sequence(&self) -> Option<Sequence> {
+        let base = self.chunks.values().next()?.range.base;
+        (base.is_origin() && base.sequence > Sequence(0)).then_some(base.sequence)
+    }
+
     pub fn has_epoch(&self, epoch: u64) -> bool {
         epoch == 0 || self.epoch_checkpoints.contains_key(&epoch)
     }

@@ -81,6 +81,13 @@ impl History {
 
     /// Answers an authenticated client's query for its changes, now or after a read.
     pub fn serve_changes(&mut self, outbox: &mut Outbox, query: ChangeQuery, now: LocalTime) {
+        if !query.is_cluster_known
+            && let Some(restored_sequence) = self.index.find_restored_sequence()
+            && query.after > restored_sequence
+        {
+            return query
+                .send_refusal(outbox, QueryResponse::ChangesAmbiguous { restored_sequence });
+        }
         let first = Sequence(query.after.0.saturating_add(1));
         match &self.certified {
             Some(header) if self.find_next_available(first) == first => {

@@ -12,7 +12,7 @@ impl OrderingHalf {
         let (state, is_ready) = (&self.context.state, self.context.is_ready());
         let event = match query {
             Query::Status | Query::Membership => Some(OrderingEvent::Query(requester, query)),
-            Query::Changes { client, after } => (state.registry.get(client))
+            Query::Changes { client, after, is_cluster_known } => (state.registry.get(client))
                 .filter(|record| !record.is_revoked && Some(record.profile.key) == requester.key)
                 .map(|record| {
                     let (roles, applied) = (record.profile.roles, state.position.sequence);
@@ -21,6 +21,7 @@ impl OrderingHalf {
                         client,
                         roles,
                         after,
+                        is_cluster_known,
                         applied,
                         is_ready,
                     })

@@ -169,6 +169,7 @@ mod tests {
         });
         let requester = Requester { connection: ConnectionId(0), query_id: 0, key: None };
         let query = ChangeQuery {
+            is_cluster_known: true,
             requester,
             client,
             roles: 0,

@@ -46,6 +46,7 @@ pub(crate) struct ChangeQuery {
     pub client: ClientId,
     pub roles: u32,
     pub after: Sequence,
+    pub is_cluster_known: bool,
     /// The request as of which the client's key and `roles` were read. The response ends there at
     /// the latest, since the client may lose its access while the query waits.
     pub applied: Sequence,

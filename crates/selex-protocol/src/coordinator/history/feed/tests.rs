@@ -88,7 +88,15 @@ impl Simulation {
             let connection = ConnectionId(client.0.into());
             let requester = Requester { connection, query_id: 0, key: None };
             let (after, applied) = (self.positions[client.0 as usize], self.certified);
-            let query = ChangeQuery { requester, client, roles: 0, after, applied, is_ready: true };
+            let query = ChangeQuery {
+                requester,
+                client,
+                roles: 0,
+                after,
+                is_cluster_known: true,
+                applied,
+                is_ready: true,
+            };
             self.feed.handle_query(&mut self.outbox, &self.index, (query, applied), self.now);
         }
         for action in self.outbox.drain(self.now) {

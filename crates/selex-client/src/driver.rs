@@ -160,10 +160,10 @@ impl Driver {
     }
 
     fn handle_ready_events(&mut self) {
-        let now = Instant::now();
         for _ in 0..EVENT_BATCH_SIZE * self.peers.len() {
             let Some(Some((replica, event))) = self.events.next().now_or_never() else { break };
-            self.handle_event(replica, event, now);
+            // A report of the time that is dated before its arrival would make deadlines late.
+            self.handle_event(replica, event, Instant::now());
         }
     }
 
@@ -204,5 +204,46 @@ impl Driver {
         for (recipients, frame) in self.tracker.drain_frames() {
             recipients.iter().for_each(|id| self.peers[id.index()].send_frame(frame.clone()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use selex_types::{ClusterId, Height, SecretKey, Timestamp, encode};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn time_report_that_arrives_during_a_batch_does_not_put_the_clock_ahead() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let key = SecretKey::generate().public_key();
+        let members = vec![Member { key, peer_address: address.clone(), client_address: address }];
+        let shared = Shared {
+            membership: watch::Sender::new(Membership {
+                epoch: 0,
+                first_height: Height(1),
+                members,
+            }),
+            statistics: Default::default(),
+            time_sample: Default::default(),
+            connection_failed: Notify::new(),
+        };
+        let mut driver = Driver::new(Endpoint::new(ClusterId([0; 16]), None), Arc::new(shared));
+        let started_at = Instant::now();
+        let report = async move {
+            // The driver's thread is descheduled before it receives the report.
+            std::thread::sleep(Duration::from_millis(50));
+            let message = ServerMessage::Time(Timestamp(0) + started_at.elapsed());
+            (ReplicaId(0), LinkEvent::Frame(encode(&message)))
+        };
+        driver.events = SelectAll::from_iter([futures::stream::once(report).boxed()]);
+        driver.handle_ready_events();
+        let now = Instant::now();
+        let estimate = driver.tracker.get_cluster_time(now).unwrap();
+        let actual = Timestamp(0) + (now - started_at);
+        assert!(estimate <= actual, "the estimate is {estimate} at the time {actual}");
     }
 }

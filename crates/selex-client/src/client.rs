@@ -282,7 +282,13 @@ impl Client {
 }
 
 fn widen_error(request: &PreparedRequest, error: CallError) -> CallError {
-    if request.has_idempotency_key() { error.widen_to_key() } else { error }
+    match error {
+        CallError::Expired { .. } if request.get_current().is_key_expired() => {
+            Uncertainty::SessionExpired.into()
+        }
+        error if request.has_idempotency_key() => error.widen_to_key(),
+        error => error,
+    }
 }
 
 pub(crate) async fn send_query(

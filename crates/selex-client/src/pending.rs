@@ -270,9 +270,11 @@ impl<S: ResultSender> Pending<S> {
                 Err(Rejection::NumberReused.into())
             }
             Answer::Acknowledged | Answer::SessionExpired => {
-                match self.request.has_idempotency_key() {
-                    true => self.request.renumber_request(now),
-                    false => self.request.expire_session(),
+                if self.request.has_idempotency_key() {
+                    self.request.limit_to_key_retention();
+                    self.request.renumber_request(now);
+                } else {
+                    self.request.expire_session();
                 }
                 Err(Uncertainty::SessionExpired.into())
             }

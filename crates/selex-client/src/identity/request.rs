@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use selex_types::limits::IDEMPOTENCY_KEY_RETENTION;
 use selex_types::{
     CallProgress, ClientMessage, ClusterId, Command, Digest, Request, RequestId, RequestNumber,
     RequestOptions, RequestTerms, Timestamp, decode, encode,
@@ -24,6 +25,8 @@ pub(crate) const SHORT_ATTEMPT_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_UNCONFIRMED_ATTEMPT_LIFETIME: Duration = Duration::from_secs(2);
 /// A new attempt is signed only if it extends the deadline by more than this.
 pub(crate) const MIN_DEADLINE_EXTENSION: Duration = Duration::from_millis(50);
+/// Covers the error in the cluster's time at a request's first attempt.
+const KEY_RETENTION_MARGIN: Duration = Duration::from_secs(60);
 
 /// A request with a number in its session. Sending it any number of times executes it at most once,
 /// and gives the same reply.
@@ -41,6 +44,12 @@ struct Prepared {
     attempt: Mutex<Option<Attempt>>,
     was_sent: AtomicBool,
     first_called_at: OnceLock<Instant>,
+    /// The cluster's time at the first attempt.
+    first_signed_at: OnceLock<Timestamp>,
+    /// Set if only the idempotency key prevents a second effect. No attempt has a later deadline.
+    key_expiry: OnceLock<Timestamp>,
+    /// Whether `key_expiry` has prevented an attempt.
+    is_key_expired: AtomicBool,
     /// The same command in a new session, once that cannot give it a second effect.
     successor: OnceLock<PreparedRequest>,
 }
@@ -139,6 +148,10 @@ impl PreparedRequest {
         if lifetime.is_zero() || self.get_successor().is_some() {
             return;
         }
+        if self.0.key_expiry.get().is_some_and(|&expiry| expiry < time + lifetime) {
+            return self.0.is_key_expired.store(true, Ordering::Relaxed);
+        }
+        self.0.first_signed_at.get_or_init(|| time);
         let tolerance = MIN_DEADLINE_EXTENSION.max(lifetime / 2);
         if latest.as_ref().is_none_or(|attempt| attempt.deadline + tolerance < time + lifetime) {
             *latest = Some(contents.sign_attempt(time + lifetime, time));
@@ -224,7 +237,25 @@ impl PreparedRequest {
 
     /// Returns whether a call may sign a further attempt.
     pub(crate) fn is_renewable(&self) -> bool {
-        !self.is_restored() && !self.is_session_exhausted() && self.get_successor().is_none()
+        !self.is_restored()
+            && !self.is_session_exhausted()
+            && !self.is_key_expired()
+            && self.get_successor().is_none()
+    }
+
+    /// Returns whether a predecessor may have had an effect that the idempotency key no longer shows.
+    pub(crate) fn is_key_expired(&self) -> bool {
+        self.0.is_key_expired.load(Ordering::Relaxed)
+    }
+
+    /// Lets successors be ordered only while the cluster retains this request's use of its key.
+    /// Retention counts in running time, which never advances faster than block time.
+    pub(crate) fn limit_to_key_retention(&self) {
+        if let Some(&time) = self.0.first_signed_at.get() {
+            self.0
+                .key_expiry
+                .get_or_init(|| time + (IDEMPOTENCY_KEY_RETENTION - KEY_RETENTION_MARGIN));
+        }
     }
 
     pub(crate) fn is_restored(&self) -> bool {
@@ -263,13 +294,20 @@ impl PreparedRequest {
 
     /// Numbers a command with an idempotency key again in `cluster`.
     pub(crate) fn move_to_cluster(&self, cluster: ClusterId, now: Instant) {
+        self.limit_to_key_retention();
         self.create_successor(|identity| identity.get_counterpart(cluster), now);
     }
 
     fn create_successor(&self, get_identity: impl FnOnce(&Identity) -> Identity, now: Instant) {
         if let Some(Contents { identity, options, command, .. }) = &self.0.contents {
-            let prepare = || get_identity(identity).prepare_command(command.clone(), *options, now);
-            self.0.successor.get_or_init(prepare);
+            self.0.successor.get_or_init(|| {
+                let successor =
+                    get_identity(identity).prepare_command(command.clone(), *options, now);
+                if let Some(&expiry) = self.0.key_expiry.get() {
+                    successor.0.key_expiry.get_or_init(|| expiry);
+                }
+                successor
+            });
         }
     }
 

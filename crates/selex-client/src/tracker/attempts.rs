@@ -41,6 +41,7 @@ impl<S: ResultSender> Tracker<S> {
     ) {
         if waiter.order_by.is_none_or(|order_by| order_by <= now)
             || request.get_successor().is_some()
+            || request.is_key_expired()
         {
             return self.fail_unsent_call(waiter);
         }

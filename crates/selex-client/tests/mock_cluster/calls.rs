@@ -326,3 +326,23 @@ async fn calls_leave_a_session_that_a_kept_request_holds_at_the_reply_quota() {
     cluster.client.send_request(&kept, LONG_TIMEOUT).await.unwrap();
     assert_eq!(kept.get_attempt().unwrap().body.id, id);
 }
+
+#[tokio::test]
+async fn keyed_request_is_not_signed_anew_after_the_retention_of_its_key() {
+    for first_cluster in [CLUSTER, ClusterId([4; 16])] {
+        let identity = Identity::new(first_cluster, ClientId(5), SecretKey::generate());
+        let request = identity.prepare_request_with("payload".into(), create_keyed_options());
+        request.sign_attempt(get_cluster_time() - limits::IDEMPOTENCY_KEY_RETENTION, LONG_TIMEOUT);
+        let first_id = request.get_attempt().unwrap().body.id;
+        let cluster = MockCluster::start(move |_, message| match message {
+            Submit(request, _) if request.body.id != first_id => reply_with("second effect"),
+            _ => Response::Answers(vec![Answer::SessionExpired]),
+        })
+        .await;
+        let expected = Err(Uncertainty::SessionExpired.into());
+        for _ in 0..2 {
+            assert_eq!(cluster.client.send_request(&request, LONG_TIMEOUT).await, expected);
+        }
+        assert_eq!(cluster.client.resolve_request(&request, LONG_TIMEOUT).await, expected);
+    }
+}

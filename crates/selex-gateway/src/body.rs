@@ -31,7 +31,15 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for OperationBody<T> {
 }
 
 impl OperationBody<Box<RawValue>> {
-    pub fn parse_operation<A: Api>(self) -> Result<A::Operation, ErrorBody> {
+    pub fn parse_operation<A: Api>(self, has_key: bool) -> Result<A::Operation, ErrorBody> {
+        self.parse_normalized::<A>().map_err(|error| {
+            // Earlier releases did not normalize, so they may have applied this body with its key.
+            let was_valid = has_key && serde_json::from_str::<A::Operation>(self.0.get()).is_ok();
+            if was_valid { error.widen_to_earlier_release() } else { error }
+        })
+    }
+
+    fn parse_normalized<A: Api>(&self) -> Result<A::Operation, ErrorBody> {
         let json = A::normalize_json(self.0.get())
             .map_err(|message| ErrorCode::Invalid.with_message(message))?;
         Ok(Json::from_bytes(json.as_bytes()).map_err(convert_rejection)?.0)

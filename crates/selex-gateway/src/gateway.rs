@@ -98,9 +98,10 @@ impl Gateway {
         &self,
         mut operation: A::Operation,
         key: Option<&HeaderValue>,
+        caller: &Caller,
         context: CallContext,
     ) -> Result<JsonResponse, ErrorBody> {
-        let idempotency_key = key.map(parse_key).transpose()?;
+        let idempotency_key = key.map(|key| parse_padded_key(key, caller)).transpose()?;
         let payload = encode_for_cluster::<A>(&mut operation, &self.directory).map_err(
             |cause| match key {
                 Some(_) => {
@@ -215,7 +216,8 @@ async fn call_operation<A: Api>(
     headers: HeaderMap,
     body: OperationBody<Box<serde_json::value::RawValue>>,
 ) -> Result<JsonResponse, ErrorBody> {
-    let operation = body.parse_operation::<A>()?;
+    let key = headers.get("idempotency-key");
+    let operation = body.parse_operation::<A>(key.is_some())?;
     let _permit = gateway.call_permits.try_acquire().map_err(|_| {
         ErrorCode::Busy.with_message(format!("{MAX_CONCURRENT_CALL_COUNT} calls are in progress"))
     })?;
@@ -225,7 +227,7 @@ async fn call_operation<A: Api>(
         timeout: parse_timeout(&headers)?.min(gateway.timeout),
         is_cancelled: Some(Arc::new(move || observed_caller.is_disconnected())),
     };
-    let call = gateway.send_operation::<A>(operation, headers.get("idempotency-key"), context);
+    let call = gateway.send_operation::<A>(operation, key, &caller, context);
     caller.run_until_disconnected(call).await.ok_or_else(ErrorBody::for_disconnect)?
 }
 
@@ -240,9 +242,17 @@ pub(crate) fn parse_timeout(headers: &HeaderMap) -> Result<Duration, ErrorBody> 
     })
 }
 
-fn parse_key(value: &HeaderValue) -> Result<IdempotencyKey, ErrorBody> {
+/// Gives a key the alias under which an earlier release stored it with the padding that `caller` sent.
+fn parse_padded_key(value: &HeaderValue, caller: &Caller) -> Result<IdempotencyKey, ErrorBody> {
+    let key = parse_key(value.as_bytes())?;
+    // A key holds one alias, and that of an earlier call through HTTP takes precedence.
+    let padded = caller.take_padded_key(value.as_bytes()).filter(|_| key.get_alias().is_none());
+    padded.map_or(Ok(key), |padded| parse_key(&padded))
+}
+
+fn parse_key(value: &[u8]) -> Result<IdempotencyKey, ErrorBody> {
     // HTTP libraries send text as UTF-8 or as Latin-1. Bytes that are valid as both name one key.
-    let decode_latin1 = |_| value.as_bytes().iter().copied().map(char::from).collect();
-    let text = String::from_utf8(value.as_bytes().into()).unwrap_or_else(decode_latin1);
+    let decode_latin1 = |_| value.iter().copied().map(char::from).collect();
+    let text = String::from_utf8(value.into()).unwrap_or_else(decode_latin1);
     IdempotencyKey::parse(&text).map_err(|cause| ErrorCode::Invalid.with_message(cause))
 }

@@ -13,9 +13,11 @@ mod documentation;
 mod error;
 mod gateway;
 mod monitoring;
+mod padded_keys;
 mod response;
 mod server;
 mod socket;
+mod stalls;
 mod stored_keys;
 
 pub use access::Token;

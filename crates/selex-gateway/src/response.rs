@@ -73,6 +73,15 @@ impl ErrorBody {
         )
     }
 
+    /// Turns the refusal of a keyed call's notation into the statement about its key.
+    pub fn widen_to_earlier_release(self) -> Self {
+        ErrorCode::OutcomeUnknown.with_message(format!(
+            "outcome unknown: the request was not sent, but an earlier release may have applied it, \
+             so correct its notation and repeat it with the same idempotency key; {}",
+            self.message
+        ))
+    }
+
     fn from_call_error<A: Api>(operation: &A::Operation, error: CallError) -> Self {
         let code = match &error {
             CallError::Rejected(Rejection::Failed { sequence, failure }) => {

@@ -16,9 +16,11 @@ use selex_filesystem::{limit_by_open_files, raise_open_file_limit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, Semaphore, watch};
+use tokio::task::JoinSet;
 
 use crate::StartError;
 use crate::socket::{Caller, SocketIo};
+use crate::stalls::StallDetector;
 
 /// A further connection evicts an idle one, or waits in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 10_000;
@@ -81,6 +83,8 @@ impl Server {
         // `axum::serve` gives hyper no timer, and so has no header timeout.
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).half_close(true);
+        let (stall_detector, mut timer_task) = (StallDetector::default(), JoinSet::new());
+        timer_task.spawn(stall_detector.clone().run_timer());
         loop {
             let accept = async {
                 let (socket, _) = Listener::accept(&mut self.listener).await;
@@ -97,14 +101,13 @@ impl Server {
             let _ = socket.set_nodelay(true);
             let (socket, router) =
                 (Arc::new(socket), TowerToHyperService::new(self.router.clone()));
-            let io = TokioIo::new(SocketIo::new(socket.clone()));
+            let io = TokioIo::new(SocketIo::new(socket.clone(), stall_detector.clone()));
+            let input = io.inner().input.clone();
             let (activity, is_active) = watch::channel(false);
             let service = service_fn(move |mut request: hyper::Request<_>| {
-                let response = Caller::new(socket.clone(), activity.clone()).map(|caller| {
-                    request.extensions_mut().insert(caller);
-                    router.call(request)
-                });
-                async { response?.await.map_err(std::io::Error::other) }
+                let caller = Caller::new(socket.clone(), input.clone(), activity.clone());
+                request.extensions_mut().insert(caller);
+                router.call(request)
             });
             let connection = connections.watch(builder.serve_connection(io, service));
             let eviction = wait_for_eviction(is_active, eviction.clone());

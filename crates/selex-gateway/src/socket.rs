@@ -4,16 +4,21 @@
 //! bytes that it has not parsed. The kernel knows both.
 
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Sleep, sleep};
+
+use crate::padded_keys::PaddedKeys;
+use crate::stalls::StallDetector;
 
 /// How long a caller may accept no byte of a response.
 pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,10 +28,18 @@ const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The `tcpi_state` of a connection that neither side has shut down.
 const TCP_ESTABLISHED: u8 = 1;
 
+/// What hyper does not report about the bytes that it has read.
+pub(crate) struct InputState {
+    /// When those of the last read reached this machine, at the earliest.
+    received_at: Instant,
+    padded_keys: PaddedKeys,
+}
+
 /// The origin of one HTTP request.
 #[derive(Clone)]
 pub(crate) struct Caller {
     socket: Arc<TcpStream>,
+    input: Arc<Mutex<InputState>>,
     /// While it is true, the connection is not evicted.
     is_active: watch::Sender<bool>,
     /// When the request's headers reached this machine.
@@ -34,10 +47,18 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    pub fn new(socket: Arc<TcpStream>, is_active: watch::Sender<bool>) -> io::Result<Self> {
-        let now = Instant::now();
-        let age = Duration::from_millis(get_tcp_info(&socket)?.tcpi_last_data_recv.into());
-        Ok(Self { socket, is_active, received_at: now - age })
+    pub fn new(
+        socket: Arc<TcpStream>,
+        input: Arc<Mutex<InputState>>,
+        is_active: watch::Sender<bool>,
+    ) -> Self {
+        let received_at = input.lock().received_at;
+        Self { socket, input, is_active, received_at }
+    }
+
+    /// Returns the idempotency key `trimmed` as it was sent, if it had padding.
+    pub fn take_padded_key(&self, trimmed: &[u8]) -> Option<Vec<u8>> {
+        self.input.lock().padded_keys.take_value(trimmed)
     }
 
     /// Returns whether the caller has closed the connection, or its sending side.
@@ -83,25 +104,63 @@ fn get_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
 pub(crate) struct SocketIo {
     socket: Arc<TcpStream>,
     write_timer: Option<Pin<Box<Sleep>>>,
+    pub input: Arc<Mutex<InputState>>,
+    stall_detector: StallDetector,
+    /// No unread byte has arrived earlier.
+    unread_since: Instant,
+    /// Whether the next bytes may have waited behind earlier ones.
+    has_backlog: bool,
 }
 
 impl SocketIo {
-    pub fn new(socket: Arc<TcpStream>) -> Self {
-        Self { socket, write_timer: None }
+    pub fn new(socket: Arc<TcpStream>, stall_detector: StallDetector) -> Self {
+        let now = Instant::now();
+        let input = InputState { received_at: now, padded_keys: PaddedKeys::default() };
+        let input = Arc::new(Mutex::new(input));
+        Self {
+            socket,
+            write_timer: None,
+            input,
+            stall_detector,
+            unread_since: now,
+            has_backlog: false,
+        }
+    }
+
+    fn read_input(&mut self, buffer: &mut ReadBuf) -> io::Result<()> {
+        // It precedes the read, which opens the receive window for newer segments.
+        let now = Instant::now();
+        let age = Duration::from_millis(get_tcp_info(&self.socket)?.tcpi_last_data_recv.into());
+        let received_at = match std::mem::take(&mut self.has_backlog) {
+            true => self.unread_since,
+            false => self.stall_detector.find_stall_start(now - age).unwrap_or(now - age),
+        };
+        let start = buffer.filled().len();
+        self.socket.try_read_buf(buffer)?;
+        self.has_backlog = buffer.remaining() == 0;
+        self.unread_since = if self.has_backlog { received_at } else { now };
+        let mut input = self.input.lock();
+        input.received_at = received_at;
+        input.padded_keys.scan_input(&buffer.filled()[start..]);
+        Ok(())
+    }
+
+    fn has_unread_input(&self) -> bool {
+        matches!(socket2::SockRef::from(&*self.socket).peek(&mut [MaybeUninit::uninit()]), Ok(1))
     }
 }
 
 impl AsyncRead for SocketIo {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         loop {
             ready!(self.socket.poll_read_ready(context))?;
-            match self.socket.try_read_buf(buffer) {
+            match self.read_input(buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result.map(drop)),
+                result => return Poll::Ready(result),
             }
         }
     }
@@ -113,6 +172,8 @@ impl AsyncWrite for SocketIo {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        // Input that precedes the response is a pipelined request.
+        self.has_backlog = self.has_unread_input();
         while self.socket.poll_write_ready(context)?.is_ready() {
             match self.socket.try_write_vectored(slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}

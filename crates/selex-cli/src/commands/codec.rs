@@ -27,7 +27,7 @@ enum Conversion<T> {
     },
 }
 
-/// `{"Ok": VALUE}`, `{"Err": MESSAGE}` or `{"UnresolvedName": MESSAGE}`.
+/// `{"Ok": VALUE}`, `{"Err": MESSAGE}`, `{"UnresolvedName": MESSAGE}` or `{"OutdatedNotation": MESSAGE}`.
 #[derive(Serialize)]
 enum Output<T> {
     #[serde(rename = "Ok")]
@@ -37,6 +37,8 @@ enum Output<T> {
     Err(String),
     /// The operation may be valid, but the cluster directory lacks the key file of a client name.
     UnresolvedName(String),
+    /// An earlier release accepted the line, so a call with an idempotency key may have had an effect.
+    OutdatedNotation(String),
 }
 
 pub fn run_command<A: Api>(cluster: ClusterArgument) -> anyhow::Result<()> {
@@ -54,6 +56,7 @@ fn convert_line<A: Api>(line: &str, directory: &ClusterDirectory) -> Output<A::R
         Ok(Conversion::Decode { payload, reply }) => {
             A::decode_reply(&payload, &reply).map_or_else(Output::Err, Output::Reply)
         }
+        Err(message) if parse_line(line.into()).is_ok() => Output::OutdatedNotation(message),
         Err(message) => Output::Err(message),
     }
 }

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use rustix::process::Signal;
 use selex_client::{Client, ClientOptions};
 use selex_margin::Operation;
-use selex_types::ReplicaId;
+use selex_types::{Digest, IdempotencyKey, ReplicaId, RequestOptions};
 use serde_json::{Value, json};
 
 use crate::common::gateway::Gateway;
@@ -68,14 +68,22 @@ async fn call_after_the_eviction_of_the_session_takes_effect_once() {
     assert_eq!(deposit_collateral(), collateral + 1);
 }
 
+fn encode_deposit(headers: &str, amount: &str) -> String {
+    let body =
+        format!(r#"{{"operation": "adjust_collateral", "portfolio": 0, "amount": {amount}}}"#);
+    format!(
+        "POST /v1/call HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n{headers}\
+         Content-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
 /// Returns the connection, on which `suffix` follows the request.
 fn write_deposit(gateway: &Gateway, headers: &str, suffix: &str) -> TcpStream {
-    let body = json!({"operation": "adjust_collateral", "portfolio": 0, "amount": 1}).to_string();
-    let request = format!(
-        "POST /v1/call HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n{headers}\
-         Content-Length: {}\r\n\r\n{body}{suffix}",
-        body.len()
-    );
+    write_request(gateway, &(encode_deposit(headers, "1") + suffix))
+}
+
+fn write_request(gateway: &Gateway, request: &str) -> TcpStream {
     let mut socket = TcpStream::connect(&gateway.address).unwrap();
     socket.write_all(request.as_bytes()).unwrap();
     socket
@@ -157,4 +165,50 @@ fn request_timeout_shortens_a_poll_for_changes() {
     write!(socket, "GET /v1/changes HTTP/1.1\r\nHost: localhost\r\nRequest-Timeout: 0.1\r\n\r\n")
         .unwrap();
     assert_eq!(read_status(socket), 504);
+}
+
+#[test]
+fn keyed_call_with_a_number_that_release_0_3_accepted_has_an_unknown_outcome() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 600");
+    for (headers, amount, expected) in [
+        ("Idempotency-Key: a\r\n", "19.989999999999998", 504),
+        ("Idempotency-Key: a\r\n", "0.30000000000000004", 400),
+        ("", "19.989999999999998", 400),
+    ] {
+        let socket = write_request(&gateway, &encode_deposit(headers, amount));
+        assert_eq!(read_status(socket), expected, "{headers}{amount}");
+    }
+}
+
+#[test]
+fn later_input_does_not_restart_the_timeout_of_a_request_to_a_paused_gateway() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    let collateral = get_collateral(&gateway);
+    gateway.send_signal(Signal::STOP);
+    sleep(Duration::from_millis(200));
+    let mut waiting = write_deposit(&gateway, "Request-Timeout: 1\r\n", "");
+    sleep(Duration::from_millis(1300));
+    waiting.write_all(b"GET /livez HTTP/1.1\r\n\r\n").unwrap();
+    gateway.send_signal(Signal::CONT);
+    assert_eq!(read_status(waiting), 503);
+    assert_eq!([get_collateral(&gateway), get_collateral(&gateway)], [collateral; 2]);
+}
+
+#[tokio::test]
+async fn padded_header_finds_the_key_that_release_0_3_computed_from_its_text() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let _cluster = workspace.start_cluster();
+    let client = Client::open(&workspace.get_path("cluster"), ClientOptions::default()).unwrap();
+    let key_path = workspace.get_path("cluster/clients/clearing-house-0.key");
+    let key = IdempotencyKey(Digest::of_value("selex idempotency key", &"DEP-17   "));
+    let options = RequestOptions { idempotency_key: Some(key), ..Default::default() };
+    let payload = Operation::AdjustCollateral { portfolio: 0.into(), amount: 1.into() }.encode();
+    client.call_with(&client.load_identity(&key_path).unwrap(), payload, options).await.unwrap();
+    let gateway = Gateway::start(&workspace, "clearing-house-0", "--timeout 60");
+    let collateral = get_collateral(&gateway);
+    assert_eq!(read_status(write_deposit(&gateway, "Idempotency-Key: DEP-17   \r\n", "")), 200);
+    assert_eq!(get_collateral(&gateway), collateral);
 }

@@ -1,0 +1,17 @@
+# callers-4: a padded key that release 0.3 stored applied again through HTTP
+
+**Found by:** A model tester (callers).
+
+**Symptom:** `selex call` of release 0.3 made a deposit with the key `"DEP-17      "`. After the upgrade, its repeat through the gateway applied again.
+
+**Cause:** The stored digest is that of the padded text. The fix of clients-1 derives it from the padding, which hyper removes.
+
+**Fix:** The gateway finds the padding in the connection's input, and gives the key the same alias as the other interfaces do.
+
+**Test:** `padded_header_finds_the_key_that_release_0_3_computed_from_its_text` in margin/cli/tests/cluster/gateway.rs.
+
+**Cost:** The gateway scans its input for line ends.
+
+**Not fixed:** If a library or a proxy removes the padding, nothing in the request determines the stored digest. Trying trailing spaces alone would
+take up to 254 lookups per call. A key also holds only one alias, which a quoted or doubly encoded one needs for itself. Release 0.3 applied
+those repeats twice as well. docs/upgrades.md has the step for the 24 hours in which such keys exist.

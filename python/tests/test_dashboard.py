@@ -64,3 +64,22 @@ def test_page_follows_the_cluster(cluster: Cluster, client: selex.Client, page: 
         page.goto(f"http://127.0.0.1:{port}/")
         expect(page.locator("#events")).to_contain_text("replica 1 was demoted")
         expect(page.locator("#events")).to_contain_text("OUTAGE")
+
+
+def test_page_shows_stale_data_as_unknown(cluster: Cluster, page: Page) -> None:
+    with cluster.start_server("dashboard") as port:
+        url = f"http://127.0.0.1:{port}/"
+        page.goto(url)
+        expect(page.locator("#replicas tr")).to_have_count(4)
+        body = page.evaluate("fetch('overview.json').then((response) => response.json())")
+        body.update(age_s=10, is_stale=True)
+        body["overview"]["status"].update(health={"state": "serving"}, faulty_count=0)
+        body["overview"]["history"] = [
+            {"time_us": time_s * 1_000_000, "requests_per_s": rate}
+            for time_s, rate in [(0, 1), (1, 1), (60, None), (61, 1), (62, 1)]
+        ]
+        page.route(f"{url}overview.json", lambda route: route.fulfill(json=body))
+        expect(page.locator("#throughput-plot")).to_have_attribute("d", "M47 0L48 0M108 0L109 0")
+        expect(page.locator("#summary")).to_have_class("unknown")
+        expect(page.locator("#throughput")).to_have_text("unknown")
+        expect(page.locator("#tolerated")).to_have_text("unknown")

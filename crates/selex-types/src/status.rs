@@ -161,6 +161,10 @@ define_counters! {
         certified_request_count,
         /// Total time from ordering to certification.
         certification_wait_us,
+        /// Certified requests with a normal priority that this replica had pooled.
+        timed_call_count,
+        /// Their total time from the call to certification, including the wait that clients report.
+        call_wait_us,
         /// Receipts that contradicted a certified outcome.
         wrong_receipt_count,
         /// Requests whose first submission was refused, other than for its key.

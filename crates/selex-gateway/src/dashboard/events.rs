@@ -81,8 +81,7 @@ impl EventLog {
         } else if previous.is_some_and(|previous| previous.health != status.health) {
             self.add_event(now.0, status.describe_health());
         }
-        // An outage or a lost connection changes every row, which would only repeat the above.
-        let Some(previous) = previous.filter(|_| status.health.is_serving()) else { return };
+        let Some(previous) = previous else { return };
         for (earlier, later) in previous.replicas.iter().zip(&status.replicas) {
             let replica = later.replica;
             if earlier
@@ -93,9 +92,14 @@ impl EventLog {
             {
                 self.add_event(now.0, format!("replica {replica} has restarted"));
             }
-            let is_change = earlier.state != later.state
-                && (earlier.state.is_faulty() || later.state.is_faulty())
-                && later.state != ReplicaState::Demoted;
+            let is_change = if status.health.is_serving() {
+                earlier.state != later.state
+                    && (earlier.state.is_faulty() || later.state.is_faulty())
+                    && later.state != ReplicaState::Demoted
+            } else {
+                // An outage changes the state of every replica, so only reachability shows its cause.
+                earlier.status.is_some() != later.status.is_some()
+            };
             if is_change {
                 self.add_event(now.0, format!("replica {replica}: {}", later.describe_state()));
             }
@@ -113,7 +117,8 @@ impl EventLog {
 
 #[cfg(test)]
 mod tests {
-    use selex_types::{DemotionEvent, FaultKind, ReplicaId, ReplicaStatus};
+    use selex_client::QueryError;
+    use selex_types::{DemotionEvent, FaultKind, Outage, ReplicaId, ReplicaStatus};
 
     use super::*;
 
@@ -132,6 +137,22 @@ mod tests {
             assert_eq!(log.events.iter().filter(|event| **event == expected).count(), 1);
             log.save(path.clone()).unwrap();
         }
+    }
+
+    #[test]
+    fn events_name_the_unreachable_replicas_of_an_outage() {
+        let serving = ClusterStatus::compare_reports(vec![Ok(ReplicaStatus::default()); 4]);
+        let mut stalled = ReplicaStatus::default();
+        stalled.progress.outage = Some(Outage::NotOrdering);
+        let error = QueryError::Timeout { replica: ReplicaId(2), timeout: Duration::ZERO };
+        let outage =
+            ClusterStatus::compare_reports([vec![Ok(stalled); 2], vec![Err(error); 2]].concat());
+        let mut log = EventLog::default();
+        log.record_changes(Some(&serving), &outage, WallTime(1));
+        log.record_changes(Some(&outage), &outage, WallTime(2));
+        let texts: Vec<_> = log.events.iter().map(|event| event.text.as_str()).collect();
+        let summary = outage.describe_health();
+        assert_eq!(texts, [summary.as_str(), "replica 2: unreachable", "replica 3: unreachable"]);
     }
 
     #[test]

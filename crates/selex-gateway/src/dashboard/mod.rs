@@ -2,6 +2,7 @@
 
 mod events;
 mod overview;
+mod pauses;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -20,6 +21,7 @@ use tokio::time::MissedTickBehavior;
 
 use self::events::EventLog;
 use self::overview::Overview;
+use self::pauses::PauseDetector;
 use crate::access::{Access, check_access};
 use crate::{Server, StartError};
 
@@ -64,9 +66,7 @@ fn serve_file(content_type: &'static str, body: &'static str) -> MethodRouter<Ar
 }
 
 async fn get_overview(State(dashboard): State<Arc<Dashboard>>) -> Response {
-    let overview = dashboard.overview.lock();
-    let age_s = LocalTime::now().duration_since(overview.sampled_at).as_secs_f64();
-    let body = Json(serde_json::json!({ "age_s": age_s, "overview": &*overview }));
+    let body = Json(dashboard.overview.lock().to_json(LocalTime::now()));
     ([(header::CACHE_CONTROL, "no-store")], body).into_response()
 }
 
@@ -74,21 +74,24 @@ async fn sample_cluster(client: Client, dashboard: Weak<Dashboard>, event_path: 
     let mut saved_events = EventLog::default();
     let mut timer = tokio::time::interval(SAMPLE_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut pauses = PauseDetector::new();
     loop {
-        timer.tick().await;
+        pauses.monitor_future(timer.tick()).await;
         // Replicas that respond do so at once, however long the others take.
         let sampled_at = LocalTime::now();
-        let status = client.get_cluster_status(QUERY_TIMEOUT).await;
+        let status = pauses.monitor_future(client.get_cluster_status(QUERY_TIMEOUT)).await;
+        let was_paused = pauses.has_affected_query(sampled_at.to_instant().into());
         let Some(dashboard) = dashboard.upgrade() else { return };
-        dashboard.overview.lock().add_sample(status, sampled_at);
+        dashboard.overview.lock().add_sample(status, sampled_at, was_paused);
         let events = dashboard.overview.lock().events.clone();
         if let Some(event_path) = &event_path
             && events.is_newer_than(&saved_events)
         {
             saved_events = events.clone();
             let path = event_path.clone();
+            let saving = tokio::task::spawn_blocking(move || events.save(path));
             // The page is needed most when something is wrong, so a full disk must not end it.
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || events.save(path)).await {
+            if let Ok(Err(error)) = pauses.monitor_future(saving).await {
                 tracing::warn!(%error, path = %event_path.display(), "cannot save the events");
             }
         }

@@ -1,16 +1,19 @@
 //! Derives the page's figures from consecutive samples. A lying replica can change only its own row.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use selex_client::{ClusterStatus, ReplicaReport};
-use selex_types::{CoordinatorCounters, LocalTime, Stage, WallTime};
+use selex_client::{ClusterStatus, Health, ReplicaReport};
+use selex_types::{CoordinatorCounters, LocalTime, WallTime};
 use serde::Serialize;
 
 use super::events::EventLog;
 
-const HISTORY_LENGTH: usize = 120;
+const HISTORY_DURATION: Duration = Duration::from_secs(120);
+/// An older sample does not describe the present. The age normally stays below 1.8 s.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// A pause of this process fails the queries in progress, and the next ones if the replicas have
-/// closed its connections. So a replica is unreachable only after this many further samples.
+/// closed its connections. At most this many consecutive samples are discarded for that reason.
 const MAX_DISCARDED_SAMPLE_COUNT: u32 = 2;
 
 #[derive(Default, Serialize)]
@@ -22,7 +25,7 @@ pub(super) struct Overview {
     #[serde(skip)]
     discarded_sample_count: u32,
     rows: Vec<Row>,
-    /// One point per sample, oldest first.
+    /// One point per sample and an empty one per gap, oldest first.
     history: VecDeque<Point>,
     #[serde(flatten)]
     pub events: EventLog,
@@ -37,10 +40,15 @@ struct Row {
     repair_bucket_count: u32,
 }
 
-#[derive(Serialize)]
+/// A figure is `None` if it is unknown.
+#[derive(Default, Serialize)]
 struct Point {
+    /// On this process's monotonic clock.
+    time_us: u64,
     requests_per_s: Option<f64>,
     refusals_per_s: Option<f64>,
+    /// Excludes the calls that clients end without sending them.
+    replica_refusals_per_s: Option<f64>,
     /// The median over replicas of their mean time from a request's call to its certification.
     latency_ms: Option<f64>,
     waiting_request_count: Option<u64>,
@@ -60,13 +68,26 @@ impl Overview {
         Self { events, ..Self::default() }
     }
 
-    pub fn add_sample(&mut self, status: ClusterStatus, sampled_at: LocalTime) {
+    /// Returns the body of overview.json at `now`.
+    pub fn to_json(&self, now: LocalTime) -> serde_json::Value {
+        let age = now.duration_since(self.sampled_at);
+        let is_stale = age > MAX_SAMPLE_AGE || self.discarded_sample_count > 0;
+        let mut overview = serde_json::json!(self);
+        if is_stale {
+            overview["summary"] = "UNKNOWN: the dashboard has no current data.".into();
+        }
+        serde_json::json!({ "age_s": age.as_secs_f64(), "is_stale": is_stale, "overview": overview })
+    }
+
+    /// `was_paused` means that a pause of this process may have failed the queries of `status`.
+    pub fn add_sample(&mut self, status: ClusterStatus, sampled_at: LocalTime, was_paused: bool) {
         let previous = self.status.as_ref().map_or(&[][..], |previous| &previous.replicas);
         let is_newly_unreachable = |report: &ReplicaReport| {
             let earlier = previous.get(report.replica.index());
             report.status.is_none() && earlier.is_none_or(|earlier| earlier.status.is_some())
         };
-        if self.discarded_sample_count < MAX_DISCARDED_SAMPLE_COUNT
+        if was_paused
+            && self.discarded_sample_count < MAX_DISCARDED_SAMPLE_COUNT
             && status.replicas.iter().any(is_newly_unreachable)
         {
             self.discarded_sample_count += 1;
@@ -74,8 +95,11 @@ impl Overview {
         }
         self.discarded_sample_count = 0;
         self.events.record_changes(self.status.as_ref(), &status, WallTime::now());
+        let interval = sampled_at.duration_since(self.sampled_at);
+        let is_consecutive = interval <= MAX_SAMPLE_AGE;
         let measure = |report: &ReplicaReport| {
             measure_activity(previous.get(report.replica.index())?, report)
+                .filter(|_| is_consecutive)
         };
         let activities: Vec<_> = status.replicas.iter().map(measure).collect();
         let get_median = |get_value: fn(&Activity) -> Option<f64>| {
@@ -85,15 +109,24 @@ impl Overview {
             (values.len() > 2 * status.max_fault_count).then(|| values[values.len() / 2])
         };
         let ordered_count = get_median(|activity| Some(activity.ordered_count as f64));
-        let interval_s = sampled_at.duration_since(self.sampled_at).as_secs_f64();
-        let get_rate = |get_count| get_median(get_count).map(|count| count / interval_s);
-        if self.history.len() == HISTORY_LENGTH {
-            self.history.pop_front();
+        let get_rate =
+            |get_count| get_median(get_count).map(|count| count / interval.as_secs_f64());
+        if !is_consecutive && self.status.is_some() {
+            self.history.push_back(Point { time_us: sampled_at.0, ..Point::default() });
         }
+        self.history.retain(|point| LocalTime(point.time_us) + HISTORY_DURATION > sampled_at);
+        // Clients queue and end calls themselves after refusals, and without 2f + 1 connections.
+        let reachable_count =
+            status.replicas.iter().filter(|report| report.status.is_some()).count();
+        let is_each_call_sent =
+            status.health == Health::Serving && reachable_count > 2 * status.max_fault_count;
+        let replica_refusals_per_s = get_rate(|activity| Some(activity.refused_count as f64));
         self.history.push_back(Point {
+            time_us: sampled_at.0,
             requests_per_s: get_rate(|activity| Some(activity.certified_count as f64)),
-            refusals_per_s: get_rate(|activity| Some(activity.refused_count as f64)),
-            waiting_request_count: status.waiting_request_count,
+            refusals_per_s: replica_refusals_per_s.filter(|_| is_each_call_sent),
+            replica_refusals_per_s,
+            waiting_request_count: status.waiting_request_count.filter(|_| is_each_call_sent),
             latency_ms: get_median(|activity| activity.latency_ms),
         });
         let create_row = |(report, activity): (&ReplicaReport, &Option<Activity>)| Row {
@@ -125,55 +158,109 @@ fn measure_activity(earlier: &ReplicaReport, later: &ReplicaReport) -> Option<Ac
         get_counter(&later.counters).saturating_sub(get_counter(&earlier.counters))
     };
     let certified_count = get_increase(|counters| counters.certified_request_count);
-    let wait_ms = get_increase(|counters| counters.certification_wait_us) as f64 / 1e3;
-    let get_mean_ms = |stage| {
-        let mean = later
-            .stages
-            .get_histogram(stage)
-            .compute_mean_since(earlier.stages.get_histogram(stage));
-        mean.unwrap_or_default().as_secs_f64() * 1e3
-    };
-    let ordering_ms =
-        get_mean_ms(Stage::Client) + get_mean_ms(Stage::Pool) + get_mean_ms(Stage::Agreement);
+    let timed_call_count = get_increase(|counters| counters.timed_call_count);
+    let wait_ms = get_increase(|counters| counters.call_wait_us) as f64 / 1e3;
     (earlier.started_at == later.started_at).then(|| Activity {
         ordered_count: get_increase(|counters| counters.ordered_request_count),
         certified_count,
         refused_count: get_increase(|counters| counters.refused_request_count),
         execution_count: get_increase(|counters| counters.execution_count),
-        latency_ms: (certified_count > 0).then(|| ordering_ms + wait_ms / certified_count as f64),
+        latency_ms: (timed_call_count > 0).then(|| wait_ms / timed_call_count as f64),
     })
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use selex_client::QueryError;
-    use selex_types::{ReplicaId, ReplicaStatus};
+    use selex_types::{Outage, ReplicaId, ReplicaStatus};
 
     use super::*;
 
     fn create_sample(counts: [u64; 4]) -> ClusterStatus {
         let create_status = |count: u64| {
             let mut status = ReplicaStatus::default();
-            if count > 0 {
-                status.stages.record_duration(Stage::Client, Duration::from_secs(15));
-                status.stages.record_duration(Stage::Pool, Duration::from_secs(5));
-            }
             let counters = &mut status.counters;
             (counters.ordered_request_count, counters.execution_count) = (count, count / 2);
-            (counters.certified_request_count, counters.certification_wait_us) =
-                (count, count * count);
+            (counters.certified_request_count, counters.timed_call_count) = (count, count);
+            counters.call_wait_us = count * (20_000_000 + count);
             Ok(status)
         };
         ClusterStatus::compare_reports(counts.map(create_status).into())
     }
 
+    fn create_failed_sample() -> ClusterStatus {
+        let error = QueryError::Timeout { replica: ReplicaId(0), timeout: Duration::ZERO };
+        ClusterStatus::compare_reports(vec![Err(error); 4])
+    }
+
+    #[test]
+    fn one_failed_sample_without_a_pause_is_an_event() {
+        let mut overview = Overview::default();
+        overview.add_sample(create_sample([0; 4]), LocalTime(0), false);
+        overview.add_sample(create_failed_sample(), LocalTime(1_000_000), false);
+        let events = serde_json::to_string(&overview.events).unwrap();
+        assert!(overview.summary.starts_with("UNKNOWN") && events.contains("UNKNOWN"), "{events}");
+    }
+
+    #[test]
+    fn summary_is_unknown_after_an_old_or_discarded_sample() {
+        let is_unknown = |overview: &Overview, time_s: u64| {
+            let body = overview.to_json(LocalTime(time_s * 1_000_000));
+            let is_unknown = body["overview"]["summary"].as_str().unwrap().starts_with("UNKNOWN");
+            assert_eq!(body["is_stale"], is_unknown);
+            is_unknown
+        };
+        let mut overview = Overview::default();
+        overview.add_sample(create_sample([0; 4]), LocalTime(0), false);
+        assert_eq!([2, 4].map(|time_s| is_unknown(&overview, time_s)), [false, true]);
+        overview.add_sample(create_failed_sample(), LocalTime(1_000_000), true);
+        assert!(is_unknown(&overview, 2));
+        overview.add_sample(create_sample([0; 4]), LocalTime(2_000_000), true);
+        assert!(!is_unknown(&overview, 2));
+    }
+
+    #[test]
+    fn history_has_the_times_and_gaps_of_the_last_two_minutes() {
+        let mut overview = Overview::default();
+        for time_s in [0, 1, 2, 121, 122] {
+            let sample = create_sample([time_s * 10; 4]);
+            overview.add_sample(sample, LocalTime(time_s * 1_000_000), false);
+            if time_s == 121 {
+                assert_eq!(overview.history[0].time_us, 2_000_000);
+            }
+        }
+        let figures: Vec<_> = (overview.history.iter())
+            .map(|point| (point.requests_per_s, point.waiting_request_count))
+            .collect();
+        assert_eq!(figures, [(None, None), (None, Some(0)), (Some(10.0), Some(0))]);
+    }
+
+    #[test]
+    fn waiting_and_refused_counts_are_unknown_while_clients_may_queue_calls() {
+        for (is_overloaded, outage, is_known) in
+            [(false, None, true), (true, None, false), (false, Some(Outage::NotOrdering), false)]
+        {
+            let mut report = ReplicaStatus::default();
+            (report.progress.is_overloaded, report.progress.outage) = (is_overloaded, outage);
+            let sample = ClusterStatus::compare_reports(vec![Ok(report); 4]);
+            let mut overview = Overview::default();
+            overview.add_sample(sample.clone(), LocalTime(0), false);
+            overview.add_sample(sample, LocalTime(1_000_000), false);
+            let point = overview.history.back().unwrap();
+            assert_eq!(point.waiting_request_count, is_known.then_some(0));
+            assert_eq!(point.refusals_per_s, is_known.then_some(0.0));
+        }
+    }
+
     #[test]
     fn faulty_replica_changes_only_its_own_row() {
         let mut overview = Overview::default();
-        overview.add_sample(create_sample([0; 4]), LocalTime(1_000_000));
-        overview.add_sample(create_sample([1000, 1000, 1000, 1 << 30]), LocalTime(3_000_000));
+        overview.add_sample(create_sample([0; 4]), LocalTime(1_000_000), false);
+        overview.add_sample(
+            create_sample([1000, 1000, 1000, 1 << 30]),
+            LocalTime(3_000_000),
+            false,
+        );
         let point = overview.history.back().unwrap();
         assert_eq!((point.requests_per_s, point.latency_ms), (Some(500.0), Some(20_001.0)));
         let shares: Vec<_> = overview.rows.iter().filter_map(|row| row.executed_share).collect();
@@ -182,14 +269,12 @@ mod tests {
 
     #[test]
     fn queries_that_a_pause_has_failed_are_no_outage() {
-        let error = QueryError::Timeout { replica: ReplicaId(0), timeout: Duration::ZERO };
-        let failed_sample = ClusterStatus::compare_reports(vec![Err(error); 4]);
         for (failure_count, is_recorded) in [(2, false), (3, true)] {
             let mut overview = Overview::default();
             for _ in 0..2 {
-                overview.add_sample(create_sample([0; 4]), LocalTime(0));
+                overview.add_sample(create_sample([0; 4]), LocalTime(0), true);
                 for _ in 0..failure_count {
-                    overview.add_sample(failed_sample.clone(), LocalTime(0));
+                    overview.add_sample(create_failed_sample(), LocalTime(0), true);
                 }
             }
             let events = serde_json::to_string(&overview.events).unwrap();

@@ -4,7 +4,7 @@
 const REFRESH_INTERVAL_MS = 1000;
 const PLOT_WIDTH = 119;
 const PLOT_HEIGHT = 40;
-const MAX_DATA_AGE_S = 5;
+const MAX_RESPONSE_TIME_MS = 2000;
 const STATE_CLASSES = { healthy: "good", unreachable: "bad", diverged: "bad", stalled: "bad" };
 
 function formatNumber(value, digitCount = 0, unit = "") {
@@ -22,11 +22,13 @@ function roundUpScale(value) {
   return [1, 2, 5, 10].map((factor) => factor * power).find((scale) => scale >= value);
 }
 
-function drawPlot(id, values, unit = "") {
-  const maximum = roundUpScale(Math.max(...values));
+// Plots `key` of each of `points`, at one unit of width per second of `ageS`.
+function drawPlot(id, points, key, unit = "") {
+  const values = points.map((point) => point[key]);
+  const maximum = roundUpScale(Math.max(0, ...values));
   setText(`${id}-scale`, formatNumber(maximum, 0, unit));
   const commands = values.map((value, index) => {
-    const x = PLOT_WIDTH - (values.length - 1 - index);
+    const x = PLOT_WIDTH - points[index].ageS;
     const command = values[index - 1] == null ? "M" : "L";
     return value == null ? "" : `${command}${x} ${PLOT_HEIGHT * (1 - value / maximum)}`;
   });
@@ -81,23 +83,33 @@ function formatSeconds(milliseconds) {
   return formatNumber(milliseconds == null ? null : milliseconds / 1000, 1, " s");
 }
 
-function showOverview({ status, summary, rows, history, events }) {
-  const [className, point] = [classifyHealth(status), history.at(-1)];
-  const isKnown = status.tolerated_fault_count != null;
+// Returns a note with `lowerBound`, if `value` is unknown and `lowerBound` is positive.
+function formatLowerBound(value, lowerBound, unit) {
+  return value == null && lowerBound > 0 ? `, at least ${formatNumber(lowerBound, 0, unit)}` : "";
+}
+
+function showOverview({ status, summary, rows, history, events }, ageS, isStale) {
+  const [className, point] = isStale ? ["unknown", {}] : [classifyHealth(status), history.at(-1)];
+  const isKnown = !isStale && status.tolerated_fault_count != null;
   setText("summary", summary, className);
   setText("tolerated", isKnown ? `${status.tolerated_fault_count} of ${status.max_fault_count}` : "unknown");
   setText("faulty", isKnown ? `${status.faulty_count} faulty, membership epoch ${status.epoch}` : "");
   setText("checkpoint-age", formatSeconds(status.checkpoint_age_ms));
   setText("checkpoint", status.stable_sequence == null ? "" : `stable up to sequence ${formatNumber(status.stable_sequence)}`);
   setText("throughput", formatNumber(point.requests_per_s));
-  setText("throughput-note", `refused: ${formatNumber(point.refusals_per_s, 0, "/s")}`);
+  const refusalBound = formatLowerBound(point.refusals_per_s, point.replica_refusals_per_s, "/s");
+  setText("throughput-note", `refused: ${formatNumber(point.refusals_per_s, 0, "/s")}${refusalBound}`);
   setText("latency", point.requests_per_s === 0 ? "–" : formatNumber(point.latency_ms, 1, " ms"));
   setText("latency-note", "with retries, without the round trip");
   setText("backlog", formatNumber(point.waiting_request_count));
-  setText("backlog-note", `oldest ordered: ${formatSeconds(status.oldest_request_age_ms)}`);
-  drawPlot("throughput", history.map((point) => point.requests_per_s));
-  drawPlot("latency", history.map((point) => point.latency_ms), " ms");
-  drawPlot("backlog", history.map((point) => point.waiting_request_count));
+  const backlogBound = formatLowerBound(point.waiting_request_count, status.waiting_request_count, " waiting");
+  setText("backlog-note", isStale ? "" : `oldest ordered: ${formatSeconds(status.oldest_request_age_ms)}${backlogBound}`);
+  const points = history
+    .map((point) => ({ ...point, ageS: ageS + (history.at(-1).time_us - point.time_us) / 1e6 }))
+    .filter((point) => point.ageS <= PLOT_WIDTH);
+  drawPlot("throughput", points, "requests_per_s");
+  drawPlot("latency", points, "latency_ms", " ms");
+  drawPlot("backlog", points, "waiting_request_count");
   const tableRows = status.replicas.map((report, index) => createRow(report, rows[index]));
   document.getElementById("replicas").replaceChildren(...tableRows);
   document.getElementById("events").replaceChildren(...events.toReversed().map(createEventItem));
@@ -105,20 +117,31 @@ function showOverview({ status, summary, rows, history, events }) {
 
 let sampledAt = null;
 
+function showAge() {
+  setText("age", `age of this data: ${formatSeconds(sampledAt == null ? null : performance.now() - sampledAt)}`);
+}
+
+function showFailure(cause) {
+  setText("summary", `UNKNOWN: the dashboard process does not respond: ${cause}`, "unknown");
+  document.body.className = "stale";
+  showAge();
+}
+
 async function refreshPage() {
+  const timer = setTimeout(showFailure, MAX_RESPONSE_TIME_MS, `no data within ${formatSeconds(MAX_RESPONSE_TIME_MS)}`);
   try {
     const signal = AbortSignal.timeout(5 * REFRESH_INTERVAL_MS);
-    const { overview, age_s: age } = await (await fetch("overview.json", { signal })).json();
+    const { overview, age_s: age, is_stale: isStale } = await (await fetch("overview.json", { signal })).json();
     if (overview.status) {
       sampledAt = performance.now() - 1000 * age;
-      showOverview(overview);
+      showOverview(overview, age, isStale);
+      document.body.className = isStale ? "stale" : "";
     }
+    showAge();
   } catch (error) {
-    setText("summary", `UNKNOWN: the dashboard process does not respond: ${error.message}`, "unknown");
+    showFailure(error.message);
   }
-  const ageMs = sampledAt == null ? null : performance.now() - sampledAt;
-  setText("age", `age of this data: ${formatSeconds(ageMs)}`);
-  document.body.className = ageMs > 1000 * MAX_DATA_AGE_S ? "stale" : "";
+  clearTimeout(timer);
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 

@@ -11,7 +11,7 @@ use selex_types::{
     StartNonce,
 };
 
-use super::admission::Subscribers;
+use super::admission::PendingCall;
 use super::history::ChangeQuery;
 use super::state::{Cut, OrderedRequest, Prediction};
 use super::{AgreementCommand, ConnectionId, PlannedRequest, Requester};
@@ -52,7 +52,7 @@ pub(crate) struct AppliedBlock {
     /// These two are the state after the block.
     pub position: Position,
     pub control: ControlState,
-    pub requests: Vec<(Arc<PlannedRequest>, OrderedRequest, Subscribers)>,
+    pub requests: Vec<(Arc<PlannedRequest>, OrderedRequest, PendingCall)>,
     pub start_nonces: Vec<StartNonce>,
     pub abort_votes: Vec<Signed<AbortVote>>,
     pub cut: Option<Cut>,

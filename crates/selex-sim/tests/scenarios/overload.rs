@@ -358,3 +358,22 @@ fn statistics_cover_the_whole_wait_and_count_a_refused_request_once() {
         "{actual_count} of {refusing_count}"
     );
 }
+
+#[test]
+fn every_replica_that_pooled_a_call_counts_its_wait_across_an_outage() {
+    let mut cluster = start_loaded_cluster();
+    cluster.run_for(SECOND);
+    let paused_replicas = [ReplicaId(2), ReplicaId(3)];
+    paused_replicas.into_iter().for_each(|replica| cluster.pause_replica(replica));
+    let load = Load { timeout: 60 * SECOND, ..Load::new(20) };
+    let [handles, _] = offer_load(&mut cluster, &load, 6 * SECOND, |_| vec![]);
+    paused_replicas.into_iter().for_each(|replica| cluster.resume_replica(replica));
+    cluster.wait_for_all_answers();
+    let waits = handles.iter().map(|&handle| cluster.get_submission(handle).get_latency().unwrap());
+    let expected_us = (waits.sum::<Duration>() / handles.len() as u32).as_micros() as f64;
+    for replica in [ReplicaId(0), ReplicaId(1)] {
+        let counters = cluster.get_status(replica).counters;
+        let actual_us = counters.call_wait_us as f64 / counters.timed_call_count as f64;
+        assert!((0.9..1.1).contains(&(actual_us / expected_us)), "{actual_us} of {expected_us}");
+    }
+}

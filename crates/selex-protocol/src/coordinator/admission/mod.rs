@@ -109,7 +109,7 @@ impl Admission {
         block: &PlannedBlock,
         request: &PlannedRequest,
         ordered: &OrderedRequest,
-    ) -> Subscribers {
+    ) -> PendingCall {
         self.backlog.apply_oldest(ordered.decision.is_ok().then_some(ordered.sequence));
         if !session::is_reply_retained(&context.state.control.rules.sessions, request) {
             let read = (ordered.sequence, ordered.result_slot.clone());
@@ -130,21 +130,23 @@ impl Admission {
                 None => self.costs.estimate_time_ns(request),
             };
         }
-        let Some(pooled) = pooled else { return Subscribers::default() };
+        let Some(pooled) = pooled else { return PendingCall::default() };
         let received_at = pooled.request.received_at.unwrap_or(pooled.arrived_at);
+        let client_wait = Duration::from_millis(pooled.request.call_progress.wait_ms.into());
+        // A low priority waits by design, and long waits mean overload.
+        let is_timed = pooled.demand.class != fairness::Class::Low;
         // Only the proposer has both ends of these stages on one clock.
         if let Some(proposed_at) = block.proposed_at {
-            // A low priority waits by design, and long waits in these stages mean overload.
-            if pooled.demand.class != fairness::Class::Low {
-                let wait_ms = pooled.request.call_progress.wait_ms;
-                outbox.stages.record_duration(Stage::Client, Duration::from_millis(wait_ms.into()));
+            if is_timed {
+                outbox.stages.record_duration(Stage::Client, client_wait);
                 outbox.stages.record_duration(Stage::Pool, proposed_at.duration_since(received_at));
             }
             outbox
                 .stages
                 .record_duration(Stage::Agreement, context.now.duration_since(proposed_at));
         }
-        pooled.subscribers
+        let ordering_wait = is_timed.then(|| client_wait + context.now.duration_since(received_at));
+        PendingCall { subscribers: pooled.subscribers, ordering_wait }
     }
 
     pub fn record_progress(&mut self, context: &Context, progress: &Progress) {
@@ -175,3 +177,11 @@ impl Admission {
 
 #[cfg(test)]
 mod tests;
+
+/// What the pool knew of an ordered request's call.
+#[derive(Default)]
+pub(crate) struct PendingCall {
+    pub subscribers: Subscribers,
+    /// The time from the call to its ordering. `None` if it was not pooled, or has a low priority.
+    pub ordering_wait: Option<Duration>,
+}

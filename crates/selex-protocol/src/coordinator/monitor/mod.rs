@@ -45,6 +45,7 @@ pub(super) struct ProgressMonitor {
     finished_count: u64,
     refused_count: u64,
     pool_waits: DurationHistogram,
+    client_waits: DurationHistogram,
     demotion_events: VecDeque<DemotionEvent>,
     /// This replica's epoch when it last logged an unconfirmed one.
     logged_epoch: Option<u64>,
@@ -62,6 +63,7 @@ impl ProgressMonitor {
             finished_count: 0,
             refused_count: 0,
             pool_waits: DurationHistogram::default(),
+            client_waits: DurationHistogram::default(),
             demotion_events: VecDeque::new(),
             logged_epoch: None,
         }
@@ -125,12 +127,18 @@ impl ProgressMonitor {
         let is_waiting_long = pool_waits.compute_mean_since(&self.pool_waits) > Some(OVERLOAD_WAIT);
         let is_refusing = (is_saturated || is_admission_closed)
             && counters.refused_request_count > self.refused_count;
-        if context.is_ready() && (is_waiting_long || is_refusing) {
+        // Refused clients queue their excess, so that pool waits and refusals end while the overload
+        // lasts. Their waits are unverified, and can therefore extend an overload but not start one.
+        let client_waits = outbox.stages.get_histogram(Stage::Client);
+        let is_queued_in_clients = context.now < self.overloaded_until
+            && client_waits.compute_mean_since(&self.client_waits) > Some(OVERLOAD_WAIT);
+        if context.is_ready() && (is_waiting_long || is_refusing || is_queued_in_clients) {
             self.overloaded_until = context.now + STATUS_PERIOD;
         }
         self.finished_count = finished_count;
         self.refused_count = counters.refused_request_count;
         self.pool_waits = *pool_waits;
+        self.client_waits = *client_waits;
     }
 
     /// Leaves [`Progress::voters`] and [`Progress::clock_difference_s`] to the driver, which has
@@ -247,6 +255,26 @@ mod tests {
             monitor.find_outage(&context) == Some(Outage::NotOrdering)
         };
         assert_eq!([1900, 1000, 1100].map(is_outage_after), [false, false, true]);
+    }
+
+    #[test]
+    fn client_waits_extend_an_overload_but_do_not_start_one() {
+        let mut context = Context { is_voting: true, is_caught_up: true, ..create_context(1) };
+        let (mut monitor, mut outbox) =
+            (ProgressMonitor::new(&context), Outbox::new(context.get_peer_ids()));
+        let log = RequestLog::new(context.state.position.sequence, context.quorums.replica_count);
+        let mut is_overloaded_after = |stage, wait| {
+            for _ in 0..2 * STATUS_PERIOD.as_secs() {
+                context.now = context.now + Duration::from_secs(1);
+                outbox.stages.record_duration(stage, wait);
+                monitor.handle_tick(&context, &outbox, &log, 0, false);
+            }
+            monitor.get_progress(&context, &log, &ScrubStatus::default()).is_overloaded
+        };
+        assert!(!is_overloaded_after(Stage::Client, 10 * OVERLOAD_WAIT));
+        assert!(is_overloaded_after(Stage::Pool, 10 * OVERLOAD_WAIT));
+        assert!(is_overloaded_after(Stage::Client, 10 * OVERLOAD_WAIT));
+        assert!(!is_overloaded_after(Stage::Client, OVERLOAD_WAIT / 10));
     }
 
     #[test]

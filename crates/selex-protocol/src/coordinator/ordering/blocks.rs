@@ -6,7 +6,7 @@ use bytes::Bytes;
 use selex_types::{Block, ClientTable, Membership, Now, ReplicaSet, Snapshot, Timestamp};
 
 use super::{BlockVerdict, OrderingAction, OrderingHalf, Speculator};
-use crate::coordinator::admission::{PlannedBlock, Subscribers};
+use crate::coordinator::admission::{PendingCall, PlannedBlock};
 use crate::coordinator::exchange::{AppliedBlock, OrderingEvent};
 use crate::coordinator::monitor::OUTAGE_THRESHOLD;
 use crate::coordinator::prefetching::GROUP_LENGTH;
@@ -148,7 +148,7 @@ impl OrderingHalf {
     fn apply_requests(
         &mut self,
         block: &PlannedBlock,
-    ) -> Vec<(Arc<PlannedRequest>, OrderedRequest, Subscribers)> {
+    ) -> Vec<(Arc<PlannedRequest>, OrderedRequest, PendingCall)> {
         let Self { context, outbox, admission, .. } = self;
         let mut requests = Vec::with_capacity(block.requests.len());
         for group in block.requests.chunks(GROUP_LENGTH) {
@@ -156,9 +156,9 @@ impl OrderingHalf {
             for mut request in group.iter().cloned() {
                 match context.state.apply_request(admission.get_service(), &mut request) {
                     Ok(ordered) => {
-                        let subscribers = admission
+                        let call = admission
                             .handle_ordered_request(context, outbox, block, &request, &ordered);
-                        requests.push((request, ordered, subscribers));
+                        requests.push((request, ordered, call));
                     }
                     Err(disposition) => {
                         admission.handle_skipped_request(outbox, &request, &disposition)

@@ -92,9 +92,9 @@ impl TrackingHalf {
                 });
                 tracker.prefetch_tasks(context, requests)
             },
-            |tracker, (request, ordered, subscribers)| {
+            |tracker, (request, ordered, call)| {
                 traffic.record_request(context, &request, &ordered.result_slot);
-                tracker.store_request(context, outbox, request, ordered, subscribers, block.is_late)
+                tracker.store_request(context, outbox, request, ordered, call, block.is_late)
             },
         );
         tracker.apply_abort_votes(context, outbox, &block.abort_votes);

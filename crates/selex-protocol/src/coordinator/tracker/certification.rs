@@ -226,6 +226,10 @@ impl RequestTracker {
         }
         outbox.counters.certified_request_count += 1;
         outbox.counters.certification_wait_us += wait.as_micros() as u64;
+        if let Some(ordering_wait) = stored.timing.ordering_wait {
+            outbox.counters.timed_call_count += 1;
+            outbox.counters.call_wait_us += (ordering_wait + wait).as_micros() as u64;
+        }
         if matches!(stored.execution, Execution::Running(_, Purpose::Substitute | Purpose::Hedge)) {
             self.cancel_execution(context, outbox, sequence);
         }

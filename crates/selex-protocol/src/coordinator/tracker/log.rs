@@ -73,6 +73,8 @@ pub(super) struct Timing {
     /// Its tasks yield to others. So a late receipt needs no hedge and says nothing of its executor,
     /// until it is overdue.
     pub has_low_priority: bool,
+    /// The time from the call to `ordered_at`, if this replica has measured it.
+    pub ordering_wait: Option<Duration>,
     pub ordered_at: LocalTime,
     pub dispatched_at: LocalTime,
     /// When this replica had its own outcome.

@@ -9,7 +9,7 @@ use super::RequestTracker;
 use super::aborts::AbortRule;
 use super::log::{Execution, Purpose, StoredRequest, Timing};
 use super::tally::Tally;
-use crate::coordinator::admission::{PlannedRequest, Subscribers};
+use crate::coordinator::admission::{PendingCall, PlannedRequest};
 use crate::coordinator::state::{Assignment, OrderedRequest};
 use crate::coordinator::{Context, Outbox};
 
@@ -20,7 +20,7 @@ impl RequestTracker {
         outbox: &mut Outbox,
         request: Arc<PlannedRequest>,
         ordered: OrderedRequest,
-        subscribers: Subscribers,
+        call: PendingCall,
         is_late: bool,
     ) {
         let OrderedRequest { sequence, caller, logic_version, running_time, result_slot, decision } =
@@ -62,12 +62,13 @@ impl RequestTracker {
             result_slot,
             tally,
             execution: Execution::NotStarted,
-            subscribers,
+            subscribers: call.subscribers,
             waiting_workers: Vec::new(),
             waiting_peers: ReplicaSet::EMPTY,
             timing: Timing {
                 is_late,
                 has_low_priority,
+                ordering_wait: call.ordering_wait,
                 ordered_at: context.now,
                 queue_time,
                 expected,

@@ -134,6 +134,10 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "Values are in rupees",
         "Book (in CZK)",
         "Currency: HUF",
+        "All amounts shown in CZK",
+        "All data in RMB",
+        "Balances as of 8 January 2027, in ILS",
+        "Collateral (THB)",
     ] {
         assert_error(import_title(title, " (USD)"), "may state the currency");
     }
@@ -143,6 +147,7 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "Amounts in USD ($)",
         "Amounts in U.S. dollars (US$)",
         "All times in UTC",
+        "POSITIONS IN ALL ACCOUNTS",
         "Open positions in CME futures",
         "Currency futures, page 1 of 10",
         "J. K. Smith, 4:00 p.m.",

@@ -225,7 +225,8 @@ pub(crate) struct StoredMarket {
     pub marks: Vec<i64>,
     pub details: Vec<Details>,
     pub saved_values: SavedValues,
-    /// Each instrument's value at the start of the latest settlement. It replaces `saved_values`.
+    /// Each instrument's value at the start of the latest settlement, or at its later listing. Unless
+    /// it is empty, it has the length of `quotes`, and `saved_values` is empty.
     pub snapshot: Vec<i64>,
     /// Those of the retained settlements before the latest, newest first.
     pub earlier_price_versions: Vec<u64>,
@@ -266,6 +267,9 @@ impl StoredMarket {
             self.details.push(Details::new(&instrument.name, instrument.multiplier.normalize()));
         }
         self.quotes.push(quote);
+        if !self.snapshot.is_empty() {
+            self.snapshot.push(quote.value);
+        }
         Ok(())
     }
 

@@ -20,4 +20,5 @@ mod requests;
 mod reservation_limits;
 mod reservations;
 mod settlement;
+mod settlement_model;
 mod trade_tables;

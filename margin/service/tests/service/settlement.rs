@@ -243,3 +243,23 @@ fn price_update_after_a_start_writes_only_the_header_and_its_quote() {
     assert_eq!(current.len(), previous.len());
     assert_eq!(report_settlement(&mut fixture, 1, 1)["amount"], 50);
 }
+
+#[test]
+fn instruments_listed_after_the_start_take_prices_and_change_no_amount() {
+    // With 3, as many instruments are new as the snapshot had.
+    for listed_count in [3, 1] {
+        let mut fixture = create_book();
+        start_settlement(&mut fixture);
+        let prices = (3..3 + listed_count).map(|instrument| {
+            let listing = json!({
+                "instrument": instrument, "type": "future", "price": 100, "multiplier": 1,
+                "risk_class": "A"
+            });
+            fixture.call(HOUSE, "list_instrument", listing);
+            json!({"instrument": instrument, "price": 101})
+        });
+        let update = json!({"prices": prices.collect::<Value>()});
+        assert_eq!(fixture.call(PUBLISHER, "update_prices", update)["status"], "applied");
+        assert_eq!(report_amounts(&mut fixture, 1), [50, 0, -50]);
+    }
+}

@@ -18,6 +18,16 @@ const AMOUNT_WORDS: [&str; 11] = [
     "amount", "value", "figure", "number", "price", "balance", "collateral", "expressed", "stated",
     "denominated", "reported",
 ];
+/// The codes of ISO 4217, and the customary `NIS`, `NTD` and `RMB`.
+const CURRENCY_CODES: &str = "\
+    AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BOV BRL BSD BTN \
+    BWP BYN BZD CAD CDF CHE CHF CHW CLF CLP CNY COP COU CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP \
+    ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR \
+    ISK JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD \
+    MMK MNT MOP MRU MUR MVR MWK MXN MXV MYR MZN NAD NGN NIO NIS NOK NPR NTD NZD OMR PAB PEN PGK \
+    PHP PKR PLN PYG QAR RMB RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SLL SOS SRD SSP STN \
+    SVC SYP SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD USN UYI UYU UYW UZS VED VES VND \
+    VUV WST XAF XAG XAU XBA XBB XBC XBD XCD XCG XDR XOF XPD XPF XPT XSU XUA YER ZAR ZMW ZWG ZWL";
 const CURRENCY_WORDS: [(&str, &str); 6] = [
     ("dollar", "$"),
     ("euro", "EUR"),
@@ -89,8 +99,12 @@ pub(super) fn list_currencies(title: &str) -> Vec<String> {
         if is_form_of(token, "dollar") && !["", "in"].contains(&&previous[..]) {
             return Some(tokens[index - 1..=index].join(" "));
         }
+        // `ALL` before another word is an adjective.
+        let is_code = CURRENCY_CODES.split(' ').any(|code| code == token)
+            && (previous == "in" && (token != "ALL" || index + 1 == tokens.len())
+                || title.contains(&format!("({token})")));
         parse_currency(token)
-            .or((is_unit_statement || token.ends_with('$')).then_some(token))
+            .or((is_unit_statement || is_code || token.ends_with('$')).then_some(token))
             .map(str::to_owned)
     };
     tokens.iter().enumerate().filter_map(find_currency).collect()

@@ -7,7 +7,7 @@ use selex_service::limits::{
     IDEMPOTENCY_KEY_RETENTION, MAX_KEYED_REPLY_BYTES, PAGE_BYTES, TABLE_NODE_BYTES,
 };
 use selex_service::*;
-use selex_types::{Failure, IdempotencyKey, RequestResult};
+use selex_types::{Failure, IdempotencyKey, RequestResult, Rules};
 
 /// Appends the payload to one object and returns the new length, but fails for the payload `fail`.
 struct AppendService {
@@ -439,4 +439,71 @@ fn repeat_of_revision_1_has_no_effect_although_the_stop_for_the_upgrade_expired_
     assert_eq!(server.call(create_key(1), b"a"), Err(expected));
     assert_eq!(server.count_appended_bytes(), 1);
     server.call(create_key(1), b"b").unwrap();
+}
+
+/// Shows the open part of journal/K14-notation-after-upgrade.md.
+#[test]
+#[should_panic(expected = "the repeat got Err(IdempotencyKeyUnresolved")]
+fn key_of_revision_1_gets_its_first_reply_in_another_notation() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.context.revision = Revision::R1;
+    server.call(create_key(1), b"A").unwrap();
+    server.context.revision = Revision::CURRENT;
+    let result = server.call(create_key(1), b"a");
+    assert!(matches!(result, Err(Failure::Repeated { .. })), "the repeat got {result:?}");
+}
+
+/// Sends the payload `A` under revision 1, and `repeated_payload` with the same key after a restore
+/// and a stop of 48 hours. Shows the open part of journal/operator-16-upgrade-without-sessions.md.
+fn check_repeat_after_upgrade_without_sessions(object: ObjectId, repeated_payload: &[u8]) {
+    let mut server = Server::new(object, 1);
+    let rules = Rules { revision: Revision::R1, ..Rules::UNVERSIONED };
+    server.context.revision = rules.revision;
+    server.call(create_key(1), b"A").unwrap();
+    let block_time = server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;
+    server.context.revision = Revision::CURRENT;
+    server.context.running_time = rules.compute_upgraded_running_time([].iter(), block_time);
+    drop(server.call(create_key(1), repeated_payload));
+    assert_eq!(server.count_appended_bytes(), 1, "the repeat was applied");
+}
+
+#[test]
+#[should_panic(expected = "the repeat was applied")]
+fn shared_write_applies_once_across_an_upgrade_without_sessions() {
+    check_repeat_after_upgrade_without_sessions(ObjectId::shared(1), b"A");
+}
+
+#[test]
+#[should_panic(expected = "the repeat was applied")]
+fn write_in_two_notations_applies_once_across_an_upgrade_without_sessions() {
+    check_repeat_after_upgrade_without_sessions(ObjectId(1), b"a");
+}
+
+/// Shows the open part of journal/K28-keys-in-another-firms-table.md.
+#[test]
+#[should_panic(expected = "expired keys keep their space")]
+fn space_of_expired_keys_is_reused_by_keys_of_other_nodes() {
+    let mut table_keys = BTreeMap::<ObjectId, Vec<Digest>>::new();
+    for key in (0..100_000).map(create_key) {
+        let Server { service, context, .. } = Server::new(ObjectId(1), 1);
+        let mut plan = plan_request(&service, b"fail").unwrap();
+        add_key_tables(&mut plan, context.caller.client, IdempotencyKey(key), context.revision)
+            .unwrap();
+        let node = plan.iter_writes().find(|id| id.is_key_index_node()).unwrap();
+        table_keys.entry(node.get_root_node()).or_default().push(key);
+    }
+    // Each of 16 rounds uses the keys of one table of the index, after all earlier keys have expired.
+    let measure_state_bytes = |table_count| {
+        let mut server = Server::new(ObjectId(1), 1);
+        for keys in table_keys.values().take(table_count).cycle().take(16) {
+            for &key in keys {
+                assert!(matches!(server.call(key, b"fail"), Err(Failure::Service(_))));
+            }
+            server.context.running_time =
+                server.context.running_time + 2 * IDEMPOTENCY_KEY_RETENTION;
+        }
+        server.objects.values().map(Object::len).sum::<usize>()
+    };
+    let [expected, actual] = [1, 16].map(measure_state_bytes);
+    assert!(actual < 4 * expected, "expired keys keep their space: {actual} bytes, not {expected}");
 }

@@ -33,6 +33,8 @@ pub enum Damage {
     Unreadable,
     /// A read succeeds and returns other bytes.
     WrongBytes,
+    /// Every read fails with an I/O error, so the store keeps the version.
+    BadSector,
 }
 
 /// What happens to an outdated copy. Its replica does not count as faulty.

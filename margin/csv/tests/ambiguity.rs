@@ -278,3 +278,11 @@ fn last_name_needs_no_line_break_unless_it_starts_a_longer_one() {
     assert_eq!(import_last_name("79").unwrap().portfolios["79"].lots.len(), 1);
     assert_error(import_last_name("7"), "may be cut short");
 }
+
+/// Shows the open part of journal/K8-truncated-book.md.
+#[test]
+#[should_panic(expected = "the truncated file was imported")]
+fn file_that_is_truncated_between_rows_is_refused() {
+    let truncated = common::POSITIONS.strip_suffix("7,0,1200\n").unwrap();
+    assert!(import_file("positions.csv", truncated).is_err(), "the truncated file was imported");
+}

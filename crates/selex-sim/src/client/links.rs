@@ -18,6 +18,7 @@ use crate::Cluster;
 use crate::cluster::Event;
 use crate::genesis::{CLUSTER, create_client_key};
 use crate::node::{NodeEvent, NodeId, ProcessId};
+use crate::resources::{WorkQueue, compute_transfer_time};
 use crate::service::DigestService;
 
 const CONNECTION: ConnectionId = ConnectionId(0);
@@ -42,12 +43,20 @@ pub(super) struct Links {
     timeout_at: Timestamp,
     /// The digests of the whole attempts whose signatures are valid.
     signed: BTreeSet<Digest>,
+    outbound: WorkQueue,
+    outbound_bytes_per_second: u64,
 }
 
 impl Links {
     pub fn new(quorums: Quorums) -> Self {
         let peers = (0..quorums.replica_count).map(|node| (node, None)).collect();
-        Self { peers, timeout_at: Timestamp(u64::MAX), signed: BTreeSet::new() }
+        Self {
+            peers,
+            timeout_at: Timestamp(u64::MAX),
+            signed: BTreeSet::new(),
+            outbound: WorkQueue::default(),
+            outbound_bytes_per_second: u64::MAX,
+        }
     }
 }
 
@@ -96,6 +105,11 @@ impl Cluster {
             self.clients.links.timeout_at = self.now() + delay;
             self.schedule_event(delay, Event::Client(ClientEvent::Timeout));
         }
+    }
+
+    /// Limits what the clients send to all replicas together.
+    pub fn set_client_link_speed(&mut self, bytes_per_second: u64) {
+        self.clients.links.outbound_bytes_per_second = bytes_per_second;
     }
 
     pub(crate) fn check_client_time(&self) -> Result<(), String> {
@@ -181,6 +195,10 @@ impl Cluster {
             if self.is_replaced(node) || !recipients.contains(self.nodes[node].replica) {
                 continue;
             }
+            let (now, links) = (self.now(), &mut self.clients.links);
+            let duration =
+                compute_transfer_time(frame.len() as u64, links.outbound_bytes_per_second);
+            let queue_delay = links.outbound.enqueue_work(now, duration).duration_since(now);
             for delay in self.draw_arrivals() {
                 let event = match (&message, submitted.clone()) {
                     (_, Some(Ok(submitted))) => NodeEvent::Submitted(submitted),
@@ -200,7 +218,7 @@ impl Cluster {
                     }
                     _ => NodeEvent::OrderingInput(OrderingInput::GetTime(CONNECTION)),
                 };
-                self.schedule_on_node(node, delay, event);
+                self.schedule_on_node(node, queue_delay + delay, event);
             }
         }
     }

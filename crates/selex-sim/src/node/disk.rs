@@ -203,6 +203,9 @@ impl ObjectStore {
         let Some((&found, stored)) = self.versions.range(oldest..=key).next_back() else {
             return LoadResult::Absent;
         };
+        if stored.damage == Some(Damage::BadSector) {
+            return LoadResult::Absent;
+        }
         if stored.damage == Some(Damage::Unreadable) {
             self.remove_versions(&[found]);
             return LoadResult::Damaged;
@@ -212,7 +215,9 @@ impl ObjectStore {
 
     /// Removes the damaged versions, and returns their keys.
     pub fn scrub_versions(&mut self) -> Vec<ObjectVersion> {
-        let damaged = self.versions.extract_if(.., |_, stored| stored.damage.is_some());
+        let damaged = self.versions.extract_if(.., |_, stored| {
+            stored.damage.is_some_and(|damage| damage != Damage::BadSector)
+        });
         damaged.map(|(key, _)| key).inspect(|key| self.changed_objects.push(key.object)).collect()
     }
 
@@ -229,7 +234,10 @@ impl ObjectStore {
 
     fn check_presence(&self, entry: &ObjectEntry) -> Presence {
         if self.has_version(entry.key(), entry.digest) {
-            return Presence::Present;
+            return match self.versions[&entry.key()].damage {
+                Some(Damage::BadSector) => Presence::Unreadable,
+                _ => Presence::Present,
+            };
         }
         let oldest = ObjectVersion { version: Sequence(0), ..entry.key() };
         let base = self.versions.range(oldest..entry.key()).next_back();

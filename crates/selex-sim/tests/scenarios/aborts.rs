@@ -12,7 +12,7 @@ use crate::stalls::{STALL_DURATION, expire_watchdogs, force_abort, set_stalling}
 use crate::*;
 
 /// No checkpoint covers the requests of the next `checkpoint_interval_ms`.
-fn start_cluster_after_checkpoint(checkpoint_interval_ms: u32) -> Cluster {
+pub fn start_cluster_after_checkpoint(checkpoint_interval_ms: u32) -> Cluster {
     let mut cluster = Cluster::start(Options { checkpoint_interval_ms, ..Options::new(1) });
     cluster.wait_for_checkpoint();
     cluster
@@ -24,7 +24,7 @@ fn assert_aborted(cluster: &mut Cluster, request: RequestHandle) {
 }
 
 /// Returns the request, which has timed out on all other replicas than `absent`.
-fn hang_request_without(cluster: &mut Cluster, absent: ReplicaId) -> RequestHandle {
+pub fn hang_request_without(cluster: &mut Cluster, absent: ReplicaId) -> RequestHandle {
     let running = cluster.get_replicas().without(absent);
     cluster.crash_replica(absent, DataLoss::None);
     set_stalling(cluster, running, true);

@@ -13,6 +13,7 @@ mod execution;
 mod health;
 mod history;
 mod idempotency;
+mod known_issues;
 mod late_certificates;
 mod lost_outcomes;
 mod overload;

@@ -297,24 +297,29 @@ fn replies_that_other_processes_leave_do_not_evict_a_recent_write() {
     }
 }
 
+/// Returns the answer to the first request of a session, which arrives after newer ones were evicted.
+pub fn answer_delayed_first_request(is_restarted: bool) -> Option<Answer> {
+    let mut cluster = start_cluster(1);
+    let command = cluster.create_command(Operation::write(OBJECT));
+    let delayed = cluster.create_request(CLIENT, command);
+    cluster.run_for(SECOND);
+    for session_count in [BASE_SESSION_COUNT + 6, 1, 1] {
+        call_in_new_sessions(&mut cluster, session_count, 1, &Operation::read(OBJECT));
+        cluster.run_for(31 * SECOND);
+    }
+    // No checkpoint has the records of evictions.
+    if is_restarted {
+        cut_power(&mut cluster);
+    }
+    let delayed = cluster.submit_request(delayed);
+    cluster.wait_for_answer(delayed).get_answer().cloned()
+}
+
 #[test]
 fn session_that_evictions_have_passed_before_it_opened_is_proven_to_have_no_effect() {
     for is_restarted in [false, true] {
-        let mut cluster = start_cluster(1);
-        let command = cluster.create_command(Operation::write(OBJECT));
-        let delayed = cluster.create_request(CLIENT, command);
-        cluster.run_for(SECOND);
-        for session_count in [BASE_SESSION_COUNT + 6, 1, 1] {
-            call_in_new_sessions(&mut cluster, session_count, 1, &Operation::read(OBJECT));
-            cluster.run_for(31 * SECOND);
-        }
-        // No checkpoint has the records of evictions.
-        if is_restarted {
-            cut_power(&mut cluster);
-        }
         let expected = if is_restarted { Answer::SessionExpired } else { Answer::SessionClosed };
-        let delayed = cluster.submit_request(delayed);
-        assert_eq!(cluster.wait_for_answer(delayed).get_answer(), Some(&expected));
+        assert_eq!(answer_delayed_first_request(is_restarted), Some(expected));
     }
 }
 

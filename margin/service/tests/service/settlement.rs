@@ -1,7 +1,7 @@
 //! Settlements of the whole book, beside price updates and trades.
 
 use selex_margin::*;
-use selex_service::Service;
+use selex_service::{Revision, Service};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -163,19 +163,25 @@ fn other_identifiers_and_roles_are_refused() {
     fixture.assert_error(HOUSE, "start_settlement", next, "settlement 3 is open");
 }
 
-#[test]
-fn largest_market_is_settled_and_refuses_only_prices_that_it_cannot_save() {
+fn create_largest_market() -> Fixture {
     // After one with a multiplier, each instrument takes 64 bytes. That leaves 22,352 saved prices.
     let mut market = create_market(vec![create_class("A", 1_000)], &vec![(100, 0); 387_500]);
     market.instruments[0].multiplier = 2.into();
     let mut fixture = Fixture::new(&market);
     fixture.set_lots(1_000, vec![create_lot(12_345, 10, 95, None)]);
+    fixture
+}
+
+fn create_update(batch_index: u32) -> Value {
+    let indexes = batch_index * 5_000..(batch_index + 1) * 5_000;
+    let prices = indexes.map(|index| json!({"instrument": index, "price": 101}));
+    json!({"prices": prices.collect::<Value>()})
+}
+
+#[test]
+fn largest_market_is_settled_and_refuses_only_prices_that_it_cannot_save() {
+    let mut fixture = create_largest_market();
     start_settlement(&mut fixture);
-    let create_update = |batch_index: u32| {
-        let indexes = batch_index * 5_000..(batch_index + 1) * 5_000;
-        let prices = indexes.map(|index| json!({"instrument": index, "price": 101}));
-        json!({"prices": prices.collect::<Value>()})
-    };
     for batch_index in 0..4 {
         fixture.call(PUBLISHER, "update_prices", create_update(batch_index));
     }
@@ -262,4 +268,33 @@ fn instruments_listed_after_the_start_take_prices_and_change_no_amount() {
         assert_eq!(fixture.call(PUBLISHER, "update_prices", update)["status"], "applied");
         assert_eq!(report_amounts(&mut fixture, 1), [50, 0, -50]);
     }
+}
+
+/// Shows an open part of journal/K11-one-sided-settlements.md.
+#[test]
+#[should_panic(expected = "the settlement of the unreported portfolio was undone")]
+fn early_finish_undoes_no_part_of_the_settlement_in_the_largest_market() {
+    let mut fixture = create_largest_market();
+    start_settlement(&mut fixture);
+    finish_settlement(&mut fixture, 1);
+    assert_eq!(fixture.get_margin(1)["collateral"], 1_050);
+    for batch_index in 0..5 {
+        fixture.call(PUBLISHER, "update_prices", create_update(batch_index));
+    }
+    let collateral = fixture.get_margin(1)["collateral"].take();
+    assert_eq!(collateral, 1_050, "the settlement of the unreported portfolio was undone");
+}
+
+/// Shows an open part of journal/K11-one-sided-settlements.md.
+#[test]
+#[should_panic(expected = "the cancelled trade keeps its credit")]
+fn cancellation_takes_back_the_credit_of_an_old_trade_of_revision_2() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.revision = Revision::R2;
+    clear_trade(&mut fixture, "first", [1, 3], 98);
+    fixture.revision = Revision::CURRENT;
+    fixture.advance_time(std::time::Duration::from_hours(25));
+    let trade = json!({"portfolio": 1, "counterparty": 3, "trade_id": "first"});
+    let margin = fixture.call(HOUSE, "cancel_trade", trade)["margin"].take();
+    assert_eq!(margin["pending_credit"], 0, "the cancelled trade keeps its credit: {margin}");
 }

@@ -167,3 +167,21 @@ fn unreadable_items_keep_their_segments_until_they_are_readable_or_replaced() {
         assert_eq!(fixture.removed_segments, if has_other_copy { segments } else { Vec::new() });
     }
 }
+
+/// A known issue: the archiver reports a gap if the replicas answer that a record is not retained.
+#[test]
+#[should_panic(expected = "the unreadable records are reported as discarded")]
+fn records_that_no_replica_can_read_are_not_reported_as_discarded() {
+    let mut fixture = Fixture::new(5, 1, 0);
+    fixture.run_until_complete();
+    fixture.peers.iter_mut().for_each(|peer| peer.inventory.first = Sequence(11));
+    let entry = fixture.history.list_entries()[0];
+    fixture.unreadable_segments = vec![entry.location.segment];
+    fixture.history.remove_damaged_entry(&mut fixture.outbox, entry);
+    fixture.run_for(2 * ABSENCE_TIMEOUT);
+    let oldest_retained = query_oldest_retained(&mut fixture);
+    fixture.unreadable_segments.clear();
+    fixture.run_for(2 * SECOND);
+    assert_eq!(fixture.get_first_sequence(), 1);
+    assert_eq!(oldest_retained, Sequence(1), "the unreadable records are reported as discarded");
+}

@@ -18,3 +18,5 @@ discards them rather than refuse prices. The lots of earlier releases have no cr
 
 **Cost:** 8 bytes per instrument for the prices; keeping the earlier list of changed prices was [too slow](ledger-3-settlement-snapshot.md). A trade
 with a credit takes 32 more bytes.
+
+**Expected to fail:** `early_finish_undoes_no_part_of_the_settlement_in_the_largest_market`, `cancellation_takes_back_the_credit_of_an_old_trade_of_revision_2`.

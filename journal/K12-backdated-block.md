@@ -13,3 +13,5 @@ limit still grows to 2 s. A voter cannot tell a backdated block from a delayed o
 **Test.** `lying_leader_cannot_backdate_a_block_by_the_margin_of_a_timeout`.
 
 **Cost.** A pause of all replicas for 0.4 to 2 s now ends the term of a block that was on its way.
+
+**Expected to fail:** `lying_leader_cannot_backdate_a_block_after_a_period_of_slow_links`.

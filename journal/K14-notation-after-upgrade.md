@@ -13,3 +13,5 @@ includes the shared writes of release 0.3. It ends 24 hours after the upgrade.
 **What remains.** The case's script expects the first reply, and still fails. Only a search over the notations of each number could give that.
 
 **Test.** `key_of_revision_1_is_unresolved_in_another_notation`.
+
+**Expected to fail:** `key_of_revision_1_gets_its_first_reply_in_another_notation`.

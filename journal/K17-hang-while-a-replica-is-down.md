@@ -12,3 +12,5 @@
 **Test.** `endless_loop_is_aborted_while_a_replica_is_down` (sim).
 
 **Cost.** The abort takes about 35 s.
+
+**Expected to fail:** `blocked_request_is_aborted_while_a_replica_is_down`.

@@ -22,3 +22,5 @@ that table could not grow, and the portfolio's trades failed.
 
 **What remains.** Nodes are never removed, and expired entries are reclaimed only by insertions into their page. So the quota bounds a client's unexpired keys
 and the growth per day. A client that chooses keys of other nodes each day still adds its quota's bytes each day. A restore refills all quotas.
+
+**Expected to fail:** `space_of_expired_keys_is_reused_by_keys_of_other_nodes`.

@@ -15,3 +15,5 @@ the other. Requiring a row count would refuse every ordinary file. Exports have 
 **Test:** `last_value_without_a_line_break_is_refused` (margin/csv/tests/ambiguity.rs).
 
 **Cost:** More files need a final line break.
+
+**Expected to fail:** `file_that_is_truncated_between_rows_is_refused`.

@@ -11,3 +11,5 @@
 **Tests.** `search_does_not_report_an_unreadable_version_as_absent`, `unreadable_copy_exists_until_its_file_is_truncated_or_removed`.
 
 **Cost.** If the last copy is on a permanently bad sector, a request on it stops checkpoints until an operator replaces the file.
+
+**Expected to fail:** `checkpoints_continue_while_the_last_copy_of_an_object_is_on_a_bad_sector`.

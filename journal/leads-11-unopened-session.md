@@ -13,3 +13,5 @@
 
 **Cost:** Up to 6 KB per client. The records are in no checkpoint, so the outcome stays unknown if most replicas have restarted since the
 evictions.
+
+**Expected to fail:** `unopened_session_is_proven_to_have_no_effect_after_a_power_loss`.

@@ -13,3 +13,5 @@ so `OutcomeLost` now needs f + 1 that may have had one, or a receipt.
 
 **Cost.** A lost object already takes more than f faults. If a further replica denies its result, an accepted request can now be rejected, where it was reported as unknown.
 A request still gets `OutcomeLost` if over f replicas end within about a second of its block, since nothing tells it from an accepted one.
+
+**Expected to fail:** `request_for_a_lost_object_loses_nothing_else_across_an_immediate_power_loss`.

@@ -18,3 +18,5 @@ another notation is not recognized either. The runbook avoids all of this with o
 **Tests.** `repeat_of_revision_1_has_no_effect_although_the_stop_for_the_upgrade_expired_its_key`.
 
 **Cost.** For those 24 hours, any cluster from release 0.2 may give an unknown outcome for a deliberate reuse of an expired key with the same payload.
+
+**Expected to fail:** `shared_write_applies_once_across_an_upgrade_without_sessions`, `write_in_two_notations_applies_once_across_an_upgrade_without_sessions`.

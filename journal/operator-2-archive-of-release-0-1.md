@@ -8,6 +8,6 @@
 
 **Fix.** The records are gone before any code of a later release runs, so only the procedure has changed: it completes the archive with release 0.1 first. The earlier order still causes the gap.
 
-**Tests.** None in the repository, since it takes the program of release 0.1.
+**Test.** `test_archive_of_release_0_1_continues` (verification/test_known_issues.py) passes with a complete archive, and is expected to fail without one. It runs only if `SELEX_0_1` names the program of release 0.1.
 
 **Cost.** Clients stop a few seconds earlier.

@@ -24,3 +24,5 @@ block's later time are not ordered. That can affect every attempt of the command
 
 **Still open.** With writes of 2.5 s on every running replica, blocks were ordered, but no `selex call` was accepted in 180 s.
 `short_attempt_is_ordered_while_every_log_write_takes_seconds` shows this, and is expected to fail.
+
+**Expected to fail:** `slow_cluster_that_answers_every_call_reports_no_outage` shows the wrong status with disk delays of up to 1 s.

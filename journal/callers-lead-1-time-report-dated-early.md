@@ -2,8 +2,9 @@
 
 **Found by:** A model tester (callers).
 
-**Symptom:** Under faults, three deposits had block times 26 to 76 ms past their callers' limits. Those runs were not repeated, so it is not shown that
-this cause explains them: their checker compared block time with the system clock, which it read before each call started.
+**Symptom:** Under faults, three deposits had block times 26 to 76 ms past their callers' limits. That checker read its clock up to 0.9 s before a call
+started, and still reported late deposits after this fix. With the reading at the call's start, two runs with 66,625 applied deposits had none.
+The cause below was found by reading, and only its test has shown it.
 
 **Cause:** The client's driver read its clock once for a batch of up to 256 events per replica. A report of the cluster's time that arrived during the
 batch was dated at its start. If the driver was busy or descheduled, its estimate was ahead by that delay, and so were its deadlines.

@@ -62,6 +62,8 @@ pub struct AttemptHistory {
     pub retry_count: u32,
     /// An earlier release may have aborted the task outside the order.
     pub is_abandoned: bool,
+    /// An execution has ended a process in a way that no concurrent task can have caused.
+    pub is_attributed: bool,
     failure_count: u32,
 }
 
@@ -101,6 +103,8 @@ impl AttemptHistory {
             AttemptRecord::ExceededCpuLimit | AttemptRecord::Crashed => self.failure_count += 1,
             AttemptRecord::CrashedFirst => self.failure_count += Self::REPRODUCIBLE_FAILURE_COUNT,
         }
+        // A first `Ended` goes to all running tasks. The execution after it is exclusive.
+        self.is_attributed = record != AttemptRecord::Ended || self.latest_record.is_some();
         self.latest_record = Some(record);
     }
 
@@ -109,10 +113,10 @@ impl AttemptHistory {
         if self.latest_record == Some(AttemptRecord::Retried) { 0 } else { self.failure_count }
     }
 
-    /// Returns whether the worker refuses a task in `mode`.
+    /// Returns whether the worker refuses a task in `mode`. Only a refusal leads to an abort vote.
     pub fn is_refused(&self, mode: &TaskMode) -> bool {
         match mode {
-            TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
+            TaskMode::Execute | TaskMode::Repeat => self.is_attributed,
             TaskMode::Retry => self.is_abandoned,
             TaskMode::Fail(_) => false,
         }
@@ -122,10 +126,14 @@ impl AttemptHistory {
     /// [`AttemptRecord::Retried`] must then be made durable before the execution starts.
     pub fn plan_attempt(&self, mode: &TaskMode) -> Attempt {
         use AttemptRecord::{ExceededCpuLimit, Hung};
-        let is_retry = *mode == TaskMode::Retry;
+        let is_exclusive = match mode {
+            TaskMode::Execute | TaskMode::Repeat => self.latest_record.is_some(),
+            TaskMode::Retry => !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
+            TaskMode::Fail(_) => false,
+        };
         Attempt {
-            retry_count: self.retry_count + u32::from(is_retry),
-            is_exclusive: is_retry && !matches!(self.latest_record, Some(Hung | ExceededCpuLimit)),
+            retry_count: self.retry_count + u32::from(*mode == TaskMode::Retry),
+            is_exclusive,
         }
     }
 }

@@ -13,7 +13,8 @@ use crate::logging::queue_warning;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READINESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// Requests from before the start may each crash a process a few times until they are aborted.
+/// The limit on consecutive crashes that leave the crash log unchanged. The other crashes are caused
+/// by requests from before the start, and end when those are aborted.
 const MAX_EARLY_CRASH_COUNT: u32 = 20;
 
 #[derive(clap::Args)]
@@ -42,7 +43,11 @@ pub fn run_command<A: Application>(
     let mut early_crash_counts = BTreeMap::new();
     while check_interrupt().is_ok() {
         for process in cluster.restart_crashed_processes()? {
-            let crash_count = early_crash_counts.entry(process).or_insert(0);
+            let (crash_count, previous_bytes) = early_crash_counts.entry(process).or_insert((0, 0));
+            let log_bytes = cluster.count_crash_log_bytes(process)?;
+            if std::mem::replace(previous_bytes, log_bytes) != log_bytes {
+                *crash_count = 0;
+            }
             *crash_count += u32::from(!is_ready);
             ensure!(
                 *crash_count <= MAX_EARLY_CRASH_COUNT,

@@ -143,6 +143,8 @@ pub enum Action {
     /// The replica's own results contradict certified ones. Stop the process with this message; a
     /// restart discards everything after the stable checkpoint.
     Halt(String),
+    /// Like `Halt`, for a condition that a restart resolves without an operator.
+    Restart(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -88,6 +88,7 @@ impl Outputs {
                 read.run(|location| read_item(store, location)).map(Input::HistoryRead)
             }),
             Action::ScrubStores(request) => drop(self.scrub_requests.send(request)),
+            Action::Restart(reason) => crate::worker::abort_with_message(&reason),
             Action::Halt(reason) => anyhow::bail!(reason),
         }
         Ok(())

@@ -22,6 +22,7 @@ use selex_types::ReplicaId;
 pub use control::{check_readiness, get_metrics, set_faults};
 use spawner::Spawner;
 
+use crate::layout::CRASH_LOG_FILE;
 use crate::worker::FATAL_SIGNALS;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -207,6 +208,13 @@ impl LocalCluster {
         }
         crashed.iter().try_for_each(|&process| self.start_process(process))?;
         Ok(crashed)
+    }
+
+    /// Returns the size of the crash log of `process`, which grows when a request crashes it.
+    pub fn count_crash_log_bytes(&self, process: ProcessId) -> anyhow::Result<u64> {
+        let directories = self.directory.list_data_directories(process)?;
+        let logs = directories.iter().flat_map(|path| path.join(CRASH_LOG_FILE).metadata());
+        Ok(logs.map(|metadata| metadata.len()).sum())
     }
 
     /// Fails unless `/readyz` succeeds on every running process that has a metrics address.

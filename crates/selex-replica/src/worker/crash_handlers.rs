@@ -11,6 +11,7 @@ use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use selex_types::AttemptRecord;
 
@@ -22,6 +23,8 @@ pub(crate) const FATAL_SIGNALS: [c_int; 6] =
 
 /// A machine that can still allocate this much is not out of memory.
 const MEMORY_PROBE_BYTES: usize = 1 << 30;
+/// The time in which another thread can write a queued line of the log.
+const LOG_WRITE_DELAY: Duration = Duration::from_millis(100);
 
 /// The identifier of the process whose crashes are recorded, or 0. A forked child records none.
 static RECORDING_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
@@ -53,6 +56,13 @@ pub fn run_with_crash_record<T>(
 pub fn abort_without_record() -> ! {
     RECORDING_PROCESS_ID.store(0, Relaxed);
     std::process::abort()
+}
+
+/// Logs `message`, and ends the process as a crash does, so that every supervisor restarts it.
+pub fn abort_with_message(message: &str) -> ! {
+    tracing::error!("{message}");
+    std::thread::sleep(LOG_WRITE_DELAY);
+    abort_without_record()
 }
 
 pub fn install_handlers() {

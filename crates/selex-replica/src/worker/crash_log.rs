@@ -10,7 +10,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Context;
 use selex_filesystem::{read_durable_file, replace_durable_file};
 use selex_types::{Attempt, AttemptHistory, AttemptRecord, Digest, Task, TaskInput, TaskMode};
 
@@ -58,8 +57,10 @@ impl CrashLog {
             suspects: ended.iter().map(|task| task.fingerprint).collect(),
         };
         entries.iter().for_each(|&entry| log.add_entry(u64::from_le_bytes(entry)));
-        for task in ended {
-            if task.is_exclusive && !log.histories.contains_key(&task.fingerprint) {
+        for task in ended.iter().filter(|task| task.is_exclusive) {
+            // One record each for the exclusive execution and the one before it, unless they exist.
+            while !log.histories.get(&task.fingerprint).is_some_and(|history| history.is_attributed)
+            {
                 log.append_record(task.fingerprint, AttemptRecord::Ended)?;
             }
         }
@@ -75,16 +76,16 @@ impl CrashLog {
         self.histories.is_empty()
     }
 
-    /// Returns the limits for an execution of `task` that starts now.
-    pub fn begin_attempt(&mut self, task: &Task) -> anyhow::Result<Attempt> {
+    /// Returns the limits for an execution of `task` that is queued now. This process counts a retry
+    /// at once, but the execution thread appends its entry, because the process may end before it starts.
+    pub fn begin_attempt(&mut self, task: &Task) -> Attempt {
         let mut attempt = self.get_history(task).plan_attempt(&task.mode);
         if task.mode == TaskMode::Retry {
-            self.append_record(compute_fingerprint(task), AttemptRecord::Retried)
-                .context("cannot append to the crash log")?;
+            self.add_entry(create_entry(compute_fingerprint(task), AttemptRecord::Retried));
         } else if task.mode == TaskMode::Repeat && !self.suspects.is_empty() {
-            attempt.is_exclusive = self.suspects.remove(&compute_fingerprint(task));
+            attempt.is_exclusive |= self.suspects.remove(&compute_fingerprint(task));
         }
-        Ok(attempt)
+        attempt
     }
 
     pub fn get_history(&self, task: &Task) -> AttemptHistory {
@@ -172,6 +173,7 @@ mod tests {
     use crate::layout::CRASH_LOG_FILE;
     use crate::worker::running_tasks::RunningTask;
     use crate::worker::tests::create_task;
+    use crate::worker::watchdog::ExecutionGuard;
 
     fn open_log(entry: u64) -> CrashLog {
         let directory = tempfile::tempdir().unwrap();
@@ -210,6 +212,41 @@ mod tests {
     }
 
     #[test]
+    fn task_is_refused_after_an_unattributed_crash_only_if_its_exclusive_execution_ends_too() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(CRASH_LOG_FILE);
+        let task = Task { mode: TaskMode::Repeat, ..create_task(1) };
+        let fingerprint = compute_fingerprint(&task);
+        CrashLog::open(&path).unwrap().append_record(fingerprint, AttemptRecord::Ended).unwrap();
+        for is_killed in [false, false, true] {
+            let mut log = CrashLog::open(&path).unwrap();
+            assert!(!log.get_history(&task).is_refused(&task.mode));
+            assert!(log.begin_attempt(&task).is_exclusive);
+            let running = is_killed.then_some(RunningTask { fingerprint, is_exclusive: true });
+            log.files.running_tasks.set_task(0, running);
+        }
+        assert!(CrashLog::open(&path).unwrap().get_history(&task).is_refused(&task.mode));
+    }
+
+    #[test]
+    fn retry_is_recorded_only_when_its_execution_starts() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(CRASH_LOG_FILE);
+        let task = Task { mode: TaskMode::Retry, ..create_task(1) };
+        let read_counts = || {
+            let history = CrashLog::open(&path).unwrap().get_history(&task);
+            (history.retry_count, history.get_failure_count())
+        };
+        let mut log = CrashLog::open(&path).unwrap();
+        log.append_record(compute_fingerprint(&task), AttemptRecord::Crashed).unwrap();
+        let attempt = log.begin_attempt(&task);
+        assert_eq!(log.get_history(&task).get_failure_count(), 0);
+        assert_eq!(read_counts(), (0, 1));
+        let guard = ExecutionGuard::new(log.get_files(), 0, false);
+        assert_eq!(guard.run_task(&task, attempt, read_counts), (1, 0));
+    }
+
+    #[test]
     fn task_is_recorded_once_two_processes_have_ended_in_it_but_is_not_blamed() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(CRASH_LOG_FILE);
@@ -217,7 +254,7 @@ mod tests {
         for is_exclusive in [false, true] {
             let mut log = CrashLog::open(&path).unwrap();
             assert!(log.is_empty());
-            assert_eq!(log.begin_attempt(&task).unwrap().is_exclusive, is_exclusive);
+            assert_eq!(log.begin_attempt(&task).is_exclusive, is_exclusive);
             let running = RunningTask { fingerprint: compute_fingerprint(&task), is_exclusive };
             log.files.running_tasks.set_task(3, Some(running));
         }

@@ -34,7 +34,7 @@ use selex_types::{SecretKey, WorkerAddress, WorkerInfo};
 
 use crate::listening::select_listen_address;
 pub use coordinator_link::{CoordinatorLink, EmbeddedLink};
-pub(crate) use crash_handlers::FATAL_SIGNALS;
+pub(crate) use crash_handlers::{FATAL_SIGNALS, abort_with_message};
 use crash_log::CrashLog;
 use disk::DiskThreads;
 use session::Session;

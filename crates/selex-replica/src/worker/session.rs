@@ -85,7 +85,7 @@ impl<'a> Session<'a> {
             self.worker.handle(now, input);
         }
         self.worker.poll_actions(now, &mut self.actions);
-        let mut events = self.dispatch_actions(context)?;
+        let mut events = self.dispatch_actions(context);
         while self.maintenance_timer.poll_tick(context).is_ready() {
             self.disk.start_scrub_step();
             self.outbound.dial_new_workers(context);
@@ -172,7 +172,7 @@ impl<'a> Session<'a> {
     }
 
     /// Returns the events for the coordinator.
-    fn dispatch_actions(&mut self, context: &mut Context) -> anyhow::Result<Vec<WorkerEvent>> {
+    fn dispatch_actions(&mut self, context: &mut Context) -> Vec<WorkerEvent> {
         let mut events = Vec::new();
         for action in self.actions.drain(..) {
             match action {
@@ -185,7 +185,7 @@ impl<'a> Session<'a> {
                 }
                 Action::Execute(execution) => {
                     count_request();
-                    let attempt = self.driver.crash_log.begin_attempt(execution.task())?;
+                    let attempt = self.driver.crash_log.begin_attempt(execution.task());
                     self.executor.submit(execution, attempt, &self.driver.faults);
                 }
                 Action::Load { id, key, purpose } => {
@@ -194,7 +194,7 @@ impl<'a> Session<'a> {
                 Action::Store(operation) => self.disk.start_operation(operation),
             }
         }
-        Ok(events)
+        events
     }
 
     fn create_counters_event(&self) -> WorkerEvent {

@@ -56,6 +56,12 @@ impl ExecutionGuard {
             TaskMode::Repeat | TaskMode::Retry => false,
         };
         let fingerprint = compute_fingerprint(task);
+        if task.mode == TaskMode::Retry
+            && let Err(error) =
+                self.files.append_entry(create_entry(fingerprint, AttemptRecord::Retried))
+        {
+            crash_handlers::abort_with_message(&format!("cannot append to the crash log: {error}"));
+        }
         let set_running_task = |task| {
             if !is_first {
                 self.files.running_tasks.set_task(self.thread_index, task);

@@ -165,6 +165,13 @@ pub fn crashes_of_separate_workers_are_aborted() {
     assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
 }
 
+pub fn request_that_runs_during_a_crash_on_another_thread_is_not_aborted() {
+    let mut cluster = TestCluster::start_with_workers(1000, 1);
+    cluster.start_call([DELAYED_SEGFAULT_ON_OWN_THREAD, 0]);
+    assert_eq!(cluster.call([DELAYED_INCREMENT, 1], TIMEOUT).unwrap(), 1);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+}
+
 pub fn hung_worker_ends_although_its_coordinator_is_gone() {
     let mut cluster = TestCluster::start_with_workers(1000, 1);
     assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);

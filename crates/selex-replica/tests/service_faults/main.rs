@@ -58,6 +58,7 @@ fn main() -> ExitCode {
         crashes::abort_command_refuses_a_request_that_may_have_been_answered,
         crashes::request_that_gets_its_process_killed_is_reported_and_can_be_aborted,
         crashes::crashes_of_separate_workers_are_aborted,
+        crashes::request_that_runs_during_a_crash_on_another_thread_is_not_aborted,
         crashes::hung_worker_ends_although_its_coordinator_is_gone,
         versions::rolling_upgrade_changes_the_logic_at_one_position,
         versions::build_without_the_version_in_force_refuses_to_run,

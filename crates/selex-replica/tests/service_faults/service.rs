@@ -23,6 +23,12 @@ pub const EXIT_IMMEDIATELY: u8 = 7;
 pub const ALLOCATE_TOO_MUCH: u8 = 8;
 /// Ends the process as the kernel does for lack of memory.
 pub const KILL: u8 = 9;
+/// Like [`SEGFAULT_ON_OWN_THREAD`], after `CRASH_DELAY`.
+pub const DELAYED_SEGFAULT_ON_OWN_THREAD: u8 = 10;
+/// Adds 1 after twice `CRASH_DELAY`.
+pub const DELAYED_INCREMENT: u8 = 11;
+/// Long enough for all substitutes to start their executions.
+const CRASH_DELAY: Duration = Duration::from_secs(3);
 
 pub const BUILD_FILE: &str = "build";
 pub const BUILD_WITH_VERSION_2: &str = "version 2";
@@ -96,6 +102,14 @@ impl Service for Counters {
             },
             (SEGFAULT_ON_OWN_THREAD, _) => {
                 std::thread::spawn(write_to_unmapped_address).join().unwrap()
+            }
+            (DELAYED_SEGFAULT_ON_OWN_THREAD, _) => {
+                std::thread::sleep(CRASH_DELAY);
+                std::thread::spawn(write_to_unmapped_address).join().unwrap()
+            }
+            (DELAYED_INCREMENT, _) => {
+                std::thread::sleep(2 * CRASH_DELAY);
+                1
             }
             (EXIT_IMMEDIATELY, _) => exit_immediately(),
             (ALLOCATE_TOO_MUCH, _) => leak_memory(1 << 60),

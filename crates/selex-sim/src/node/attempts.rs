@@ -99,6 +99,15 @@ impl Cluster {
         self.resume_replica(replica);
     }
 
+    /// Lets the service crash in the oldest stalled execution, and restarts `replica`.
+    pub fn crash_execution(&mut self, replica: ReplicaId) {
+        let key =
+            *self.get_node(replica).attempts.stalled.first().expect("an execution is stalled");
+        self.record_timeout(replica, key, AttemptRecord::Crashed);
+        self.crash_replica(replica, DataLoss::None);
+        self.resume_replica(replica);
+    }
+
     /// Makes the stalled executions of `replica` exceed their limit on CPU time instead.
     pub fn set_spinning(&mut self, replica: ReplicaId) {
         self.get_node_mut(replica).attempts.is_spinning = true;

@@ -185,15 +185,17 @@ impl Cluster {
                 let delay = self.draw_delay(2 * self.conditions.max_disk_delay);
                 self.schedule_on_node(node, delay, NodeEvent::SaveAbortVotes(state));
             }
-            Action::Halt(_) if self.is_replaced(node) || self.nodes[node].may_be_overruled => {
-                self.nodes[node].process = None
-            }
-            Action::Halt(message)
-                if self.oracle.allows_discarded_results && message.contains("during its abort") =>
+            Action::Halt(_) | Action::Restart(_)
+                if self.is_replaced(node) || self.nodes[node].may_be_overruled =>
             {
                 self.nodes[node].process = None
             }
-            Action::Halt(message) => panic!("node {node} halted: {message}"),
+            Action::Restart(_) if self.oracle.allows_discarded_results => {
+                self.nodes[node].process = None
+            }
+            Action::Halt(message) | Action::Restart(message) => {
+                panic!("node {node} halted: {message}")
+            }
         }
     }
 

@@ -83,7 +83,7 @@ fn exclude_from_abort(cluster: &mut Cluster, replicas: ReplicaSet) -> bool {
 
 #[test]
 fn random_stalls_and_aborts_are_safe_and_live() {
-    (0..12).for_each(|seed| _ = run_abort_seed(seed, AgreementKind::Model));
+    (0..24).for_each(|seed| _ = run_abort_seed(seed, AgreementKind::Model));
     run_abort_seed(0, AgreementKind::Simplex);
 }
 
@@ -242,4 +242,38 @@ fn hang_is_aborted_and_loss_is_detected_after_a_worker_was_removed() {
         }
         assert_aborted(&mut cluster, request);
     }
+}
+
+/// Returns a request that stalls on all replicas, which have restarted before they listed it.
+fn stall_request_across_restart(cluster: &mut Cluster) -> RequestHandle {
+    let replicas = cluster.get_replicas();
+    set_stalling(cluster, replicas, true);
+    let request = cluster.submit_operation(CLIENT, Operation::write(OBJECT));
+    cluster.run_for(500 * MILLISECOND);
+    restart_replicas(cluster, replicas, DataLoss::None);
+    request
+}
+
+#[test]
+fn first_crash_of_a_repeated_request_is_retried_without_a_vote() {
+    let mut cluster = start_cluster(1);
+    let request = stall_request_across_restart(&mut cluster);
+    for duration in [STALL_DURATION, 4 * SECOND] {
+        cluster.run_for(duration);
+        assert_eq!(cluster.get_submission(request).get_answer(), None);
+        cluster.get_replicas().iter().for_each(|replica| cluster.crash_execution(replica));
+    }
+    assert_aborted(&mut cluster, request);
+}
+
+#[test]
+#[should_panic(expected = "the blocked request has no outcome")]
+fn blocked_request_that_is_ordered_just_before_a_restart_is_aborted() {
+    let mut cluster = start_cluster(1);
+    let (replicas, request) = (cluster.get_replicas(), stall_request_across_restart(&mut cluster));
+    expire_watchdogs(&mut cluster, replicas);
+    cluster.run_for(STALL_DURATION);
+    let has_outcome = cluster.get_submission(request).get_answer().is_some();
+    assert!(has_outcome, "the blocked request has no outcome");
+    assert_aborted(&mut cluster, request);
 }

@@ -8,7 +8,9 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
+use selex_config::ProcessId;
 use selex_transport::{Endpoint, Limits, Purpose};
+use selex_types::ReplicaId;
 
 use crate::common::deposits::Deposits;
 use crate::common::gateway::Gateway;
@@ -95,6 +97,28 @@ fn up_restarts_processes_that_crash_together_or_before_the_cluster_is_ready() {
             std::thread::sleep(std::time::Duration::from_millis(13));
             kill_process(pid, Signal::ABORT).unwrap();
         }
+    }
+    workspace.wait_until_healthy();
+}
+
+#[test]
+fn up_does_not_limit_early_crashes_that_extend_the_crash_log() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let mut crash_logs = [0, 1, 2, 3].map(|replica| {
+        let process = ProcessId::coordinator(ReplicaId(replica));
+        let directories = workspace.get_directory().list_data_directories(process).unwrap();
+        File::create(directories.last().unwrap().join("crashed-requests")).unwrap()
+    });
+    let mut up = ChildGuard(create_command_with_full_output(&workspace, "up").spawn().unwrap());
+    let mut crashed = Vec::new();
+    for round in 0..30u64 {
+        wait_until("four new processes", || {
+            assert!(up.0.try_wait().unwrap().is_none(), "`up` has ended in round {round}");
+            list_children(&up).iter().filter(|&pid| !crashed.contains(pid)).count() == 4
+        });
+        crashed = list_children(&up);
+        crash_logs.iter_mut().for_each(|log| log.write_all(&round.to_le_bytes()).unwrap());
+        crashed.iter().for_each(|&pid| kill_process(pid, Signal::ABORT).unwrap());
     }
     workspace.wait_until_healthy();
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selex_types::{
-    AbortEvidence, AbortVote, Attempt, AttemptHistory, Failure, LocalTime, NoResultCause,
-    PeerMessage, Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
+    AbortEvidence, AbortVote, Attempt, AttemptHistory, AttemptRecord, Failure, LocalTime,
+    NoResultCause, PeerMessage, Sequence, TaskMode, Timestamp, WorkerCommand, WorkerId,
 };
 
 use super::RequestTracker;
@@ -26,6 +26,8 @@ const MAX_VOTE_TTL: Duration = Duration::from_secs(80);
 pub(super) struct Interruption {
     histories: BTreeMap<WorkerId, AttemptHistory>,
     phase: Phase,
+    /// This process has begun a retry, so `histories` may be outdated until the next vote.
+    has_retried: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +49,12 @@ impl Interruption {
 
     fn is_abandoned(&self) -> bool {
         self.histories.values().any(|history| history.is_abandoned)
+    }
+
+    /// Returns whether the only record is one crash.
+    fn has_crashed_once(&self) -> bool {
+        let records = self.histories.values().filter_map(|history| history.latest_record);
+        self.count_retries() == 0 && records.eq([AttemptRecord::Crashed])
     }
 
     fn is_reproducible(&self) -> bool {
@@ -86,7 +94,7 @@ impl RequestTracker {
             let record = history.latest_record.map(tracing::field::debug);
             tracing::error!(%sequence, %client, record, "a request crashed or hung the service");
             outbox.counters.crashed_request_count += 1;
-            Interruption { histories: BTreeMap::new(), phase: Phase::Stopping }
+            Interruption { histories: BTreeMap::new(), phase: Phase::Stopping, has_retried: false }
         });
         if matches!(stored.execution, Execution::Running(running, _) if running == worker) {
             self.end_execution(context, outbox, sequence, Execution::NotStarted);
@@ -164,7 +172,10 @@ impl RequestTracker {
                 self.statements.set_own_cause(context, sequence, cause);
             }
             let phase = self.select_phase(context, sequence, evidence);
-            self.interruptions.entry(sequence).and_modify(|entry| entry.phase = phase);
+            self.interruptions.entry(sequence).and_modify(|entry| {
+                entry.phase = phase;
+                entry.has_retried |= phase == Phase::Retrying;
+            });
             let is_idle = self.log[sequence].execution == Execution::NotStarted;
             match (phase, evidence) {
                 (Phase::Stopping, _) => interrupt_executions(context, outbox, sequence),
@@ -211,6 +222,14 @@ impl RequestTracker {
             Phase::Stopping
                 if !stored.is_running() && self.silent_workers.find_backup(sequence).is_none() =>
             {
+                // No quorum counts a vote without evidence, and a second crash supplies that.
+                if evidence
+                    .is_some_and(|evidence| !evidence.is_unanswered && !evidence.is_reproducible)
+                    && interruption.has_crashed_once()
+                    && !interruption.has_retried
+                {
+                    return Phase::Retrying;
+                }
                 context.now
             }
             Phase::Voting { started_at, deadline } if time > deadline => {

@@ -189,7 +189,7 @@ impl RequestTracker {
 
 /// Stops a replica that has a result of a request that is aborted, or may be.
 pub(super) fn halt_for_abort(outbox: &mut Outbox, sequence: Sequence) {
-    outbox.push(Action::Halt(format!(
+    outbox.push(Action::Restart(format!(
         "an execution of request {sequence} returned during its abort; a restart discards the result"
     )));
 }
@@ -230,6 +230,22 @@ mod tests {
     }
 
     #[test]
+    fn state_sync_keeps_only_listed_requests_unanswered() {
+        let (context, mut outbox, mut tracker) = create_tracker(AbortVoteState::default());
+        tracker.reset(&context, &mut outbox, Sequence(9));
+        assert!(!tracker.is_start_ordered() && !tracker.is_new(Sequence(10)));
+        tracker.vote_state.first_new_sequence = Some(Sequence(1));
+        tracker.vote_state.current.unanswered.insert(Sequence(7));
+        // The second sync drops a log that ends before request 9.
+        for stable_sequence in [5, 6] {
+            tracker.reset(&context, &mut outbox, Sequence(stable_sequence));
+            assert!((1..=9).all(|sequence| !tracker.is_new(Sequence(sequence))));
+            assert!(tracker.is_new(Sequence(10)));
+            assert_eq!(tracker.vote_state.inherited, [Sequence(7)].into());
+        }
+    }
+
+    #[test]
     fn result_of_a_listed_request_and_all_later_ones_wait_for_the_disk() {
         let state = AbortVoteState { unanswered: [Sequence(1)].into(), ..Default::default() };
         let (context, mut outbox, mut tracker) = create_tracker(state);
@@ -258,7 +274,7 @@ mod tests {
             tracker.vote_state.expire_votes(Timestamp(block_time));
             let event = tracker.admit_worker_event(&context, &mut outbox, WORKER, create_result(1));
             assert_eq!(event.is_some(), is_admitted);
-            assert_eq!(matches!(outbox.drain(context.now)[..], [Action::Halt(_)]), !is_admitted);
+            assert_eq!(matches!(outbox.drain(context.now)[..], [Action::Restart(_)]), !is_admitted);
         }
     }
 }

@@ -4,15 +4,16 @@
 //! one is valid in it. It has the old one's objects, clients and logic version, and continues its
 //! sequence numbers.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use selex_config::{ClusterDirectory, SourceCluster};
 use selex_replica::{ClusterBuilder, StateLoader, Topology};
 use selex_service::TableLoss;
-use selex_types::{ClientId, ClientRecord, Digest, ObjectId, ObjectVersion};
+use selex_types::{ClientId, ClientRecord, Digest, Object, ObjectId, ObjectVersion, Timestamp};
 
 use crate::error::{OperationError, Result};
 use crate::{RecoveredState, RestoredClients};
@@ -21,7 +22,8 @@ use crate::{RecoveredState, RestoredClients};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LostObjectPolicy {
     Refuse,
-    /// They do not exist in the new cluster. A table is replaced by a [`TableLoss`].
+    /// They do not exist in the new cluster. Their tables and companions are omitted too. A
+    /// [`TableLoss`] replaces a table, and marks the table of a companion's parent.
     Omit,
 }
 
@@ -37,7 +39,7 @@ pub struct RestoredCluster {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OmittedObject {
     pub object: ObjectId,
-    /// The ordinary object whose table node this is.
+    /// The ordinary object whose table node or companion this is.
     pub parent: Option<ObjectId>,
 }
 
@@ -70,8 +72,7 @@ pub fn restore_cluster(
     for (client, record) in clients.records {
         builder.add_client(client, record, None);
     }
-    let lost_objects = add_objects(state, builder.loader(), policy, report_progress)?;
-    let omitted_objects = find_parents(state, lost_objects);
+    let omitted_objects = add_objects(state, builder.loader(), policy, report_progress)?;
     Ok(RestoredCluster {
         directory: builder.finish(state.get_sequence())?,
         omitted_objects,
@@ -95,11 +96,11 @@ pub fn load_state(
 
 /// Returns the objects that are omitted, in ascending order.
 fn add_objects(
-    RecoveredState { backup, replayer, versions, losses, .. }: &RecoveredState,
+    state @ RecoveredState { backup, replayer, versions, losses, .. }: &RecoveredState,
     loader: &StateLoader,
     policy: LostObjectPolicy,
     report_progress: impl Fn(u64, u64) + Sync,
-) -> Result<Vec<ObjectId>> {
+) -> Result<Vec<OmittedObject>> {
     let changed = replayer.list_changed_versions().into_iter();
     let (lost_keys, changed): (Vec<_>, Vec<_>) = changed
         .map(|(object, version)| ObjectVersion { object, version })
@@ -109,48 +110,106 @@ fn add_objects(
     let count_object =
         || report_progress(done_count.fetch_add(1, Ordering::Relaxed) + 1, total_count);
     let is_unchanged = |object| replayer.find_changed_version(object).is_none();
-    let mut lost_objects = backup.read_objects(|entry, object| {
-        count_object();
-        if is_unchanged(entry.object) {
-            loader.add_object(entry.object, entry.version, &object)?;
-        }
-        Ok(())
-    })?;
+    let mut lost_objects: Vec<_> =
+        backup.index_objects()?.iter_lost_entries().map(|entry| entry.object).collect();
     lost_objects.retain(|&object| is_unchanged(object));
     lost_objects.extend(lost_keys.iter().map(|key| key.object));
     lost_objects.sort_unstable();
     if policy == LostObjectPolicy::Refuse && !lost_objects.is_empty() {
         return Err(OperationError::IncompleteBackup { objects: lost_objects });
     }
+    let omitted_ids = add_orphaned_tables(state, lost_objects);
+    let omitted_objects = find_parents(state, omitted_ids.iter().copied().collect());
+    // A companion has its service's own format, so the root of its parent's table takes the mark.
+    let companions = omitted_ids.iter().filter(|object| object.is_companion());
+    let marked_roots: HashMap<_, _> = companions
+        .map(|&companion| get_table_root(companion))
+        .filter(|root| !omitted_ids.contains(root))
+        .map(|root| (root, OnceLock::new()))
+        .collect();
+    let add_intact_object = |key: ObjectVersion, object: Object| -> Result<()> {
+        if let Some(contents) = marked_roots.get(&key.object) {
+            contents.get_or_init(|| object);
+        } else if !omitted_ids.contains(&key.object) {
+            loader.add_object(key.object, key.version, &object)?;
+        }
+        Ok(())
+    };
+    backup.read_objects(|entry, object| {
+        count_object();
+        if is_unchanged(entry.object) {
+            add_intact_object(entry.key(), object)?;
+        }
+        Ok(())
+    })?;
+    if let Some(versions) = versions {
+        changed.into_par_iter().try_for_each(|key| {
+            count_object();
+            add_intact_object(key, versions.load_version(key)?)
+        })?;
+    }
     let (rules, sequence) = (replayer.get_rules(), replayer.get_sequence());
-    for &table in lost_objects.iter().filter(|object| object.is_key_table()) {
+    let create_loss = |key_expiry| TableLoss { sequence, time: rules.running_time, key_expiry };
+    for &table in omitted_ids.iter().filter(|object| object.is_key_table()) {
         // An intact key index shows whether a key of the current revision is new.
         let key_expiry = match table.is_key_index_node() {
             true => rules.compute_key_expiry(),
             false => rules.unindexed_key_expiry,
         };
-        let loss = TableLoss { sequence, time: rules.running_time, key_expiry };
-        loader.add_object(table, sequence, &loss.create_object(table))?;
+        loader.add_object(table, sequence, &create_loss(key_expiry).create_object(table))?;
     }
-    if let Some(versions) = versions {
-        changed.into_par_iter().try_for_each(|key| -> Result<()> {
-            count_object();
-            Ok(loader.add_object(key.object, key.version, &versions.load_version(key)?)?)
-        })?;
+    for (root, contents) in marked_roots {
+        let object = create_loss(Timestamp(0))
+            .add_mark(root, contents.into_inner().unwrap_or_default())
+            .map_err(|_| anyhow::anyhow!("table {root} has no space to mark a lost companion"))?;
+        loader.add_object(root, sequence, &object)?;
     }
-    Ok(lost_objects)
+    Ok(omitted_objects)
+}
+
+/// Extends `lost_objects` by their table nodes and companions. An object that is created again would
+/// inherit those, and their entries would confirm changes that it lacks.
+fn add_orphaned_tables(state: &RecoveredState, lost_objects: Vec<ObjectId>) -> BTreeSet<ObjectId> {
+    let parents = lost_objects.iter().copied().filter(|object| object.is_ordinary());
+    let groups: HashSet<_> = parents.flat_map(list_table_groups).collect();
+    let tables = iter_object_ids(state).filter(|&object| groups.contains(&get_table_group(object)));
+    tables.chain(lost_objects).collect()
 }
 
 fn find_parents(state: &RecoveredState, objects: Vec<ObjectId>) -> Vec<OmittedObject> {
     let mut parents: HashMap<_, _> =
-        objects.iter().map(|object| (object.get_root_node(), None)).collect();
-    let stored = state.backup.checkpoint().snapshot.iter_objects().map(|entry| entry.object);
-    let changed = state.replayer.list_changed_versions().into_iter().map(|(object, _)| object);
-    for parent in stored.chain(changed).filter(|object| object.is_ordinary()) {
-        let root = ObjectId::table(parent, Digest::ZERO).get_root_node();
-        parents.entry(root).and_modify(|entry| *entry = Some(parent));
+        objects.iter().map(|&object| (get_table_group(object), None)).collect();
+    for parent in iter_object_ids(state).filter(|object| object.is_ordinary()) {
+        for group in list_table_groups(parent) {
+            parents.entry(group).and_modify(|entry| *entry = Some(parent));
+        }
     }
-    let add_parent =
-        |object: ObjectId| OmittedObject { object, parent: parents[&object.get_root_node()] };
+    let add_parent = |object| OmittedObject { object, parent: parents[&get_table_group(object)] };
     objects.into_iter().map(add_parent).collect()
+}
+
+/// Includes the lost objects, and repeats those that archived requests have changed.
+fn iter_object_ids(state: &RecoveredState) -> impl Iterator<Item = ObjectId> {
+    let stored = state.backup.checkpoint().snapshot.iter_objects().map(|entry| entry.object);
+    stored.chain(state.replayer.list_changed_versions().into_iter().map(|(object, _)| object))
+}
+
+fn get_table_root(parent: ObjectId) -> ObjectId {
+    ObjectId::table(parent, Digest::ZERO).get_root_node()
+}
+
+/// Returns the root node and the first companion of the ordinary object `parent`.
+fn list_table_groups(parent: ObjectId) -> [ObjectId; 2] {
+    [get_table_root(parent), ObjectId::companion(parent, 0)]
+}
+
+/// Maps a table node to its root, a companion to its parent's first, and any other object to itself.
+fn get_table_group(object: ObjectId) -> ObjectId {
+    if object.is_companion() {
+        ObjectId::companion(object, 0)
+    } else if object.is_table_node() {
+        object.get_root_node()
+    } else {
+        object
+    }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use selex_types::{decode, encode};
 
 use crate::retention_table::Namespace;
-use crate::{Access, AccessMode, Digest, Object, ObjectId, ObjectView, Sequence, Timestamp};
+use crate::{
+    Access, AccessMode, Digest, Object, ObjectId, ObjectView, Sequence, TableFull, Timestamp,
+};
 
 /// Every other key of [`Namespace::IdempotencyKeys`] is a hash.
 const MARK_KEY: Digest = Digest::ZERO;
@@ -35,12 +37,18 @@ impl TableLoss {
 
     /// Returns the object that replaces the lost `table`. The nodes below it stay reachable.
     pub fn create_object(self, table: ObjectId) -> Object {
-        let access = Access { object: table, mode: AccessMode::Write };
-        let mut view = ObjectView::new(access, Object::default());
-        let value = encode(&(self.sequence, self.time, self.key_expiry));
-        Namespace::IdempotencyKeys
-            .insert_value(&mut view, MARK_KEY, &value, self.time, MARK_RETENTION)
-            .expect("an empty table has space");
-        view.into_object()
+        self.add_mark(table, Object::default()).expect("an empty table has space")
+    }
+
+    /// Marks `object`, the contents of the node `table`, and keeps its entries.
+    pub fn add_mark(self, table: ObjectId, object: Object) -> Result<Object, TableFull> {
+        let mut view = ObjectView::new(Access { object: table, mode: AccessMode::Write }, object);
+        // The mark replaces that of an earlier restore.
+        let key_expiry =
+            Self::iter_losses(&view).map(|loss| loss.key_expiry).fold(self.key_expiry, Ord::max);
+        let value = encode(&(self.sequence, self.time, key_expiry));
+        let namespace = Namespace::IdempotencyKeys;
+        namespace.insert_value(&mut view, MARK_KEY, &value, self.time, MARK_RETENTION)?;
+        Ok(view.into_object())
     }
 }

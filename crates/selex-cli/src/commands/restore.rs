@@ -112,6 +112,11 @@ fn print_later_commands(later: &LaterCommands, kept_sequences: &[Sequence]) -> a
 fn describe_omission(OmittedObject { object, parent }: OmittedObject, noun: &str) -> String {
     const CONSEQUENCE: &str = "until they expire, no request that may repeat one is executed";
     match parent {
+        Some(parent) if object.is_companion() => {
+            format!(
+                "companion object {object} of {noun} {parent}, whose table counts as incomplete"
+            )
+        }
         Some(parent) => format!(
             "table {object}, with idempotency keys and retained identifiers of {noun} {parent}; {CONSEQUENCE}"
         ),

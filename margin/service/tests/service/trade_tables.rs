@@ -143,3 +143,18 @@ fn netted_trade_is_not_booked_again_after_a_restore_omitted_its_table_node() {
     fixture.advance_time(TRADE_RETENTION);
     assert_eq!(fixture.book_with_id(0, 1, 90), "applied");
 }
+
+#[test]
+fn mark_of_an_omitted_companion_keeps_the_entries_of_the_root() {
+    let mut fixture = create_traded(Revision::CURRENT, 0);
+    assert_eq!(fixture.book_with_id(1, 1, 90), "applied");
+    fixture.set_lots(MAX_COLLATERAL, Vec::new());
+    let (root, time) = (fixture.list_trade_tables()[0], fixture.running_time);
+    let loss = TableLoss { sequence: Sequence(2), time, key_expiry: time };
+    fixture.objects.insert(root, loss.add_mark(root, fixture.objects[&root].clone()).unwrap());
+
+    assert_eq!(fixture.book_with_id(1, 1, 90), "duplicate_trade");
+    assert_eq!(fixture.list_retained_trades().len(), 1, "an export skips the mark");
+    let trade = json!({"portfolio": 1, "trade_id": 2, "instrument": 0, "quantity": 1, "price": 90});
+    fixture.assert_error(HOUSE, "book_trade", trade, "trade 2 may be booked already");
+}

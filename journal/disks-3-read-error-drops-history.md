@@ -10,6 +10,4 @@
 
 **Tests.** `next_start_lists_an_unreadable_item_before_its_replacement`, `unreadable_items_keep_their_segments_until_they_are_readable_or_replaced`.
 
-**Cost.** One retry a second while an item is missing. While no replica can read a record, they still report that they lack it.
-
-**Expected to fail:** `records_that_no_replica_can_read_are_not_reported_as_discarded`. The archiver reports a gap while no replica can read a record.
+**Cost.** One retry a second while an item is missing. The false gap while no replica can read a record is restores-5.

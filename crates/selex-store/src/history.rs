@@ -125,6 +125,20 @@ impl HistoryStore {
         })
     }
 
+    /// Returns whether the bytes at `location` are known to be wrong or missing. After any other read
+    /// error, they may be intact.
+    pub fn is_item_lost(&self, location: HistoryLocation) -> bool {
+        let path = self.directory.get_file_path(location.segment, SEGMENT_EXTENSION);
+        let mut frame = vec![0; location.byte_count as usize];
+        let reader = DeviceReader::open(&path, location.offset.into());
+        match reader.and_then(|mut reader| reader.read_exact(&mut frame)) {
+            Ok(()) => extract_payload(&frame).is_none(),
+            Err(error) => {
+                matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+            }
+        }
+    }
+
     fn decode_item(
         &self,
         location: HistoryLocation,

@@ -85,7 +85,11 @@ impl Outputs {
                     true => HistoryStore::scrub_item,
                     false => HistoryStore::read_item,
                 };
-                read.run(|location| read_item(store, location)).map(Input::HistoryRead)
+                read.run(
+                    |location| read_item(store, location),
+                    |location| store.is_item_lost(location),
+                )
+                .map(Input::HistoryRead)
             }),
             Action::ScrubStores(request) => drop(self.scrub_requests.send(request)),
             Action::Restart(reason) => crate::worker::abort_with_message(&reason),

@@ -82,7 +82,8 @@ impl Cluster {
 
     pub(super) fn read_history(&mut self, node: NodeId, read: HistoryRead) {
         let items = &self.nodes[node].disks.history.items;
-        let Ok(output) = read.run(|location| Ok::<_, Infallible>(items.get(&location).cloned()));
+        let Ok(output) =
+            read.run(|location| Ok::<_, Infallible>(items.get(&location).cloned()), |_| true);
         let delay = self.draw_delay(self.conditions.max_disk_delay);
         self.schedule_on_node(node, delay, NodeEvent::Input(Input::HistoryRead(output)));
     }

@@ -178,6 +178,24 @@ fn next_start_lists_an_unreadable_item_before_its_replacement() {
 }
 
 #[test]
+fn item_is_lost_only_if_its_bytes_are_wrong_or_missing() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = HistoryStore::open(directory.path()).unwrap();
+    let location = store.write(&create_write(0..1)).unwrap().entries[0].location;
+    let path = disk::list_files(directory.path(), "history").remove(0);
+    assert!(!store.is_item_lost(location));
+    disk::flip_bit(&path, u64::from(location.offset) + 500);
+    assert!(store.is_item_lost(location));
+    disk::truncate_file(&path, 100);
+    assert!(store.is_item_lost(location));
+    std::fs::remove_file(&path).unwrap();
+    assert!(store.is_item_lost(location));
+    // Reading a directory fails with another error.
+    std::fs::create_dir(&path).unwrap();
+    assert!(!store.is_item_lost(location));
+}
+
+#[test]
 fn unreadable_index_is_rebuilt_only_from_an_intact_segment() {
     let directory = tempfile::tempdir().unwrap();
     let written = HistoryStore::open(directory.path()).unwrap().0.write(&create_write(0..4));

@@ -510,3 +510,28 @@ fn unreadable_copy_exists_until_its_file_is_truncated_or_removed() {
     fs::remove_file(path).unwrap();
     assert!(!has_copy(3, [4, 3]));
 }
+
+/// An open bug: only a write seals the active segment, and a store with exhausted space gets none.
+#[test]
+#[should_panic(expected = "the garbage of the active segment is not freed")]
+fn exhausted_store_frees_the_garbage_of_its_active_segment() {
+    let directory = tempdir().unwrap();
+    let store = open_store(&directory);
+    // Object 1 fills whole segments, so the active one has only the versions of object 2.
+    store.write_version(create_key(1, 0), &create_object(&Vec::from_iter(0..96))).unwrap();
+    for version in 1..=7 {
+        store.write_version(create_key(2, version), &create_object(&[version as u8])).unwrap();
+    }
+    store.sync().unwrap();
+    disk::set_capacity(Some(disk::sum_lengths(directory.path(), "pages") + 6 * PAGE));
+    assert_eq!(store.get_disk_space().unwrap(), DiskSpace::Exhausted);
+    let prune_store = |store: ObjectStore| {
+        (0..20).for_each(|_| store.prune_superseded_versions(Sequence(7)).unwrap());
+        store.get_disk_space().unwrap()
+    };
+    let space = prune_store(store);
+    let space_after_restart = prune_store(open_store(&directory));
+    disk::set_capacity(None);
+    assert!(space_after_restart < DiskSpace::Exhausted);
+    assert!(space < DiskSpace::Exhausted, "the garbage of the active segment is not freed");
+}

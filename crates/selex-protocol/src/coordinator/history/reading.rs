@@ -38,7 +38,7 @@ pub(super) enum Response {
     Verified { fetched: FetchedCheckpoint, is_trusted: bool },
     Receipts(ReplicaId, Vec<Receipt>),
     Changes(Vec<ChunkChanges>),
-    Retried(HistoryEntry),
+    Retried { entry: HistoryEntry, is_lost: bool },
 }
 
 /// Work for a thread that may block on the history store.
@@ -71,10 +71,12 @@ impl HistoryRead {
         matches!(self.reader, Reader::Retry(_))
     }
 
-    /// Reads the items with `read_item`, which returns `None` for one that is damaged or removed.
+    /// Reads the items with `read_item`, which returns `None` for one that is damaged, unreadable or
+    /// removed. `is_item_lost` tells whether such an item is known to be damaged or removed.
     pub fn run<E>(
         self,
         mut read_item: impl FnMut(HistoryLocation) -> Result<Option<HistoryItem>, E>,
+        is_item_lost: impl FnOnce(HistoryLocation) -> bool,
     ) -> Result<Box<HistoryReadOutput>, E> {
         let (mut chunks, mut checkpoint, mut damaged_entry) = (Vec::new(), None, None);
         for entry in self.entries {
@@ -109,7 +111,10 @@ impl HistoryRead {
                 });
                 Response::Verified { fetched, is_trusted }
             }
-            Reader::Retry(entry) => Response::Retried(entry),
+            Reader::Retry(entry) => Response::Retried {
+                entry,
+                is_lost: damaged_entry.is_some() && is_item_lost(entry.location),
+            },
             Reader::Changes(service) => {
                 let describe_chunk = |chunk| ChunkChanges::describe_chunk(&*service, chunk);
                 Response::Changes(chunks.iter().map(describe_chunk).collect())

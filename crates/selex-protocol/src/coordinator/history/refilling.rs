@@ -127,7 +127,10 @@ impl History {
     /// Returns the last record that this replica will not get again.
     pub(super) fn get_discarded_sequence(&self) -> Sequence {
         let origin = self.find_latest_range().filter(|(base, _)| base.is_origin());
-        let discarded = self.index.get_released_sequence().max(self.backfill.get_absent_sequence());
+        let absent = self.backfill.get_absent_sequence();
+        let lost =
+            self.read_retries.find_recoverable_base().map_or(absent, |base| base.min(absent));
+        let discarded = self.index.get_released_sequence().max(lost);
         origin.map_or(discarded, |(base, _)| base.sequence)
     }
 

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use selex_types::{HistoryEntry, HistorySummary, LocalTime};
+use selex_types::{HistoryEntry, HistorySummary, LocalTime, Sequence};
 
 use super::index::HistoryIndex;
 use super::reading::{HistoryRead, Reader};
@@ -13,11 +13,18 @@ use crate::coordinator::{Action, Outbox};
 /// The delay after a retry that did not restore its item.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Copy)]
+pub(super) struct RetryEntry {
+    pub entry: HistoryEntry,
+    /// The latest retry found wrong or missing bytes, as opposed to a read error.
+    pub is_lost: bool,
+}
+
 #[derive(Default)]
 pub(super) struct ReadRetries {
     /// Each retains its segment, as does the one that is being read.
-    entries: VecDeque<HistoryEntry>,
-    is_reading: bool,
+    entries: VecDeque<RetryEntry>,
+    active_read: Option<RetryEntry>,
     next_read_at: LocalTime,
 }
 
@@ -25,18 +32,28 @@ impl ReadRetries {
     /// Takes an entry that has just been removed from `index`.
     pub fn add_entry(&mut self, index: &mut HistoryIndex, entry: HistoryEntry) {
         index.retain_segment(entry.location.segment);
-        self.entries.push_back(entry);
+        self.entries.push_back(RetryEntry { entry, is_lost: false });
+    }
+
+    /// Returns the sequence number before the first record that a retry may still restore.
+    pub fn find_recoverable_base(&self) -> Option<Sequence> {
+        let retries = self.entries.iter().chain(&self.active_read);
+        let bases = retries.filter_map(|retry| match retry.entry.summary {
+            HistorySummary::Chunk(range) if !retry.is_lost => Some(range.base.sequence),
+            _ => None,
+        });
+        bases.min()
     }
 
     pub fn start_read(&mut self, outbox: &mut Outbox, index: &mut HistoryIndex, now: LocalTime) {
-        while !self.is_reading
+        while self.active_read.is_none()
             && now >= self.next_read_at
-            && let Some(entry) = self.entries.pop_front()
+            && let Some(retry @ RetryEntry { entry, .. }) = self.entries.pop_front()
         {
             if index.is_obsolete(entry.summary) {
                 index.release_segment(entry.location.segment);
             } else {
-                self.is_reading = true;
+                self.active_read = Some(retry);
                 let read = HistoryRead { entries: vec![entry], reader: Reader::Retry(entry) };
                 outbox.push(Action::ReadHistory(read));
             }
@@ -47,11 +64,11 @@ impl ReadRetries {
     pub fn finish_read(
         &mut self,
         index: &mut HistoryIndex,
-        entry: HistoryEntry,
+        retry @ RetryEntry { entry, .. }: RetryEntry,
         is_intact: bool,
         now: LocalTime,
     ) {
-        self.is_reading = false;
+        self.active_read = None;
         let has_overlap = matches!(
             entry.summary,
             HistorySummary::Chunk(range) if index.find_overlapping_chunk(range).is_some()
@@ -61,7 +78,7 @@ impl ReadRetries {
             index.release_segment(entry.location.segment);
             index.extend_verified_ranges();
         } else {
-            self.entries.push_back(entry);
+            self.entries.push_back(retry);
             self.next_read_at = now + RETRY_INTERVAL;
         }
     }

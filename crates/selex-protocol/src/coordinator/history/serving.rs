@@ -11,6 +11,7 @@ use selex_types::{
 use super::backfill::{MAX_RESPONSE_BYTES, MAX_RESPONSE_CHUNK_COUNT};
 use super::index::{take_batch, take_bytes};
 use super::reading::{HistoryRead, HistoryReadOutput, Reader, Response};
+use super::retrying::RetryEntry;
 use super::{ChangeQuery, History};
 use crate::PeerError;
 use crate::coordinator::peers::{PEER_BURST, PEER_BYTE_COST};
@@ -161,9 +162,14 @@ impl History {
                 self.read_limits.client_read_count -= 1;
                 outbox.respond_to_query(requester, response);
             }
-            Response::Retried(entry) => {
+            Response::Retried { entry, is_lost } => {
                 let is_intact = output.damaged_entry.is_none();
-                self.read_retries.finish_read(&mut self.index, entry, is_intact, now)
+                self.read_retries.finish_read(
+                    &mut self.index,
+                    RetryEntry { entry, is_lost },
+                    is_intact,
+                    now,
+                )
             }
             Response::Changes(chunks) => self.feed.handle_read(outbox, &self.index, chunks, now),
             Response::Peer(peer, messages) => {

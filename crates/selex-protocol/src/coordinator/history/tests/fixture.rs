@@ -189,12 +189,15 @@ impl Fixture {
                 );
             }
             Action::ReadHistory(read) => {
-                let Ok(output) = read.run(|location| {
-                    let is_readable = !self.unreadable_segments.contains(&location.segment);
-                    Ok::<_, Infallible>(
-                        stored_items.get(&location).filter(|_| is_readable).cloned(),
-                    )
-                });
+                let Ok(output) = read.run(
+                    |location| {
+                        let is_readable = !self.unreadable_segments.contains(&location.segment);
+                        Ok::<_, Infallible>(
+                            stored_items.get(&location).filter(|_| is_readable).cloned(),
+                        )
+                    },
+                    |location| !stored_items.contains_key(&location),
+                );
                 history.handle_read(outbox, *output, *now);
             }
             Action::RunJob(job) => {

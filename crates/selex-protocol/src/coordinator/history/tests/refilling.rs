@@ -168,9 +168,20 @@ fn unreadable_items_keep_their_segments_until_they_are_readable_or_replaced() {
     }
 }
 
-/// A known issue: the archiver reports a gap if the replicas answer that a record is not retained.
 #[test]
-#[should_panic(expected = "the unreadable records are reported as discarded")]
+fn records_that_every_replica_has_lost_are_reported_as_discarded() {
+    let mut fixture = Fixture::new(5, 1, 0);
+    fixture.run_until_complete();
+    fixture.peers.iter_mut().for_each(|peer| peer.inventory.first = Sequence(11));
+    let entry = fixture.history.list_entries()[0];
+    fixture.stored_items.remove(&entry.location);
+    fixture.history.remove_damaged_entry(&mut fixture.outbox, entry);
+    fixture.run_for(2 * ABSENCE_TIMEOUT);
+    assert_eq!(query_oldest_retained(&mut fixture), Sequence(11));
+}
+
+/// The archiver reports a gap if the replicas answer that a record is not retained.
+#[test]
 fn records_that_no_replica_can_read_are_not_reported_as_discarded() {
     let mut fixture = Fixture::new(5, 1, 0);
     fixture.run_until_complete();

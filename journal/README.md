@@ -134,3 +134,9 @@ the code at the time of its decision, and a later entry may replace it. [The man
 | [protocol-review](protocol-review.md) | What one faulty replica or client can do to the others |
 | [library-review](library-review.md) | The assumptions about libraries and the file system, checked against their source |
 | [constants-and-control-loops](constants-and-control-loops.md) | The counts of constants and control loops, and what was deleted |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes after release 0.3 cost |
+
+## Bugs
+
+Each bug found in release 0.3 or later has one file, whose name starts with its identifier: `K2-`, or the finder's part and a number, such as `storage-1-`.
+It says who found the bug, how it showed, its cause, the fix, its test and what remains. [ordered-aborts](ordered-aborts.md) is the redesign behind several of them.

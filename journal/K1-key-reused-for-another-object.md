@@ -29,5 +29,5 @@ A key that release 0.3 stored is in no index. Its repeats are found, but its reu
 **Tests.** `key_conflicts_with_an_operation_on_any_other_object`, `shared_write_is_not_proposed_behind_an_unfinished_write_of_its_key_index`, and the
 simulator's oracle, which now has one first use per client and key.
 
-**Cost.** A keyed request fetches index nodes unless its executor has them, and writes one more object. A client has up to 256 more objects until it has
+**Cost.** [cost-of-fixes](cost-of-fixes.md) has the figures. A keyed request fetches index nodes unless its executor has them, and writes one more object. A client has up to 256 more objects until it has
 used about 200,000 keys. A keyed price update can delay all requests by a fetch. Beyond f faults, a lost index node fails a 256th of its client's keyed requests, and a loss [can spread](ledger-2-loss-through-the-key-index.md).

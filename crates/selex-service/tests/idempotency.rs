@@ -507,3 +507,14 @@ fn space_of_expired_keys_is_reused_by_keys_of_other_nodes() {
     let [expected, actual] = [1, 16].map(measure_state_bytes);
     assert!(actual < 4 * expected, "expired keys keep their space: {actual} bytes, not {expected}");
 }
+
+#[test]
+#[should_panic(expected = "the write applied twice")]
+fn key_that_release_0_3_stored_with_padding_is_found_without_it() {
+    let mut server = Server::new(ObjectId(1), 1);
+    server.context.revision = Revision::R2;
+    server.call(Digest::of_value("selex idempotency key", &"a "), b"a").unwrap();
+    server.context.revision = Revision::CURRENT;
+    drop(server.call(IdempotencyKey::from_text("a").0, b"a"));
+    assert_eq!(server.count_appended_bytes(), 1, "the write applied twice");
+}

@@ -63,7 +63,9 @@ struct View {
     proposal_due_at: Option<Instant>,
     /// The leader's proposal is invalid, or conflicts with another of its proposals.
     is_leader_faulty: bool,
-    first_nullified_at: Option<Instant>,
+    /// Since when a quorum abandons the term, after this replica's nullify vote. A leader can cause that
+    /// vote alone, but every correct replica follows a quorum.
+    quorum_abandoning_since: Option<Instant>,
     /// The latest repetition of the nullify vote.
     nullified_at: Option<Instant>,
 }
@@ -75,7 +77,7 @@ impl View {
             entered_at,
             proposal_due_at: None,
             is_leader_faulty: false,
-            first_nullified_at: None,
+            quorum_abandoning_since: None,
             nullified_at: None,
         }
     }
@@ -111,8 +113,9 @@ impl Pacemaker {
     /// Follows the engine's current and finalized views.
     pub fn update_views(&mut self, position: Position, finalized: Position, now: Instant) {
         if finalized > self.finalized {
+            let view_count = finalized.view.saturating_sub(self.finalized.view);
             (self.finalized, self.unfinalized_since) = (finalized, None);
-            self.view_timeout.record_finalization(now);
+            self.view_timeout.record_finalization(view_count, now);
         }
         if position != self.view.position {
             self.enter_view(position, now);
@@ -135,11 +138,12 @@ impl Pacemaker {
             self.view_timeout
                 .set_typical_view_duration(self.suspicion.compute_typical_view_duration());
         }
-        if let Some(nullified_at) = previous.first_nullified_at
+        if previous.nullified_at.is_some()
             && get_term(previous.position.view) != get_term(position.view)
         {
+            let started_at = previous.quorum_abandoning_since.unwrap_or(now);
             // This replica counts its own vote before the peers get it.
-            let delay = (now - nullified_at).max(self.write_latency.get_write_duration());
+            let delay = (now - started_at).max(self.write_latency.get_write_duration());
             self.view_timeout.record_vote_delay(delay, now);
         }
         let is_same_epoch = previous.position.epoch == position.epoch;
@@ -331,6 +335,7 @@ impl Pacemaker {
     /// Returns whether to cast a nullify vote now, or to repeat it.
     pub fn poll_nullify(&mut self, own: Header, now: Instant) -> bool {
         if let Some(nullified_at) = self.view.nullified_at {
+            self.record_abandoning_quorum(now);
             if now < nullified_at + self.get_retry_interval() {
                 return false;
             }
@@ -341,9 +346,15 @@ impl Pacemaker {
         } else if !self.is_leader_skipped(own, own.position.view) {
             return false;
         }
-        self.view.first_nullified_at.get_or_insert(now);
+        self.record_abandoning_quorum(now);
         self.view.nullified_at = Some(now);
         true
+    }
+
+    fn record_abandoning_quorum(&mut self, now: Instant) {
+        if self.suspicion.count_abandoning(self.view.position) >= 2 * self.quorums.max_faults() {
+            self.view.quorum_abandoning_since.get_or_insert(now);
+        }
     }
 
     /// Counts a timeout once per term. Long before this replica's deadline it only follows its
@@ -393,3 +404,6 @@ impl Pacemaker {
         get_leader(self.view.position.view, self.quorums.replica_count)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,19 +6,27 @@
 use std::time::{Duration, Instant};
 
 use crate::Timeouts;
+use crate::engine::TERM_LENGTH;
 
 /// The timeout is at least this multiple of the typical duration of a view, and of a round of votes.
 const VIEW_DURATION_FACTOR: u32 = 6;
-/// The backoff halves after this long without a timeout or a slow finalization.
+/// The backoff halves at most this often, and after this long without a timeout or a slow finalization.
 const DECAY_INTERVAL: Duration = Duration::from_secs(1);
 /// A finalization is slow if it takes more than the backoff divided by this.
 const SLOW_FINALIZATION_DIVISOR: u32 = 8;
+/// It also halves once this many views in a row became final in time, which includes a change of leader.
+/// Faulty leaders can delay their own terms, but not those of two consecutive correct leaders.
+const DECAY_VIEW_COUNT: u64 = TERM_LENGTH;
 
 pub struct ViewTimeout {
     timeouts: Timeouts,
     backoff: Duration,
     changed_at: Instant,
     finalized_at: Instant,
+    /// The latest timeout or slow finalization.
+    delayed_at: Instant,
+    /// The views that became final after `delayed_at`.
+    timely_view_count: u64,
     /// A term timed out, and no view was finalized since.
     is_failing: bool,
     typical_view_duration: Duration,
@@ -33,6 +41,8 @@ impl ViewTimeout {
             backoff: timeouts.view,
             changed_at: now,
             finalized_at: now,
+            delayed_at: now,
+            timely_view_count: 0,
             is_failing: false,
             typical_view_duration: Duration::ZERO,
             vote_delay: Duration::ZERO,
@@ -53,8 +63,9 @@ impl ViewTimeout {
     pub fn record_timeout(&mut self, now: Instant) {
         if std::mem::replace(&mut self.is_failing, true) {
             self.backoff = (self.backoff * 2).min(self.timeouts.max_view).max(self.backoff);
+            self.changed_at = now;
         }
-        self.changed_at = now;
+        (self.delayed_at, self.timely_view_count) = (now, 0);
     }
 
     /// Records how long the votes took that ended a term. No leader, and no f replicas, can delay them.
@@ -70,12 +81,16 @@ impl ViewTimeout {
         }
     }
 
-    pub fn record_finalization(&mut self, now: Instant) {
+    pub fn record_finalization(&mut self, view_count: u64, now: Instant) {
+        self.timely_view_count += view_count;
         self.is_failing = false;
         let interval = now - std::mem::replace(&mut self.finalized_at, now);
         if interval > self.timeouts.idle_block_interval + self.backoff / SLOW_FINALIZATION_DIVISOR {
-            self.changed_at = now;
-        } else if now >= self.changed_at + DECAY_INTERVAL {
+            (self.delayed_at, self.timely_view_count) = (now, 0);
+        } else if now >= self.changed_at + DECAY_INTERVAL
+            && (now >= self.delayed_at + DECAY_INTERVAL
+                || self.timely_view_count >= DECAY_VIEW_COUNT)
+        {
             self.backoff = (self.backoff / 2).max(self.timeouts.view);
             self.vote_delay = Duration::ZERO;
             self.changed_at = now;

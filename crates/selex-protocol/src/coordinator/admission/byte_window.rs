@@ -3,6 +3,9 @@
 //! Voters refuse a block that arrives late, and the next leader would send the same requests behind
 //! it. So the limit follows the rate at which bytes become final, which every replica can measure. It
 //! doubles with each round of timely blocks that uses it, and shrinks while no block becomes final.
+//!
+//! A delay that persists at the least limit, as with slow log writes, is not caused by the limit. It is
+//! the base delay, and only the excess over it counts as queueing.
 
 use std::time::Duration;
 
@@ -14,28 +17,54 @@ const DECAY_TIME: Duration = Duration::from_secs(1);
 /// The least limit directly after a final block.
 const INITIAL_BYTES: usize = 64 << 10;
 const MIN_BYTES: usize = 8 << 10;
+/// A block can raise the base delay only if neither its size nor the limit at its proposal exceeds this.
+const MAX_SAMPLE_BYTES: usize = 2 * INITIAL_BYTES;
+/// Keeps the old blocks that a replica applies after an outage from counting as timely.
+const MAX_BASE_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct ByteWindow {
     /// The limit at `updated_at`.
     byte_count: usize,
     updated_at: LocalTime,
+    /// The delay that last held the limit at `INITIAL_BYTES`, and at most twice each later delay.
+    base_delay: Duration,
+    /// Until then, the limit exceeds `MAX_SAMPLE_BYTES`.
+    large_until: LocalTime,
 }
 
 impl ByteWindow {
     /// Records a block that became final `delay` after its proposal.
     pub fn record_final_block(&mut self, byte_count: usize, delay: Duration, now: LocalTime) {
-        let sum = self.get_limit_bytes(now) + apply_decay(byte_count, delay);
+        let queueing_delay = delay.saturating_sub(self.base_delay);
+        let sum = self.get_limit_bytes(now) + apply_decay(byte_count, queueing_delay, DECAY_TIME);
+        let is_sample = byte_count <= MAX_SAMPLE_BYTES && self.large_until + delay <= now;
+        let prevents_growth = sum <= INITIAL_BYTES && queueing_delay > DECAY_TIME / 2;
+        // A vote waits for one or two log writes, so delays without queueing vary by that factor.
+        self.base_delay = self.base_delay.min(delay * 2);
+        if is_sample && prevents_growth {
+            self.base_delay = delay.min(MAX_BASE_DELAY);
+        }
+        if sum > MAX_SAMPLE_BYTES {
+            let ratio = sum as f64 / MAX_SAMPLE_BYTES as f64;
+            self.large_until = now + self.get_decay_time().mul_f64(ratio.ln());
+        }
         self.byte_count = sum.max(INITIAL_BYTES);
         self.updated_at = now;
     }
 
     /// Returns the size of the unapplied blocks from which a proposer adds no request.
     pub fn get_limit_bytes(&self, now: LocalTime) -> usize {
-        apply_decay(self.byte_count, now.duration_since(self.updated_at)).max(MIN_BYTES)
+        let age = now.duration_since(self.updated_at);
+        apply_decay(self.byte_count, age, self.get_decay_time()).max(MIN_BYTES)
+    }
+
+    /// Returns the time constant of the limit, which must outlast a round of blocks to grow.
+    fn get_decay_time(&self) -> Duration {
+        DECAY_TIME + self.base_delay * 2
     }
 }
 
-fn apply_decay(byte_count: usize, age: Duration) -> usize {
-    (byte_count as f64 * (-age.div_duration_f64(DECAY_TIME)).exp()) as usize
+fn apply_decay(byte_count: usize, age: Duration, decay_time: Duration) -> usize {
+    (byte_count as f64 * (-age.div_duration_f64(decay_time)).exp()) as usize
 }

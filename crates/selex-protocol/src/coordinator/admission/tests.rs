@@ -429,9 +429,9 @@ fn only_verified_requests_count_against_the_limit_on_forbidden_ones() {
     assert_eq!(fixture.submit_modified_writes(BUSY, 0..100, forbid_request), 11);
 }
 
-/// Orders a burst of 90 requests of 50 kB after an idle time, where a block becomes final after 10 ms
-/// and its transfer at `bytes_per_second`. Returns that delay for each block.
-fn order_burst(bytes_per_second: f64) -> Vec<Duration> {
+/// Orders a burst of 90 requests of 50 kB after an idle time, where a block becomes final after
+/// `base_delay` and its transfer at `bytes_per_second`. Returns that delay for each block.
+fn order_burst(base_delay: Duration, bytes_per_second: f64) -> Vec<Duration> {
     const REQUEST_BYTES: usize = 50_000;
     let mut fixture = Fixture::new();
     (fixture.final_bytes_per_tick, fixture.lifetime) = (0, 50_000 * MILLISECOND);
@@ -447,7 +447,7 @@ fn order_burst(bytes_per_second: f64) -> Vec<Duration> {
         assert_eq!(fixture.propose_block().len(), 0);
         let block = fixture.ancestors.pop().unwrap();
         let transfer_time = Duration::from_secs_f64(block.payload.len() as f64 / bytes_per_second);
-        let delay = 10 * MILLISECOND + transfer_time;
+        let delay = base_delay + transfer_time;
         delays.push(delay);
         fixture.context.now = fixture.context.now + delay;
         fixture.context.block_clock = fixture.context.block_clock + delay;
@@ -461,8 +461,18 @@ fn order_burst(bytes_per_second: f64) -> Vec<Duration> {
 #[test]
 fn proposed_bytes_follow_the_speed_of_the_links() {
     // 5 Mbit/s, shared by three recipients.
-    let slow_delays = order_burst(5e6 / 8.0 / 3.0);
+    let slow_delays = order_burst(10 * MILLISECOND, 5e6 / 8.0 / 3.0);
     assert!(slow_delays.iter().all(|&delay| delay < 1000 * MILLISECOND), "{slow_delays:?}");
-    let fast_delays = order_burst(1e9);
+    let fast_delays = order_burst(10 * MILLISECOND, 1e9);
     assert!(fast_delays.len() <= 7, "{fast_delays:?}");
+}
+
+#[test]
+fn proposed_bytes_grow_while_log_writes_are_slow() {
+    for base_delay in [1000 * MILLISECOND, 2000 * MILLISECOND] {
+        let delays = order_burst(base_delay, 1e9);
+        assert!(delays.len() <= 9, "{delays:?}");
+    }
+    let slow_delays = order_burst(1000 * MILLISECOND, 20e6 / 8.0 / 3.0);
+    assert!(slow_delays.iter().all(|&delay| delay < 2000 * MILLISECOND), "{slow_delays:?}");
 }

@@ -1,0 +1,19 @@
+# liars-2: the byte window throttled a cluster with slow logs
+
+**Found by** a model tester of lying replicas, as a regression of the fix of leads-13.
+
+**Symptom.** With log writes of 200 ms, only 250 to 343 of 1,000 deposits per second were accepted.
+
+**Cause.** `ByteWindow` took every finalization delay for a full link, so a delay over 0.7 s held it at 64 KiB.
+
+**Fix.** A delay that holds the limit at 64 KiB becomes the base delay, up to 3 s. Only the excess counts against a block, and the limit decays more
+slowly in proportion. The base delay cannot rise while the limit is large, since it would then follow a full link's queue. It falls to twice any later
+delay. A first version fell to the least delay, took the variation of the log's waits for queueing, and reached 493 deposits per second.
+
+**Test.** `proposed_bytes_grow_while_log_writes_are_slow`. In the tester's case, 947 to 1,068 deposits per second are now accepted and 8 to 113 fail
+(three runs), against 949 and 44 with the window disabled. With writes of 400 ms, 292 of 400 are accepted, which is below the script's limit of 80%.
+With the window disabled it was 277, so that has another cause, which is not known. Both are single runs on a busy machine; the tester measured 394
+for release 0.3. The case of leads-13 has a longest gap of 3 s, and its links carry 42 MB.
+
+**Cost.** A link that needs over 0.5 s for 64 KiB looks like a slow log, and gets a longer queue. If blocks need well over 3 s to become final, the
+limit still stays at 64 KiB.

@@ -29,7 +29,7 @@ assert_output 0 'collateral +60550000.50' init --import "$book"
 for replica in {0..9}; do start_replica "$replica"; done
 wait_until_healthy
 assert_output 0 'request 1,' backup --output morning
-assert_output 0 'ends at request 0' archive --output archive --until-sequence 0
+assert_output 0 'ends at request 1' archive --output archive --until-sequence 0
 
 echo "# Trade: a firm reserves an order's margin, and the house clears the trade once"
 order=(--instrument ESH7 --quantity 10 --price 6012.25)

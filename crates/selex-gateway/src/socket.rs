@@ -128,6 +128,8 @@ impl SocketIo {
     }
 
     fn read_input(&mut self, buffer: &mut ReadBuf) -> io::Result<()> {
+        // Without input, the age would be that of the previous request.
+        self.socket.try_io(Interest::READABLE, || self.peek_byte())?;
         // It precedes the read, which opens the receive window for newer segments.
         let now = Instant::now();
         let age = Duration::from_millis(get_tcp_info(&self.socket)?.tcpi_last_data_recv.into());
@@ -146,7 +148,11 @@ impl SocketIo {
     }
 
     fn has_unread_input(&self) -> bool {
-        matches!(socket2::SockRef::from(&*self.socket).peek(&mut [MaybeUninit::uninit()]), Ok(1))
+        matches!(self.peek_byte(), Ok(1))
+    }
+
+    fn peek_byte(&self) -> io::Result<usize> {
+        socket2::SockRef::from(&*self.socket).peek(&mut [MaybeUninit::uninit()])
     }
 }
 

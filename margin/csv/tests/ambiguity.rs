@@ -138,6 +138,10 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "All data in RMB",
         "Balances as of 8 January 2027, in ILS",
         "Collateral (THB)",
+        "Currency,CZK",
+        "CZK balances",
+        "Reporting currency TRY",
+        "All amounts shown in PEN",
     ] {
         assert_error(import_title(title, " (USD)"), "may state the currency");
     }
@@ -148,6 +152,8 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "Amounts in U.S. dollars (US$)",
         "All times in UTC",
         "POSITIONS IN ALL ACCOUNTS",
+        "POSITIONS IN TOP ACCOUNTS",
+        "Accounts (ALL)",
         "Open positions in CME futures",
         "Currency futures, page 1 of 10",
         "J. K. Smith, 4:00 p.m.",

@@ -28,6 +28,8 @@ const CURRENCY_CODES: &str = "\
     PHP PKR PLN PYG QAR RMB RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SLL SOS SRD SSP STN \
     SVC SYP SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD USN UYI UYU UYW UZS VED VES VND \
     VUV WST XAF XAG XAU XBA XBB XBC XBD XCD XCG XDR XOF XPD XPF XPT XSU XUA YER ZAR ZMW ZWG ZWL";
+/// The codes that are also words or names, and so count only where a currency is expected.
+const AMBIGUOUS_CODES: &str = "ALL AMD BOB CUP GEL MAD MOP PEN PHP RON SOS TOP TRY";
 const CURRENCY_WORDS: [(&str, &str); 6] = [
     ("dollar", "$"),
     ("euro", "EUR"),
@@ -99,10 +101,12 @@ pub(super) fn list_currencies(title: &str) -> Vec<String> {
         if is_form_of(token, "dollar") && !["", "in"].contains(&&previous[..]) {
             return Some(tokens[index - 1..=index].join(" "));
         }
-        // `ALL` before another word is an adjective.
         let is_code = CURRENCY_CODES.split(' ').any(|code| code == token)
-            && (previous == "in" && (token != "ALL" || index + 1 == tokens.len())
-                || title.contains(&format!("({token})")));
+            && (!AMBIGUOUS_CODES.split(' ').any(|code| code == token)
+                || ["currency", "ccy"].contains(&&previous[..])
+                || previous == "in"
+                    && (!["ALL", "TOP"].contains(&token) || index + 1 == tokens.len())
+                || token != "ALL" && title.contains(&format!("({token})")));
         parse_currency(token)
             .or((is_unit_statement || is_code || token.ends_with('$')).then_some(token))
             .map(str::to_owned)

@@ -10,6 +10,8 @@
 interface reports as an unknown outcome with the first use's sequence number. The shared tables do not say which release wrote an entry, so this
 includes the shared writes of release 0.3. It ends 24 hours after the upgrade.
 
+**Cost.** Real reuse of such a key is also unknown, not HTTP 409. It still has no effect. `verification/upgrade.py` repeated that probe without end, and now takes this answer as final, for keys of release 0.2 only.
+
 **What remains.** The case's script expects the first reply, and still fails. Only a search over the notations of each number could give that.
 
 **Test.** `key_of_revision_1_is_unresolved_in_another_notation`.

@@ -65,8 +65,9 @@ class Routes:
             return "expired"
         except selex.OverloadedError:
             return "overloaded"
-        except selex.OutcomeUnknownError:
-            return "outcome_unknown"
+        except selex.OutcomeUnknownError as error:
+            is_key_unresolved = "may be the same operation" in str(error)
+            return "key_unresolved" if is_key_unresolved else "outcome_unknown"
         except selex.RejectedError as error:
             return {"code": "rejected", "message": str(error), "sequence": error.sequence}
 

@@ -154,7 +154,9 @@ class Traffic:
             attempt = self.routes.prepare_attempt(
                 "python", call.client, other, call.idempotency_key
             )
-            call.reuse_outcome, _ = await _repeat_attempt(attempt)
+            # What release 0.2 stored cannot tell another operation from another notation.
+            final_failure = "key_unresolved" if call.is_notation_fixed else None
+            call.reuse_outcome, _ = await _repeat_attempt(attempt, final_failure)
 
     async def _record_outcome(self, call: Call, attempt: Attempt) -> None:
         outcome, attempt_count = await _repeat_attempt(attempt)
@@ -188,10 +190,12 @@ class Traffic:
             call.outcomes.append(outcome)
 
 
-async def _repeat_attempt(attempt: Attempt) -> tuple[Json, int]:
-    """Returns the outcome, and the number of attempts."""
+async def _repeat_attempt(attempt: Attempt, final_failure: str | None = None) -> tuple[Json, int]:
+    """Returns the outcome, and the number of attempts. `final_failure` counts as a rejection."""
     attempt_count = 1
     while isinstance(outcome := await attempt(ATTEMPT_TIMEOUT_S * min(attempt_count, 8)), str):
+        if outcome == final_failure:
+            return {"code": outcome}, attempt_count
         attempt_count += 1
         await asyncio.sleep(0.05)
     return outcome, attempt_count

@@ -66,7 +66,7 @@ class Routes:
         except selex.OverloadedError:
             return "overloaded"
         except selex.OutcomeUnknownError as error:
-            is_key_unresolved = "may be the same operation" in str(error)
+            is_key_unresolved = "may have used the idempotency key" in str(error)
             return "key_unresolved" if is_key_unresolved else "outcome_unknown"
         except selex.RejectedError as error:
             return {"code": "rejected", "message": str(error), "sequence": error.sequence}

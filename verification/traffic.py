@@ -151,6 +151,9 @@ class Traffic:
             await self._record_outcome(call, attempt)
         if call.idempotency_key and call.sequence and self.generator.random() < KEY_REUSE_SHARE:
             other = self.operations.generate_trade()
+            if call.is_notation_fixed:
+                # Release 0.3 stored a key only with the first portfolio of its operation.
+                other["portfolio"] = [*list_portfolio_names(call.operation), other["portfolio"]][0]
             attempt = self.routes.prepare_attempt(
                 "python", call.client, other, call.idempotency_key
             )

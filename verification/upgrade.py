@@ -54,6 +54,7 @@ class GatewayTraffic(Traffic):
 
     def __init__(self, cluster: Cluster, seed: str, rate_per_s: float, hot_share: float) -> None:
         super().__init__(cluster, seed, rate_per_s)
+        self.old_program = cluster.program
         self.operations = CommonOperationGenerator(self.generator, hot_share)
 
     def _choose_route(self, client: str, operation: Json) -> str:
@@ -61,7 +62,7 @@ class GatewayTraffic(Traffic):
 
     def _create_call(self, client: str, operation: Json, route: str | None = None) -> Call:
         call = super()._create_call(client, operation, route)
-        call.is_notation_fixed = True
+        call.is_notation_fixed = self.routes.cluster.program == self.old_program
         return call
 
 

@@ -8,6 +8,8 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Literal
 
+from blake3 import blake3
+
 from risk import (
     SCENARIO_COUNT,
     VALUES_PER_DOLLAR,
@@ -26,8 +28,14 @@ OWNER = 100
 # A firm without the role `trade_source`, which owns one portfolio.
 OTHER_OWNER = 101
 OTHER_PORTFOLIO = "GSI-0005"
+# A firm with the role `reduce_only`, which owns one portfolio.
+RESTRICTED_OWNER = 102
+RESTRICTED_PORTFOLIO = "GSI-0007"
 FIRM, OTHER_FIRM, HOUSE = f"firm-{OWNER}", f"firm-{OTHER_OWNER}", "clearing-house-1"
-FIRM_IDS = {FIRM: OWNER, OTHER_FIRM: OTHER_OWNER}
+RESTRICTED_FIRM = f"firm-{RESTRICTED_OWNER}"
+FIRM_IDS = {FIRM: OWNER, OTHER_FIRM: OTHER_OWNER, RESTRICTED_FIRM: RESTRICTED_OWNER}
+# The owners of the portfolios that `OWNER` does not own.
+OTHER_OWNERS = {OTHER_PORTFOLIO: OTHER_OWNER, RESTRICTED_PORTFOLIO: RESTRICTED_OWNER}
 # Portfolios 2i and 2i + 1 are imported with opposite sides of this trade.
 IMPORTED_TRADE_ID = "I-0"
 # Each symbol's typical price, tick, multiplier and risk class. `CLK7` trades around 0.
@@ -51,6 +59,13 @@ OFFSET_GROUPS = {
 
 def get_portfolio_name(index: int) -> str:
     return f"GSI-{index:04}"
+
+
+def compute_portfolio_number(name: str) -> int:
+    """Returns the number of the portfolio's object, which is another notation of its name."""
+    parts = (b"selex margin portfolio", name.encode())
+    digest = blake3(b"".join(len(part).to_bytes(4, "little") + part for part in parts)).digest()
+    return int.from_bytes(digest[:8], "little") % 2**63
 
 
 def get_max_initial_lot_count(index: int) -> int:
@@ -115,7 +130,7 @@ def generate_book(seed: int) -> tuple[Market, dict[str, Portfolio]]:
     )
     portfolios = [Portfolio(get_portfolio_name(index)) for index in range(PORTFOLIO_COUNT)]
     for index, portfolio in enumerate(portfolios):
-        portfolio.owner = OTHER_OWNER if portfolio.name == OTHER_PORTFOLIO else OWNER
+        portfolio.owner = OTHER_OWNERS.get(portfolio.name, OWNER)
         balance = portfolio.balance
         for lot_index in range(generator.randint(1, get_max_initial_lot_count(index))):
             name, quantity = generator.choice(list(CONTRACTS)), generator.choice([-9, -2, 3, 8])
@@ -140,6 +155,7 @@ def write_import(seed: int, directory: Path) -> None:
         ("clients", "client,name,roles"): [
             (OWNER, FIRM, "firm,trade_source"),
             (OTHER_OWNER, OTHER_FIRM, "firm"),
+            (RESTRICTED_OWNER, RESTRICTED_FIRM, "firm,trade_source,reduce_only"),
         ],
         ("portfolios", "portfolio,owner,collateral,currency"): (
             (name, portfolio.owner, format_amount(portfolio.balance.collateral), "USD")

@@ -38,8 +38,8 @@ class Call:
     attempt_count: int = 0
     outcomes: list[Json] = field(default_factory=list)
     idempotency_key: str | None = None
-    # Release 0.2 stores a key and its operation in their first notation, which a repeat must keep.
-    is_notation_fixed: bool = False
+    # The earlier release that may have stored the key, if any.
+    old_release: str | None = None
     # The outcome of another operation with the same key.
     reuse_outcome: Json | None = None
     # Why the caller gave up, such as `expired` or `outcome_unknown`. Such a call is a
@@ -230,11 +230,11 @@ def _check_serial_execution(
     ledger, attempts = Ledger(model), _find_unanswered_attempts(records, executed)
     repeated_rejections = set()
     for record in records:
-        match record.get("command", {}).get("command"):
-            case "set_logic_version":
-                model.market.logic_version = record["command"]["version"]
-            case "update_client":
-                # Only upgrade.py sends this, and no trade of the new release can precede it.
+        match record.get("command"):
+            case {"command": "set_logic_version", "version": version}:
+                model.market.logic_version = version
+            case {"command": "update_client", "roles": roles} if roles:
+                # Only the upgrade from release 0.2 changes roles, before any trade of the new one.
                 model.upgrade_release()
         model.running_time = record["running_time_us"]
         call = executed.get(record["sequence"])

@@ -7,7 +7,7 @@ import copy
 from dataclasses import dataclass, field, replace
 from decimal import Decimal
 
-from book import FIRM, FIRM_IDS, HOUSE, Lot, Portfolio, Trade, generate_book
+from book import FIRM, FIRM_IDS, HOUSE, RESTRICTED_FIRM, Lot, Portfolio, Trade, generate_book
 from risk import (
     BASIS_POINTS,
     SCENARIO_COUNT,
@@ -16,6 +16,7 @@ from risk import (
     Json,
     Order,
     RiskClass,
+    Valuation,
     format_amount,
     format_price,
     round_down,
@@ -23,7 +24,7 @@ from risk import (
 
 PORTFOLIO_PARAMETERS = ("portfolio", "source", "destination", "buyer", "seller", "counterparty")
 RETAINED_SETTLEMENT_COUNT = 8
-TRADE_STATUS_PRECEDENCE = ("outside_band", "insufficient_margin", "applied")
+TRADE_STATUS_PRECEDENCE = ("outside_band", "reduce_only", "insufficient_margin", "applied")
 
 
 class RejectedError(Exception):
@@ -52,7 +53,8 @@ def has_required_role(client: str, operation: Json) -> bool:
     """Covers the operations that the traffic sends as a firm."""
     match operation["operation"]:
         case "book_trade":
-            return client == HOUSE or (client == FIRM and not operation.get("confirm"))
+            is_trade_source = client in (FIRM, RESTRICTED_FIRM)
+            return client == HOUSE or (is_trade_source and not operation.get("confirm"))
         case "adjust_collateral":
             return client == HOUSE or Decimal(operation["amount"]) < 0
     return True
@@ -75,6 +77,10 @@ class Model:
     @property
     def is_house(self) -> bool:
         return self.client == HOUSE
+
+    @property
+    def is_reduce_only(self) -> bool:
+        return self.client == RESTRICTED_FIRM
 
     def execute_operation(self, operation: Json, client: str, time: int) -> Json:
         """Returns the reply without `sequence`, `time`, `operation` and `work_result`."""
@@ -200,6 +206,8 @@ class Model:
         if not confirm and not self._is_within_band(lot.instrument, lot.price):
             return Booking(portfolio, lot, balance, "outside_band")
         before, after = map(self.market.value_balance, (portfolio.balance, balance))
+        if self.is_reduce_only and not _is_risk_lowered(before, after, is_reserved):
+            return Booking(portfolio, lot, balance, "reduce_only")
         is_passed = (
             is_reserved
             or after.compute_excess() >= 0
@@ -350,10 +358,25 @@ class Model:
         balance = portfolio.balance.copy()
         balance.orders[order_id] = order
         before, after = map(self.market.value_balance, (portfolio.balance, balance))
+        if self.is_reduce_only and (
+            after.reserved > before.reserved or not self._lowers_requirement(portfolio, order)
+        ):
+            return self._create_reply("reduce_only", margin=balance) | {"expiry": None}
         if after.compute_excess() < 0 and after.reserved > before.reserved:
             return self._create_reply("insufficient_margin", margin=balance) | {"expiry": None}
         portfolio.balance = balance
         return self._create_reply("applied", margin=balance) | {"expiry": order.expiry}
+
+    def _lowers_requirement(self, portfolio: Portfolio, order: Order) -> bool:
+        """Tries the fill of `order` both before and after the fills of all open orders."""
+        positions = list(portfolio.balance.positions.items())
+        fills = [(it.instrument, it.remaining_quantity) for it in portfolio.balance.orders.values()]
+        compute_requirement = self.market.compute_requirement
+        return all(
+            compute_requirement([*base, (order.instrument, order.quantity)])
+            < compute_requirement(base)
+            for base in (positions, positions + fills)
+        )
 
     def _release_margin(self, portfolio: Portfolio, order_id: str) -> Json:
         order = portfolio.balance.orders.get(order_id)
@@ -381,6 +404,8 @@ class Model:
     def _adjust_collateral(self, portfolio: Portfolio, amount: Decimal) -> Json:
         balance, value = portfolio.balance.copy(), int(amount * VALUES_PER_DOLLAR)
         balance.collateral += value
+        if value < 0 and self.is_reduce_only:
+            return self._create_reply("reduce_only", margin=balance)
         if -value > self.market.value_balance(portfolio.balance).compute_withdrawable():
             return self._create_reply("insufficient_margin", margin=balance)
         portfolio.balance = balance
@@ -522,6 +547,13 @@ class Model:
 
 def _is_part_of(quantity: int, position: int) -> bool:
     return quantity * position > 0 and abs(quantity) <= abs(position)
+
+
+def _is_risk_lowered(before: Valuation, after: Valuation, is_reserved: bool) -> bool:
+    """`is_reserved` means that the firm reserved the order under the role `reduce_only`."""
+    if is_reserved:
+        return after.requirement < before.requirement
+    return after.requirement + after.reserved < before.requirement + before.reserved
 
 
 def _count_scenarios(shocks_bp: list[int]) -> int:

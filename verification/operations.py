@@ -13,6 +13,8 @@ from book import (
     OTHER_FIRM,
     OTHER_PORTFOLIO,
     PORTFOLIO_COUNT,
+    RESTRICTED_FIRM,
+    RESTRICTED_PORTFOLIO,
     generate_price,
     generate_shocks,
     get_portfolio_name,
@@ -66,6 +68,7 @@ class OperationGenerator:
         second_update = update | {"price": self._generate_price(trade["instrument"])}
         confirm = self._choose_option("confirm", True)
         unopened = {"portfolio": f"NEW-{self.opened_count}"}
+        restricted = {"portfolio": RESTRICTED_PORTFOLIO}
         anyone = generator.choice([FIRM, FIRM, HOUSE])
         choices: list[Choice] = [
             (8, anyone, "get_margin", portfolio),
@@ -76,6 +79,10 @@ class OperationGenerator:
             (2, anyone, "book_trade", trade | {"confirm": True}),
             (0.5, OTHER_FIRM, "book_trade", trade | {"portfolio": OTHER_PORTFOLIO}),
             (0.5, OTHER_FIRM, "check_order", terms | {"portfolio": OTHER_PORTFOLIO}),
+            (1, RESTRICTED_FIRM, "book_trade", trade | restricted),
+            (0.5, RESTRICTED_FIRM, "check_order", terms | restricted),
+            (4, RESTRICTED_FIRM, "reserve_margin", restricted | order_id | terms | duration),
+            (0.3, RESTRICTED_FIRM, "adjust_collateral", restricted | {"amount": f"-{amount}"}),
             (0.5, FIRM, "open_portfolio", unopened),
             (1.5, HOUSE, "adjust_collateral", unopened | {"amount": amount}),
             (0.3, FIRM, "adjust_collateral", portfolio | {"amount": amount}),
@@ -203,6 +210,8 @@ class OperationGenerator:
             "quantity": generator.choice([order["quantity"], trade["quantity"]]),
             "price": generator.choice([order["price"], self._generate_price(order["instrument"])]),
         }
+        if order["portfolio"] == RESTRICTED_PORTFOLIO:
+            anyone = generator.choice([RESTRICTED_FIRM, anyone])
         side, other_side = ("buyer", "seller") if fill["quantity"] > 0 else ("seller", "buyer")
         sides = {
             side: order["portfolio"],

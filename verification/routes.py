@@ -3,13 +3,14 @@
 import asyncio
 import json
 import math
+import re
 import subprocess
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 import selex
 
-from book import FIRM, HOUSE, OTHER_FIRM, OTHER_PORTFOLIO
+from book import FIRM, FIRM_IDS, HOUSE, OTHER_OWNERS
 from cluster import Cluster, send_http_request
 from model import has_required_role, list_portfolio_names
 from risk import Json
@@ -30,6 +31,7 @@ COMMAND_OPERATIONS = (
     "port_portfolio",
 )
 EXIT_STATUS_FAILURES = {4: "expired", 5: "outcome_unknown"}
+KEY_UNRESOLVED_PATTERN = re.compile(r"sequence (\d+) may have used the idempotency key")
 
 # Takes the timeout in seconds. Returns the outcome, or else the name of the failure.
 Attempt = Callable[[float], Awaitable[Json | str]]
@@ -41,7 +43,7 @@ class Routes:
         self.command_count = 0
         self.clients = {
             name: selex.AsyncClient(cluster.directory, cluster.get_key_path(name))
-            for name in (FIRM, OTHER_FIRM, HOUSE, "prices")
+            for name in (*FIRM_IDS, HOUSE, "prices")
         }
 
     def prepare_attempt(self, route: str, client: str, operation: Json, key: str | None) -> Attempt:
@@ -66,8 +68,8 @@ class Routes:
         except selex.OverloadedError:
             return "overloaded"
         except selex.OutcomeUnknownError as error:
-            is_key_unresolved = "may have used the idempotency key" in str(error)
-            return "key_unresolved" if is_key_unresolved else "outcome_unknown"
+            first_use = KEY_UNRESOLVED_PATTERN.search(str(error))
+            return describe_unresolved_key(int(first_use[1])) if first_use else "outcome_unknown"
         except selex.RejectedError as error:
             return {"code": "rejected", "message": str(error), "sequence": error.sequence}
 
@@ -99,13 +101,18 @@ class Routes:
         return EXIT_STATUS_FAILURES.get(result.returncode) or {"error": result.stderr.decode()}
 
 
+def describe_unresolved_key(sequence: int) -> str:
+    """Returns the failure of a call whose key the request with `sequence` may have used."""
+    return f"key_unresolved at {sequence}"
+
+
 def is_command_possible(client: str, operation: Json) -> bool:
     """The command prints no sequence number with an error, so it gets only valid requests."""
     names = list_portfolio_names(operation)
     return (
         operation["operation"] in COMMAND_OPERATIONS
         and has_required_role(client, operation)
-        and all(name.startswith("GSI-") and name != OTHER_PORTFOLIO for name in names)
+        and all(name.startswith("GSI-") and name not in OTHER_OWNERS for name in names)
     )
 
 

@@ -12,6 +12,7 @@ from book import (
     FIRM,
     HOUSE,
     PORTFOLIO_COUNT,
+    compute_portfolio_number,
     get_max_initial_lot_count,
     get_portfolio_name,
 )
@@ -20,11 +21,12 @@ from cluster import Cluster
 from model import PORTFOLIO_PARAMETERS, list_portfolio_names
 from operations import TRADE_OPERATIONS, OperationGenerator
 from risk import Json
-from routes import Attempt, Routes, is_command_possible
+from routes import Attempt, Routes, describe_unresolved_key, is_command_possible
 
 REPEATED_SHARE = 0.2
 KEYED_SHARE = 0.3
 KEY_REUSE_SHARE = 0.05
+NUMBERED_SHARE = 0.3
 ABANDONED_SHARE = 0.1
 COMMAND_SHARE = 0.03
 MAX_COMMAND_COUNT = 4
@@ -124,16 +126,19 @@ class Traffic:
         return self.routes.prepare_attempt(call.route, call.client, call.operation, key)
 
     def _prepare_repeat(self, call: Call, route: str) -> Attempt:
-        """May pad the key or put it in quotes, and append a zero to a decimal."""
-        if call.is_notation_fixed:
+        """May pad or quote the key, append a zero to a decimal, and name a portfolio by number."""
+        if call.old_release == "0.2":
+            # That release stored a key and its operation in their first notation.
             return self._prepare_attempt(call)
         key = self.generator.choice(["{}", '"{}"', "{}  "]).format(call.idempotency_key)
-        decimals = {
-            name: call.operation[name] + self.generator.choice(["", "0"])
-            for name in ("price", "amount")
-            if "." in call.operation.get(name, "")
-        }
-        return self.routes.prepare_attempt(route, call.client, call.operation | decimals, key)
+        operation = call.operation.copy()
+        is_numbered = not call.old_release and self.generator.random() < NUMBERED_SHARE
+        for name, value in call.operation.items():
+            if name in ("price", "amount") and "." in value:
+                operation[name] += self.generator.choice(["", "0"])
+            elif name in PORTFOLIO_PARAMETERS and is_numbered and value.startswith("GSI-"):
+                operation[name] = str(compute_portfolio_number(value))
+        return self.routes.prepare_attempt(route, call.client, operation, key)
 
     async def _settle_call(self, call: Call) -> None:
         """Sends the call until it has an outcome. A repetition with a key may take any route."""
@@ -150,16 +155,22 @@ class Traffic:
             await asyncio.sleep(self.generator.uniform(0, 3))
             await self._record_outcome(call, attempt)
         if call.idempotency_key and call.sequence and self.generator.random() < KEY_REUSE_SHARE:
-            other = self.operations.generate_trade()
-            if call.is_notation_fixed:
-                # Release 0.3 stored a key only with the first portfolio of its operation.
-                other["portfolio"] = [*list_portfolio_names(call.operation), other["portfolio"]][0]
-            attempt = self.routes.prepare_attempt(
-                "python", call.client, other, call.idempotency_key
-            )
-            # What release 0.2 stored cannot tell another operation from another notation.
-            final_failure = "key_unresolved" if call.is_notation_fixed else None
-            call.reuse_outcome, _ = await _repeat_attempt(attempt, final_failure)
+            await self._reuse_key(call)
+
+    async def _reuse_key(self, call: Call) -> None:
+        """Sends another operation with the call's key: a trade, or a write to the market."""
+        other = self.operations.generate_trade()
+        if call.old_release:
+            # Earlier releases stored a key only with the first portfolio of its operation.
+            other["portfolio"] = [*list_portfolio_names(call.operation), other["portfolio"]][0]
+        elif call.client == HOUSE and self.generator.random() < 0.5:
+            other = {"operation": "set_price_floor", "instrument": "ESH7", "price_floor": "77"}
+        attempt = self.routes.prepare_attempt("python", call.client, other, call.idempotency_key)
+        # What release 0.2 stored cannot tell another operation from another notation.
+        final_failure = (
+            describe_unresolved_key(call.sequence) if call.old_release == "0.2" else None
+        )
+        call.reuse_outcome, _ = await _repeat_attempt(attempt, final_failure)
 
     async def _record_outcome(self, call: Call, attempt: Attempt) -> None:
         outcome, attempt_count = await _repeat_attempt(attempt)

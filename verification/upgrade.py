@@ -1,4 +1,4 @@
-"""Upgrades a cluster of release 0.2 under load, and checks the record across the upgrade.
+"""Upgrades a cluster of release 0.2 or 0.3 under load, and checks the record across the upgrade.
 
 The replicas stop at different checkpoints, so each executes other requests of that release again.
 """
@@ -7,7 +7,7 @@ import argparse
 import asyncio
 import random
 
-from book import FIRM, OWNER, write_import
+from book import FIRM, OWNER, RESTRICTED_OWNER, write_import
 from checker import Call
 from cluster import FAULT_LIMIT, REPLICAS, Cluster
 from operations import OperationGenerator
@@ -23,7 +23,7 @@ from run import (
 from scenarios import LIES
 from traffic import Traffic
 
-# Without reservations and corrections, these have the same rules in both releases.
+# Without reservations and corrections, these have the same rules in all releases.
 COMMON_OPERATIONS = (
     "get_margin",
     "get_group_margin",
@@ -43,7 +43,7 @@ class CommonOperationGenerator(OperationGenerator):
                 return client, operation
 
     def generate_trade(self) -> Json:
-        """Leaves out the contract that trades around 0, whose price band has changed."""
+        """Leaves out the contract that trades around 0, whose price band changed in 0.3."""
         while True:
             if (trade := super().generate_trade())["instrument"] != "CLK7":
                 return trade
@@ -52,31 +52,34 @@ class CommonOperationGenerator(OperationGenerator):
 class GatewayTraffic(Traffic):
     """Only the gateway's interface is the same for both releases."""
 
-    def __init__(self, cluster: Cluster, seed: str, rate_per_s: float, hot_share: float) -> None:
-        super().__init__(cluster, seed, rate_per_s)
-        self.old_program = cluster.program
-        self.operations = CommonOperationGenerator(self.generator, hot_share)
+    def __init__(self, cluster: Cluster, options: Options) -> None:
+        super().__init__(cluster, f"{options.seed} old", options.rate)
+        self.options = options
+        self.operations = CommonOperationGenerator(self.generator, options.hot_share)
 
     def _choose_route(self, client: str, operation: Json) -> str:
         return "http"
 
     def _create_call(self, client: str, operation: Json, route: str | None = None) -> Call:
         call = super()._create_call(client, operation, route)
-        call.is_notation_fixed = self.routes.cluster.program == self.old_program
+        if self.cluster.program == self.options.old_program:
+            call.old_release = self.options.old_release
         return call
 
 
 async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
     generator, import_directory = random.Random(options.seed), options.output / "import"
     write_import(options.seed, import_directory)
-    clients = import_directory / "clients.csv"
-    clients.write_text(clients.read_text().replace(",trade_source", ""))
+    has_trade_sources = options.old_release != "0.2"
+    if not has_trade_sources:
+        clients = import_directory / "clients.csv"
+        clients.write_text(clients.read_text().replace(",trade_source", ""))
     await cluster.create_cluster("init", "--import", import_directory)
     cluster.start_replicas(REPLICAS)
     cluster.restart_gateway()
     cluster.start_archiver()
     await asyncio.wait_for(cluster.wait_until_repaired(), SCENARIO_TIMEOUT_S)
-    traffic = GatewayTraffic(cluster, f"{options.seed} old", options.rate, options.hot_share)
+    traffic = GatewayTraffic(cluster, options)
     sender = asyncio.create_task(traffic.send_forever())
     await asyncio.sleep(generator.uniform(2, 4))
 
@@ -88,12 +91,15 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
         cluster.kill_replicas([replica])
         await asyncio.sleep(generator.uniform(0, 3 if index < FAULT_LIMIT else 0.03))
     cluster.kill_processes(list(cluster.processes))
-    print("accepted by release 0.2:", sum(bool(call.sequence) for call in traffic.calls))
+    print("accepted by the old release:", sum(bool(call.sequence) for call in traffic.calls))
 
     cluster.program = options.program
     await cluster.run_command("migrate")
     cluster.start_replicas(correct)
-    await cluster.administer_cluster("client", "update", OWNER, "--roles", "firm,trade_source")
+    if not has_trade_sources:
+        for owner, roles in ((OWNER, "firm"), (RESTRICTED_OWNER, "firm,reduce_only")):
+            arguments = [owner, "--roles", f"{roles},trade_source"]
+            await cluster.administer_cluster("client", "update", *arguments)
     cluster.restart_gateway()
     await asyncio.sleep(generator.uniform(0, 3))
     cluster.kill_replicas(correct)
@@ -112,7 +118,8 @@ async def upgrade_under_load(cluster: Cluster, options: Options) -> History:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old-program", required=True, help="the selex binary of release 0.2")
+    parser.add_argument("--old-program", required=True, help="the selex binary of --old-release")
+    parser.add_argument("--old-release", required=True, choices=["0.2", "0.3"])
     add_local_arguments(parser)
     options = parser.parse_args()
     cluster = Cluster(options.old_program, options.output, worker_count=options.workers)

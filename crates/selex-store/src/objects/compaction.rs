@@ -11,6 +11,8 @@ use super::segments::{SEGMENT_BYTES, SegmentId};
 
 /// Bounds the burst after a large deletion. Less garbage than one step is tolerated, unless the disk is full.
 pub(super) const MAX_STEP_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
+/// The garbage that a full disk tolerates.
+const MIN_FULL_GARBAGE_BYTES: u64 = MAX_STEP_BYTES / 16;
 
 #[derive(Default)]
 pub(super) struct Compaction {
@@ -48,6 +50,15 @@ impl Compaction {
     }
 }
 
+/// Returns whether to seal `active_segment`, so that its garbage can be freed. On a full disk, the
+/// writes that would fill it may never come.
+pub(super) fn is_seal_due(index: &Index, active_segment: SegmentId, space: DiskSpace) -> bool {
+    space >= DiskSpace::Full
+        && index.segments().get(&active_segment).is_some_and(|usage| {
+            usage.file_bytes.saturating_sub(usage.live_bytes) > MIN_FULL_GARBAGE_BYTES
+        })
+}
+
 /// Returns k.
 fn get_garbage_divisor(space: DiskSpace) -> u64 {
     match space {
@@ -64,7 +75,7 @@ fn select_segment(index: &Index, active_segment: SegmentId, space: DiskSpace) ->
     });
     let garbage =
         sealed.clone().map(|(_, usage)| usage.file_bytes.saturating_sub(usage.live_bytes));
-    let min_bytes = if space >= DiskSpace::Full { MAX_STEP_BYTES / 16 } else { MAX_STEP_BYTES };
+    let min_bytes = if space >= DiskSpace::Full { MIN_FULL_GARBAGE_BYTES } else { MAX_STEP_BYTES };
     if garbage.sum::<u64>()
         <= min_bytes.max(index.sum_usage().live_bytes / get_garbage_divisor(space))
     {

@@ -281,6 +281,7 @@ impl ObjectStore {
     fn compact_segments(&self, writer: &mut Writer, freed_bytes: u64) -> Result<()> {
         let space = self.get_disk_space()?;
         if space >= DiskSpace::Critical {
+            writer.seal_sparse_segment(space)?;
             writer.remove_deleted_segments()?;
         }
         // Moved pages take their space twice until a sync.

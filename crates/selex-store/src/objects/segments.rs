@@ -126,7 +126,8 @@ impl SegmentWriter {
         self.active_file.as_mut().map_or(Ok(()), AppendFile::sync)
     }
 
-    fn seal_segment(&mut self) -> Result<()> {
+    /// Continues in a new segment.
+    pub fn seal_segment(&mut self) -> Result<()> {
         self.flush()?;
         if let Some(file) = self.active_file.take() {
             file.start_writeback().add_context("write", file.path())?;

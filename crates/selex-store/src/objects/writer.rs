@@ -10,7 +10,7 @@ use std::sync::Arc;
 use selex_types::{BucketId, Digest, DiskSpace, Object, ObjectId, ObjectVersion, Page, Sequence};
 
 use super::Shared;
-use super::compaction::Compaction;
+use super::compaction::{Compaction, is_seal_due};
 use super::segments::{Extent, SegmentId, SegmentWriter};
 use super::version::{StoredPage, StoredVersion, encode_record};
 use crate::directory::WriteMode;
@@ -185,6 +185,16 @@ impl Writer {
         let remove_covered =
             |object| self.remove_versions(object, |stored| stored.sequence <= sequence);
         objects.into_iter().map(remove_covered).sum()
+    }
+
+    /// Makes the garbage of the active segment collectable, if `space` requires that.
+    pub fn seal_sparse_segment(&mut self, space: DiskSpace) -> Result<()> {
+        if is_seal_due(&self.shared.index.read(), self.segments.active_segment(), space) {
+            self.segments.seal_segment()?;
+            // A later sync would fail if the file were removed first.
+            self.segments.sync()?;
+        }
+        Ok(())
     }
 
     /// Moves about `budget` bytes of pages out of sparse segments. Returns the bytes moved.

@@ -511,9 +511,7 @@ fn unreadable_copy_exists_until_its_file_is_truncated_or_removed() {
     assert!(!has_copy(3, [4, 3]));
 }
 
-/// An open bug: only a write seals the active segment, and a store with exhausted space gets none.
 #[test]
-#[should_panic(expected = "the garbage of the active segment is not freed")]
 fn exhausted_store_frees_the_garbage_of_its_active_segment() {
     let directory = tempdir().unwrap();
     let store = open_store(&directory);

@@ -72,7 +72,7 @@ groups:
       - alert: SelexArchiveAtRisk
         expr: quantile(0.5, max by (instance) (selex_archive_lag_percent{job="selex"})) >= 50 or quantile(0.5, max by (instance) (selex_history_refused_clients{job="selex"})) > 0
         labels: {severity: page}
-        annotations: {summary: "Start the archiver, or the archive will have a gap."}
+        annotations: {summary: "Start the archiver: the archive will have a gap, or clients that fill the history are refused."}
       - alert: SelexPricesStale
         expr: quantile(0.5, max by (instance) (selex_shared_data_age_seconds{job="selex", name="prices"})) > 300
         labels: {severity: warning}

@@ -165,7 +165,7 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Start the archiver, or the archive will have a gap."}
+            exp_annotations: {summary: "Start the archiver: the archive will have a gap, or clients that fill the history are refused."}
   - name: stale prices
     interval: 15s
     input_series:

@@ -216,8 +216,9 @@ impl<S: ResultSender> Pending<S> {
         if self.unsupported.len() >= quorums.weak() {
             "it needs a newer version of the service's logic than the one in force"
         } else if self.awaiting_archiver.len() >= quorums.weak() {
-            "the replicas refuse this client until the archiver has fetched its earlier requests; \
-             the cluster's operator must start `selex archive`, or run `selex archive --detach`"
+            "the replicas refuse this client because its unarchived requests fill its share of the \
+             history; the cluster's operator must start `selex archive`, or else run \
+             `selex archive --detach` and raise the client's weight"
         } else if self.request.is_session_exhausted() {
             "the replies after a request that this program keeps have filled its reply quota"
         } else if self.link_probe.is_link_slow() {

@@ -48,7 +48,7 @@ pub struct ClusterStatus {
     pub oldest_request_age_ms: Option<u64>,
     /// Objects of which no replica has a copy.
     pub lost_object_count: Option<u64>,
-    /// Clients whose requests are refused until the archiver has fetched their records.
+    /// Clients whose requests are refused because they have used up their share of the history.
     pub over_share_client_count: Option<u32>,
     /// The latest demotions and restorations, oldest first.
     pub events: Vec<DemotionEvent>,
@@ -221,8 +221,10 @@ impl ClusterStatus {
         };
         let faults = match self.over_share_client_count {
             Some(count @ 1..) => format!(
-                "THE ARCHIVER IS BEHIND, so {count} clients are refused, which the replicas' logs \
-                 name. Start `selex archive`, or run `selex archive --detach`. {faults}"
+                "THE ARCHIVER IS BEHIND OR ABSENT, so {count} clients that fill the history are \
+                 refused, which the replicas' logs name. Start `selex archive`. To run without an \
+                 archiver, run `selex archive --detach`, and raise a legitimate client's weight. \
+                 {faults}"
             ),
             _ => faults,
         };

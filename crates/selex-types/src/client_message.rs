@@ -89,7 +89,7 @@ pub enum Refusal {
     Unauthorized,
     /// The request needs a logic version that is not in force, or sets one that the replica lacks.
     UnsupportedLogicVersion,
-    /// The client has used up its share of the records that the archiver has not fetched.
+    /// The client has used up its share of the records that no archiver has fetched.
     ArchiverBehind,
     /// Like `Overloaded`, but the limit does not concern the client's other requests: the request
     /// names a hot object, or the service forbids it.

@@ -309,6 +309,8 @@ pub struct HistoryInventory {
     pub epochs: BTreeSet<u64>,
     /// The last record that an archiver has, if one is attached.
     pub archived_sequence: Option<Sequence>,
+    /// The client whose requests it refuses by its own count, although no archiver is attached.
+    pub dominant_client: Option<ClientId>,
 }
 
 fn decode_epochs(reader: &mut impl std::io::Read) -> std::io::Result<BTreeSet<u64>> {
@@ -366,6 +368,6 @@ pub struct HistoryStatus {
     /// How much of the retention, in time or in size, the archiver's lag has used. Only the size
     /// limit loses records.
     pub archive_lag_percent: u8,
-    /// Clients whose requests are refused until the archiver has fetched their records.
+    /// Clients whose requests are refused because they have used up their share of the history.
     pub over_share_client_count: u32,
 }

@@ -273,6 +273,12 @@ impl Snapshot {
         });
     }
 
+    /// Returns the record of `client`, if it is registered. It decodes the client's whole partition.
+    pub fn decode_client(&self, client: ClientId) -> Option<Arc<ClientRecord>> {
+        let index = self.manifest.count_object_tables() + get_client_partition(client);
+        decode::<ClientTable>(self.partitions.get(index)?).ok()?.remove(&client)
+    }
+
     /// Decodes the client partitions, in order.
     pub fn decode_client_tables(&self) -> Result<Vec<ClientTable>, DecodeError> {
         let tables = &self.partitions[self.manifest.count_object_tables()..];

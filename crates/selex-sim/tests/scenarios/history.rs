@@ -68,6 +68,13 @@ fn flood_history(cluster: &mut Cluster, duration: Duration) -> bool {
     is_refused
 }
 
+fn set_flooder_weight(cluster: &mut Cluster, weight: u16) {
+    let (client, weight) = (ADMINISTRATOR, Some(weight));
+    let command = AdminCommand::UpdateClient { client, roles: None, weight, object_quota: None };
+    cluster.submit_admin(ADMINISTRATOR, command);
+    cluster.run_for(2 * SECOND);
+}
+
 /// Returns whether the command was refused within `timeout` for the sender's share of the history.
 fn send_failing_command(
     cluster: &mut Cluster,
@@ -181,6 +188,7 @@ fn one_client_cannot_displace_the_records_that_an_archiver_lacks() {
     acknowledge_archive(&mut cluster, Some(Sequence(u64::MAX)));
     assert!(!flood_history(&mut cluster, SECOND));
     acknowledge_archive(&mut cluster, None);
+    set_flooder_weight(&mut cluster, 256);
     assert!(!flood_history(&mut cluster, 8 * SECOND));
     let status = get_history_status(&cluster);
     assert!(status.first_sequence > Sequence(1) && status.byte_count <= MAX_BYTES, "{status:?}");
@@ -265,13 +273,29 @@ fn small_administrative_commands_of_an_ordinary_client_count_against_its_share()
     assert!(is_refused, "{:?}", get_history_status(&cluster));
 }
 
-/// An open bug: without an archiver, no share limits a client's records.
 #[test]
-#[should_panic(expected = "the flood has displaced")]
 fn one_client_cannot_displace_the_records_of_others_without_an_archiver() {
     let mut cluster = start_with_retention(3600 * SECOND);
     cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
     flood_history(&mut cluster, 12 * SECOND);
     let first_sequence = get_history_status(&cluster).first_sequence;
     assert_eq!(first_sequence, Sequence(1), "the flood has displaced another client's record");
+}
+
+#[test]
+fn dominant_client_stays_limited_across_a_restart_until_its_weight_is_raised() {
+    let mut cluster = start_with_retention(3600 * SECOND);
+    cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
+    assert!(flood_history(&mut cluster, 9 * SECOND));
+    restart_replicas(&mut cluster, ReplicaSet::single(REPLICA), DataLoss::None);
+    cluster.wait_until_healthy();
+    flood_history(&mut cluster, 6 * SECOND);
+    cluster.call_operation(OTHER_CLIENT, Operation::write(OBJECT)).unwrap();
+    let status = get_history_status(&cluster);
+    assert_eq!((status.first_sequence, status.over_share_client_count), (Sequence(1), 1));
+
+    set_flooder_weight(&mut cluster, 256);
+    assert!(!flood_history(&mut cluster, 8 * SECOND));
+    let status = get_history_status(&cluster);
+    assert!(status.first_sequence > Sequence(1) && status.over_share_client_count == 0);
 }

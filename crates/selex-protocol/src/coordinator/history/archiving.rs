@@ -1,6 +1,6 @@
 //! Tracks the archiver's position, and protects the records that it lacks.
 
-use selex_types::{ArchivedRange, ClientId, HistoryItem, QueryResponse, Sequence};
+use selex_types::{ArchivedRange, HistoryItem, QueryResponse, Sequence};
 
 use super::{History, count_bytes};
 use crate::coordinator::Requester;
@@ -51,11 +51,6 @@ impl History {
             queue.push((requester, response));
         }
         None
-    }
-
-    /// Lists the clients that have used up their share of the records that an archiver lacks.
-    pub fn list_over_share_clients(&self) -> Vec<ClientId> {
-        self.shares.get_over_share_clients().to_vec()
     }
 
     /// Takes the archiver's position from the peers, since this replica may have been down or have

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selex_types::{HistoryInventory, LocalTime, Quorums, ReplicaId, ReplicaSet, Sequence};
+use selex_types::{
+    ClientId, HistoryInventory, LocalTime, Quorums, ReplicaId, ReplicaSet, Sequence,
+};
 
 use super::sources::RESPONSE_TIMEOUT;
 
@@ -48,6 +50,15 @@ impl PeerInventories {
     pub fn is_archiver_detached(&self, own_sequence: Option<Sequence>) -> bool {
         let peers = self.find_peers(|inventory| inventory.archived_sequence.is_none());
         peers.len() + usize::from(own_sequence.is_none()) >= self.quorums.strong()
+    }
+
+    /// Returns a client that f + 1 peers limit by their own count.
+    pub fn find_dominant_client(&self) -> Option<ClientId> {
+        let inventories = self.inventories.values();
+        inventories.filter_map(|(_, inventory)| inventory.dominant_client).find(|&client| {
+            self.find_peers(|peer| peer.dominant_client == Some(client)).len()
+                >= self.quorums.weak()
+        })
     }
 
     /// Returns the highest position of an archiver that f + 1 peers confirm.

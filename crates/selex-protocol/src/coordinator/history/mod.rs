@@ -11,9 +11,11 @@
 mod archiving;
 mod backfill;
 mod certificates;
+mod dominance;
 mod feed;
 mod index;
 mod inventories;
+mod limiting;
 mod reading;
 mod refilling;
 mod releasing;
@@ -30,9 +32,9 @@ use std::time::Duration;
 
 use selex_service::Service;
 use selex_types::{
-    CheckpointHeader, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition, HistoryStatus,
-    HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint, Position,
-    Sequence,
+    CheckpointHeader, ClientId, HistoryChunk, HistoryEntry, HistoryItem, HistoryPosition,
+    HistoryStatus, HistorySummary, HistoryWrite, HistoryWritten, LocalTime, OutcomeFingerprint,
+    Position, Sequence,
 };
 
 use super::{Action, CoordinatorConfig, Outbox};
@@ -40,6 +42,7 @@ use archiving::Confirmations;
 use backfill::Backfill;
 pub(super) use backfill::FetchedHistory;
 use certificates::CertificateFetcher;
+use dominance::DominanceTracker;
 use feed::ChangeFeed;
 pub(super) use feed::ChangeQuery;
 use index::HistoryIndex;
@@ -122,6 +125,9 @@ pub(super) struct History {
     feed: ChangeFeed,
     next_tick_at: LocalTime,
     shares: ClientShares,
+    dominance: DominanceTracker,
+    /// The client that this replica's own count limits.
+    dominant_client: Option<ClientId>,
 }
 
 impl History {
@@ -171,6 +177,8 @@ impl History {
             feed: ChangeFeed::new(service),
             next_tick_at: LocalTime::default(),
             shares: ClientShares::default(),
+            dominance: DominanceTracker::default(),
+            dominant_client: None,
         }
     }
 
@@ -310,7 +318,7 @@ impl History {
             max_bytes,
             archived_sequence,
             archive_lag_percent: (100.0 * age_ratio.max(size_ratio)).min(100.0) as u8,
-            over_share_client_count: self.shares.get_over_share_clients().len() as u32,
+            over_share_client_count: self.list_over_share_clients().len() as u32,
         }
     }
 

@@ -108,6 +108,7 @@ impl History {
                     .take(HistoryInventory::MAX_EPOCH_COUNT)
                     .collect(),
                 archived_sequence: self.index.get_archived_sequence(),
+                dominant_client: self.dominant_client,
             };
             outbox.broadcast(PeerMessage::HistoryInventory(inventory), false);
         }

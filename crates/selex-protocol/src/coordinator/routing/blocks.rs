@@ -1,6 +1,6 @@
 //! The ordering half's events, and the changes of membership and demotion that its blocks bring.
 
-use selex_types::{Membership, ReplicaSet, StageHistograms};
+use selex_types::{Command, Membership, ReplicaSet, StageHistograms};
 
 use crate::coordinator::exchange::{AppliedBlock, Conditions, OrderingEvent, TrackingEvent};
 use crate::coordinator::prefetching::handle_in_groups;
@@ -82,7 +82,7 @@ impl TrackingHalf {
         }
         self.context.is_caught_up = !block.is_late && self.tracker.is_start_ordered();
         self.handle_demotion_changes(demoted);
-        let Self { context, outbox, tracker, traffic, .. } = self;
+        let Self { context, outbox, tracker, traffic, history, .. } = self;
         handle_in_groups(
             tracker,
             block.requests,
@@ -94,6 +94,10 @@ impl TrackingHalf {
             },
             |tracker, (request, ordered, call)| {
                 traffic.record_request(context, &request, &ordered.result_slot);
+                let body = &request.request.body;
+                if matches!(body.command, Command::Service(_)) {
+                    history.record_call(body.id.client, ordered.sequence);
+                }
                 tracker.store_request(context, outbox, request, ordered, call, block.is_late)
             },
         );

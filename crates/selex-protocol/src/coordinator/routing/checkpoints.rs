@@ -41,6 +41,7 @@ impl TrackingHalf {
         match output.0 {
             Output::Built(built, chunks) => {
                 if let Some(checkpoint) = checkpointer.add_snapshot(context, outbox, built) {
+                    self.history.charge_chunks(&chunks, &checkpoint.snapshot);
                     self.history.append_chunks(outbox, chunks);
                     replicator.start_flush(context, checkpoint);
                     self.advance_checkpoints();

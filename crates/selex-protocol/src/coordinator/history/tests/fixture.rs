@@ -65,6 +65,7 @@ impl Fixture {
             last: Sequence(10 * chunk_count as u64),
             epochs: (1..=epoch).collect(),
             archived_sequence: None,
+            dominant_client: None,
         };
         let service = Arc::new(IncrementService { object_bytes: 1 });
         let mut history = History::new(service, &context.config, Vec::new(), 1 << 40);

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use selex_types::{ArchivedRange, HistoryItem, QueryResponse, Sequence};
+use selex_types::{ArchivedRange, ClientId, HistoryItem, QueryResponse, Sequence};
 
 use super::fixture::{Behavior, Fixture, SECOND};
 use crate::coordinator::{ConnectionId, Requester};
@@ -110,5 +110,17 @@ fn archiver_position_is_confirmed_only_once_it_is_written() {
         let expected = range.map(|range| range.last);
         assert_eq!(fixture.run_until_response(), QueryResponse::ArchiveAcknowledged(expected));
         assert_eq!(fixture.stored_items.values().last(), Some(&HistoryItem::Archived(expected)));
+    }
+}
+
+#[test]
+fn client_is_limited_on_the_reports_of_four_peers_but_not_of_three_liars() {
+    for (report_count, expected) in [(3, vec![]), (4, vec![ClientId(7)])] {
+        let mut fixture = create_complete_fixture();
+        for peer in &mut fixture.peers[..report_count] {
+            peer.inventory.dominant_client = Some(ClientId(7));
+        }
+        fixture.run_for(SECOND);
+        assert_eq!(fixture.history.list_over_share_clients(), expected);
     }
 }

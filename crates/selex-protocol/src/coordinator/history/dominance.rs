@@ -1,0 +1,148 @@
+//! Keeps one client from displacing the others' records while no archiver is attached.
+//!
+//! A fixed share would also refuse the busy clients of a cluster whose history is merely small for its
+//! traffic. So a client counts only with its *excess*: what it writes beyond a multiple of all other
+//! clients' bytes and beyond its weight's rate. The excess of two clients cannot grow at once, so one
+//! counter suffices, as in the Boyer-Moore majority vote.
+
+use selex_types::{ClientId, Sequence, Timestamp};
+
+/// A client may write this many bytes for each byte of the others.
+const DOMINANCE_FACTOR: u64 = 3;
+/// It may also write at this rate per unit of its weight, which is about 175 margin requests/s.
+const BYTES_PER_SECOND_PER_WEIGHT: f64 = 64e3;
+
+#[derive(Default)]
+pub(super) struct DominanceTracker {
+    client: Option<ClientId>,
+    excess_bytes: u64,
+    /// The running time of the last update.
+    updated_at: Option<Timestamp>,
+    /// The last two distinct callers of the service, latest first, each with its last request.
+    latest_calls: [Option<(ClientId, Sequence)>; 2],
+}
+
+impl DominanceTracker {
+    /// Records an ordered request for the service. Only those can be changes of a feed.
+    pub fn record_call(&mut self, client: ClientId, sequence: Sequence) {
+        let previous = self.latest_calls[0].replace((client, sequence));
+        if previous.is_some_and(|(previous_client, _)| previous_client != client) {
+            self.latest_calls[1] = previous;
+        }
+    }
+
+    /// Counts the records of a checkpoint at `running_time`, each given as its caller and its size.
+    pub fn add_records(
+        &mut self,
+        records: impl Iterator<Item = (ClientId, usize)>,
+        running_time: Timestamp,
+        max_bytes: u64,
+        get_weight: impl FnOnce(ClientId) -> u16,
+    ) {
+        for (client, byte_count) in records {
+            let byte_count = byte_count as u64;
+            if self.client == Some(client) {
+                self.excess_bytes += byte_count;
+            } else if let Some(rest) = self.excess_bytes.checked_sub(DOMINANCE_FACTOR * byte_count)
+            {
+                self.excess_bytes = rest;
+            } else {
+                (self.client, self.excess_bytes) = (Some(client), byte_count);
+            }
+        }
+        let previous_time = self.updated_at.replace(running_time).unwrap_or(running_time);
+        // `get_weight` decodes a client table, and a small excess has no effect.
+        let weight =
+            self.client.filter(|_| self.excess_bytes > max_bytes / 4).map_or(1, get_weight);
+        let elapsed_s = running_time.duration_since(previous_time).as_secs_f64();
+        let allowed_bytes = elapsed_s * BYTES_PER_SECOND_PER_WEIGHT * f64::from(weight.max(1));
+        self.excess_bytes = self.excess_bytes.saturating_sub(allowed_bytes as u64).min(max_bytes);
+    }
+
+    /// Returns the client whose excess is over half of `max_bytes`, if the history has `byte_count`
+    /// bytes that nearly fill it, and another client's call after `released_sequence`.
+    pub fn find_dominant_client(
+        &self,
+        byte_count: u64,
+        max_bytes: u64,
+        released_sequence: Sequence,
+    ) -> Option<ClientId> {
+        let has_other_call = |client: &ClientId| {
+            let mut calls = self.latest_calls.iter().flatten();
+            calls.any(|(caller, sequence)| caller != client && *sequence > released_sequence)
+        };
+        let is_nearly_full = byte_count > max_bytes - max_bytes / 4;
+        self.client
+            .filter(|_| is_nearly_full && self.excess_bytes > max_bytes / 2)
+            .filter(has_other_call)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const MAX_BYTES: u64 = 1 << 30;
+
+    /// Runs clients for a day, each with a weight and a rate in bytes/s, on a full history. Returns the
+    /// rate that each reaches if it writes nothing while it is dominant.
+    fn measure_rates<const COUNT: usize>(clients: [(u16, usize); COUNT]) -> [usize; COUNT] {
+        let (mut tracker, mut byte_counts) = (DominanceTracker::default(), [0; COUNT]);
+        for second in 1..=86_400 {
+            let dominant = tracker.find_dominant_client(MAX_BYTES, MAX_BYTES, Sequence(0));
+            let records = (0..).map(ClientId).zip(clients.map(|(_, rate)| rate));
+            let records = Vec::from_iter(records.filter(|&(client, _)| Some(client) != dominant));
+            for &(client, byte_count) in &records {
+                tracker.record_call(client, Sequence(second));
+                byte_counts[client.0 as usize] += byte_count;
+            }
+            let time = Timestamp(0) + Duration::from_secs(second);
+            let get_weight = |client: ClientId| clients[client.0 as usize].0;
+            tracker.add_records(records.into_iter(), time, MAX_BYTES, get_weight);
+        }
+        byte_counts.map(|byte_count| byte_count / 86_400)
+    }
+
+    #[test]
+    fn dominant_client_gets_its_weights_rate_and_a_multiple_of_the_others() {
+        for (weight, other_rate) in [(1, 10), (4, 10), (1, 500_000)] {
+            let [rate, actual_other_rate] = measure_rates([(weight, 10_000_000), (1, other_rate)]);
+            let expected = 64_000 * usize::from(weight) + 3 * other_rate;
+            assert!((expected..expected + 7000).contains(&rate), "{rate}, expected {expected}");
+            assert_eq!(actual_other_rate, other_rate);
+        }
+    }
+
+    #[test]
+    fn heavy_legitimate_clients_are_not_limited() {
+        // A clearing house, a firm with most of the traffic, and the only client of a cluster.
+        assert_eq!(measure_rates([(256, 15_000_000), (1, 10)]), [15_000_000, 10]);
+        assert_eq!(measure_rates([(1, 5_000_000), (1, 2_000_000)]), [5_000_000, 2_000_000]);
+        assert_eq!(measure_rates([(1, 15_000_000)]), [15_000_000]);
+    }
+
+    /// What remains of K29: two floods look like a cluster with two busy firms.
+    #[test]
+    #[should_panic(expected = "two clients displace the history")]
+    fn two_flooding_clients_are_limited() {
+        let [rate, ..] = measure_rates([(1, 10_000_000), (1, 10_000_000), (1, 10)]);
+        assert!(rate < 1_000_000, "two clients displace the history");
+    }
+
+    #[test]
+    fn client_is_not_limited_while_it_displaces_no_record() {
+        let mut tracker = DominanceTracker::default();
+        tracker.record_call(ClientId(1), Sequence(1));
+        tracker.record_call(ClientId(0), Sequence(2));
+        let records = [(ClientId(0), MAX_BYTES as usize)];
+        tracker.add_records(records.into_iter(), Timestamp(0), MAX_BYTES, |_| 1);
+        let find_client = |byte_count, released| {
+            tracker.find_dominant_client(byte_count, MAX_BYTES, Sequence(released))
+        };
+        assert_eq!(find_client(MAX_BYTES, 0), Some(ClientId(0)));
+        assert_eq!(find_client(MAX_BYTES / 3 * 2, 0), None);
+        assert_eq!(find_client(MAX_BYTES, 1), None);
+    }
+}

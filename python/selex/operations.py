@@ -57,7 +57,7 @@ class BookTrade(Operation[replies.WriteReply]):
 
 
 @dataclass(frozen=True, kw_only=True)
-class AdjustCollateral(Operation[replies.WriteReply]):
+class AdjustCollateral(Operation[replies.CollateralReply]):
     """Withdraws a negative amount. The clearing house deposits a positive one.
 
     In a book with a currency, `amount` needs a decimal point, as in `Decimal("500.00")`.
@@ -277,6 +277,10 @@ class ReportSettlement(Operation[replies.SettlementReportReply]):
 
 @dataclass(frozen=True, kw_only=True)
 class FinishSettlement(Operation[replies.SettlementStatusReply]):
-    """For the clearing house: ends a settlement, after all portfolios are reported."""
+    """For the clearing house: ends a settlement, after all portfolios are reported.
+
+    `confirm` states that they are, which frees the space of the settlement's prices.
+    """
 
     settlement_id: int
+    confirm: bool = False

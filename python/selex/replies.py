@@ -117,6 +117,13 @@ class WriteReply(MarginReply):
 
 
 @dataclass(frozen=True, slots=True)
+class CollateralReply(StatusReply):
+    """Like `WriteReply`, but `margin` is `None` after a deposit if `GetMargin` would fail."""
+
+    margin: Margin | None
+
+
+@dataclass(frozen=True, slots=True)
 class ReservationReply(WriteReply):
     expiry: int | None
 

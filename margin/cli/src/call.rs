@@ -203,6 +203,9 @@ pub enum OperationArguments {
     FinishSettlement {
         #[arg(long = "settlement-id")]
         settlement_id: u32,
+        /// State that every portfolio is reported, which frees the space of the settlement's prices
+        #[arg(long)]
+        confirm: bool,
     },
 }
 
@@ -346,7 +349,9 @@ impl From<OperationArguments> for Operation {
             ReportSettlement { portfolio, settlement_id } => {
                 Self::ReportSettlement { portfolio, settlement_id }
             }
-            FinishSettlement { settlement_id } => Self::FinishSettlement { settlement_id },
+            FinishSettlement { settlement_id, confirm } => {
+                Self::FinishSettlement { settlement_id, confirm }
+            }
         }
     }
 }

@@ -1,8 +1,10 @@
 //! The files of an import or export, and their columns.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use selex_margin::limits::SCENARIO_COUNT;
 use selex_margin::{LotKind, TradeState};
-use selex_types::{Digest, Height, LogicVersion, Sequence, Timestamp};
+use selex_types::{Digest, Height, LogicVersion, ObjectId, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub(crate) struct Schema<const COLUMN_COUNT: usize> {
@@ -225,7 +227,29 @@ pub(crate) struct ExportManifest {
     pub logic_version: Option<LogicVersion>,
     /// The price version of the open settlement, if there is one.
     pub settlement_price_version: Option<u64>,
+    /// The roots of the trade tables of which a recent restore has omitted a part.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub incomplete_trade_tables: BTreeSet<TableRoot>,
     /// The data rows of each file, by the file's name. A file with fewer has been cut short.
     #[serde(default)]
-    pub row_counts: std::collections::BTreeMap<String, u64>,
+    pub row_counts: BTreeMap<String, u64>,
+}
+
+/// An object's identifier as text, since it exceeds TOML's integers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub(crate) struct TableRoot(pub ObjectId);
+
+impl From<TableRoot> for String {
+    fn from(TableRoot(root): TableRoot) -> Self {
+        root.0.to_string()
+    }
+}
+
+impl TryFrom<String> for TableRoot {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        Ok(Self(ObjectId(text.parse()?)))
+    }
 }

@@ -120,7 +120,7 @@ fn title_with_a_scale_or_another_currency_is_refused() {
     };
     let titles = "Collateral (USD '000)|Amounts in $000|In USD thousand|USD million|Collateral ($m)|\
                   in TEUR|in Mio. EUR|amounts x 1,000|in US cent|USDk|Collateral (k)|US$ MM|in 1.000|\
-                  in Mill. USD|Amounts in 10,000 USD";
+                  in Mill. USD|Amounts in 10,000 USD|kUS$|Collateral, MUS$|TCZK|kczk|Mkr|kronor m";
     for title in titles.split('|') {
         assert_error(import_title(title, " (USD)"), "may state the unit");
     }
@@ -142,6 +142,14 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "CZK balances",
         "Reporting currency TRY",
         "All amounts shown in PEN",
+        "All amounts shown in pen",
+        "czk balances",
+        "Currency,huf",
+        "Swedish kronor",
+        "Balances (rupees)",
+        "Balances, zł",
+        "All amounts shown in rand",
+        "Balances (₺)",
     ] {
         assert_error(import_title(title, " (USD)"), "may state the currency");
     }
@@ -154,6 +162,8 @@ fn title_with_a_scale_or_another_currency_is_refused() {
         "POSITIONS IN ALL ACCOUNTS",
         "POSITIONS IN TOP ACCOUNTS",
         "Accounts (ALL)",
+        "Margin call for all accounts, 8 mars 2027",
+        "Positions in real time, top 10",
         "Open positions in CME futures",
         "Currency futures, page 1 of 10",
         "J. K. Smith, 4:00 p.m.",

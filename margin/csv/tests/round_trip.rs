@@ -13,6 +13,7 @@ use fixture::{FIRM, Fixture, HOUSE};
 use requests::{Request, create_book, generate_request};
 use selex_margin::{MARKET_OBJECT, create_firm_template};
 use selex_margin_csv::Exporter;
+use selex_service::TableLoss;
 use selex_types::{
     ClientRecord, ControlState, ExecutionMode, Height, Membership, ObjectEntry, Parameters,
     Revision, SecretKey, Sequence, Session, SessionId, Snapshot, Timestamp,
@@ -119,4 +120,29 @@ fn retention_of_an_upgraded_state_counts_from_its_last_request() {
     let text = std::fs::read_to_string(export_files(&source).path().join("retained_trades.csv"));
     // A table rounds an expiry up to the next minute.
     assert!(text.as_ref().unwrap().ends_with(&format!(",{}\n", 23 * 3_600 + 60)), "{text:?}");
+}
+
+#[test]
+fn trade_of_an_omitted_table_is_not_booked_again_after_an_export() {
+    for has_later_entry in [false, true] {
+        let mut source = Fixture::with_empty_portfolios();
+        source.book_with_id(1, 1, 100);
+        let (root, time) = (source.list_trade_tables()[0], source.running_time);
+        if has_later_entry {
+            source.table_node_bytes = 1;
+            source.book_with_id(2, 1, 100);
+        }
+        source.set_lots(1_000, Vec::new());
+        let loss = TableLoss { sequence: Sequence(1), time, key_expiry: time };
+        source.objects.insert(root, loss.create_object(root));
+
+        let mut copy = copy_through_files(&copy_through_files(&source));
+        let trade =
+            json!({"portfolio": 1, "trade_id": 1, "instrument": 0, "quantity": 1, "price": 100});
+        copy.assert_error(FIRM, "book_trade", trade, "trade 1 may be booked already");
+        assert_eq!(copy.list_retained_trades().len(), usize::from(has_later_entry));
+        assert_eq!(copy.book_trade(FIRM, 2, (0, 1, 100)), "applied");
+        source.advance_time(Duration::from_hours(25));
+        assert_eq!(copy_through_files(&source).book_with_id(1, 1, 100), "applied");
+    }
 }

@@ -151,11 +151,12 @@ fn split_operation(operation: &Operation) -> Option<(Terms<'_>, [Side<'_>; 2])> 
 fn list_margins(body: &ReplyBody) -> [Option<&Margin>; 2] {
     match body {
         ReplyBody::BookTrade { margin, .. }
-        | ReplyBody::AdjustCollateral { margin, .. }
         | ReplyBody::ReserveMargin { margin, .. }
         | ReplyBody::ReleaseMargin { margin, .. }
         | ReplyBody::SettlePortfolio { margin, .. } => [Some(margin), None],
-        ReplyBody::ReportSettlement { margin, .. } => [margin.as_ref(), None],
+        ReplyBody::AdjustCollateral { margin, .. } | ReplyBody::ReportSettlement { margin, .. } => {
+            [margin.as_ref(), None]
+        }
         ReplyBody::TransferPosition {
             source_margin: first, destination_margin: second, ..
         }

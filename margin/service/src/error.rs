@@ -138,6 +138,12 @@ pub enum MarginError {
          complete the settlement first"
     )]
     SettlementPricesFull(u32),
+    #[error(
+        "the market data has no space for this change beside the prices of settlement {0}, which \
+         unreported portfolios need; report all portfolios and send finish_settlement with confirm, \
+         as `selex settle --id {0}` does"
+    )]
+    FinishedPricesFull(u32),
 
     #[error("the request names portfolio {0} twice")]
     RepeatedPortfolio(Name),
@@ -186,6 +192,12 @@ pub enum MarginError {
          trade instead"
     )]
     MigratedLot(Name),
+    #[error(
+        "the pending credit of portfolio {portfolio} may include an unrecorded credit of trade \
+         {trade_id}, which was imported or booked by an earlier release; repeat the request after \
+         the portfolio is settled"
+    )]
+    UnknownCredit { trade_id: Name, portfolio: Name },
     #[error("destination must name the portfolio that takes the positions")]
     MissingDestination,
     #[error("order {0} was reserved by the clearing house, which alone may release it")]

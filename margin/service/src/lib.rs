@@ -54,6 +54,6 @@ pub use service::{MarginService, create_service};
 pub use settings::Settings;
 pub use trade_table::{
     RetainedTrade, TRADE_KEY_BYTES, TradeState, decode_retained_trades, encode_retained_trades,
-    is_trade_table,
+    find_incomplete_table, is_trade_table, mark_incomplete_table,
 };
 pub use unit::Currency;

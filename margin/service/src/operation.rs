@@ -184,7 +184,13 @@ pub enum Operation {
     /// Returns a portfolio's amount in a recent settlement. It needs the clearing-house role.
     ReportSettlement { portfolio: Name, settlement_id: u32 },
     /// Ends a settlement, after all portfolios are reported. It needs the clearing-house role.
-    FinishSettlement { settlement_id: u32 },
+    FinishSettlement {
+        settlement_id: u32,
+        /// States that every portfolio is reported, which frees the space of the settlement's prices.
+        #[borsh(skip)]
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        confirm: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //! retains, is the same in every release.
 
 use bytes::Bytes;
+use selex_service::Revision;
 use selex_types::{decode, encode};
 
 use crate::error::check_version;
@@ -36,6 +37,14 @@ impl Operation {
 
     /// Also decodes the payloads of release 0.1, which histories and archives still have.
     pub fn decode(payload: &[u8]) -> Result<Self, MarginError> {
+        Self::decode_for_revision(payload, Revision::CURRENT)
+    }
+
+    /// A request of an earlier `revision` fails with an extension that its release did not know.
+    pub(crate) fn decode_for_revision(
+        payload: &[u8],
+        revision: Revision,
+    ) -> Result<Self, MarginError> {
         if legacy::is_legacy_payload(payload) {
             return legacy::convert_operation(payload);
         }
@@ -45,7 +54,7 @@ impl Operation {
         };
         check_version("payload", version.into(), EXTENDED_VERSION.into())?;
         let (_, mut operation, _nonce, extension): (u8, Self, u64, Vec<u8>) = decode(payload)?;
-        operation.decode_extension(&extension)?;
+        operation.decode_extension(&extension, revision)?;
         Ok(operation)
     }
 
@@ -53,17 +62,27 @@ impl Operation {
         match self {
             Self::BookTrade { confirm, .. }
             | Self::ClearTrade { confirm, .. }
-            | Self::CorrectTrade { confirm, .. } => confirm.then(|| encode(confirm)),
+            | Self::CorrectTrade { confirm, .. }
+            | Self::FinishSettlement { confirm, .. } => confirm.then(|| encode(confirm)),
             Self::CloseOut { destination, .. } => destination.as_ref().map(encode),
             _ => None,
         }
     }
 
-    fn decode_extension(&mut self, extension: &[u8]) -> Result<(), MarginError> {
+    fn decode_extension(
+        &mut self,
+        extension: &[u8],
+        revision: Revision,
+    ) -> Result<(), MarginError> {
         match self {
             Self::BookTrade { confirm, .. }
             | Self::ClearTrade { confirm, .. }
             | Self::CorrectTrade { confirm, .. } => *confirm = decode(extension)?,
+            Self::FinishSettlement { confirm, .. }
+                if revision >= Revision::R3 && !extension.is_empty() =>
+            {
+                *confirm = decode(extension)?
+            }
             Self::CloseOut { destination, .. } => *destination = Some(decode(extension)?),
             _ => decode::<()>(extension)?,
         }

@@ -81,7 +81,9 @@ pub enum ReplyBody {
     },
     AdjustCollateral {
         status: Status,
-        margin: Margin,
+        /// Null after a deposit if `get_margin` would fail.
+        #[borsh(serialize_with = "write_margin", deserialize_with = "read_margin")]
+        margin: Option<Margin>,
     },
     TransferPosition {
         status: Status,

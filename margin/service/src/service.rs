@@ -37,7 +37,7 @@ fn decode_authorized(
     if is_legacy_payload(payload) {
         return Err(MarginError::UnsupportedVersion { format: "payload", actual: 1, supported: 2 });
     }
-    let operation = Operation::decode(payload)?;
+    let operation = Operation::decode_for_revision(payload, revision)?;
     check_roles(caller, &operation, revision).map(|()| operation)
 }
 
@@ -50,7 +50,8 @@ impl Service for MarginService {
         if is_legacy_payload(payload) {
             return legacy::create_plan(&self.settings, payload);
         }
-        let operation = Operation::decode(payload).map_err(|error| error.to_string())?;
+        let operation =
+            Operation::decode_for_revision(payload, revision).map_err(|error| error.to_string())?;
         operation.validate().map_err(|error| error.to_string())?;
         Ok(create_plan(&operation, &self.settings, payload, revision))
     }

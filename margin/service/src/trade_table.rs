@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, HashSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use selex_service::limits::TABLE_NODE_BYTES;
 use selex_service::{
-    Access, AccessMode, Digest, Object, ObjectId, ObjectView, RetentionTable, TableFull, Timestamp,
+    Access, AccessMode, Digest, Object, ObjectId, ObjectView, RetentionTable, Sequence, TableFull,
+    TableLoss, Timestamp,
 };
 
 use crate::limits::{SPARED_RECORD_COUNT, TRADE_RETENTION};
@@ -17,16 +18,45 @@ use crate::order_table::ORDER_PREFIX;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
 use crate::varint::{read_varint, write_varint};
 use crate::{
-    Decimal, Lot, LotKind, MarginError, MarketView, Name, Portfolio, get_portfolio_object,
+    Decimal, Lot, LotCredit, LotKind, MarginError, MarketView, Name, Portfolio,
+    get_portfolio_object,
 };
 
 const LEGACY_TABLE_COUNT: u8 = 16;
+/// The [`TradeRecord::contract_credit`] of a record that the trade's own request did not write.
+const UNKNOWN_CREDIT: i64 = -1;
 /// The bytes of a key that a table stores.
 pub const TRADE_KEY_BYTES: usize = 12;
 
 /// Returns whether `object` may hold retained trades.
 pub fn is_trade_table(object: ObjectId) -> bool {
     object.is_table_node() || object.is_companion()
+}
+
+/// Returns whether a restore has omitted a part of `table` whose trades may not have expired.
+pub(crate) fn has_lost_trades(table: &ObjectView, now: Timestamp) -> bool {
+    TableLoss::iter_losses(table).any(|loss| now <= loss.time + TRADE_RETENTION)
+}
+
+/// Returns the root of the node `table` if its `object` has the mark of such an omission.
+pub fn find_incomplete_table(table: ObjectId, object: &Object, now: Timestamp) -> Option<ObjectId> {
+    let has_trades = table.is_table_node() && !table.is_key_index_node();
+    (has_trades && has_lost_trades(&create_read_view(table, object), now))
+        .then(|| table.get_root_node())
+}
+
+/// Adds that mark to `object`, the `root` of an imported table. It counts from the cluster's start.
+pub fn mark_incomplete_table(root: ObjectId, object: Object) -> Result<Object, MarginError> {
+    let error = MarginError::InvalidTradeTable(root);
+    if !root.is_table_node() || root.is_key_index_node() || root.get_root_node() != root {
+        return Err(error);
+    }
+    let loss = TableLoss { sequence: Sequence(0), time: Timestamp(0), key_expiry: Timestamp(0) };
+    loss.add_mark(root, object).map_err(|TableFull| error)
+}
+
+fn create_read_view(table: ObjectId, object: &Object) -> ObjectView {
+    ObjectView::new(Access { object: table, mode: AccessMode::Read }, object.clone())
 }
 
 /// The start of the digest of a portfolio's object and a trade's identifier.
@@ -87,13 +117,22 @@ impl TradeRecord {
         Self { instrument, quantity, price, state, contract_credit: 0, settlement_count: 0 }
     }
 
+    fn with_unknown_credit(self) -> Self {
+        Self { contract_credit: UNKNOWN_CREDIT, ..self }
+    }
+
+    pub fn get_credit(&self) -> Option<LotCredit> {
+        let Self { contract_credit: contract_value, settlement_count, .. } = *self;
+        (contract_value != UNKNOWN_CREDIT).then_some(LotCredit { contract_value, settlement_count })
+    }
+
     pub fn from_lot(lot: &Lot) -> Self {
         let state = match lot.kind {
             LotKind::Unknown | LotKind::Booked | LotKind::Migrated => TradeState::Booked,
             LotKind::Cleared(_) => TradeState::Cleared,
             LotKind::Cancelled => TradeState::Cancelled,
         };
-        Self::new(lot.instrument, lot.quantity, lot.price, state)
+        Self::new(lot.instrument, lot.quantity, lot.price, state).with_unknown_credit()
     }
 
     pub fn has_terms(&self, instrument: u32, quantity: i64, price: Decimal) -> bool {
@@ -179,7 +218,7 @@ pub fn decode_retained_trades(
     object: &Object,
     now: Timestamp,
 ) -> Result<Vec<RetainedTrade>, MarginError> {
-    let view = ObjectView::new(Access { object: table, mode: AccessMode::Read }, object.clone());
+    let view = create_read_view(table, object);
     let entries = RetentionTable::iter_entries(&view, now);
     let entries = entries.filter(|(.., value)| !value.starts_with(&ORDER_PREFIX));
     let trades = entries.map(|(key, expiry, value)| {
@@ -212,7 +251,8 @@ pub fn encode_retained_trades(
         let access = Access { object, mode: AccessMode::Write };
         let node =
             nodes.entry(object).or_insert_with(|| ObjectView::new(access, Object::default()));
-        let value = selex_types::encode(&TradeRecord::new(instrument, quantity, price, state));
+        let record = TradeRecord::new(instrument, quantity, price, state).with_unknown_credit();
+        let value = selex_types::encode(&record);
         let start = Timestamp(0);
         let retention = expiry.duration_since(start);
         RetentionTable::insert_value(node, key.to_digest(), &value, start, retention)

@@ -84,7 +84,10 @@ async fn run_settlement(sweep: &Sweep, id: u32, mut report: Report) -> anyhow::R
     // Finish last: until one run has printed everything, the next must repeat this settlement.
     check_failure_count(failure_count)?;
     eprintln!("`selex settle --id {settlement_id}` prints these amounts again.");
-    sweep.call_operation(Operation::FinishSettlement { settlement_id }).await.map(drop)
+    sweep
+        .call_operation(Operation::FinishSettlement { settlement_id, confirm: true })
+        .await
+        .map(drop)
 }
 
 /// Reads one checkpoint, so the amounts are of one position in the order without any write.

@@ -95,7 +95,7 @@ impl Depositor {
         let accepted = self.client.call(&self.identity, operation.encode()).await.unwrap();
         match Reply::decode(&accepted.reply).unwrap().body {
             ReplyBody::GetMargin { margin, .. }
-            | ReplyBody::AdjustCollateral { margin, .. }
+            | ReplyBody::AdjustCollateral { margin: Some(margin), .. }
             | ReplyBody::GetGroupMargin { margin } => margin.collateral.get_mantissa(),
             body => panic!("unexpected reply {body:?}"),
         }

@@ -2,7 +2,7 @@
 
 mod rows;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -11,14 +11,14 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use rows::{NameCell, RowFile, Rows, create_private_file};
 use selex_margin::{
     Lot, LotKind, MARKET_OBJECT, Margin, MarginError, MarketData, MarketView, Portfolio,
-    decode_retained_trades, is_portfolio_object, is_trade_table,
+    decode_retained_trades, find_incomplete_table, is_portfolio_object, is_trade_table,
 };
 use selex_types::{ClientTable, Object, ObjectEntry, ObjectId, Position, Snapshot, Timestamp};
 
 use crate::schema::{
     CLIENTS, CLOSED_LOTS, CURRENCY, EXPORTED_KEY_COLUMN, ExportManifest, FORMAT_VERSION,
     MANIFEST_FILE_NAME, MARGIN_COLUMNS, PORTFOLIOS, POSITIONS, PRICES, SCENARIOS, TRADE_STATES,
-    TRADES, get_lot_kind_name,
+    TRADES, TableRoot, get_lot_kind_name,
 };
 use crate::{CsvError, ErrorReport};
 
@@ -43,12 +43,21 @@ struct ObjectFiles {
     /// The previous batch, which is written while the next one is formatted.
     pending: Vec<ObjectRows>,
     warnings: ErrorReport,
+    incomplete_tables: BTreeSet<TableRoot>,
 }
 
 impl ObjectFiles {
     fn write_pending(&mut self) -> Result<(), CsvError> {
         self.pending.drain(..).try_for_each(
-            |ObjectRows { portfolios, positions, closed_lots, trades, warning }| {
+            |ObjectRows {
+                 portfolios,
+                 positions,
+                 closed_lots,
+                 trades,
+                 warning,
+                 incomplete_table,
+             }| {
+                self.incomplete_tables.extend(incomplete_table);
                 if let Some(message) = warning {
                     self.warnings.add_file_error(PORTFOLIOS.file_name.as_ref(), "margin", message);
                 }
@@ -93,6 +102,7 @@ impl<'a> Exporter<'a> {
                 trades: RowFile::create(directory, TRADES.file_name, &TRADES.list_columns(6))?,
                 pending: Vec::new(),
                 warnings: ErrorReport::default(),
+                incomplete_tables: BTreeSet::new(),
             },
         })
     }
@@ -125,7 +135,15 @@ impl<'a> Exporter<'a> {
     pub fn finish(mut self) -> Result<ErrorReport, CsvError> {
         let ObjectFormatter { snapshot, market, .. } = &self.formatter;
         self.files.write_pending()?;
-        let ObjectFiles { portfolios, positions, closed_lots, trades, warnings, .. } = self.files;
+        let ObjectFiles {
+            portfolios,
+            positions,
+            closed_lots,
+            trades,
+            warnings,
+            incomplete_tables,
+            ..
+        } = self.files;
         let mut row_counts = BTreeMap::from([
             portfolios.finish()?,
             positions.finish()?,
@@ -155,6 +173,7 @@ impl<'a> Exporter<'a> {
                 .view
                 .get_open_settlement()
                 .map(|open| open.price_version),
+            incomplete_trade_tables: incomplete_tables,
             row_counts,
         };
         let path = self.directory.join(MANIFEST_FILE_NAME);
@@ -173,6 +192,7 @@ struct ObjectRows {
     closed_lots: Rows,
     trades: Rows,
     warning: Option<String>,
+    incomplete_table: Option<TableRoot>,
 }
 
 struct ObjectFormatter<'a> {
@@ -268,7 +288,8 @@ impl<'a> ObjectFormatter<'a> {
             states.for_each(|(_, name)| _ = trades.add_bytes(name.as_bytes()));
             trades.add_integer(trade.expiry.duration_since(now).as_secs() + 1).end_row();
         }
-        Ok(ObjectRows { trades, ..ObjectRows::default() })
+        let incomplete_table = find_incomplete_table(table, object, now).map(TableRoot);
+        Ok(ObjectRows { trades, incomplete_table, ..ObjectRows::default() })
     }
 }
 

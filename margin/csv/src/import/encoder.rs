@@ -1,5 +1,6 @@
 //! Checks and encodes each portfolio and each table of trades as a whole, on any thread.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Mutex;
 
@@ -7,7 +8,7 @@ use foldhash::{HashSet, HashSetExt};
 use selex_margin::limits::MAX_RECORD_COUNT;
 use selex_margin::{
     Lot, LotKind, Margin, MarginError, MarketView, Name, Portfolio, RetainedTrade,
-    encode_retained_trades, get_portfolio_object,
+    encode_retained_trades, get_portfolio_object, mark_incomplete_table,
 };
 use selex_types::{Object, ObjectId};
 
@@ -16,7 +17,7 @@ use super::source::Source;
 use super::totals::{ControlTotals, PortfolioTotals};
 use crate::ErrorReport;
 use crate::report::Cause;
-use crate::schema::{PORTFOLIOS, POSITIONS, TRADES};
+use crate::schema::{MANIFEST_FILE_NAME, PORTFOLIOS, POSITIONS, TRADES, TableRoot};
 
 pub(super) const MAX_PORTFOLIO_ROW_COUNT: u64 = MAX_RECORD_COUNT as u64;
 
@@ -46,6 +47,8 @@ pub(super) struct Encoder<'a> {
     market: &'a MarketView<'a>,
     errors: Mutex<ErrorReport>,
     totals: Mutex<ControlTotals>,
+    /// The incomplete tables that have no mark yet.
+    unmarked_roots: Mutex<BTreeSet<TableRoot>>,
 }
 
 impl<'a> Encoder<'a> {
@@ -55,7 +58,9 @@ impl<'a> Encoder<'a> {
         errors: ErrorReport,
         totals: ControlTotals,
     ) -> Self {
-        Self { source, market, errors: errors.into(), totals: totals.into() }
+        let roots = source.manifest.iter().flat_map(|manifest| &manifest.incomplete_trade_tables);
+        let unmarked_roots = Mutex::new(roots.copied().collect());
+        Self { source, market, errors: errors.into(), totals: totals.into(), unmarked_roots }
     }
 
     /// Also returns the entries to add to its trade table. Returns `None` after recording an error.
@@ -124,6 +129,7 @@ impl<'a> Encoder<'a> {
             portfolio.mark_to_market(self.market)?;
             portfolio.lots.iter_mut().for_each(|lot| lot.kind = LotKind::Migrated);
         }
+        portfolio.record_zero_credits(self.market)?;
         let bytes = match self.source.is_export() {
             true => portfolio.encode_exported(self.market)?,
             false => portfolio.encode(self.market)?,
@@ -143,7 +149,27 @@ impl<'a> Encoder<'a> {
     /// Returns the nodes of one table, or none after recording an error.
     pub fn encode_trades(&self, trades: Group) -> Vec<(ObjectId, Object)> {
         let result = encode_retained_trades(trades.decode_rows(std::convert::identity));
-        result.map_err(|error| self.add_error(TRADES.file_name, "table", error)).unwrap_or_default()
+        let nodes = result.map_err(|error| self.add_error(TRADES.file_name, "table", error));
+        let add_mark = |(id, node)| {
+            let is_incomplete =
+                self.unmarked_roots.lock().expect("no holder panics").remove(&TableRoot(id));
+            if is_incomplete { self.mark_root(id, node) } else { Some((id, node)) }
+        };
+        nodes.into_iter().flatten().filter_map(add_mark).collect()
+    }
+
+    /// Returns the roots of the incomplete tables that [`Self::encode_trades`] has not returned.
+    pub fn encode_empty_tables(&self) -> Vec<(ObjectId, Object)> {
+        let roots = std::mem::take(&mut *self.unmarked_roots.lock().expect("no holder panics"));
+        roots.into_iter().filter_map(|root| self.mark_root(root.0, Object::default())).collect()
+    }
+
+    fn mark_root(&self, root: ObjectId, node: Object) -> Option<(ObjectId, Object)> {
+        let result = mark_incomplete_table(root, node);
+        Some((
+            root,
+            result.map_err(|error| self.add_error(MANIFEST_FILE_NAME, "table", error)).ok()?,
+        ))
     }
 
     fn add_error(&self, file_name: &str, cause: impl Into<Cause>, message: impl Display) {

@@ -200,6 +200,10 @@ impl Import {
                 nodes.iter().try_for_each(|(id, object)| add_object(*id, object))
             })
         })?;
+        encoder
+            .encode_empty_tables()
+            .iter()
+            .try_for_each(|(id, object)| add_object(*id, object))?;
         Ok(encoder.finish().map_err(CsvError::from)?)
     }
 }

@@ -28,8 +28,20 @@ const CURRENCY_CODES: &str = "\
     PHP PKR PLN PYG QAR RMB RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SLL SOS SRD SSP STN \
     SVC SYP SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD USN UYI UYU UYW UZS VED VES VND \
     VUV WST XAF XAG XAU XBA XBB XBC XBD XCD XCG XDR XOF XPD XPF XPT XSU XUA YER ZAR ZMW ZWG ZWL";
-/// The codes that are also words or names, and so count only where a currency is expected.
-const AMBIGUOUS_CODES: &str = "ALL AMD BOB CUP GEL MAD MOP PEN PHP RON SOS TOP TRY";
+/// The names and local abbreviations of the other currencies. Each may also end with `s`.
+const CURRENCY_NAMES: &str = "\
+    afghani ariary baht balboa birr bolivar bolívar boliviano cedi colón cordoba córdoba dalasi denar \
+    dinar dirham dong dram escudo florin forint franken gourde guarani guaraní guilder hryvnia kina \
+    kip koruna korun koruny kr krona krone kronen kroner kronor kronur króna krónur kuna kwacha \
+    kwanza kyat kč lari lei lek lempira leone leu lev leva lilangeni lira lire loti manat metical \
+    naira nakfa ngultrum ouguiya pataca peso pula quetzal rand reais real renminbi rial riel ringgit \
+    riyal rouble ruble rufiyaa rupee rupiah shekel sheqel shilling sol soles som somoni taka tala \
+    tenge tugrik vatu won yuan zloty zł złoty złotych руб 元 円 원";
+/// The codes and names that are also words, and so count only where a currency is expected.
+const AMBIGUOUS_CURRENCIES: &str =
+    "all amd bob cup gel mad mop pen php ron sos top try lev rand real sol som won";
+/// Of those, the ones that also start a phrase after `in`.
+const ADJECTIVES: &str = "all top real";
 const CURRENCY_WORDS: [(&str, &str); 6] = [
     ("dollar", "$"),
     ("euro", "EUR"),
@@ -40,22 +52,22 @@ const CURRENCY_WORDS: [(&str, &str); 6] = [
 ];
 
 /// Returns a word of `title` that may multiply the numbers below it.
-pub(super) fn find_scale_word(title: &str) -> Option<&str> {
+pub(super) fn find_scale_word(title: &str) -> Option<String> {
+    let title = &normalize_dollars(title);
     let tokens = split_tokens(title);
     let is_scale = |&index: &usize| {
         let token = tokens[index];
         let previous = index.checked_sub(1).map_or("", |previous| tokens[previous]);
         let next = tokens.get(index + 1).copied().unwrap_or_default();
         let has_context = previous.eq_ignore_ascii_case("in")
-            || [previous, next]
-                .into_iter()
-                .any(|token| token.ends_with('$') || parse_currency(token).is_some())
+            || [previous, next].into_iter().any(is_currency)
             || title.contains(&format!("({token})"));
         SCALE_WORDS.iter().any(|word| is_form_of(token, word))
             || is_abbreviation(token) && has_context
             || is_scaled_currency(token)
     };
-    (0..tokens.len()).find(is_scale).map(|index| tokens[index]).or_else(|| find_factor(title))
+    let word = (0..tokens.len()).find(is_scale).map(|index| tokens[index]);
+    word.or_else(|| find_factor(title)).map(str::to_owned)
 }
 
 /// Finds `000` or `1,000` anywhere, and any power of ten after `in` or `x`.
@@ -75,11 +87,7 @@ fn find_factor(title: &str) -> Option<&str> {
 /// Returns what `title` may name as a currency: a known one by its code or symbol, and any other as
 /// it is written.
 pub(super) fn list_currencies(title: &str) -> Vec<String> {
-    let title = title
-        .replace("U.S.", "US")
-        .replace("US$", "USD")
-        .replace("US dollar", "USD ")
-        .replace("US Dollar", "USD ");
+    let title = normalize_dollars(title);
     let tokens = split_tokens(&title);
     let find_currency = |(index, &token): (usize, &&str)| {
         let mut earlier = tokens[..index]
@@ -101,17 +109,42 @@ pub(super) fn list_currencies(title: &str) -> Vec<String> {
         if is_form_of(token, "dollar") && !["", "in"].contains(&&previous[..]) {
             return Some(tokens[index - 1..=index].join(" "));
         }
-        let is_code = CURRENCY_CODES.split(' ').any(|code| code == token)
-            && (!AMBIGUOUS_CODES.split(' ').any(|code| code == token)
-                || ["currency", "ccy"].contains(&&previous[..])
-                || previous == "in"
-                    && (!["ALL", "TOP"].contains(&token) || index + 1 == tokens.len())
-                || token != "ALL" && title.contains(&format!("({token})")));
-        parse_currency(token)
-            .or((is_unit_statement || is_code || token.ends_with('$')).then_some(token))
-            .map(str::to_owned)
+        let is_expected = ["currency", "ccy"].contains(&&previous[..])
+            || previous == "in" && (!is_listed(ADJECTIVES, token) || index + 1 == tokens.len())
+            || !token.eq_ignore_ascii_case("all") && title.contains(&format!("({token})"));
+        let is_stated = is_unit_statement
+            || is_currency(token)
+            || is_expected && is_listed(AMBIGUOUS_CURRENCIES, token);
+        is_stated.then(|| match parse_currency(token) {
+            Some(name) => name.into(),
+            None if is_listed(CURRENCY_CODES, token) => token.to_uppercase(),
+            None => token.into(),
+        })
     };
     tokens.iter().enumerate().filter_map(find_currency).collect()
+}
+
+fn normalize_dollars(title: &str) -> String {
+    let title = title.replace("U.S.", "US").replace("US$", "USD");
+    title.replace("US dollar", "USD ").replace("US Dollar", "USD ")
+}
+
+/// Returns whether `token` can only be a currency's code, name or symbol, in any letter case.
+fn is_currency(token: &str) -> bool {
+    let is_symbol =
+        |character| matches!(character, '$' | '¢'..='¥' | '฿' | '\u{20a0}'..='\u{20cf}');
+    let is_named = is_listed(CURRENCY_CODES, token)
+        || is_listed(CURRENCY_NAMES, token)
+        || token.strip_suffix(['s', 'S']).is_some_and(|name| is_listed(CURRENCY_NAMES, name));
+    parse_currency(token).is_some()
+        || token.ends_with(is_symbol)
+        || is_named && !is_listed(AMBIGUOUS_CURRENCIES, token)
+}
+
+/// Ignores the letter case.
+fn is_listed(list: &str, token: &str) -> bool {
+    let token = token.to_lowercase();
+    list.split(' ').any(|entry| entry.eq_ignore_ascii_case(&token))
 }
 
 /// Returns the runs of letters, with any `$` that follows, and the other currency symbols.
@@ -123,7 +156,7 @@ fn split_tokens(title: &str) -> Vec<&str> {
         if sign == "$" {
             return [part, ""];
         }
-        [word, parse_currency(sign).map_or("", |_| sign)]
+        [word, if is_currency(sign) { sign } else { "" }]
     });
     tokens.filter(|token| !token.is_empty()).collect()
 }
@@ -138,7 +171,16 @@ fn is_abbreviation(token: &str) -> bool {
 
 /// Matches `TEUR`, `USDm`, and `GBp` for pence.
 fn is_scaled_currency(token: &str) -> bool {
-    let is_pair = |scale, code| is_abbreviation(scale) && parse_currency(code).is_some();
+    // Most codes in lower case would also match the ends of words, such as `mars`.
+    let is_pair = |scale: &str, currency: &str| {
+        is_abbreviation(scale)
+            && is_currency(currency)
+            && currency.strip_suffix('$').is_none_or(str::is_empty)
+            && (scale == "k"
+                || parse_currency(currency).is_some()
+                || !is_listed(CURRENCY_CODES, currency)
+                || !currency.contains(char::is_lowercase))
+    };
     let mut pairs = token.char_indices().map(|(index, _)| token.split_at(index));
     token == "GBp" || pairs.any(|(first, second)| is_pair(first, second) || is_pair(second, first))
 }

@@ -1,11 +1,11 @@
 //! Cancellations and corrections. They state what really happened, so no margin is checked.
 
+use selex_service::Revision;
+
 use super::trading::Order;
 use super::{Account, Execution};
 use crate::trade_table::TradeRecord;
-use crate::{
-    Decimal, LotCredit, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState,
-};
+use crate::{Decimal, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState};
 
 /// The new terms of a trade.
 #[derive(Clone, Copy)]
@@ -145,7 +145,7 @@ impl Execution<'_> {
     ) -> Result<(), MarginError> {
         let original =
             self.create_order_at_index(record.instrument, record.quantity, Some(record.price))?;
-        let original_credit = find_pending_credit(account, trade_id, record);
+        let original_credit = self.find_pending_credit(account, trade_id, record)?;
         let credit = original.compute_total_credit(original_credit);
         let mut balance = self.compute_balance(account);
         balance.remove_trade(original.quote, original.quantity, original.value, credit);
@@ -181,17 +181,30 @@ impl Execution<'_> {
         }
         (original_credit + (original.value - corrected.value) * sign).clamp(0, credit)
     }
-}
 
-/// Returns the trade's pending credit per contract. Before revision 3, only `record` had it.
-fn find_pending_credit(account: &Account, trade_id: &Name, record: TradeRecord) -> i64 {
-    let credit = account.portfolio.find_lot(trade_id).and_then(|(_, lot)| lot.credit);
-    let credit = credit.unwrap_or(LotCredit {
-        contract_value: record.contract_credit,
-        settlement_count: record.settlement_count,
-    });
-    let is_pending = credit.settlement_count == account.portfolio.summary.settlement_count;
-    if is_pending { credit.contract_value } else { 0 }
+    /// Returns the trade's pending credit per contract. Before revision 3, only `record` had it. Fails
+    /// if neither has it, unless the portfolio has no credit that it could be part of.
+    fn find_pending_credit(
+        &self,
+        Account { portfolio, .. }: &Account,
+        trade_id: &Name,
+        record: TradeRecord,
+    ) -> Result<i64, MarginError> {
+        let (summary, lot) = (&portfolio.summary, portfolio.find_lot(trade_id));
+        // The import of an earlier release gave each retained trade a credit of 0.
+        let is_imported =
+            lot.as_ref().is_some_and(|&(index, _)| index < summary.imported_record_count as usize);
+        let retained_credit =
+            record.get_credit().filter(|credit| credit.contract_value > 0 || !is_imported);
+        match lot.and_then(|(_, lot)| lot.credit).or(retained_credit) {
+            Some(credit) => Ok(credit.get_pending_value(summary.settlement_count)),
+            None if self.revision >= Revision::R3 && portfolio.has_unattributed_credit() => {
+                let (trade_id, portfolio) = (trade_id.clone(), summary.name.clone());
+                Err(MarginError::UnknownCredit { trade_id, portfolio })
+            }
+            None => Ok(0),
+        }
+    }
 }
 
 /// Returns the status of an amendment if `records` alone show that it changes nothing.

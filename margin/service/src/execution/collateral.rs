@@ -21,16 +21,21 @@ impl Execution<'_> {
         if amount > 0 && balance.funds.collateral > MAX_COLLATERAL.into() {
             unit.convert_amount("collateral", unit.format_amount(balance.funds.collateral))?;
         }
-        let valuation = self.compute_valuation(&balance)?;
+        let valuation = match self.compute_valuation(&balance) {
+            // A deposit does not depend on the requirement, so it applies even if that overflows.
+            Err(_) if amount > 0 && self.revision >= Revision::R3 => None,
+            result => Some(result?),
+        };
         let status = if amount < 0 && is_reduce_only(self.caller) {
             Status::ReduceOnly
-        } else if amount < 0 && valuation.get_settled_excess() < 0 {
+        } else if amount < 0 && valuation.as_ref().is_some_and(|it| it.get_settled_excess() < 0) {
             Status::InsufficientMargin
         } else {
             self.write_changes(account, balance, &[]);
             Status::Applied
         };
-        Ok(ReplyBody::AdjustCollateral { status, margin: self.format_margin(&valuation) })
+        let margin = valuation.map(|valuation| self.format_margin(&valuation));
+        Ok(ReplyBody::AdjustCollateral { status, margin })
     }
 
     /// The close-out of revision 1, after which nobody has the positions.

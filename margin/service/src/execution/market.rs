@@ -95,8 +95,8 @@ pub(super) fn execute_operation(
         Operation::StartSettlement { settlement_id } => {
             start_settlement(object, *settlement_id, context.revision)
         }
-        Operation::FinishSettlement { settlement_id } => {
-            finish_settlement(object, *settlement_id, context.revision)
+        Operation::FinishSettlement { settlement_id, confirm } => {
+            finish_settlement(object, *settlement_id, *confirm, context.revision)
         }
         _ => unreachable!("every other operation names a portfolio"),
     }
@@ -196,15 +196,13 @@ fn change_sections(
     let mut sections = MarketView::from_view(object)?.load_sections()?;
     change(&mut sections)?;
     sections.header.price_version = sections.header.price_version.wrapping_add(1);
-    let mut result = sections.write_object(object, max_bytes);
-    if result.is_err() && sections.header.has_finished_prices {
-        sections.discard_settlement_prices();
-        result = sections.write_object(object, max_bytes);
-    }
-    result.map_err(|error| match error {
+    sections.write_object(object, max_bytes).map_err(|error| match error {
         MarginError::MarketFull { .. }
-            if !sections.saved_values.is_empty() || !sections.snapshot.is_empty() =>
+            if sections.header.has_finished_prices && sections.has_saved_values() =>
         {
+            MarginError::FinishedPricesFull(sections.header.settlement.id)
+        }
+        MarginError::MarketFull { .. } if sections.has_saved_values() => {
             MarginError::SettlementPricesFull(sections.header.settlement.id)
         }
         error => error,

@@ -30,25 +30,33 @@ pub(super) fn start_settlement(
     if latest.is_open {
         return Err(MarginError::OpenSettlement(latest.id));
     }
-    let price_version = header.price_version;
-    write_settlement(
-        object,
-        Settlement { id: settlement_id, price_version, is_open: true },
-        revision,
-    )?;
+    open_settlement(object, settlement_id, header.price_version, revision)?;
     Ok(ReplyBody::StartSettlement { status: Status::Applied, settlement_id })
 }
 
+/// The service cannot tell whether all portfolios have stored the settlement, so it keeps the prices
+/// until the caller confirms that.
 pub(super) fn finish_settlement(
     object: &mut ObjectView,
     settlement_id: u32,
+    is_confirmed: bool,
     revision: Revision,
 ) -> Result<ReplyBody, MarginError> {
-    let settlement = MarketView::from_view(object)?.find_settlement(settlement_id)?;
-    if !settlement.is_open {
+    let market = MarketView::from_view(object)?;
+    let (header, settlement) = (market.header, market.find_settlement(settlement_id)?);
+    let keeps_prices = revision >= Revision::R3 && !is_confirmed;
+    let frees_prices =
+        is_confirmed && header.has_finished_prices && settlement == header.settlement;
+    if !settlement.is_open && !frees_prices {
         return Ok(ReplyBody::FinishSettlement { status: Status::Unchanged, settlement_id });
     }
-    write_settlement(object, Settlement { is_open: false, ..settlement }, revision)?;
+    let mut sections = market.load_sections()?;
+    sections.header.settlement.is_open = false;
+    sections.header.has_finished_prices = keeps_prices;
+    if !keeps_prices {
+        sections.discard_settlement_prices();
+    }
+    sections.write_object(object, MAX_SHARED_OBJECT_BYTES)?;
     Ok(ReplyBody::FinishSettlement { status: Status::Applied, settlement_id })
 }
 
@@ -56,11 +64,7 @@ pub(super) fn finish_settlement(
 /// portfolios that are encoded with the result already include it.
 pub fn open_imported_settlement(market: Object, price_version: u64) -> Result<Object, MarginError> {
     let mut market = create_market_view(market);
-    write_settlement(
-        &mut market,
-        Settlement { id: 1, price_version, is_open: true },
-        Revision::CURRENT,
-    )?;
+    open_settlement(&mut market, 1, price_version, Revision::CURRENT)?;
     Ok(market.into_object())
 }
 
@@ -68,24 +72,22 @@ fn create_market_view(market: Object) -> ObjectView {
     ObjectView::new(Access { object: MARKET_OBJECT, mode: AccessMode::Write }, market)
 }
 
-/// A finish cannot tell whether all portfolios have stored the settlement, so it keeps the prices.
-/// The next start needs them no longer: its amounts include those of any skipped settlement.
-fn write_settlement(
+/// It discards the previous settlement's prices: the new amounts include those of any skipped settlement.
+fn open_settlement(
     object: &mut ObjectView,
-    settlement: Settlement,
+    id: u32,
+    price_version: u64,
     revision: Revision,
 ) -> Result<(), MarginError> {
     let mut sections = MarketView::from_view(object)?.load_sections()?;
+    let settlement = Settlement { id, price_version, is_open: true };
     let previous = std::mem::replace(&mut sections.header.settlement, settlement);
-    if revision >= Revision::R3 && settlement.is_open && previous.id != 0 {
+    if revision >= Revision::R3 && previous.id != 0 {
         sections.earlier_price_versions.insert(0, previous.price_version);
         sections.earlier_price_versions.truncate(RETAINED_SETTLEMENT_COUNT as usize - 1);
     }
-    sections.header.has_finished_prices = revision >= Revision::R3 && !settlement.is_open;
-    if !sections.header.has_finished_prices {
-        sections.discard_settlement_prices();
-    }
-    if revision >= Revision::R3 && settlement.is_open {
+    sections.discard_settlement_prices();
+    if revision >= Revision::R3 {
         sections.snapshot = sections.quotes.iter().map(|quote| quote.value).collect();
         if sections.write_object(object, MAX_SHARED_OBJECT_BYTES).is_ok() {
             return Ok(());

@@ -1,14 +1,14 @@
 //! Orders, trades and transfers. One function decides them all, so a check and a booking agree.
 
-use selex_service::{Revision, TableLoss};
+use selex_service::Revision;
 
 use super::{Account, Execution};
 use crate::authorization::{is_clearing_house, is_reduce_only};
-use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT, TRADE_RETENTION};
+use crate::limits::{FULL_RECORD_COUNT, MAX_RECORD_COUNT};
 use crate::market::Quote;
 use crate::portfolio::MAX_LOT_RECORD_COUNT;
 use crate::risk::Balance;
-use crate::trade_table::{TradeKey, TradeRecord};
+use crate::trade_table::{TradeKey, TradeRecord, has_lost_trades};
 use crate::{
     Decimal, Lot, LotCredit, LotKind, Margin, MarginError, Name, ReplyBody, Status, TradeState,
 };
@@ -312,14 +312,14 @@ impl Execution<'_> {
     ) -> Result<Option<TradeRecord>, MarginError> {
         let tables = account.trade_table.as_deref().into_iter().chain(account.legacy_trade_table);
         let key = TradeKey::new(account.portfolio.get_id(), trade_id);
-        let find_lot = || account.portfolio.find_lot(trade_id);
+        let find_lot =
+            || account.portfolio.find_lot(trade_id).map(|(_, lot)| TradeRecord::from_lot(&lot));
         let record = TradeRecord::find(tables.clone(), key, self.running_time)?;
-        let record = record.or_else(|| find_lot().map(|(_, lot)| TradeRecord::from_lot(&lot)));
-        let is_recent = |loss: TableLoss| self.running_time <= loss.time + TRADE_RETENTION;
-        if record.is_none() && tables.flat_map(TableLoss::iter_losses).any(is_recent) {
-            return Err(MarginError::LostTradeTable(trade_id.clone()));
+        if !tables.into_iter().any(|table| has_lost_trades(table, self.running_time)) {
+            return Ok(record.or_else(find_lot));
         }
-        Ok(record)
+        // The lost node may have had an amendment that superseded `record`.
+        find_lot().or(record).map(Some).ok_or_else(|| MarginError::LostTradeTable(trade_id.clone()))
     }
 
     /// Retains a trade that stands, and returns its lot.
@@ -333,7 +333,7 @@ impl Execution<'_> {
     ) -> Result<Lot, MarginError> {
         let state = if kind == LotKind::Booked { TradeState::Booked } else { TradeState::Cleared };
         self.retain_trade(account, trade_id, order, contract_credit, state)?;
-        let credit = (contract_credit > 0 && self.revision >= Revision::R3).then_some(LotCredit {
+        let credit = (self.revision >= Revision::R3).then_some(LotCredit {
             contract_value: contract_credit,
             settlement_count: account.portfolio.summary.settlement_count,
         });

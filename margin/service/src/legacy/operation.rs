@@ -193,7 +193,7 @@ pub(crate) fn convert_reply(bytes: &[u8]) -> Result<crate::Reply, MarginError> {
             Current::BookTrade { status: status.into(), margin: margin.into() }
         }
         ReplyBody::AdjustCollateral { status, margin } => {
-            Current::AdjustCollateral { status: status.into(), margin: margin.into() }
+            Current::AdjustCollateral { status: status.into(), margin: Some(margin.into()) }
         }
         ReplyBody::TransferPosition { status, source_margin, destination_margin } => {
             let [source_margin, destination_margin] =

@@ -328,6 +328,10 @@ impl StoredMarket {
         Ok(bytes)
     }
 
+    pub fn has_saved_values(&self) -> bool {
+        !self.saved_values.is_empty() || !self.snapshot.is_empty()
+    }
+
     pub fn discard_settlement_prices(&mut self) {
         self.header.has_finished_prices = false;
         self.saved_values.clear();

@@ -38,7 +38,8 @@ pub struct Lot {
     pub trade_id: Option<Name>,
     /// A lot without a `trade_id` is stored as [`LotKind::Unknown`].
     pub kind: LotKind,
-    /// Absent before revision 3, when only the trade table had it.
+    /// Absent if it is not recorded, as before revision 3, when only the trade table had it. In a
+    /// [`Portfolio`] whose lots account for all its pending credit, a credit of 0 is absent too.
     pub credit: Option<LotCredit>,
 }
 
@@ -48,6 +49,15 @@ pub struct LotCredit {
     pub(crate) contract_value: i64,
     /// The credit is pending while the portfolio's count stays the same.
     pub(crate) settlement_count: u32,
+}
+
+impl LotCredit {
+    pub(crate) const ZERO: Self = Self { contract_value: 0, settlement_count: 0 };
+
+    /// Returns the credit per contract that is pending at the portfolio's `settlement_count`.
+    pub(crate) fn get_pending_value(self, settlement_count: u32) -> i64 {
+        if self.settlement_count == settlement_count { self.contract_value } else { 0 }
+    }
 }
 
 /// What a lot knows of its trade, which decides how the trade may be cancelled or corrected.
@@ -89,7 +99,7 @@ impl Lot {
         let max_value = 2 * MAX_CONTRACT_AMOUNT * VALUE_PER_AMOUNT;
         let contract_value =
             (total / i128::from(self.quantity.abs())).clamp(0, max_value.into()) as i64;
-        let has_credit = contract_value > 0 && self.trade_id.is_some();
+        let has_credit = self.trade_id.is_some();
         self.credit = has_credit.then_some(LotCredit { contract_value, settlement_count: 0 });
         if self.compute_credit().unwrap_or(0) != total {
             return Err(MarginError::InvalidLotCredit(credit));
@@ -224,22 +234,18 @@ impl Portfolio {
         let view = PortfolioView::open(&mut object, market)?;
         let unit = market.get_unit();
         let mut lots = Vec::with_capacity(view.get_record_count());
-        lots.extend(view.iter_lots(0));
+        lots.extend(view.iter_lots_with_pending_credits());
         let migrated = lots.iter_mut().take(view.count_migrated_lots(market));
         migrated.filter(|lot| lot.trade_id.is_some()).for_each(|lot| lot.kind = LotKind::Migrated);
         let cost = sum_costs(&lots, market)?;
         let mut closed_lots: Vec<_> =
             view.iter_closed_lots().map(|lot| Lot { credit: None, ..lot }).collect();
-        let Summary { name, owner, funds, settlement, settlement_count, .. } = view.summary;
+        let Summary { name, owner, funds, settlement, .. } = view.summary;
+        if sum_credits(&lots) == funds.pending_credit {
+            lots.iter_mut().for_each(|lot| _ = lot.credit.take_if(|it| *it == LotCredit::ZERO));
+        }
         for lot in lots.iter_mut().chain(&mut closed_lots) {
             lot.price = unit.format_number(lot.price);
-            let is_pending = |credit: &LotCredit| {
-                credit.settlement_count == settlement_count && lot.kind != LotKind::Cancelled
-            };
-            lot.credit = lot
-                .credit
-                .filter(is_pending)
-                .map(|credit| LotCredit { settlement_count: 0, ..credit });
         }
         Ok(Self {
             name,
@@ -253,6 +259,16 @@ impl Portfolio {
             closed_lots,
             has_retained_trades: false,
         })
+    }
+
+    /// Gives each trade without a credit one of 0, if the others account for all the pending credit.
+    pub fn record_zero_credits(&mut self, market: &MarketView) -> Result<(), MarginError> {
+        let credit = market.get_unit().convert_profit("pending_credit", self.pending_credit)?;
+        if sum_credits(&self.lots) == credit {
+            let trades = self.lots.iter_mut().filter(|lot| lot.trade_id.is_some());
+            trades.for_each(|lot| _ = lot.credit.get_or_insert(LotCredit::ZERO));
+        }
+        Ok(())
     }
 
     /// Sets `settled_profit` so that the portfolio has no unrealized profit or loss.
@@ -287,7 +303,7 @@ impl Portfolio {
         if pending_credit < 0 {
             return Err(MarginError::NegativeCredit(self.pending_credit));
         }
-        if self.lots.iter().filter_map(Lot::compute_credit).sum::<i128>() > pending_credit {
+        if sum_credits(&self.lots) > pending_credit {
             return Err(MarginError::ExcessLotCredit(self.pending_credit));
         }
         Ok(Funds {
@@ -338,6 +354,10 @@ fn encode_records(
     let mut bytes = records.into_flattened();
     bytes.extend(summary.encode());
     Ok(bytes.into())
+}
+
+fn sum_credits(lots: &[Lot]) -> i128 {
+    lots.iter().filter_map(Lot::compute_credit).sum()
 }
 
 fn sum_costs(lots: &[Lot], market: &MarketView) -> Result<i128, MarginError> {

@@ -6,7 +6,7 @@
 //! | 4 | the kind: without a trade identifier, with a number, with a text, a continuation, or a credit |
 //! | 5 | the price's scale |
 //! | 6 | the length of a text |
-//! | 7 | the [`LotKind`] |
+//! | 7 | the [`LotKind`], and a flag for a [`LotCredit`] of 0 |
 //! | 8..16 | the quantity |
 //! | 16..24 | the price's mantissa |
 //! | 24..32 | the number, or the start of the text |
@@ -17,7 +17,7 @@
 //! A cleared lot has its counterparty in bytes 24..32 of its last continuation, which is an
 //! additional one unless the text leaves those bytes free.
 //!
-//! A lot with a [`LotCredit`] ends with a record that has its value in bytes 8..16, and its
+//! A lot with any other [`LotCredit`] ends with a record that has its value in bytes 8..16, and its
 //! settlement count in bytes 16..20.
 
 use std::iter::Peekable;
@@ -41,6 +41,7 @@ const LOT_BOOKED: u8 = 1;
 const LOT_CLEARED: u8 = 2;
 pub(super) const LOT_CANCELLED: u8 = 3;
 const LOT_MIGRATED: u8 = 4;
+const ZERO_CREDIT_FLAG: u8 = 0x80;
 const COUNTERPARTY_OFFSET: usize = 24;
 const ID_OFFSET: usize = 24;
 const INLINE_TEXT_BYTES: usize = RECORD_BYTES - ID_OFFSET;
@@ -122,6 +123,10 @@ pub(super) fn append_lot(records: &mut Vec<Record>, lot: &Lot) {
         LotKind::Cancelled => LOT_CANCELLED,
         LotKind::Migrated => LOT_MIGRATED,
     };
+    let credit = lot.credit.filter(|credit| credit.contract_value != 0);
+    if credit != lot.credit {
+        record[LOT_KIND_OFFSET] |= ZERO_CREDIT_FLAG;
+    }
     records.push(record);
     for part in remaining_text.chunks(RECORD_BYTES - 1) {
         records.push(create_continuation(part));
@@ -132,7 +137,7 @@ pub(super) fn append_lot(records: &mut Vec<Record>, lot: &Lot) {
         last[COUNTERPARTY_OFFSET..].copy_from_slice(&counterparty.0.to_le_bytes());
         records.push(last);
     }
-    if let Some(credit) = lot.credit {
+    if let Some(credit) = credit {
         let mut record = Record::default();
         record[KIND_OFFSET] = KIND_CREDIT;
         record[8..16].copy_from_slice(&credit.contract_value.to_le_bytes());
@@ -171,7 +176,7 @@ pub(super) fn decode_lot<'a>(
         KIND_NUMBER => Name::Number(u64::from_le_bytes(words[3])),
         _ => Name::Text(String::from_utf8_lossy(&text[..record[6].into()]).into()),
     });
-    let kind = match record[LOT_KIND_OFFSET] {
+    let kind = match record[LOT_KIND_OFFSET] & !ZERO_CREDIT_FLAG {
         LOT_BOOKED => LotKind::Booked,
         LOT_CLEARED => LotKind::Cleared(ObjectId(u64::from_le_bytes(last_word))),
         LOT_CANCELLED => LotKind::Cancelled,
@@ -183,5 +188,7 @@ pub(super) fn decode_lot<'a>(
             contract_value: i64::from_le_bytes(record.as_chunks().0[1]),
             settlement_count: u32::from_le_bytes(record.as_chunks().0[4]),
         });
+    let has_zero_credit = record[LOT_KIND_OFFSET] & ZERO_CREDIT_FLAG != 0;
+    let credit = credit.or(has_zero_credit.then_some(LotCredit::ZERO));
     Lot { instrument, quantity, price, trade_id, kind, credit }
 }

@@ -11,7 +11,7 @@ use super::record::{
 use super::summary::{StoredSummary, Summary};
 use crate::limits::{MAX_RECORD_COUNT, NETTING_RECORD_COUNT, SPARED_RECORD_COUNT, TRADE_RETENTION};
 use crate::risk::{Exposure, Funds};
-use crate::{Decimal, Lot, MarginError, MarketView, Name};
+use crate::{Decimal, Lot, LotCredit, LotKind, MarginError, MarketView, Name};
 
 /// Changes of `summary` reach the object with [`Self::write_changes`].
 pub(crate) struct PortfolioView<'a> {
@@ -91,6 +91,23 @@ impl<'a> PortfolioView<'a> {
             let first = lots.nth(std::mem::take(&mut offset))?;
             Some(record::decode_lot(first, &mut records))
         })
+    }
+
+    /// Iterates over all lots. A recorded credit is reduced to what is pending, with a count of 0.
+    pub(super) fn iter_lots_with_pending_credits(&self) -> impl Iterator<Item = Lot> {
+        self.iter_lots(0).map(|lot| {
+            let credit = lot.credit.filter(|_| lot.kind != LotKind::Cancelled).map(|credit| {
+                let contract_value = credit.get_pending_value(self.summary.settlement_count);
+                LotCredit { contract_value, settlement_count: 0 }
+            });
+            Lot { credit, ..lot }
+        })
+    }
+
+    /// Returns whether the pending credit exceeds the credits that the open lots record.
+    pub fn has_unattributed_credit(&self) -> bool {
+        let credits = self.iter_lots_with_pending_credits().filter_map(|lot| lot.compute_credit());
+        self.summary.funds.pending_credit > credits.sum()
     }
 
     /// Iterates over the closed lots that still retain a trade identifier.

@@ -216,3 +216,16 @@ fn portfolio_that_is_too_large_to_margin_is_closed_out_and_ported() {
     }
     assert_eq!([1, 2, 3].map(|id| fixture.get_portfolio(id).lots.len()), [0, 0, 30]);
 }
+
+#[test]
+fn portfolio_that_is_too_large_to_margin_takes_a_deposit_and_allows_no_withdrawal() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.set_lots(0, vec![create_lot(0, limits::MAX_QUANTITY, 100, None); 30]);
+    fixture.set_price(0, limits::MAX_CONTRACT_AMOUNT);
+    let reply = fixture.call(HOUSE, "adjust_collateral", json!({"portfolio": 1, "amount": 5}));
+    assert_eq!(reply["status"], "applied");
+    assert_eq!(reply.get("margin"), Some(&json!(null)));
+    let withdrawal = json!({"portfolio": 1, "amount": -1});
+    fixture.assert_error(HOUSE, "adjust_collateral", withdrawal, "too large to margin");
+    assert_eq!(fixture.get_portfolio(1).collateral, 5.into());
+}

@@ -38,6 +38,11 @@ fn finish_settlement(fixture: &mut Fixture, id: u32) -> Value {
     fixture.call(HOUSE, "finish_settlement", json!({"settlement_id": id}))["status"].take()
 }
 
+fn confirm_finish(fixture: &mut Fixture, id: u32) -> Value {
+    let fields = json!({"settlement_id": id, "confirm": true});
+    fixture.call(HOUSE, "finish_settlement", fields)["status"].take()
+}
+
 #[test]
 fn prices_and_trades_after_the_start_belong_to_the_next_settlement() {
     let mut fixture = create_book();
@@ -187,7 +192,7 @@ fn largest_market_is_settled_and_refuses_only_prices_that_it_cannot_save() {
     }
     fixture.assert_error(PUBLISHER, "update_prices", create_update(4), "prices of settlement 1");
     assert_eq!(report_settlement(&mut fixture, 1, 1)["amount"], 50);
-    finish_settlement(&mut fixture, 1);
+    confirm_finish(&mut fixture, 1);
     assert_eq!(fixture.call(PUBLISHER, "update_prices", create_update(4))["status"], "applied");
 }
 
@@ -270,31 +275,76 @@ fn instruments_listed_after_the_start_take_prices_and_change_no_amount() {
     }
 }
 
-/// Shows an open part of journal/K11-one-sided-settlements.md.
 #[test]
-#[should_panic(expected = "the settlement of the unreported portfolio was undone")]
 fn early_finish_undoes_no_part_of_the_settlement_in_the_largest_market() {
     let mut fixture = create_largest_market();
     start_settlement(&mut fixture);
     finish_settlement(&mut fixture, 1);
-    assert_eq!(fixture.get_margin(1)["collateral"], 1_050);
-    for batch_index in 0..5 {
+    for batch_index in 0..4 {
         fixture.call(PUBLISHER, "update_prices", create_update(batch_index));
     }
-    let collateral = fixture.get_margin(1)["collateral"].take();
-    assert_eq!(collateral, 1_050, "the settlement of the unreported portfolio was undone");
+    fixture.assert_error(PUBLISHER, "update_prices", create_update(4), "selex settle --id 1");
+    assert_eq!(fixture.get_margin(1)["collateral"], 1_050);
+    assert_eq!(report_settlement(&mut fixture, 1, 1)["amount"], 50);
+    assert_eq!([(); 2].map(|()| confirm_finish(&mut fixture, 1)), ["applied", "unchanged"]);
+    assert_eq!(fixture.call(PUBLISHER, "update_prices", create_update(4))["status"], "applied");
+    assert_eq!(fixture.get_margin(1)["collateral"], 1_050);
 }
 
-/// Shows an open part of journal/K11-one-sided-settlements.md.
 #[test]
-#[should_panic(expected = "the cancelled trade keeps its credit")]
-fn cancellation_takes_back_the_credit_of_an_old_trade_of_revision_2() {
+fn confirmation_of_an_earlier_settlement_keeps_the_prices_of_the_latest() {
+    let mut fixture = create_book();
+    for id in 1..=2 {
+        start_settlement(&mut fixture);
+        finish_settlement(&mut fixture, id);
+    }
+    assert_eq!(confirm_finish(&mut fixture, 1), "unchanged");
+    assert_eq!(report_amounts(&mut fixture, 2), [50, 0, -50]);
+}
+
+fn create_cancellation(trade_id: &str) -> Value {
+    json!({"portfolio": 1, "counterparty": 3, "trade_id": trade_id})
+}
+
+#[test]
+fn trade_whose_credit_is_not_recorded_is_cancelled_only_after_a_settlement() {
     let mut fixture = Fixture::with_empty_portfolios();
     fixture.revision = Revision::R2;
     clear_trade(&mut fixture, "first", [1, 3], 98);
     fixture.revision = Revision::CURRENT;
+    clear_trade(&mut fixture, "second", [1, 3], 100);
+    let exported = fixture.export_and_import();
     fixture.advance_time(std::time::Duration::from_hours(25));
-    let trade = json!({"portfolio": 1, "counterparty": 3, "trade_id": "first"});
-    let margin = fixture.call(HOUSE, "cancel_trade", trade)["margin"].take();
-    assert_eq!(margin["pending_credit"], 0, "the cancelled trade keeps its credit: {margin}");
+    for mut fixture in [fixture, exported] {
+        let error = "unrecorded credit of trade first";
+        fixture.assert_error(HOUSE, "cancel_trade", create_cancellation("first"), error);
+        let reply = fixture.call(HOUSE, "cancel_trade", create_cancellation("second"));
+        assert_fields(&reply["margin"], json!({"equity": 1_000, "pending_credit": 20}));
+        fixture.settle_portfolio(1);
+        let reply = fixture.call(HOUSE, "cancel_trade", create_cancellation("first"));
+        assert_fields(&reply["margin"], json!({"equity": 1_000, "pending_credit": 0}));
+    }
+}
+
+#[test]
+fn recent_trades_of_revision_2_are_cancelled_with_the_credits_of_their_table() {
+    let mut fixture = Fixture::with_empty_portfolios();
+    fixture.revision = Revision::R2;
+    clear_trade(&mut fixture, "first", [1, 3], 100);
+    clear_trade(&mut fixture, "second", [1, 3], 98);
+    fixture.revision = Revision::CURRENT;
+    for (trade_id, credit) in [("first", 20), ("second", 0)] {
+        let reply = fixture.call(HOUSE, "cancel_trade", create_cancellation(trade_id));
+        assert_fields(&reply["margin"], json!({"equity": 1_000, "pending_credit": credit}));
+    }
+}
+
+#[test]
+fn confirmed_finish_of_revision_2_stays_malformed() {
+    let mut fixture = create_book();
+    start_settlement(&mut fixture);
+    fixture.revision = Revision::R2;
+    let fields = json!({"settlement_id": 1, "confirm": true});
+    let error = selex_types::decode::<()>(&[1]).unwrap_err().to_string();
+    fixture.assert_error(HOUSE, "finish_settlement", fields, &error);
 }

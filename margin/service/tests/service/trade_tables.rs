@@ -158,3 +158,19 @@ fn mark_of_an_omitted_companion_keeps_the_entries_of_the_root() {
     let trade = json!({"portfolio": 1, "trade_id": 2, "instrument": 0, "quantity": 1, "price": 90});
     fixture.assert_error(HOUSE, "book_trade", trade, "trade 2 may be booked already");
 }
+
+#[test]
+fn cancellation_reverses_the_terms_of_a_correction_whose_table_node_was_omitted() {
+    let mut fixture = create_traded(Revision::CURRENT, 0);
+    assert_eq!(fixture.book_with_id(1, 10, 100), "applied");
+    fixture.table_node_bytes = 1;
+    let correction = json!({"portfolio": 1, "trade_id": 1, "quantity": 4, "price": 100});
+    assert_eq!(fixture.call(HOUSE, "correct_trade", correction)["status"], "applied");
+    let (node, time) = (fixture.list_trade_tables()[1], fixture.running_time);
+    let loss = TableLoss { sequence: Sequence(2), time, key_expiry: time };
+    fixture.objects.insert(node, loss.create_object(node));
+
+    let reply = fixture.call(HOUSE, "cancel_trade", json!({"portfolio": 1, "trade_id": 1}));
+    assert_eq!(reply["status"], "applied");
+    assert_eq!(fixture.get_portfolio(1).lots.iter().map(|lot| lot.quantity).sum::<i64>(), 0);
+}

@@ -13,4 +13,6 @@
 
 **Cost.** The abort takes about 35 s.
 
-**Expected to fail:** `blocked_request_is_aborted_while_a_replica_is_down`.
+A replica that is killed or loses power just after the request was ordered cannot vouch for it either: nothing is written before a reply, so its disk is the same whether or not it has answered. Against a power loss, only a sync before every reply would help.
+
+**Expected to fail:** `blocked_request_is_aborted_while_a_replica_is_down`, `blocked_request_that_is_ordered_just_before_a_restart_is_aborted`.

@@ -8,6 +8,6 @@
 
 **Fix.** It first peeks, and reads the age only once there is input.
 
-**Test.** None in the repository: the race is between two system calls. The tester's case, about 4,000 such deposits, was run again.
+**Test.** `request_that_arrives_during_a_read_is_not_dated_like_the_previous_one` (gateway) holds a lock that the read takes between the two system calls. The tester's case, about 4,000 such deposits, was run again.
 
 **Cost.** One system call per read.

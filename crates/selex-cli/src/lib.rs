@@ -48,7 +48,7 @@ pub fn run_program<A: Application>() -> ExitCode {
     // Data, backups, logs and keys are private, whichever command writes them.
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let log = logging::Log::start(&arguments.log);
-    match arguments.command.run_command() {
+    match arguments.command.run_command().and_then(|()| output::check_report()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             log.report_failure(&error);

@@ -2,11 +2,14 @@
 
 use std::fmt::Display;
 use std::io::{ErrorKind, Write, stdout};
+use std::sync::OnceLock;
 
 use anyhow::Context;
 
+static REPORT_ERROR: OnceLock<String> = OnceLock::new();
+
 /// Replaces the standard macro, which panics if the write fails. It prints a message that the
-/// command can do without. A result needs [`print_line`].
+/// command can do without. A result needs [`print_line`] or [`print_message`].
 #[macro_export]
 macro_rules! println {
     ($($arguments:tt)*) => {{
@@ -33,9 +36,19 @@ pub fn print_line(line: impl Display) -> anyhow::Result<()> {
     }
 }
 
-/// Like [`print_line`], for the report of work that is done, which a failed write must not undo.
+/// Like [`print_line`], for the report of work that a failed write must not interrupt or undo. The
+/// program then fails at its end.
 pub fn print_message(line: impl Display) {
-    _ = print_line(line);
+    if let Err(error) = print_line(line) {
+        REPORT_ERROR.get_or_init(|| format!("{error:#}"));
+    }
+}
+
+/// Fails if [`print_message`] has lost a line.
+pub(crate) fn check_report() -> anyhow::Result<()> {
+    REPORT_ERROR.get().map_or(Ok(()), |cause| {
+        Err(anyhow::anyhow!("the command has done its work, but its report is incomplete: {cause}"))
+    })
 }
 
 /// Replaces the characters that hide or reorder text in a terminal by escapes such as `\u202e`.

@@ -213,3 +213,49 @@ impl AsyncWrite for SocketIo {
         Poll::Ready(socket2::SockRef::from(&*self.socket).shutdown(std::net::Shutdown::Write))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    const IDLE_TIME: Duration = Duration::from_millis(500);
+
+    /// A read consults the stall detector between the segment's age and its bytes, so blocking that
+    /// lets a request arrive between the two.
+    #[tokio::test]
+    async fn request_that_arrives_during_a_read_is_not_dated_like_the_previous_one() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = Arc::new(listener.accept().await.unwrap().0);
+        let detector = StallDetector::default();
+        let mut io = SocketIo::new(socket, StallDetector::default());
+        let mut bytes = [0; 8];
+        client.write_all(b"1").unwrap();
+        std::future::poll_fn(|context| {
+            Pin::new(&mut io).poll_read(context, &mut ReadBuf::new(&mut bytes))
+        })
+        .await
+        .unwrap();
+        // The socket still counts as readable, and a new detector knows no stall.
+        std::thread::sleep(IDLE_TIME);
+        io.stall_detector = detector.clone();
+        let (guard, started_at) = (detector.block_queries(), Instant::now());
+        let mut buffer = ReadBuf::new(&mut bytes);
+        let result = std::thread::scope(|scope| {
+            let read = scope.spawn(|| io.read_input(&mut buffer));
+            std::thread::sleep(Duration::from_millis(50));
+            client.write_all(b"2").unwrap();
+            drop(guard);
+            read.join().unwrap()
+        });
+        if result.is_err() {
+            std::future::poll_fn(|context| Pin::new(&mut io).poll_read(context, &mut buffer))
+                .await
+                .unwrap();
+        }
+        assert_eq!(buffer.filled(), b"2");
+        assert!(io.input.lock().received_at > started_at - IDLE_TIME / 2);
+    }
+}

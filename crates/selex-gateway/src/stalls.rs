@@ -45,6 +45,12 @@ impl StallDetector {
         }
     }
 
+    /// Makes [`Self::find_stall_start`] block until the result is dropped.
+    #[cfg(test)]
+    pub fn block_queries(&self) -> impl Drop {
+        self.0.lock()
+    }
+
     /// Returns the start of the stall that includes `time`.
     pub fn find_stall_start(&self, time: Instant) -> Option<Instant> {
         let mut log = self.0.lock();

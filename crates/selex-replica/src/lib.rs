@@ -5,6 +5,7 @@ mod coalescing;
 mod coordinator;
 mod creation;
 mod delay;
+mod exit_delay;
 mod layout;
 mod listening;
 mod migration;

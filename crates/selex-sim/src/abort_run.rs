@@ -137,7 +137,10 @@ impl Cluster {
             if self.get_node(replica).attempts.has_stalled_execution() {
                 is_stalled = true;
                 match self.get_workers(replica).len() {
-                    1 => self.expire_watchdog(replica),
+                    1 => {
+                        self.save_final_abort_votes(replica);
+                        self.expire_watchdog(replica)
+                    }
                     _ => self.expire_worker_watchdog(replica),
                 }
             }

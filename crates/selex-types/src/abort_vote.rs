@@ -39,6 +39,8 @@ impl Signable for AbortVote {
 pub struct AbortVoteState {
     /// Some of the requests for which [`AbortEvidence::is_unanswered`] holds.
     pub unanswered: BTreeSet<Sequence>,
+    /// It holds for this request and all later ones too. Only a process that is ending saves it.
+    pub first_unanswered: Option<Sequence>,
     /// The latest [`AbortVote::deadline`] for each request.
     pub deadlines: BTreeMap<Sequence, Timestamp>,
 }

@@ -6,7 +6,7 @@ use selex_operations::{ReplayOptions, format_objects};
 use selex_service::ServiceFactory;
 
 use super::recovery::{SourceArgument, describe_outcomes, replay_archive};
-use crate::output::print_line;
+use crate::output::{print_line, print_message};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -30,14 +30,14 @@ pub fn run_command(
 ) -> anyhow::Result<()> {
     let (archive, progress) = (&source.open_archive(&archive)?, Progress::new("files"));
     let audit = archive.audit_files(move |done, total| progress.set_counts(done, total))?;
-    println!(
+    print_message(format_args!(
         "Verified {} requests, after request {} up to request {}, in {} files of cluster {}.",
         audit.last_sequence.0 - audit.base_sequence.0,
         audit.base_sequence,
         audit.last_sequence,
         audit.file_count,
         audit.cluster,
-    );
+    ));
     for (sequence, failure) in &audit.imposed_failures {
         print_line(format_args!(
             "No execution gave the outcome of request {sequence}: {failure}."
@@ -55,6 +55,8 @@ pub fn run_command(
         ReplayOptions { archive, until_sequence: None, create_service, scratch_directory };
     let state = replay_archive(backup, &options)?;
     let (count, outcomes) = (state.get_executed_count(), describe_outcomes(&state));
-    println!("Executed {count} requests after request {start} again; {outcomes}.");
+    print_message(format_args!(
+        "Executed {count} requests after request {start} again; {outcomes}."
+    ));
     Ok(())
 }

@@ -14,6 +14,7 @@ use selex_types::{ExecutionMode, WallTime};
 
 use super::check::{CheckArguments, with_progress_bar};
 use crate::Application;
+use crate::output::print_message;
 
 const PROGRESS_INTERVAL_S: u64 = 5;
 
@@ -110,7 +111,7 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     let ExistingArguments { generator, start_at, merge, .. } = &arguments.existing;
     if arguments.existing.skip_check {
         let report = merge_measurements(&options, merge)?;
-        println!("{report}");
+        print_message(&report);
         return report.ensure_success();
     }
     let is_first_generator = generator.is_none_or(|share| share.index == 0);
@@ -118,7 +119,10 @@ pub fn run_command<A: Application>(arguments: Arguments) -> anyhow::Result<()> {
     let mut bench = Bench::prepare(&options, injects_faults, &print_progress)?;
     if let Some((share, start_at)) = generator.zip(*start_at) {
         let report = bench.run_share(share, WallTime(0) + Duration::from_secs(start_at.into()))?;
-        report.phases.iter().for_each(|phase| println!("share {share}: {phase}"));
+        report
+            .phases
+            .iter()
+            .for_each(|phase| print_message(format_args!("share {share}: {phase}")));
         return report.ensure_success();
     }
     let unchecked = match (arguments.find_capacity, merge.is_empty()) {
@@ -135,7 +139,7 @@ pub fn check_and_print(unchecked: UncheckedReport, options: &BenchOptions) -> an
     eprintln!("checking the history");
     let report =
         with_progress_bar(|report_progress| unchecked.check_history(options, report_progress))?;
-    println!("{report}");
+    print_message(&report);
     report.ensure_success()
 }
 

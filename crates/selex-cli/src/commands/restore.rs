@@ -9,7 +9,7 @@ use selex_types::{FeedPosition, Sequence};
 use super::recovery::{RecoveryArguments, describe_outcomes};
 use crate::Application;
 use crate::connection::ClusterArgument;
-use crate::output::escape_invisible_characters;
+use crate::output::print_message;
 use crate::progress::Progress;
 use crate::topology::{TopologyArguments, print_next_steps};
 
@@ -69,27 +69,38 @@ pub fn run_command<A: Application>(
 
     let (path, snapshot) = (directory.path().display(), &state.backup().checkpoint().snapshot);
     let (sequence, root) = (snapshot.position().sequence, snapshot.root());
-    println!("Created {path} from the state as of request {sequence}, with the root {root}.");
+    print_message(format_args!(
+        "Created {path} from the state as of request {sequence}, with the root {root}."
+    ));
     let load_command = if recovery.archive.is_some() {
         let last = state.get_sequence();
         let count = last.0 - sequence.0;
         let outcomes = describe_outcomes(&state);
-        println!("Applied {count} archived requests, up to request {last}; {outcomes}.");
+        print_message(format_args!(
+            "Applied {count} archived requests, up to request {last}; {outcomes}."
+        ));
         "load --backup DIR --archive DIR"
     } else {
-        println!("Later requests, including revocations, are not applied. --archive applies them.");
+        print_message(format_args!(
+            "Later requests, including revocations, are not applied. --archive applies them."
+        ));
         "load --backup DIR"
     };
     print_later_commands(&later, &kept_sequences)?;
     for &omitted in &restored.omitted_objects {
-        println!("Omitted the lost {}.", describe_omission(omitted, A::OBJECT_NOUN));
+        print_message(format_args!(
+            "Omitted the lost {}.",
+            describe_omission(omitted, A::OBJECT_NOUN)
+        ));
     }
     for (path, cause) in &restored.skipped_key_files {
         eprintln!("warning: {} is not copied: {cause}", path.display());
     }
-    println!("Clients keep their keys, and need the new {path}/cluster.toml.");
+    print_message(format_args!("Clients keep their keys, and need the new {path}/cluster.toml."));
     let position = FeedPosition::new(restored.directory.load_cluster()?.id, state.get_sequence());
-    println!("Clients that follow changes undo any later ones, and resume at position {position}.");
+    print_message(format_args!(
+        "Clients that follow changes undo any later ones, and resume at position {position}."
+    ));
     print_next_steps(A::NAME, &directory, &topology, load_command);
     Ok(())
 }
@@ -100,8 +111,8 @@ fn print_later_commands(later: &LaterCommands, kept_sequences: &[Sequence]) -> a
             Ok(_) => "Kept the revocation, key or roles of",
             Err(_) => "Omitted",
         };
-        let command = escape_invisible_characters(serde_json::to_string(command)?);
-        println!("{action} the later request {sequence}: {command}");
+        let command = serde_json::to_string(command)?;
+        print_message(format_args!("{action} the later request {sequence}: {command}"));
     }
     for error in &later.errors {
         eprintln!("warning: later revocations may be missing: {error}");

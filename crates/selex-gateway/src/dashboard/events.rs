@@ -1,12 +1,12 @@
 //! The list of events, which is kept in a file so that it survives the dashboard's restart.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use selex_client::{ClusterStatus, ReplicaState};
-use selex_types::{Timestamp, WallTime};
+use selex_types::{ReplicaId, Timestamp, WallTime};
 use serde::{Deserialize, Serialize};
 
 const MAX_EVENT_COUNT: usize = 500;
@@ -18,6 +18,9 @@ struct Event {
     /// Microseconds since the Unix epoch.
     time: u64,
     text: String,
+    /// The replica whose own reports have caused the event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    source: Option<ReplicaId>,
 }
 
 /// Events from the replicas' records, and changes between the dashboard's own samples.
@@ -90,7 +93,7 @@ impl EventLog {
                 .zip(later.status.as_ref())
                 .is_some_and(|(earlier, later)| earlier.started_at != later.started_at)
             {
-                self.add_event(now.0, format!("replica {replica} has restarted"));
+                self.insert_event(now.0, format!("replica {replica} has restarted"), Some(replica));
             }
             let is_change = if status.health.is_serving() {
                 earlier.state != later.state
@@ -101,24 +104,39 @@ impl EventLog {
                 earlier.status.is_some() != later.status.is_some()
             };
             if is_change {
-                self.add_event(now.0, format!("replica {replica}: {}", later.describe_state()));
+                let text = format!("replica {replica}: {}", later.describe_state());
+                self.insert_event(now.0, text, Some(replica));
             }
         }
     }
 
     fn add_event(&mut self, time: u64, text: String) {
-        if self.events.len() == MAX_EVENT_COUNT {
-            self.events.pop_front();
+        self.insert_event(time, text, None);
+    }
+
+    fn insert_event(&mut self, time: u64, text: String, source: Option<ReplicaId>) {
+        if self.events.len() >= MAX_EVENT_COUNT {
+            self.evict_event();
         }
         let index = self.events.partition_point(|event| event.time <= time);
-        self.events.insert(index, Event { time, text });
+        self.events.insert(index, Event { time, text, source });
+    }
+
+    /// Removes the oldest event of the source that has the most, so that a faulty replica's flood
+    /// replaces its own events.
+    fn evict_event(&mut self) {
+        let mut counts = BTreeMap::new();
+        self.events.iter().for_each(|event| *counts.entry(event.source).or_insert(0) += 1);
+        let max_count = counts.values().max();
+        let oldest = self.events.iter().position(|event| counts.get(&event.source) == max_count);
+        self.events.remove(oldest.unwrap_or(0));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use selex_client::QueryError;
-    use selex_types::{DemotionEvent, FaultKind, Outage, ReplicaId, ReplicaStatus};
+    use selex_types::{DemotionEvent, FaultKind, Outage, ReplicaStatus};
 
     use super::*;
 
@@ -133,7 +151,11 @@ mod tests {
         for _ in 0..2 {
             let mut log = EventLog::load(&path).unwrap();
             log.record_changes(None, &status, WallTime(9));
-            let expected = Event { time: 5, text: "replica 2 was demoted (wrong results)".into() };
+            let expected = Event {
+                time: 5,
+                text: "replica 2 was demoted (wrong results)".into(),
+                source: None,
+            };
             assert_eq!(log.events.iter().filter(|event| **event == expected).count(), 1);
             log.save(path.clone()).unwrap();
         }
@@ -153,6 +175,26 @@ mod tests {
         let texts: Vec<_> = log.events.iter().map(|event| event.text.as_str()).collect();
         let summary = outage.describe_health();
         assert_eq!(texts, [summary.as_str(), "replica 2: unreachable", "replica 3: unreachable"]);
+    }
+
+    #[test]
+    fn replica_that_reports_many_restarts_evicts_only_its_own_events() {
+        let create_status = |time| {
+            let mut reports = vec![Ok(ReplicaStatus::default()); 4];
+            reports[3] = Ok(ReplicaStatus { started_at: Timestamp(time), ..Default::default() });
+            ClusterStatus::compare_reports(reports)
+        };
+        let mut log = EventLog::default();
+        log.record_changes(None, &create_status(0), WallTime(0));
+        for time in 1..2 * MAX_EVENT_COUNT as u64 {
+            log.record_changes(
+                Some(&create_status(time - 1)),
+                &create_status(time),
+                WallTime(time),
+            );
+        }
+        assert_eq!(log.events.len(), MAX_EVENT_COUNT);
+        assert!(log.events[0].text.contains("The dashboard started"), "{:?}", log.events[0]);
     }
 
     #[test]

@@ -164,6 +164,12 @@ impl TrackingHalf {
         self
     }
 
+    /// Returns what to save for [`Self::with_abort_votes`] in place of any running save, if the
+    /// process is ending. No input may follow.
+    pub fn compute_final_abort_votes(&self) -> AbortVoteState {
+        self.tracker.compute_final_vote_state()
+    }
+
     /// Handles one input. [`Self::drain_actions`] returns its effects.
     pub fn handle_input(&mut self, now: Now, input: Input) {
         let Self { context, outbox, .. } = self;

@@ -11,6 +11,7 @@ use super::events::{
 };
 use super::outputs::Outputs;
 use super::rounds::Driver;
+use crate::exit_delay::{is_process_ending, release_exit_delay, request_exit_delay};
 use crate::monitoring::Report;
 use crate::worker_link::create_timer;
 
@@ -33,6 +34,9 @@ impl Driver for TrackingDriver {
     /// Replies and tasks leave before the peers' receipts are counted, for which no client waits.
     /// The tick comes after messages, so that no timeout fires while its answer is queued.
     fn poll_round(&mut self, context: &mut Context) -> Poll<anyhow::Result<()>> {
+        if is_process_ending() {
+            self.stop_for_exit();
+        }
         self.now = self.outputs.agreement.read_clocks();
         let urgent_count = self.poll_workers(context)? + self.poll_ordering(context)?;
         if urgent_count > 0 {
@@ -62,8 +66,21 @@ impl Driver for TrackingDriver {
 
 impl TrackingDriver {
     pub fn new(half: TrackingHalf, inbox: TrackingInbox, outputs: Outputs) -> Self {
+        request_exit_delay();
         let now = outputs.agreement.read_clocks();
         Self { half, inbox, outputs, timer: create_timer(TICK_INTERVAL), tick_count: 0, now }
+    }
+
+    /// Saves which requests are unanswered, and blocks this thread so that they stay so.
+    fn stop_for_exit(&self) -> ! {
+        let state = self.half.compute_final_abort_votes();
+        if let Err(error) = self.outputs.vote_file.save_final_state(&state) {
+            tracing::warn!("{error:#}");
+        }
+        release_exit_delay();
+        loop {
+            std::thread::park();
+        }
     }
 
     fn perform_actions(&mut self) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, ensure};
 use selex_filesystem::{read_durable_file, replace_durable_file};
@@ -15,6 +16,8 @@ const FORMAT_VERSION: u32 = 1;
 pub(super) struct VoteFile {
     path: PathBuf,
     cluster: ClusterId,
+    /// Whether the final state is saved. The lock serializes the writes.
+    is_final: Arc<Mutex<bool>>,
 }
 
 impl VoteFile {
@@ -23,7 +26,8 @@ impl VoteFile {
         data_directory: &Path,
         cluster: ClusterId,
     ) -> anyhow::Result<(Self, AbortVoteState)> {
-        let file = Self { path: data_directory.join(ABORT_VOTES_FILE), cluster };
+        let file =
+            Self { path: data_directory.join(ABORT_VOTES_FILE), cluster, is_final: Arc::default() };
         let path = file.path.display();
         let bytes = match read_durable_file(&file.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -51,7 +55,19 @@ impl VoteFile {
         Ok((file, state))
     }
 
+    /// It writes nothing after [`Self::save_final_state`], whose state is newer.
     pub fn save_state(&self, state: &AbortVoteState) -> anyhow::Result<()> {
+        let is_final = self.is_final.lock().expect("no write panics");
+        if *is_final { Ok(()) } else { self.write_state(state) }
+    }
+
+    pub fn save_final_state(&self, state: &AbortVoteState) -> anyhow::Result<()> {
+        let mut is_final = self.is_final.lock().expect("no write panics");
+        *is_final = true;
+        self.write_state(state)
+    }
+
+    fn write_state(&self, state: &AbortVoteState) -> anyhow::Result<()> {
         let payload = encode(state);
         let checksum = self.compute_checksum(FORMAT_VERSION, &payload);
         replace_durable_file(&self.path, &encode(&(FORMAT_VERSION, checksum, &payload[..])))
@@ -74,7 +90,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let open_file = |id| VoteFile::open(directory.path(), ClusterId([id; _])).unwrap();
         let deadlines = [(Sequence(7), Timestamp(9))].into();
-        let state = AbortVoteState { unanswered: [Sequence(7)].into(), deadlines };
+        let state = AbortVoteState {
+            unanswered: [Sequence(7)].into(),
+            deadlines,
+            first_unanswered: Some(Sequence(8)),
+        };
         let (file, _) = open_file(1);
         file.save_state(&state).unwrap();
         let bytes = std::fs::read(&file.path).unwrap();

@@ -9,13 +9,14 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use selex_types::AttemptRecord;
 
 use super::watchdog::{ExecutionGuard, record_running_tasks};
+use crate::exit_delay::{MAX_EXIT_DELAY, announce_exit};
 
 /// The signals with which a crash or a hang ends the process.
 pub(crate) const FATAL_SIGNALS: [c_int; 6] =
@@ -28,6 +29,8 @@ const LOG_WRITE_DELAY: Duration = Duration::from_millis(100);
 
 /// The identifier of the process whose crashes are recorded, or 0. A forked child records none.
 static RECORDING_PROCESS_ID: AtomicU32 = AtomicU32::new(0);
+/// A thread is recording a crash, and will end the process.
+static IS_CRASHING: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// This thread's guard, and what a crash records. Without a destructor or a lazy initializer, it
@@ -53,7 +56,14 @@ pub fn run_with_crash_record<T>(
     run()
 }
 
+/// Ends the process, once its coordinator has saved which requests are unanswered.
 pub fn abort_without_record() -> ! {
+    IS_CRASHING.store(true, Relaxed);
+    announce_exit();
+    abort_immediately()
+}
+
+fn abort_immediately() -> ! {
     RECORDING_PROCESS_ID.store(0, Relaxed);
     std::process::abort()
 }
@@ -62,7 +72,7 @@ pub fn abort_without_record() -> ! {
 pub fn abort_with_message(message: &str) -> ! {
     tracing::error!("{message}");
     std::thread::sleep(LOG_WRITE_DELAY);
-    abort_without_record()
+    abort_immediately()
 }
 
 pub fn install_handlers() {
@@ -74,7 +84,7 @@ pub fn install_handlers() {
         let mut action: libc::sigaction = std::mem::zeroed();
         action.sa_sigaction = handler as usize;
         // Rust gives each thread an alternate stack, so a stack overflow is recorded too.
-        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESETHAND;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
         for signal in FATAL_SIGNALS {
             libc::sigaction(signal, &action, std::ptr::null_mut());
         }
@@ -98,7 +108,16 @@ fn is_machine_failure(info: &libc::siginfo_t) -> bool {
 
 /// Returns whether a task was running.
 fn record_crash(is_machine_failure: bool) -> bool {
-    if RECORDING_PROCESS_ID.load(Relaxed) != std::process::id() {
+    // The main thread never executes a task, and it exits after an error.
+    let is_main_thread = rustix::thread::gettid() == rustix::process::getpid();
+    if RECORDING_PROCESS_ID.load(Relaxed) != std::process::id()
+        || is_main_thread && RUNNING_TASK.get().is_none()
+    {
+        return false;
+    }
+    if IS_CRASHING.swap(true, Relaxed) {
+        // The first crash may have caused this one, which must not cut its handling short.
+        std::thread::sleep(2 * MAX_EXIT_DELAY);
         return false;
     }
     if let Some((guard, record)) = RUNNING_TASK.get() {
@@ -107,19 +126,22 @@ fn record_crash(is_machine_failure: bool) -> bool {
         unsafe { &*guard }.record_task(record);
         return true;
     }
-    // The main thread never executes a task, and it exits after an error.
-    rustix::thread::gettid() != rustix::process::getpid()
-        && record_running_tasks(is_machine_failure)
+    let has_task = record_running_tasks(is_machine_failure);
+    IS_CRASHING.store(has_task, Relaxed);
+    has_task
 }
 
 extern "C" fn handle_fatal_signal(signal: c_int, info: &libc::siginfo_t, _: *mut c_void) {
     // SAFETY: a code that is not positive belongs to a signal that a process sent, with its identifier.
     let is_external = info.si_code <= 0 && unsafe { info.si_pid() } as u32 != std::process::id();
-    if !is_external {
-        record_crash(is_machine_failure(info));
+    if !is_external && record_crash(is_machine_failure(info)) {
+        announce_exit();
     }
-    // SAFETY: it has no preconditions. The default action is restored, and ends the process.
-    unsafe { libc::raise(signal) };
+    // SAFETY: they have no preconditions. The default action ends the process.
+    unsafe {
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+    }
 }
 
 /// Turns an exit of the service into a crash.

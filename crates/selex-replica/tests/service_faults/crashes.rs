@@ -42,6 +42,15 @@ pub fn request_that_hangs_the_service_is_aborted() {
     assert!(cluster.restart_count <= REPLICAS.len(), "{} restarts", cluster.restart_count);
 }
 
+pub fn request_that_hangs_is_aborted_although_it_is_ordered_with_a_crash() {
+    let mut cluster = TestCluster::start(1000);
+    assert_eq!(cluster.call([INCREMENT, 0], TIMEOUT).unwrap(), 1);
+    cluster.start_call([HANG, 0]);
+    cluster.start_call([SEGFAULT, 1]);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(cluster.call([INCREMENT, 0], 2 * TIMEOUT).unwrap(), 2);
+}
+
 pub fn crash_on_one_replica_aborts_nothing() {
     let mut cluster = TestCluster::start(1000);
     cluster.install_build(ReplicaId(0), BROKEN_BUILD);

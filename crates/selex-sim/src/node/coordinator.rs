@@ -8,7 +8,7 @@ use selex_protocol::coordinator::{
     Action, CoordinatorConfig, Input, OrderingAction, OrderingHalf, OrderingInput, TICK_INTERVAL,
     TrackingHalf,
 };
-use selex_types::{Now, PeerMessage, ServerMessage, StableCheckpoint, WorkerCommand};
+use selex_types::{Now, PeerMessage, ReplicaId, ServerMessage, StableCheckpoint, WorkerCommand};
 
 use super::{NodeEvent, NodeId, Process};
 use crate::Cluster;
@@ -67,6 +67,14 @@ impl Cluster {
         }
         let delay = self.draw_delay(TICK_INTERVAL);
         self.schedule_on_node(node, delay, NodeEvent::Tick);
+    }
+
+    /// Does what a coordinator does when the service ends its process. A crash must follow.
+    pub fn save_final_abort_votes(&mut self, replica: ReplicaId) {
+        let node = self.get_node_mut(replica);
+        if let Some(process) = &node.process {
+            node.disks.abort_votes = process.tracking.compute_final_abort_votes();
+        }
     }
 
     pub(super) fn handle_tick(&mut self, node: NodeId) {
@@ -185,12 +193,12 @@ impl Cluster {
                 let delay = self.draw_delay(2 * self.conditions.max_disk_delay);
                 self.schedule_on_node(node, delay, NodeEvent::SaveAbortVotes(state));
             }
-            Action::Halt(_) | Action::Restart(_)
-                if self.is_replaced(node) || self.nodes[node].may_be_overruled =>
-            {
+            Action::Halt(_) | Action::Restart(_) if self.is_replaced(node) => {
                 self.nodes[node].process = None
             }
-            Action::Restart(_) if self.oracle.allows_discarded_results => {
+            Action::Restart(_)
+                if self.oracle.allows_discarded_results || self.nodes[node].may_be_overruled =>
+            {
                 self.nodes[node].process = None
             }
             Action::Halt(message) | Action::Restart(message) => {

@@ -87,6 +87,12 @@ fn random_stalls_and_aborts_are_safe_and_live() {
     run_abort_seed(0, AgreementKind::Simplex);
 }
 
+/// In this run, the receipts of an abort reach an excluded replica before the block does.
+#[test]
+fn replica_that_an_abort_overrules_ends_as_after_a_crash() {
+    run_abort_seed(97, AgreementKind::Model);
+}
+
 #[test]
 fn administrator_cannot_abort_a_request_that_was_accepted_before_a_power_loss() {
     let mut cluster = start_cluster_after_checkpoint(10_000);
@@ -264,6 +270,47 @@ fn first_crash_of_a_repeated_request_is_retried_without_a_vote() {
         cluster.get_replicas().iter().for_each(|replica| cluster.crash_execution(replica));
     }
     assert_aborted(&mut cluster, request);
+}
+
+#[test]
+fn blocked_request_that_is_ordered_around_a_crash_of_the_service_is_aborted() {
+    for is_ordered_first in [true, false] {
+        let mut cluster = start_cluster(1);
+        let (replicas, crashed) = (cluster.get_replicas(), get_ranked(&cluster, 0..1));
+        set_stalling(&mut cluster, replicas, true);
+        let mut request = None;
+        for submits in [is_ordered_first, !is_ordered_first] {
+            if submits {
+                request = Some(cluster.submit_operation(CLIENT, Operation::write(OBJECT)));
+            } else {
+                crashed.iter().for_each(|replica| cluster.save_final_abort_votes(replica));
+                crash_replicas(&mut cluster, crashed, DataLoss::None);
+            }
+            cluster.run_for(500 * MILLISECOND);
+        }
+        crashed.iter().for_each(|replica| cluster.resume_replica(replica));
+        expire_watchdogs(&mut cluster, replicas);
+        assert_aborted(&mut cluster, request.unwrap());
+    }
+}
+
+#[test]
+fn request_that_was_answered_before_a_crash_of_the_service_is_not_aborted() {
+    let mut cluster = start_cluster_after_checkpoint(10_000);
+    let (replicas, liar) = (cluster.get_replicas(), cluster.rank_replicas(OBJECT)[0]);
+    cluster.add_behavior(liar, FalseAbortVotes(Sequence(1)));
+    cluster.add_behavior(liar, Withhold::drop_all(Traffic::Receipts));
+    for is_answered in [false, true] {
+        if is_answered {
+            cluster.call_operation(CLIENT, Operation::write(OBJECT)).unwrap();
+            set_stalling(&mut cluster, replicas, true);
+        }
+        replicas.iter().for_each(|replica| cluster.save_final_abort_votes(replica));
+        cut_power(&mut cluster);
+    }
+    expire_watchdogs(&mut cluster, replicas);
+    set_stalling(&mut cluster, replicas, false);
+    cluster.wait_for_checkpoint();
 }
 
 #[test]

@@ -13,6 +13,8 @@ fn clients_are_added_revoked_and_rekeyed() {
     workspace.run_command("client add 5000 --new-key-file first.key");
     assert_eq!(workspace.call_operation("--key-file first.key open_portfolio 700")["owner"], 5000);
     workspace.assert_error("client add 5000 --new-key-file unused.key", "already registered");
+    let arguments = "client add 5001 --name firm-5000 --new-key-file unused.key";
+    workspace.assert_error(arguments, "another client has the name");
     assert!(!workspace.get_path("unused.key").exists());
     workspace.assert_error("client revoke 5000 --as firm-100", "error");
     workspace.call_operation("--key-file first.key get_margin 700");

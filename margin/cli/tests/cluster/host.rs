@@ -82,6 +82,21 @@ fn full_output_ends_no_command() {
 }
 
 #[test]
+fn restore_whose_report_is_lost_completes_and_fails() {
+    let workspace = Workspace::with_cluster("--replicas 4");
+    let up = ChildGuard(create_command_with_full_output(&workspace, "up").spawn().unwrap());
+    workspace.wait_until_healthy();
+    workspace.run_command("backup --output backup");
+    drop(up);
+    let arguments = "restore --backup backup --cluster restored --replicas 4";
+    let mut command = create_command_with_full_output(&workspace, arguments);
+    let output = command.stderr(std::process::Stdio::piped()).output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && error.contains("its report is incomplete"), "{error}");
+    workspace.assert_error(arguments, "is not an empty directory");
+}
+
+#[test]
 fn up_restarts_processes_that_crash_together_or_before_the_cluster_is_ready() {
     let workspace = Workspace::with_cluster("--replicas 4");
     let mut up = ChildGuard(create_command_with_full_output(&workspace, "up").spawn().unwrap());

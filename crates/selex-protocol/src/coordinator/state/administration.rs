@@ -8,7 +8,7 @@ use selex_types::limits::{
 };
 use selex_types::{
     AdminCommand, ClientId, ClientProfile, ClientRecord, ControlState, Height, LogicVersion,
-    Member, PublicKey, ReplicaId,
+    Member, PublicKey, ReplicaId, Revision,
 };
 
 use super::Registry;
@@ -30,7 +30,7 @@ pub fn apply_admin_command(
     match *command {
         AdminCommand::AddClient { client, ref profile } => {
             check_key(profile.key)?;
-            add_client(registry, client, profile)?;
+            add_client(registry, client, profile, control.rules.revision)?;
         }
         AdminCommand::RevokeClient { client } if client == caller => {
             return Err("an administrator cannot revoke itself; use another one".into());
@@ -104,6 +104,7 @@ fn add_client(
     registry: &mut Registry,
     client: ClientId,
     profile: &ClientProfile,
+    revision: Revision,
 ) -> Result<(), String> {
     if registry.get(client).is_some() {
         return Err(format!("client {client} is already registered"));
@@ -115,6 +116,9 @@ fn add_client(
     let byte_count = profile.name.len();
     if byte_count > MAX_TEXT_BYTES {
         return Err(format!("the name has {byte_count} bytes; the limit is {MAX_TEXT_BYTES}"));
+    }
+    if revision >= Revision::R3 && registry.has_name(&profile.name) {
+        return Err(format!("another client has the name {:?}; choose a new one", profile.name));
     }
     registry.insert(client, ClientRecord::new(profile.clone()));
     Ok(())

@@ -1,5 +1,6 @@
 //! The registered clients.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ pub struct Registry {
     /// Records are copied on write, so a cut shares those that do not change after it.
     records: RandomHashMap<ClientId, Arc<ClientRecord>>,
     partitions: Vec<Partition>,
+    names: BTreeSet<String>,
     /// Includes the revoked ones.
     administrators: Vec<ClientId>,
     administrator_keys: Vec<PublicKey>,
@@ -37,6 +39,9 @@ impl Registry {
                 .filter(|(_, record)| record.profile.is_administrator)
                 .map(|(&client, _)| client)
                 .collect(),
+            names: (tables.iter().flatten())
+                .map(|(_, record)| record.profile.name.clone())
+                .collect(),
             records: tables.into_iter().flatten().collect(),
             administrator_keys: Vec::new(),
         };
@@ -54,6 +59,10 @@ impl Registry {
 
     pub fn get(&self, client: ClientId) -> Option<&ClientRecord> {
         self.records.get(&client).map(Arc::as_ref)
+    }
+
+    pub(super) fn has_name(&self, name: &str) -> bool {
+        self.names.contains(name)
     }
 
     pub(super) fn get_mut(&mut self, client: ClientId) -> Option<&mut ClientRecord> {
@@ -107,6 +116,7 @@ impl Registry {
     /// Registers a client that is not yet registered.
     pub(super) fn insert(&mut self, client: ClientId, record: ClientRecord) {
         self.administrators.extend(record.profile.is_administrator.then_some(client));
+        self.names.insert(record.profile.name.clone());
         self.records.insert(client, Arc::new(record));
         let partition = &mut self.partitions[get_client_partition(client)];
         partition.clients.push(client);

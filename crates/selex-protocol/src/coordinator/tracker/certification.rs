@@ -93,6 +93,11 @@ impl RequestTracker {
         let known_wrong_senders = tally.find_wrong_senders();
         let is_own = sender == context.config.replica;
         if tally.add_receipt(sender, worker, content, is_own, context.quorums.weak()).is_err() {
+            // A forced abort has overruled this replica, which has not applied its block yet.
+            let aborters = tally.find_senders(|outcome| outcome.result == Err(Failure::Aborted));
+            if aborters.len() >= context.quorums.weak() {
+                return super::vote_state::halt_for_abort(outbox, sequence);
+            }
             return outbox.push(Action::Halt(format!(
                 "this replica's outcome of request {sequence} contradicts that of f + 1 replicas; \
                  the service is not deterministic, this machine is faulty, or the others have lost an \

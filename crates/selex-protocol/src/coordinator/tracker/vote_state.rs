@@ -4,6 +4,7 @@
 //! A request in or after the block with this process's start nonce is new: no earlier process had a
 //! result of it. A new request that stays without an outcome is listed on disk, so that the next
 //! process knows as much. A worker's result of it then waits until the disk no longer lists it.
+//! A process that the service ends lists all that it has not answered, including future requests.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,7 +22,10 @@ const MAX_UNANSWERED_COUNT: usize = 4096;
 pub(super) struct VoteState {
     /// The first new request. `None` until a block has had this process's start nonce.
     first_new_sequence: Option<Sequence>,
-    /// The unanswered requests that are not new.
+    /// Only this process can have had a result of this request or a later one, and only since it was
+    /// stored. It precedes the first new request if the previous process has saved it.
+    first_unanswered: Option<Sequence>,
+    /// The unanswered requests before `first_unanswered`.
     inherited: BTreeSet<Sequence>,
     current: AbortVoteState,
     /// The disk has one of these two.
@@ -62,19 +66,38 @@ impl VoteState {
     }
 
     fn may_be_listed(&self, sequence: Sequence) -> bool {
-        self.saving.iter().chain([&self.saved]).any(|state| state.unanswered.contains(&sequence))
+        self.saving.iter().chain([&self.saved]).any(|state| {
+            state.unanswered.contains(&sequence) || is_at_or_after(sequence, state.first_unanswered)
+        })
     }
 }
 
 impl RequestTracker {
     pub fn restore_vote_state(&mut self, saved: AbortVoteState) {
-        let (inherited, current) = (saved.unanswered.clone(), saved.clone());
-        self.vote_state = VoteState { inherited, current, saved, ..VoteState::default() };
+        let (inherited, mut current) = (saved.unanswered.clone(), saved.clone());
+        let first_unanswered = current.first_unanswered.take();
+        self.vote_state =
+            VoteState { first_unanswered, inherited, current, saved, ..VoteState::default() };
+    }
+
+    /// Returns a state that is true only if this process takes no further result.
+    pub fn compute_final_vote_state(&self) -> AbortVoteState {
+        let (state, next_sequence) = (&self.vote_state, self.log.get_next_sequence());
+        let open = self.log.iter_open().map(|stored| stored.sequence);
+        let stored = open.filter(|&sequence| self.is_unanswered(sequence));
+        let unstored = state.inherited.range(next_sequence..).copied();
+        AbortVoteState {
+            unanswered: stored.chain(unstored).take(MAX_UNANSWERED_COUNT).collect(),
+            first_unanswered: state.first_unanswered.map(|first| first.max(next_sequence)),
+            deadlines: state.current.deadlines.clone(),
+        }
     }
 
     /// Records that the next request to be stored was ordered after this process started.
     pub fn record_ordered_start(&mut self) {
-        self.vote_state.first_new_sequence.get_or_insert(self.log.get_next_sequence());
+        let state = &mut self.vote_state;
+        let first_new = *state.first_new_sequence.get_or_insert(self.log.get_next_sequence());
+        state.first_unanswered.get_or_insert(first_new);
     }
 
     /// Returns whether this process has applied every block that was final before its start.
@@ -140,21 +163,25 @@ impl RequestTracker {
             // A backlog that drains would otherwise wait for the disk once per request.
             state.current.unanswered.retain(|listed| self.interruptions.contains_key(listed));
             state.next_listing_at = context.now + LISTING_DELAY;
+        }
+        let is_listed = state.may_be_listed(sequence);
+        if is_listed {
             state.start_save(outbox);
         }
-        !state.may_be_listed(sequence)
+        !is_listed
     }
 
     /// Returns whether no process of this replica has had a result of a request in the log.
     pub(super) fn is_unanswered(&self, sequence: Sequence) -> bool {
-        (self.is_new(sequence) || self.vote_state.inherited.contains(&sequence))
+        let state = &self.vote_state;
+        (is_at_or_after(sequence, state.first_unanswered) || state.inherited.contains(&sequence))
             && !self.fingerprints.is_recorded(sequence)
             && self.log[sequence].tally.get_trusted().is_none()
     }
 
     /// Returns whether only this process can have executed the request, and only since it was stored.
     pub(super) fn is_new(&self, sequence: Sequence) -> bool {
-        self.vote_state.first_new_sequence.is_some_and(|first| sequence >= first)
+        is_at_or_after(sequence, self.vote_state.first_new_sequence)
     }
 
     /// Lists the unanswered requests on disk while one is old and has no receipt, as after a hang.
@@ -181,10 +208,14 @@ impl RequestTracker {
     pub(super) fn forget_new_requests(&mut self) {
         let state = &mut self.vote_state;
         state.inherited.extend(&state.current.unanswered);
-        if let Some(first) = &mut state.first_new_sequence {
+        for first in state.first_new_sequence.iter_mut().chain(&mut state.first_unanswered) {
             *first = self.log.get_next_sequence().max(*first);
         }
     }
+}
+
+fn is_at_or_after(sequence: Sequence, first: Option<Sequence>) -> bool {
+    first.is_some_and(|first| sequence >= first)
 }
 
 /// Stops a replica that has a result of a request that is aborted, or may be.
@@ -263,6 +294,21 @@ mod tests {
         for (worker, event) in deferred {
             assert!(tracker.admit_worker_event(&context, &mut outbox, worker, event).is_some());
         }
+    }
+
+    #[test]
+    fn result_waits_until_the_disk_no_longer_calls_all_later_requests_unanswered() {
+        let state = AbortVoteState { first_unanswered: Some(Sequence(2)), ..Default::default() };
+        let (context, mut outbox, mut tracker) = create_tracker(state.clone());
+        assert_eq!(tracker.compute_final_vote_state(), state);
+        for (sequence, is_admitted) in [(1, true), (9, false)] {
+            let event =
+                tracker.admit_worker_event(&context, &mut outbox, WORKER, create_result(sequence));
+            assert_eq!(event.is_some(), is_admitted, "request {sequence}");
+        }
+        let (actions, empty) = (outbox.drain(context.now), AbortVoteState::default());
+        assert!(matches!(&actions[..], [Action::SaveAbortVotes(state)] if *state == empty));
+        assert_eq!(tracker.handle_votes_saved(&mut outbox), [(WORKER, create_result(9))]);
     }
 
     #[test]
